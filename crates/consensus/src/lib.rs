@@ -1,0 +1,1 @@
+//! Multi-Paxos over signed messages, with recovery for acceptors that forget.

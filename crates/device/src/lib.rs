@@ -1,0 +1,1 @@
+//! The device's protocol core, free of I/O.

@@ -1,0 +1,1 @@
+//! Membership rules and MLS state, computed alike by members and relays.

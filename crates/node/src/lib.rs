@@ -1,0 +1,1 @@
+//! Runs the relay core on real sockets and disks.

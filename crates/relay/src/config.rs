@@ -1,0 +1,60 @@
+//! What a node is told when it starts.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::{Federation, NodeId, RelaySigner};
+
+pub struct NodeConfig {
+    pub id: NodeId,
+    pub federation: Arc<Federation>,
+    pub signer: RelaySigner,
+    pub boot: Boot,
+    pub limits: Limits,
+    /// Fresh for every start.
+    pub seed: [u8; 32],
+}
+
+/// What the driver can prove about the disk. An old copy looks healthy from inside.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Boot {
+    /// The explicit, one-time first start of a new federation.
+    First,
+    /// The disk holds every write that was ever reported synced.
+    Current,
+    /// The disk has data and shows no sign of loss, but may be an old copy, as after a reboot.
+    Unproven,
+    /// The disk is known to be empty, old or damaged.
+    Lost,
+}
+
+/// What protects an operator. The defaults are above real use.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    pub sessions: usize,
+    pub sessions_per_device: usize,
+    pub subscriptions_per_session: usize,
+    pub device_requests_per_s: u32,
+    pub device_bytes_per_s: u32,
+    pub group_records_per_s: u32,
+    pub group_stored_bytes: u64,
+    pub backfill_bytes_per_s: u64,
+    pub repair_bytes_per_s: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            sessions: 19_000,
+            sessions_per_device: 16,
+            subscriptions_per_session: 20_000,
+            device_requests_per_s: 2_000,
+            device_bytes_per_s: 16 << 20,
+            group_records_per_s: 10_000,
+            group_stored_bytes: 10 << 30,
+            backfill_bytes_per_s: 400 << 20,
+            repair_bytes_per_s: 200 << 20,
+        }
+    }
+}

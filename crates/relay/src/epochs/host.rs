@@ -1,0 +1,51 @@
+//! What the acceptor needs from the node around it.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessellate_storage::Store;
+use tessellate_wire::device::Interest;
+use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
+use tessellate_wire::{Clock, DeviceId, Federation, GroupId, NodeId, RelaySigner, Rng, UserId};
+
+use super::Job;
+
+/// An authenticated device, at this node or at another gateway.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Caller {
+    /// Unique at this owner while the process lives.
+    pub session: u64,
+    pub device: DeviceId,
+    pub user: UserId,
+}
+
+pub trait Host {
+    fn id(&self) -> NodeId;
+    fn clock(&self) -> Clock;
+    fn rng(&mut self) -> &mut Rng;
+    fn federation(&self) -> &Arc<Federation>;
+    fn signer(&self) -> &RelaySigner;
+    /// The acceptor's keys begin with an upper-case ASCII letter.
+    fn store(&mut self) -> &mut dyn Store;
+
+    /// The other relays' nodes that share shards with this one, with the shards shared.
+    fn peers(&self) -> Vec<(NodeId, Range<u16>)>;
+    /// `None` while the peer is silent.
+    fn round_trip(&self, peer: NodeId) -> Option<Duration>;
+    /// May be lost, repeated or reordered.
+    fn send(&mut self, to: NodeId, message: EpochPeerMessage);
+    /// Leaves once everything written so far is durable. Sending to this node itself is allowed, and
+    /// is how the acceptor learns of a sync.
+    fn send_when_synced(&mut self, to: NodeId, message: EpochPeerMessage);
+    /// Dropped if the session has ended.
+    fn reply(&mut self, session: u64, group: GroupId, reply: EpochReply);
+    fn spawn(&mut self, job: Job);
+
+    /// Members that subscribe to the board here.
+    fn subscribers(&self, group: GroupId) -> Vec<(Caller, Interest)>;
+    /// Devices that asked to subscribe but are not members, or no longer are. They get no records.
+    fn waiting(&self, group: GroupId) -> Vec<Caller>;
+    /// One reply for every member that subscribes with this interest, sent once to each gateway.
+    fn broadcast(&mut self, group: GroupId, interest: Interest, reply: EpochReply);
+}

@@ -1,0 +1,1 @@
+//! Tessellate Sync for Rust applications.

@@ -1,0 +1,1 @@
+//! Deterministic simulator of relays, devices, disks and links.

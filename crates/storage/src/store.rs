@@ -1,0 +1,51 @@
+//! What the relay core asks of a disk.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use tessellate_wire::Topic;
+use tessellate_wire::log::{Head, LogId, Run};
+
+/// Names everything written before one call of [`Store::commit`]. Tickets rise.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+/// The part of a log that is stored: the records after `base`, up to `head`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct LogSpan {
+    pub log: LogId,
+    pub base: Head,
+    pub head: Head,
+}
+
+/// Rows and logs.
+///
+/// A write is readable at once and never waits for the disk. It is durable only when the driver reports
+/// its ticket as synced, and nothing may be acknowledged before that. A crash keeps a prefix of the
+/// commits, each whole or not at all.
+///
+/// No method returns an error. A store that finds damage or cannot write stops its node before the call
+/// returns anything wrong, and the ticket is never reported.
+pub trait Store {
+    fn get(&self, key: &[u8]) -> Option<Bytes>;
+    /// The first `limit` rows in the range, in key order.
+    fn scan(&self, keys: Range<&[u8]>, limit: usize) -> Vec<(Bytes, Bytes)>;
+    fn put(&mut self, key: &[u8], value: Bytes);
+    fn delete(&mut self, key: &[u8]);
+
+    fn logs(&self, topic: &Topic) -> Vec<LogSpan>;
+    /// The first `limit` topics that have a log and whose [`Topic::key`] is at least `from`, in key order.
+    fn topics(&self, from: &[u8], limit: usize) -> Vec<Topic>;
+    /// `run.after` is the log's head, and `head` is the head after the run.
+    fn append(&mut self, topic: &Topic, run: &Run, head: Head);
+    /// The records from `position` on: as many as fit `max_bytes`, and at least one.
+    /// `None` unless `base.position <= position < head.position`.
+    fn read(&self, topic: &Topic, log: LogId, position: u64, max_bytes: usize) -> Option<Run>;
+    /// Drops the records up to `base`. A log that is shorter, or absent, then ends at `base`.
+    fn trim(&mut self, topic: &Topic, log: LogId, base: Head);
+    /// Forgets the topic's logs altogether.
+    fn remove(&mut self, topic: &Topic);
+
+    /// Starts making the writes so far durable. With none since the last call, returns the same ticket.
+    fn commit(&mut self) -> Ticket;
+}

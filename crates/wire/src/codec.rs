@@ -1,0 +1,108 @@
+//! The one encoding. A frame is any number of encoded messages, back to back.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("malformed message: {0}")]
+pub struct Malformed(pub String);
+
+pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    encode_into(value, &mut bytes);
+    bytes
+}
+
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, frame: &mut Vec<u8>) {
+    postcard::to_io(value, frame).expect("writing to a vector cannot fail");
+}
+
+/// Decodes exactly one value. Trailing bytes are an error.
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    match decode_first(bytes)? {
+        (value, []) => Ok(value),
+        (_, rest) => Err(Malformed(format!("{} trailing bytes", rest.len()))),
+    }
+}
+
+pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+    postcard::take_from_bytes(bytes).map_err(|error| Malformed(error.to_string()))
+}
+
+/// The messages of a frame. Ends after the first error.
+pub fn messages<'a, T: Deserialize<'a>>(mut frame: &'a [u8]) -> impl Iterator<Item = Result<T, Malformed>> {
+    std::iter::from_fn(move || {
+        let unread = std::mem::take(&mut frame);
+        (!unread.is_empty()).then(|| {
+            let (message, rest) = decode_first(unread)?;
+            frame = rest;
+            Ok(message)
+        })
+    })
+}
+
+/// Declares a fixed-size byte string that is hex in text formats and raw on the wire.
+#[macro_export]
+macro_rules! byte_string {
+    ($(#[$doc:meta])* $name:ident, $len:expr) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub struct $name(pub [u8; $len]);
+
+        impl ::serde::Serialize for $name {
+            #[inline]
+            fn serialize<S: ::serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                if serializer.is_human_readable() {
+                    serializer.collect_str(self)
+                } else {
+                    serializer.serialize_bytes(&self.0)
+                }
+            }
+        }
+
+        impl<'de> ::serde::Deserialize<'de> for $name {
+            #[inline]
+            fn deserialize<D: ::serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                $crate::codec::deserialize_array(deserializer).map(Self)
+            }
+        }
+
+        impl ::std::str::FromStr for $name {
+            type Err = $crate::Malformed;
+            fn from_str(text: &str) -> Result<Self, Self::Err> {
+                $crate::codec::parse_hex(text).map(Self)
+            }
+        }
+
+        impl ::std::fmt::Display for $name {
+            fn fmt(&self, f: &mut ::std::fmt::Formatter<'_>) -> ::std::fmt::Result {
+                self.0.iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+            }
+        }
+
+        impl ::std::fmt::Debug for $name {
+            fn fmt(&self, f: &mut ::std::fmt::Formatter<'_>) -> ::std::fmt::Result {
+                self.0[..4].iter().try_for_each(|byte| write!(f, "{byte:02x}"))
+            }
+        }
+    };
+}
+
+#[doc(hidden)]
+pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], Malformed> {
+    let mut bytes = [0; N];
+    hex::decode_to_slice(text.trim(), &mut bytes)
+        .map_err(|_| Malformed(format!("expected {} hexadecimal digits", 2 * N)))?;
+    Ok(bytes)
+}
+
+#[doc(hidden)]
+#[inline]
+pub fn deserialize_array<'de, D: serde::Deserializer<'de>, const N: usize>(
+    deserializer: D,
+) -> Result<[u8; N], D::Error> {
+    if deserializer.is_human_readable() {
+        parse_hex(&String::deserialize(deserializer)?).map_err(|error| serde::de::Error::custom(error.0))
+    } else {
+        serde_bytes::deserialize(deserializer)
+    }
+}

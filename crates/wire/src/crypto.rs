@@ -1,0 +1,93 @@
+//! Hashes (SHA-256) and signatures (Ed25519), each bound to a named purpose.
+
+use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
+
+use crate::{Rng, byte_string, codec};
+
+byte_string!(Hash, 32);
+byte_string!(PublicKey, 32);
+byte_string!(Signature, 64);
+
+impl Hash {
+    pub const ZERO: Hash = Hash([0; 32]);
+
+    /// Hashes the concatenation of `parts`. The caller keeps their boundaries unambiguous.
+    #[inline]
+    pub fn of_parts(parts: &[&[u8]]) -> Hash {
+        let mut hasher = Sha256::new();
+        parts.iter().for_each(|part| hasher.update(part));
+        Hash(hasher.finalize().into())
+    }
+
+    pub fn of<T: Serialize + ?Sized>(purpose: &str, value: &T) -> Hash {
+        Hash::of_parts(&[&codec::encode(&(purpose, value))])
+    }
+}
+
+/// A statement that can be signed. `PURPOSE` stops one kind of signature passing for another.
+pub trait Signable: Serialize {
+    const PURPOSE: &'static str;
+
+    fn signed_hash(&self) -> Hash {
+        Hash::of(Self::PURPOSE, self)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Seed", into = "Seed")]
+pub struct SecretKey(SigningKey);
+
+byte_string!(Seed, 32);
+
+impl SecretKey {
+    pub fn generate(rng: &mut Rng) -> SecretKey {
+        Seed(random_bytes(rng)).into()
+    }
+
+    pub fn seed(&self) -> Seed {
+        Seed(self.0.to_bytes())
+    }
+
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.0.verifying_key().to_bytes())
+    }
+
+    pub fn sign(&self, statement: &impl Signable) -> Signature {
+        Signature(self.0.sign(&statement.signed_hash().0).to_bytes())
+    }
+}
+
+impl From<Seed> for SecretKey {
+    fn from(seed: Seed) -> SecretKey {
+        SecretKey(SigningKey::from_bytes(&seed.0))
+    }
+}
+
+impl From<SecretKey> for Seed {
+    fn from(key: SecretKey) -> Seed {
+        key.seed()
+    }
+}
+
+impl std::fmt::Debug for SecretKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "SecretKey(for {:?})", self.public())
+    }
+}
+
+impl PublicKey {
+    #[must_use]
+    pub fn verifies(&self, statement: &impl Signable, signature: &Signature) -> bool {
+        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
+        VerifyingKey::from_bytes(&self.0)
+            .is_ok_and(|key| key.verify_strict(&statement.signed_hash().0, &signature).is_ok())
+    }
+}
+
+pub fn random_bytes<const N: usize>(rng: &mut Rng) -> [u8; N] {
+    let mut bytes = [0; N];
+    rand::Rng::fill_bytes(rng, &mut bytes);
+    bytes
+}

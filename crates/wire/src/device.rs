@@ -1,0 +1,190 @@
+//! Messages between a device and the relay that it is connected to.
+//!
+//! A connection is ordered and reliable. Each WebSocket message is a frame of these.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::epoch::{EpochReply, EpochRequest};
+use crate::identity::{AdmissionToken, Credential};
+use crate::log::{Heads, Records, Run};
+use crate::receipt::{Receipt, SavedProof, Witness};
+use crate::{GroupId, Refusal, RelaySet, Signature, Topic, UserId};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToRelay {
+    /// Answers [`ToDevice::Challenge`]. Requests may follow at once.
+    Hello(Box<Hello>),
+    /// Answered by [`ToDevice::Pong`].
+    Ping,
+    /// Answers [`ToDevice::Restart`].
+    Restarted,
+    Request(Request),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Hello {
+    pub version: u16,
+    pub credential: Credential,
+    /// Over a [`crate::identity::SessionProof`].
+    pub signature: Signature,
+    pub token: Option<AdmissionToken>,
+}
+
+/// Goes through the gateway to the owner of the topic's shard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Request {
+    /// Needs no subscription. After refusing one, a relay ignores the session's later submissions to
+    /// that topic until one has `resend` set, so that a log never skips a record of a stream.
+    Submit {
+        topic: Topic,
+        records: Records,
+        resend: bool,
+    },
+    /// Answered by [`ToDevice::Heads`]. Replaces any earlier subscription to the topic.
+    /// A board's subscribers also hear of its epochs. A device that is not a member is refused, but stays
+    /// on a waiting list and is sent its Welcome if it is added.
+    Subscribe {
+        topic: Topic,
+        interest: Interest,
+    },
+    Unsubscribe {
+        topic: Topic,
+    },
+    /// Answered by one [`ToDevice::Page`] of the records after `cursor`. The next `Fetch` is the credit for more.
+    Fetch {
+        topic: Topic,
+        cursor: Heads,
+        max_bytes: u32,
+    },
+    /// Each of the `relays` that is reachable and up to date answers with a [`ToDevice::Witness`].
+    /// The device's own relay fetches whatever they hold beyond its own logs.
+    AskWitnesses {
+        topic: Topic,
+        nonce: u64,
+        relays: RelaySet,
+    },
+    /// An encoded record of kind `Presence`, for the board's live subscribers.
+    Presence {
+        group: GroupId,
+        record: Bytes,
+    },
+    /// Answered by [`ToDevice::Directory`].
+    Lookup {
+        user: UserId,
+    },
+    Epoch {
+        group: GroupId,
+        request: EpochRequest,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Interest {
+    /// Every record as it arrives, the device's own included.
+    Live,
+    /// One [`ToDevice::Changed`], and no other until the device subscribes again.
+    Hint,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ToDevice {
+    /// The first message of a connection.
+    Challenge {
+        version: u16,
+        challenge: u128,
+    },
+    /// The last message of a connection.
+    Goodbye(Refusal),
+    /// `reachable` are the relays that this node hears from, its own included.
+    Pong {
+        reachable: RelaySet,
+    },
+    /// The session's subscriptions and unanswered requests are void, as after a reconnection.
+    /// The relay ignores requests until [`ToRelay::Restarted`].
+    Restart,
+    /// Live records follow from exactly `heads`. Records before `trimmed` are only in the snapshot.
+    Heads {
+        topic: Topic,
+        epoch: Option<u64>,
+        heads: Heads,
+        trimmed: Heads,
+    },
+    /// Live records.
+    Run {
+        topic: Topic,
+        run: Run,
+    },
+    /// The topic has new records. A live subscriber that reads too slowly is demoted to this.
+    Changed {
+        topic: Topic,
+    },
+    /// A run starts at the cursor, or at the log's trimmed base if that is later. If its `after` differs
+    /// from the cursor's hash, relays were told two stories, and the device reads that log from the start.
+    Page {
+        topic: Topic,
+        runs: Vec<Run>,
+        more: bool,
+    },
+    /// Sent once two relays have signed for some of the session's records in a batch.
+    Saved(SavedProof),
+    /// A further receipt for a batch named by an earlier `Saved`. It rides along with other traffic.
+    Receipt(Receipt),
+    Witness(Witness),
+    Presence {
+        group: GroupId,
+        record: Bytes,
+    },
+    /// The records of the user's `Keys` topic that an adder needs.
+    Directory {
+        user: UserId,
+        records: Records,
+    },
+    Epoch {
+        group: GroupId,
+        reply: EpochReply,
+    },
+    Refused {
+        topic: Topic,
+        operation: Operation,
+        refusal: Refusal,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    Submit,
+    /// Also sent unasked when a subscriber is removed from the group.
+    Subscribe,
+    Fetch,
+    AskWitnesses,
+    Presence,
+    Lookup,
+    Epoch,
+}
+
+impl Request {
+    pub fn topic(&self) -> Topic {
+        match self {
+            Request::Submit { topic, .. }
+            | Request::Subscribe { topic, .. }
+            | Request::Unsubscribe { topic }
+            | Request::Fetch { topic, .. }
+            | Request::AskWitnesses { topic, .. } => *topic,
+            Request::Presence { group, .. } | Request::Epoch { group, .. } => Topic::Board(*group),
+            Request::Lookup { user } => Topic::Keys(*user),
+        }
+    }
+
+    pub fn operation(&self) -> Operation {
+        match self {
+            Request::Submit { .. } => Operation::Submit,
+            Request::Subscribe { .. } | Request::Unsubscribe { .. } => Operation::Subscribe,
+            Request::Fetch { .. } => Operation::Fetch,
+            Request::AskWitnesses { .. } => Operation::AskWitnesses,
+            Request::Presence { .. } => Operation::Presence,
+            Request::Lookup { .. } => Operation::Lookup,
+            Request::Epoch { .. } => Operation::Epoch,
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! The five operators, their keys and their nodes.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{RELAYS, SHARDS};
+use crate::{NodeId, PublicKey, RelayId, SecretKey, Shard, Signable, Signature};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Federation {
+    /// Rises whenever a seat's key changes.
+    pub generation: u32,
+    /// The app maker's key, which signs admission tokens.
+    pub admission_key: PublicKey,
+    pub relays: [Operator; RELAYS],
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Operator {
+    pub name: String,
+    /// Every key that this seat has had, oldest first. Old ones keep old certificates valid.
+    pub keys: Vec<PublicKey>,
+    /// Rises whenever the operator changes `nodes`.
+    pub map_version: u64,
+    /// Their shard ranges cover every shard once.
+    pub nodes: Vec<NodeInfo>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeInfo {
+    pub number: u16,
+    /// `host:port` of the TLS WebSocket listener. `None` for a node that only owns shards.
+    pub device_address: Option<String>,
+    /// The WebSocket URL for browsers, which cannot pin the operator's key.
+    pub browser_url: Option<String>,
+    /// `host:port` of the QUIC listener for other nodes.
+    pub trunk_address: String,
+    /// Empty for a node that is only a gateway.
+    pub shards: Range<u16>,
+}
+
+impl Federation {
+    pub fn operator(&self, relay: RelayId) -> &Operator {
+        &self.relays[relay.index()]
+    }
+
+    pub fn node(&self, id: NodeId) -> Option<&NodeInfo> {
+        self.operator(id.relay).nodes.iter().find(|node| node.number == id.number)
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = (NodeId, &NodeInfo)> {
+        RelayId::ALL.into_iter().flat_map(move |relay| {
+            self.operator(relay).nodes.iter().map(move |node| (NodeId { relay, number: node.number }, node))
+        })
+    }
+
+    pub fn owner(&self, relay: RelayId, shard: Shard) -> NodeId {
+        let owner = self.operator(relay).nodes.iter().find(|node| node.shards.contains(&shard.0));
+        NodeId { relay, number: owner.expect("a federation's maps cover every shard").number }
+    }
+
+    /// The shards of the `index`th of `count` equal owners.
+    pub fn even_shards(index: usize, count: usize) -> Range<u16> {
+        let bound = |index: usize| (usize::from(SHARDS) * index / count) as u16;
+        bound(index)..bound(index + 1)
+    }
+}
+
+impl Operator {
+    pub fn current_key(&self) -> PublicKey {
+        *self.keys.last().expect("a seat has a key")
+    }
+}
+
+/// A statement with a relay's signature.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RelaySigned<T> {
+    pub statement: T,
+    pub relay: RelayId,
+    /// Which of the seat's keys signed.
+    pub key: u16,
+    pub signature: Signature,
+}
+
+impl<T: Signable> RelaySigned<T> {
+    /// For statements that last, such as votes and fences: any key that the seat has had will do.
+    #[must_use]
+    pub fn is_valid(&self, federation: &Federation) -> bool {
+        let key = federation.operator(self.relay).keys.get(usize::from(self.key));
+        key.is_some_and(|key| key.verifies(&self.statement, &self.signature))
+    }
+
+    /// For statements about now, such as receipts: a retired key does not count.
+    #[must_use]
+    pub fn is_current(&self, federation: &Federation) -> bool {
+        usize::from(self.key) + 1 == federation.operator(self.relay).keys.len() && self.is_valid(federation)
+    }
+}
+
+/// A relay's secret key, with its place in the federation.
+#[derive(Debug, Clone)]
+pub struct RelaySigner {
+    pub relay: RelayId,
+    pub key: u16,
+    pub secret: SecretKey,
+}
+
+impl RelaySigner {
+    /// `None` if no seat has this key.
+    pub fn find(federation: &Federation, secret: SecretKey) -> Option<RelaySigner> {
+        let public = secret.public();
+        RelayId::ALL.into_iter().find_map(|relay| {
+            let key = federation.operator(relay).keys.iter().position(|key| *key == public)?;
+            Some(RelaySigner { relay, key: key as u16, secret: secret.clone() })
+        })
+    }
+
+    pub fn sign<T: Signable>(&self, statement: T) -> RelaySigned<T> {
+        RelaySigned { signature: self.secret.sign(&statement), statement, relay: self.relay, key: self.key }
+    }
+}

@@ -1,0 +1,198 @@
+//! Names of things.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{PublicKey, byte_string};
+
+pub const RELAYS: usize = 5;
+pub const MAJORITY: usize = 3;
+pub const SHARDS: u16 = 4096;
+
+byte_string!(
+    /// The hash of a group's first epoch.
+    GroupId, 32
+);
+byte_string!(
+    /// A user's public key. Its secret half is the recovery key.
+    UserId, 32
+);
+byte_string!(
+    /// A device's public key.
+    DeviceId, 32
+);
+byte_string!(
+    /// Drawn at random each time a device opens its store, so a copied device reuses no record id.
+    StreamId, 8
+);
+byte_string!(
+    /// Names an attachment or a snapshot within its group.
+    BlobId, 16
+);
+
+impl UserId {
+    pub fn key(&self) -> PublicKey {
+        PublicKey(self.0)
+    }
+}
+
+impl DeviceId {
+    pub fn key(&self) -> PublicKey {
+        PublicKey(self.0)
+    }
+}
+
+impl GroupId {
+    pub fn shard(&self) -> Shard {
+        Shard::of(&self.0)
+    }
+}
+
+/// One of the five seats in the federation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(try_from = "u8")]
+pub struct RelayId(u8);
+
+impl RelayId {
+    pub const ALL: [RelayId; RELAYS] = [RelayId(0), RelayId(1), RelayId(2), RelayId(3), RelayId(4)];
+
+    pub fn index(self) -> usize {
+        self.0.into()
+    }
+
+    pub fn others(self) -> impl Iterator<Item = RelayId> {
+        Self::ALL.into_iter().filter(move |relay| *relay != self)
+    }
+}
+
+impl TryFrom<u8> for RelayId {
+    type Error = &'static str;
+    fn try_from(seat: u8) -> Result<RelayId, Self::Error> {
+        Self::ALL.get(usize::from(seat)).copied().ok_or("a relay's seat is 0 to 4")
+    }
+}
+
+impl From<RelayId> for u8 {
+    fn from(relay: RelayId) -> u8 {
+        relay.0
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RelaySet(u8);
+
+impl RelaySet {
+    /// Whether the relay was new to the set.
+    pub fn insert(&mut self, relay: RelayId) -> bool {
+        let is_new = !self.contains(relay);
+        self.0 |= 1 << relay.0;
+        is_new
+    }
+
+    pub fn remove(&mut self, relay: RelayId) {
+        self.0 &= !(1 << relay.0);
+    }
+
+    pub fn contains(self, relay: RelayId) -> bool {
+        self.0 & (1 << relay.0) != 0
+    }
+
+    pub fn len(self) -> usize {
+        self.iter().count()
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = RelayId> {
+        RelayId::ALL.into_iter().filter(move |relay| self.contains(*relay))
+    }
+}
+
+impl FromIterator<RelayId> for RelaySet {
+    fn from_iter<I: IntoIterator<Item = RelayId>>(relays: I) -> RelaySet {
+        RelaySet(relays.into_iter().fold(0, |bits, relay| bits | 1 << relay.0))
+    }
+}
+
+/// One process of a relay.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId {
+    pub relay: RelayId,
+    pub number: u16,
+}
+
+/// The first twelve bits of a group's or user's id, so a range of shards is a range of keys on disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Shard(pub u16);
+
+impl Shard {
+    fn of(id: &[u8; 32]) -> Shard {
+        Shard(u16::from_be_bytes([id[0], id[1]]) >> 4)
+    }
+}
+
+/// A set of records that is stored, copied and read as one. All of a group's topics share a shard.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Topic {
+    /// Edits, and the fences and snapshot notices that go with them. Writers write, members read.
+    Board(GroupId),
+    /// Requests to change membership. The committer gets them from its relay's pool.
+    Intents(GroupId),
+    /// The chunks of one attachment or snapshot. Writers write, members read.
+    Blob(GroupId, BlobId),
+    /// A user's key packages and revocations. The user's devices write, anyone looks up.
+    Keys(UserId),
+    /// Invitations. Anyone writes, the user's devices read.
+    Inbox(UserId),
+}
+
+impl Topic {
+    pub const KEY_BYTES: usize = 49;
+
+    pub fn group(&self) -> Option<GroupId> {
+        match self {
+            Topic::Board(group) | Topic::Intents(group) | Topic::Blob(group, _) => Some(*group),
+            Topic::Keys(_) | Topic::Inbox(_) => None,
+        }
+    }
+
+    pub fn shard(&self) -> Shard {
+        Shard::of(self.parts().0)
+    }
+
+    /// A fixed-size form that sorts by shard, then by group or user.
+    #[inline]
+    pub fn key(&self) -> [u8; Topic::KEY_BYTES] {
+        let (id, lane, blob) = self.parts();
+        let mut key = [0; Topic::KEY_BYTES];
+        key[..32].copy_from_slice(id);
+        key[32] = lane;
+        key[33..].copy_from_slice(blob);
+        key
+    }
+
+    pub fn from_key(key: &[u8]) -> Option<Topic> {
+        let (id, rest) = key.split_first_chunk::<32>()?;
+        let (lane, blob) = rest.split_first()?;
+        Some(match lane {
+            0 => Topic::Board(GroupId(*id)),
+            1 => Topic::Intents(GroupId(*id)),
+            2 => Topic::Blob(GroupId(*id), BlobId(*blob.first_chunk()?)),
+            3 => Topic::Keys(UserId(*id)),
+            4 => Topic::Inbox(UserId(*id)),
+            _ => return None,
+        })
+    }
+
+    #[inline]
+    fn parts(&self) -> (&[u8; 32], u8, &[u8; 16]) {
+        match self {
+            Topic::Board(group) => (&group.0, 0, &[0; 16]),
+            Topic::Intents(group) => (&group.0, 1, &[0; 16]),
+            Topic::Blob(group, blob) => (&group.0, 2, &blob.0),
+            Topic::Keys(user) => (&user.0, 3, &[0; 16]),
+            Topic::Inbox(user) => (&user.0, 4, &[0; 16]),
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Identifiers, signatures and messages that devices and relays exchange.
+//!
+//! Everything here is plain data with one encoding, [postcard]. Nothing does I/O or reads a clock.
+
+pub mod codec;
+pub mod crypto;
+pub mod device;
+pub mod epoch;
+pub mod federation;
+pub mod identity;
+pub mod ids;
+pub mod limits;
+pub mod log;
+pub mod merkle;
+pub mod peer;
+pub mod receipt;
+pub mod record;
+pub mod refusal;
+pub mod time;
+
+pub use codec::{Malformed, decode, encode};
+pub use crypto::{Hash, PublicKey, SecretKey, Signable, Signature};
+pub use federation::{Federation, RelaySigned, RelaySigner};
+pub use ids::{BlobId, DeviceId, GroupId, NodeId, RelayId, RelaySet, Shard, StreamId, Topic, UserId};
+pub use refusal::Refusal;
+pub use time::{Clock, Time};
+
+/// The cores' only source of randomness, so that a seed replays a run.
+pub type Rng = rand_chacha::ChaCha20Rng;
+
+/// Iterates in the same order in every run, which the simulator relies on.
+pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+/// See [`Map`].
+pub type Set<T> = std::collections::HashSet<T, foldhash::fast::FixedState>;

@@ -1,0 +1,20 @@
+//! Sizes that every implementation agrees on.
+
+pub const PROTOCOL_VERSION: u16 = 1;
+
+/// One encoded record. Larger edits and attachments travel as chunks of a blob.
+pub const MAX_RECORD_BYTES: usize = 64 * 1024;
+/// One frame on any link. The largest is a commit that adds a whole group at once.
+pub const MAX_FRAME_BYTES: usize = 8 * 1024 * 1024;
+/// Records under one receipt.
+pub const MAX_BATCH_RECORDS: usize = 256;
+/// One page of backfill, unless a single record is larger.
+pub const MAX_PAGE_BYTES: u32 = 256 * 1024;
+pub const MAX_PRESENCE_BYTES: usize = 4 * 1024;
+/// Certificates between a user's key and one of its devices.
+pub const MAX_CREDENTIAL_LINKS: usize = 16;
+
+/// Relays that must have synced an edit before it counts as saved.
+pub const SAVED_RELAYS: usize = 2;
+/// Relays that must have synced an edit before its author forgets it.
+pub const SETTLED_RELAYS: usize = 3;

@@ -1,0 +1,102 @@
+//! Hash-chained logs. A topic has one for each relay that took records for it from devices.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Hash, RelayId, codec};
+
+/// A relay starts a new `run` whenever it might have lost something, so it never reuses a position.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LogId {
+    pub relay: RelayId,
+    #[serde(with = "postcard::fixint::le")]
+    pub run: u64,
+}
+
+impl LogId {
+    /// The name under which a relay keeps `teller`'s version of this log, when it differs from its own.
+    pub fn as_told_by(self, teller: RelayId) -> LogId {
+        let hash = Hash::of("tessellate branch", &(self, teller));
+        LogId { relay: self.relay, run: u64::from_le_bytes(*hash.0.first_chunk().expect("32 bytes")) }
+    }
+}
+
+/// A point in a log: the number of records before it, and their chain hash.
+/// The hash does not depend on the log's name, so it identifies a prefix under any name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Head {
+    pub position: u64,
+    pub hash: Hash,
+}
+
+impl Head {
+    pub const START: Head = Head { position: 0, hash: Hash::ZERO };
+
+    /// The head after one more record.
+    #[inline]
+    #[must_use]
+    pub fn next(self, digest: &Hash) -> Head {
+        let hash = Hash::of_parts(&[b"c", &self.hash.0, &digest.0]);
+        Head { position: self.position.saturating_add(1), hash }
+    }
+}
+
+/// A point in each log of a topic. A log that is not listed is at [`Head::START`].
+pub type Heads = Vec<(LogId, Head)>;
+
+pub fn head_of(heads: &[(LogId, Head)], log: LogId) -> Head {
+    heads.iter().find(|(id, _)| *id == log).map_or(Head::START, |(_, head)| *head)
+}
+
+/// Consecutive records of one log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    pub log: LogId,
+    /// The log's head just before the first record.
+    pub after: Head,
+    pub records: Records,
+}
+
+/// Encoded records, each behind its length. One buffer, so that passing a run on costs one copy.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Records(pub Bytes);
+
+impl Records {
+    /// Appends one record to a buffer that will become a `Records`.
+    #[inline]
+    pub fn push(buffer: &mut Vec<u8>, record: &[u8]) {
+        codec::encode_into(serde_bytes::Bytes::new(record), buffer);
+    }
+
+    pub fn one(record: &[u8]) -> Records {
+        std::iter::once(record).collect()
+    }
+
+    /// Stops at the first broken length; see [`Records::is_well_formed`].
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        codec::messages::<&[u8]>(&self.0).map_while(Result::ok)
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        codec::messages::<&[u8]>(&self.0).all(|record| record.is_ok())
+    }
+
+    /// The first `count` records, and the rest.
+    pub fn split_at(&self, count: usize) -> (Records, Records) {
+        let mut rest: &[u8] = &self.0;
+        for _ in 0..count {
+            let Ok((_, unread)) = codec::decode_first::<&[u8]>(rest) else { break };
+            rest = unread;
+        }
+        let cut = self.0.len() - rest.len();
+        (Records(self.0.slice(..cut)), Records(self.0.slice(cut..)))
+    }
+}
+
+impl<T: AsRef<[u8]>> FromIterator<T> for Records {
+    fn from_iter<I: IntoIterator<Item = T>>(records: I) -> Records {
+        let mut buffer = Vec::new();
+        records.into_iter().for_each(|record| Records::push(&mut buffer, record.as_ref()));
+        Records(buffer.into())
+    }
+}

@@ -1,0 +1,106 @@
+//! The unit that relays store and copy.
+
+use serde::{Deserialize, Serialize};
+
+use crate::log::Heads;
+use crate::receipt::SavedProof;
+use crate::{BlobId, DeviceId, GroupId, Hash, Malformed, RelaySigned, SecretKey, Signable, Signature};
+use crate::{StreamId, Topic, codec};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record<'a> {
+    Authored(#[serde(borrow)] Authored<'a>),
+    /// Written by a relay into its own log of a board.
+    Fence(RelaySigned<Fence>),
+    /// A removed writer's evidence that edits of its own were saved while it could still write.
+    Proof(SavedProof),
+}
+
+/// A record that a device signed. Relays read the header and leave the signature to other devices.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Authored<'a> {
+    pub header: Header,
+    #[serde(with = "serde_bytes", borrow)]
+    pub body: &'a [u8],
+    pub signature: Signature,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub kind: Kind,
+    /// The epoch that the author knew, and whose key seals the body. Zero outside groups.
+    pub epoch: u64,
+    pub author: DeviceId,
+    pub stream: StreamId,
+    /// For edits, counts from zero without gaps within one (topic, author, stream). For chunks, the index.
+    pub sequence: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// Board: a sealed Yjs update.
+    Edit,
+    /// Board: an encoded [`SnapshotNotice`].
+    Snapshot,
+    /// Blob: one sealed chunk.
+    Chunk,
+    /// Intents: an encoded intent.
+    Intent,
+    /// Keys and Inbox: an encoded mailbox item.
+    Mail,
+    /// Never stored: a sealed cursor or selection.
+    Presence,
+}
+
+/// What a relay held of a board when it learned of an epoch that takes a device's right to write.
+/// That device's records count if they lie under the fences of two relays.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    pub group: GroupId,
+    pub epoch: u64,
+    pub heads: Heads,
+}
+
+impl Signable for Fence {
+    const PURPOSE: &'static str = "tessellate fence";
+}
+
+/// Says that a blob holds everything in a board's logs up to `covers`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotNotice {
+    pub blob: BlobId,
+    pub covers: Heads,
+}
+
+#[derive(Serialize)]
+struct Authorship<'a>(&'a Topic, &'a Header, &'a serde_bytes::Bytes);
+
+impl Signable for Authorship<'_> {
+    const PURPOSE: &'static str = "tessellate record";
+}
+
+impl<'a> Record<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Result<Record<'a>, Malformed> {
+        codec::decode(bytes)
+    }
+
+    /// Signs and encodes a record.
+    pub fn author(topic: &Topic, header: Header, body: &[u8], key: &SecretKey) -> Vec<u8> {
+        let signature = key.sign(&Authorship(topic, &header, serde_bytes::Bytes::new(body)));
+        codec::encode(&Record::Authored(Authored { header, body, signature }))
+    }
+
+    /// What receipts and log chains name a record by.
+    #[inline]
+    pub fn digest(topic: &Topic, bytes: &[u8]) -> Hash {
+        Hash::of_parts(&[b"r", &topic.key(), bytes])
+    }
+}
+
+impl Authored<'_> {
+    #[must_use]
+    pub fn is_signed_for(&self, topic: &Topic) -> bool {
+        let authorship = Authorship(topic, &self.header, serde_bytes::Bytes::new(self.body));
+        self.header.author.key().verifies(&authorship, &self.signature)
+    }
+}
