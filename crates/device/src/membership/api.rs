@@ -1,0 +1,156 @@
+//! What an app asks of membership, and what it hears back.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::crypto::Seed;
+use tessellate_wire::{DeviceId, GroupId, Hash, UserId};
+
+use super::{Role, text};
+
+#[derive(Debug, Clone)]
+pub struct Settings {
+    /// One-time key packages published at once, besides the last-resort one.
+    pub key_packages: usize,
+    /// How old the device's keys in a group may grow. `None` rotates them only on request.
+    pub rotate_after: Option<Duration>,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings { key_packages: 8, rotate_after: Some(Duration::from_secs(7 * 24 * 3600)) }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    /// Adds every device of each user.
+    Add { users: Vec<UserId>, role: Role },
+    Remove { user: UserId },
+    SetRole { user: UserId, role: Role },
+    SetTitle { title: String },
+    /// Replaces this device's keys in the group.
+    Rotate,
+    RevokeInvite { invite: DeviceId },
+    Leave,
+    Delete,
+}
+
+/// Names a change until its [`Event::Outcome`], across restarts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ChangeId(pub u64);
+
+/// Lets whoever holds it join one group.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct InviteLink {
+    pub group: GroupId,
+    pub(super) secret: Seed,
+}
+
+text::secret_text!(InviteLink, "invite");
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Event {
+    /// Each change ends with one of these. `group` is `None` for a change to the user's devices.
+    Outcome { change: ChangeId, group: Option<GroupId>, result: Result<Committed, Refused> },
+    /// The device is a member, and relays will take its records. Also sent once a created group is confirmed.
+    Joined { group: GroupId },
+    /// `revokes` says that some device lost the right to write in this epoch.
+    Epoch { group: GroupId, epoch: u64, revokes: bool },
+    /// Keys of earlier epochs have arrived, so records that could not be opened may open now.
+    History { group: GroupId },
+    /// The device was removed or left, or the group was deleted, in this epoch.
+    Removed { group: GroupId, epoch: u64 },
+    /// Relays certified two values for this epoch. The device does nothing more in the group.
+    Forked { group: GroupId, epoch: u64 },
+    /// The user's list of devices has changed.
+    Devices,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// The epoch by which the change was complete. Zero for a change to the user's devices.
+    pub epoch: u64,
+    /// Users that an add left out, and why. One who lacks a usable key package is added on publishing one.
+    pub left_out: Vec<(UserId, String)>,
+}
+
+/// Why a change did not happen.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(pub String);
+
+/// A request that the device turns down at once.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("this device is not a member of the group")]
+    NotMember,
+    #[error("relays certified two histories of this group, so the device has stopped using it")]
+    Forked,
+    #[error("the user has no such device")]
+    UnknownDevice,
+    #[error("too many devices were linked one from another; use an older device or the recovery key")]
+    TooManyLinks,
+    #[error("{0}")]
+    Invalid(String),
+    #[error("the device's store is damaged: {0}")]
+    Damaged(String),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Status {
+    /// Created here and not yet certified. The board can be edited, and its records must wait.
+    Creating,
+    /// Invited, and waiting for a Welcome.
+    Joining,
+    Member,
+    Removed,
+    Deleted,
+    Forked,
+}
+
+/// A group as of the newest epoch that this device has entered.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupInfo {
+    pub group: GroupId,
+    pub status: Status,
+    pub epoch: u64,
+    /// Equal on two devices exactly when they agree on every epoch so far.
+    pub fingerprint: Hash,
+    pub title: String,
+    /// This user's role. `None` unless it is a member.
+    pub role: Option<Role>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberInfo {
+    pub user: UserId,
+    pub role: Role,
+    pub devices: Vec<DeviceId>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InviteInfo {
+    pub invite: DeviceId,
+    pub role: Role,
+    pub expires_unix_s: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceInfo {
+    pub device: DeviceId,
+    pub is_this_device: bool,
+    pub is_revoked: bool,
+}
+
+/// Whether a device could write in some epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Authority {
+    /// It could, and has not lost the right since.
+    Holds,
+    /// It could, and lost the right in this later epoch.
+    LostIn(u64),
+    Never,
+    /// This device has not entered that epoch yet.
+    Unknown,
+}

@@ -1,0 +1,46 @@
+//! What membership needs from the device around it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tessellate_wire::device::Request;
+use tessellate_wire::{Clock, Federation, GroupId, Hash, RelayId, Rng, StreamId, Topic};
+
+/// No method calls back into [`super::Membership`].
+pub trait Host {
+    fn clock(&self) -> Clock;
+    fn rng(&mut self) -> &mut Rng;
+    fn federation(&self) -> &Arc<Federation>;
+    fn stream(&self) -> StreamId;
+
+    /// Membership's keys begin with an upper-case ASCII letter. A write is readable at once.
+    /// A crash keeps a prefix of the turns, each whole or not at all.
+    fn get(&self, key: &[u8]) -> Option<Bytes>;
+    /// Every row whose key starts with `prefix`, in key order.
+    fn scan(&self, prefix: &[u8]) -> Vec<(Bytes, Bytes)>;
+    fn put(&mut self, key: &[u8], value: Bytes);
+    fn delete(&mut self, key: &[u8]);
+
+    /// `None` while the device has no session.
+    fn relay(&self) -> Option<RelayId>;
+    /// The relay is not helping: try another.
+    fn change_relay(&mut self);
+    /// Dropped if there is no session.
+    fn send(&mut self, request: Request);
+    /// Leaves once every row written so far is durable. Dropped if the session has ended by then.
+    fn send_when_durable(&mut self, request: Request);
+
+    /// Puts a signed record in the durable outbox. It leaves verbatim, once every row written so far is
+    /// durable. [`super::Membership::handle_posted`] reports the result under the record's digest.
+    fn post(&mut self, topic: Topic, record: Bytes);
+    /// Takes a posted record out of the outbox, if it is still there.
+    fn withdraw(&mut self, topic: Topic, digest: Hash);
+
+    /// Keeps reading a `Keys` or `Inbox` topic, from a stored cursor, until the device closes.
+    /// Records go to [`super::Membership::handle_mail`].
+    fn follow(&mut self, topic: Topic);
+    /// Keeps a subscription to the board until `unwatch`, across sessions: live if it is open, else for
+    /// hints. A refusal does not end it. Calling this again subscribes again.
+    fn watch(&mut self, group: GroupId);
+    fn unwatch(&mut self, group: GroupId);
+}
