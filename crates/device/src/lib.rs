@@ -1,1 +1,3 @@
 //! The device's protocol core, free of I/O.
+
+pub mod membership;

@@ -11,6 +11,7 @@ pub mod identity;
 pub mod ids;
 pub mod limits;
 pub mod log;
+pub mod mail;
 pub mod merkle;
 pub mod peer;
 pub mod receipt;

@@ -9,11 +9,18 @@ mod text;
 pub use api::*;
 pub use host::Host;
 pub use identity::{Enrolment, Identity, LinkCode, RecoveryKey};
-pub use tessellate_group::{ContentKey, Role};
 use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::log::Records;
 use tessellate_wire::{DeviceId, GroupId, Hash, Refusal, Time, Topic, UserId};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+pub enum Role {
+    Viewer,
+    Editor,
+    Admin,
+}
+pub struct ContentKey;
 
 pub struct Membership {
     identity: Identity,
@@ -36,11 +43,22 @@ impl Membership {
     pub fn create_group(&mut self, host: &mut impl Host, title: &str) -> Result<(GroupId, ChangeId), Error> {
         Err(Error::NotMember)
     }
-    pub fn change(&mut self, host: &mut impl Host, group: GroupId, change: Change) -> Result<ChangeId, Error> {
+    pub fn change(
+        &mut self,
+        host: &mut impl Host,
+        group: GroupId,
+        change: Change,
+    ) -> Result<ChangeId, Error> {
         Err(Error::NotMember)
     }
     /// The link works once the change has committed.
-    pub fn create_invite(&mut self, host: &mut impl Host, group: GroupId, role: Role, expires_unix_s: u64) -> Result<(InviteLink, ChangeId), Error> {
+    pub fn create_invite(
+        &mut self,
+        host: &mut impl Host,
+        group: GroupId,
+        role: Role,
+        expires_unix_s: u64,
+    ) -> Result<(InviteLink, ChangeId), Error> {
         Err(Error::NotMember)
     }
     pub fn accept_invite(&mut self, host: &mut impl Host, link: &InviteLink) -> Result<ChangeId, Error> {
@@ -79,7 +97,13 @@ impl Membership {
     pub fn content_key(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) -> Option<ContentKey> {
         None
     }
-    pub fn authority(&mut self, host: &mut impl Host, group: GroupId, author: DeviceId, epoch: u64) -> Authority {
+    pub fn authority(
+        &mut self,
+        host: &mut impl Host,
+        group: GroupId,
+        author: DeviceId,
+        epoch: u64,
+    ) -> Authority {
         Authority::Unknown
     }
     /// Whether the device has entered the newest epoch that it has heard of. Seal nothing until it has.
@@ -106,9 +130,23 @@ impl Membership {
     /// An encoded record of a followed topic, unchecked. Repeats are fine.
     pub fn handle_mail(&mut self, host: &mut impl Host, topic: Topic, record: &[u8]) {}
     /// A posted record is saved, or was refused and dropped. The host retries refusals that pass with time.
-    pub fn handle_posted(&mut self, host: &mut impl Host, topic: Topic, digest: Hash, result: Result<(), Refusal>) {}
+    pub fn handle_posted(
+        &mut self,
+        host: &mut impl Host,
+        topic: Topic,
+        digest: Hash,
+        result: Result<(), Refusal>,
+    ) {
+    }
     /// Every refusal of an `Epoch`, a `Lookup`, or a `Subscribe` to a board.
-    pub fn handle_refused(&mut self, host: &mut impl Host, topic: Topic, operation: Operation, refusal: Refusal) {}
+    pub fn handle_refused(
+        &mut self,
+        host: &mut impl Host,
+        topic: Topic,
+        operation: Operation,
+        refusal: Refusal,
+    ) {
+    }
     /// The device's own relay holds this epoch and no newer, by its `Heads` or a refusal.
     pub fn handle_relay_epoch(&mut self, host: &mut impl Host, group: GroupId, epoch: Option<u64>) {}
     /// A witness, a stale receipt or a record says that at least this epoch exists. Cheap if it is not news.
