@@ -1,0 +1,97 @@
+//! A board on `yrs`.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use yrs::updates::decoder::Decode;
+use yrs::{ClientID, Doc, ID, Options, ReadTxn, StateVector, Transact, TransactionMut, Update};
+
+use super::{BadUpdate, Document};
+
+#[derive(Debug, Clone)]
+pub struct YrsDocument {
+    doc: Doc,
+}
+
+impl YrsDocument {
+    /// `client_id` must be fresh and random each time a board is opened. Its low 53 bits are used.
+    pub fn new(client_id: u64) -> YrsDocument {
+        let client_id = ClientID::new(client_id & ((1 << 53) - 1));
+        YrsDocument { doc: Doc::with_options(Options::with_guid_and_client_id("board".into(), client_id)) }
+    }
+
+    /// For reading. It is replaced when the board is [rebuilt](crate::Event::Rebuilt).
+    pub fn doc(&self) -> &Doc {
+        &self.doc
+    }
+
+    /// Runs one local transaction. Its update, if it changed anything, goes to
+    /// [`Device::submit_edit`](crate::Device::submit_edit).
+    pub fn edit<T>(&self, change: impl FnOnce(&mut TransactionMut) -> T) -> (T, Option<Vec<u8>>) {
+        let mut transaction = self.doc.transact_mut();
+        let result = change(&mut transaction);
+        let has_changed = !transaction.insert_set().is_empty() || !transaction.delete_set().is_empty();
+        (result, has_changed.then(|| transaction.encode_update_v1()))
+    }
+}
+
+impl Document for YrsDocument {
+    fn apply(&mut self, update: &[u8]) -> Result<(), BadUpdate> {
+        let update = decode(update)?;
+        guarded(|| self.doc.transact_mut().apply_update(update))
+    }
+
+    fn is_missing_dependencies(&self) -> bool {
+        self.doc.transact().has_missing_updates()
+    }
+
+    fn supplies_missing(&self, update: &[u8]) -> bool {
+        let Ok(inserted) = decode(update).map(|update| update.insertions(true)) else { return false };
+        let transaction = self.doc.transact();
+        let (store, held) = (transaction.store(), transaction.state_vector());
+        let mut awaited = store.pending_update().into_iter().flat_map(|pending| pending.missing.iter());
+        awaited.any(|(client, _)| inserted.contains(&ID::new(*client, held.get(client))))
+            || store.pending_ds().is_some_and(|deleted| !deleted.intersect(&inserted).is_empty())
+    }
+
+    fn encode_state(&self) -> Vec<u8> {
+        self.doc.transact().encode_diff_v1(&StateVector::default())
+    }
+
+    fn is_rebuilt_by(&self, update: &[u8]) -> bool {
+        let mut scratch = YrsDocument::new(0);
+        scratch.apply(update).is_ok()
+            && !scratch.is_missing_dependencies()
+            && scratch.doc.transact().snapshot() == self.doc.transact().snapshot()
+    }
+
+    fn reset(&mut self, client_id: u32) {
+        *self = YrsDocument::new(client_id.into());
+    }
+
+    fn merge_updates(updates: &[&[u8]]) -> Result<Vec<u8>, BadUpdate> {
+        // The library sorts all its inputs at every step, so a long list is merged as a tree.
+        const FAN_IN: usize = 8;
+        let mut level = updates.iter().map(|update| decode(update)).collect::<Result<Vec<_>, _>>()?;
+        guarded(|| {
+            while level.len() > FAN_IN {
+                let mut below = std::mem::take(&mut level).into_iter().peekable();
+                while below.peek().is_some() {
+                    level.push(Update::merge_updates(below.by_ref().take(FAN_IN)));
+                }
+            }
+            Ok::<_, BadUpdate>(yrs::updates::encoder::Encode::encode_v1(&Update::merge_updates(level)))
+        })
+    }
+}
+
+fn decode(update: &[u8]) -> Result<Update, BadUpdate> {
+    guarded(|| Update::decode_v1(update))
+}
+
+/// `yrs` can panic on corrupt input, which any member could send.
+fn guarded<T, E: ToString>(work: impl FnOnce() -> Result<T, E>) -> Result<T, BadUpdate> {
+    match catch_unwind(AssertUnwindSafe(work)) {
+        Ok(result) => result.map_err(|error| BadUpdate(error.to_string())),
+        Err(_) => Err(BadUpdate("it broke the decoder".into())),
+    }
+}

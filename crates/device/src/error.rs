@@ -1,0 +1,23 @@
+//! Why a call on a device failed.
+
+use crate::{StoreError, membership};
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("this device is not a member of the group")]
+    NotMember,
+    #[error("this device may read the board but not write to it")]
+    ReadOnly,
+    #[error("{what} is larger than the limit of {limit} bytes")]
+    TooLarge { what: &'static str, limit: usize },
+    #[error("the store already holds a device")]
+    AlreadySetUp,
+    #[error("the store holds no device")]
+    NotSetUp,
+    #[error("the store has format {found}, and this release reads format {supported}")]
+    StoreVersion { found: u32, supported: u32 },
+    #[error(transparent)]
+    Membership(#[from] membership::Error),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}

@@ -1,0 +1,167 @@
+//! What a device asks of its driver, and what it tells the app.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::{BlobId, DeviceId, GroupId, NodeId, Refusal, RelaySet, StreamId};
+
+use crate::{StoreError, membership};
+
+/// Never reused while the device runs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+/// Work for the driver, to be done in order.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Output {
+    /// Dial the node. The relay speaks first, so only frames and failure are reported back.
+    /// Several attempts may run at once.
+    Connect { connection: ConnectionId, node: NodeId },
+    /// One WebSocket message.
+    Send { connection: ConnectionId, frame: Vec<u8> },
+    /// Drop the connection or the attempt.
+    Close { connection: ConnectionId },
+    /// Make every batch written so far durable, then call
+    /// [`Device::handle_synced`](crate::Device::handle_synced). At most one is outstanding.
+    Sync,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Event {
+    Connectivity(Connectivity),
+    Membership(membership::Event),
+    /// The relay ended the connection and said why. The device tries again by itself.
+    Dismissed {
+        node: NodeId,
+        refusal: Refusal,
+    },
+    /// Own edits left the device, sealed in `epoch`. Repeated for each retry.
+    Sent {
+        group: GroupId,
+        edits: Edits,
+        epoch: u64,
+    },
+    /// Own edits reached a new state.
+    Edits {
+        group: GroupId,
+        edits: Edits,
+        state: EditState,
+    },
+    /// Edits from elsewhere, sealed in `epoch`, are now in the document. Each is reported once, unless
+    /// the board is rebuilt or the device restarts before it has stored them.
+    Merged {
+        group: GroupId,
+        edits: Edits,
+        epoch: u64,
+        update: Bytes,
+    },
+    /// The document took in a snapshot, which holds each of these streams from its start.
+    SnapshotMerged {
+        group: GroupId,
+        streams: Vec<Edits>,
+    },
+    /// The document was emptied to shed edits that do not count, and is being read afresh.
+    Rebuilt {
+        group: GroupId,
+    },
+    /// The document holds all that a majority of relays held when the board was opened, or at the
+    /// last [`Device::sync_board`](crate::Device::sync_board) or reconnection.
+    Synced {
+        group: GroupId,
+    },
+    /// A board that is not open has new records.
+    Changed {
+        group: GroupId,
+    },
+    /// The relay turned a write away for now. It stays on the device, which tries again.
+    Throttled {
+        group: GroupId,
+        refusal: Refusal,
+    },
+    Presence {
+        group: GroupId,
+        device: DeviceId,
+        state: Bytes,
+    },
+    /// Every chunk of an attachment that this device added is saved.
+    AttachmentSaved {
+        group: GroupId,
+        blob: BlobId,
+    },
+    /// [`Device::attachment`](crate::Device::attachment) now returns it.
+    AttachmentReady {
+        group: GroupId,
+        blob: BlobId,
+    },
+    /// The device has stopped for good. Opening the store again resumes from what was durable.
+    Failed(StoreError),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Connectivity {
+    Offline,
+    /// `reachable` are the relays that the node hears from, its own included.
+    Online {
+        node: NodeId,
+        reachable: RelaySet,
+    },
+    /// No relay that the device can reach has a majority. Edits go on, in an epoch that may be old.
+    CutOff {
+        node: NodeId,
+        reachable: RelaySet,
+    },
+}
+
+/// Names one edit of a board.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct EditId {
+    pub author: DeviceId,
+    pub stream: StreamId,
+    pub sequence: u64,
+}
+
+/// Consecutive edits of one stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edits {
+    pub first: EditId,
+    pub count: u64,
+}
+
+impl Edits {
+    pub fn sequences(&self) -> Range<u64> {
+        self.first.sequence..self.first.sequence.saturating_add(self.count)
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = EditId> + use<> {
+        let first = self.first;
+        self.sequences().map(move |sequence| EditId { sequence, ..first })
+    }
+
+    pub fn contains(&self, edit: EditId) -> bool {
+        (edit.author, edit.stream) == (self.first.author, self.first.stream)
+            && self.sequences().contains(&edit.sequence)
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum EditState {
+    /// On this device's disk. Skipped if the edit is saved first.
+    Local,
+    /// Synced by two relays, whose receipts the device has checked.
+    Saved,
+    /// The device lost the right to write before it saw receipts. An edit that raced the change may
+    /// count all the same. See [`Device::refused_edits`](crate::Device::refused_edits).
+    Refused,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct BoardStatus {
+    pub is_open: bool,
+    /// See [`Event::Synced`].
+    pub is_synced: bool,
+    /// Own edits that are not saved yet.
+    pub unsaved: usize,
+    /// Own edits that are in the outbox, saved or not. An edit leaves it on a third receipt.
+    pub unsettled: usize,
+}

@@ -1,0 +1,47 @@
+//! Where a device keeps its keys, boards and outbox.
+
+use std::collections::BTreeMap;
+
+/// An ordered key-value store. Reads see every batch written, durable or not.
+/// After a crash it holds a whole number of batches, oldest first, including all that were reported synced.
+pub trait Store {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError>;
+
+    /// The pairs whose keys start with `prefix`, in key order.
+    fn scan(&self, prefix: &[u8]) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StoreError>;
+
+    /// Applies the batch atomically. It need not wait for the disk; see [`Output::Sync`](crate::Output::Sync).
+    fn write(&mut self, batch: Batch) -> Result<(), StoreError>;
+}
+
+/// New values by key. `None` deletes.
+pub type Batch = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("the device's store failed: {0}")]
+pub struct StoreError(pub String);
+
+/// A store that lives as long as the process. A clone is an image of the disk at that moment.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct MemoryStore(pub BTreeMap<Vec<u8>, Vec<u8>>);
+
+impl Store for MemoryStore {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn scan(&self, prefix: &[u8]) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StoreError> {
+        let rows = self.0.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix));
+        Ok(rows.map(|(key, value)| (key.clone(), value.clone())).collect())
+    }
+
+    fn write(&mut self, batch: Batch) -> Result<(), StoreError> {
+        for (key, value) in batch {
+            match value {
+                Some(value) => self.0.insert(key, value),
+                None => self.0.remove(&key),
+            };
+        }
+        Ok(())
+    }
+}
