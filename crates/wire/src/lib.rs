@@ -2,6 +2,7 @@
 //!
 //! Everything here is plain data with one encoding, [postcard]. Nothing does I/O or reads a clock.
 
+pub mod charter;
 pub mod codec;
 pub mod crypto;
 pub mod device;
@@ -19,6 +20,7 @@ pub mod record;
 pub mod refusal;
 pub mod time;
 
+pub use charter::Charter;
 pub use codec::{Malformed, decode, encode};
 pub use crypto::{Hash, PublicKey, SecretKey, Signable, Signature};
 pub use federation::{Federation, RelaySigned, RelaySigner};

@@ -1,0 +1,149 @@
+//! Makes the keys and files of a new cluster.
+
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use tessellate_relay::Limits;
+use tessellate_trust::FederationFile;
+use tessellate_wire::crypto::Seed;
+use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_wire::identity::{AdmissionToken, Grant};
+use tessellate_wire::ids::{RELAYS, SHARDS};
+use tessellate_wire::{Charter, Federation, Hash, SecretKey};
+
+use super::{Cluster, MAKER_KEYS, node_name};
+use crate::NodeFile;
+use crate::config::{Browsers, Listen};
+use crate::files::{self, KeyFile};
+
+/// The operators' names, in the order of their seats.
+pub const REGIONS: [&str; RELAYS] = ["washington", "frankfurt", "tokyo", "sao-paulo", "sydney"];
+/// Devices (TCP) and trunks (UDP) share a node's first port. Admin and browsers take the next two.
+pub const PORTS_PER_NODE: u16 = 3;
+
+/// Below the range that the kernel gives to outgoing connections, so a stopped node's ports stay free.
+const LOCAL_PORTS: std::ops::Range<u16> = 10_000..32_000;
+
+#[derive(Debug, Clone)]
+pub struct Layout {
+    /// Each relay's nodes. They own equal shares of the shards.
+    pub relays: [Vec<Place>; RELAYS],
+    pub limits: Limits,
+    /// Every key follows from this, so several machines can lay out the same cluster.
+    pub seed: [u8; 32],
+}
+
+/// Where a node runs. On `127.0.0.1` it listens only there, and serves browsers too.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Place {
+    pub host: String,
+    /// The first of [`PORTS_PER_NODE`].
+    pub port: u16,
+}
+
+impl Layout {
+    pub fn new(relays: [Vec<Place>; RELAYS]) -> Layout {
+        Layout { relays, limits: Limits::default(), seed: files::random() }
+    }
+
+    /// On free loopback ports.
+    pub fn local(nodes_per_relay: usize) -> anyhow::Result<Layout> {
+        ensure!((1..=usize::from(SHARDS)).contains(&nodes_per_relay), "a relay has 1 to {SHARDS} nodes");
+        let mut places = free_places(RELAYS * nodes_per_relay)?.into_iter();
+        Ok(Layout::new(std::array::from_fn(|_| places.by_ref().take(nodes_per_relay).collect())))
+    }
+
+    pub fn create(&self, dir: &Path) -> anyhow::Result<Cluster> {
+        let path = dir.join(files::FEDERATION);
+        ensure!(!path.exists(), "{} already holds a cluster", dir.display());
+        let maker = self.key("maker");
+        let charter = self.charter(&maker);
+        charter.check_shape()?;
+        for (id, _) in charter.federation.nodes() {
+            let dir = dir.join("nodes").join(node_name(&charter.federation, id));
+            let place = &self.relays[id.relay.index()][usize::from(id.number)];
+            let config = NodeFile { limits: self.limits.clone(), ..place.config(id.number) };
+            config.save(&dir.join(files::NODE_CONFIG))?;
+            KeyFile::new(self.key(REGIONS[id.relay.index()])).save(&dir.join(&config.keys))?;
+            std::fs::create_dir_all(dir.join(&config.disk.data))?;
+            files::replace(&dir.join(files::FIRST_BOOT), b"")?;
+        }
+        let token = AdmissionToken::issue(&maker, Grant { user: None, expires_unix_s: None });
+        KeyFile::new(maker).save(&dir.join(MAKER_KEYS))?;
+        // Written last, so that a folder with this file is complete.
+        files::replace(&path, FederationFile { charter, token: Some(token) }.to_toml().as_bytes())?;
+        Cluster::open(dir)
+    }
+
+    fn charter(&self, maker: &SecretKey) -> Charter {
+        let keys = REGIONS.map(|name| self.key(name));
+        let relays: [Operator; RELAYS] = std::array::from_fn(|seat| {
+            let places = &self.relays[seat];
+            let nodes = places.iter().enumerate().map(|(index, place)| NodeInfo {
+                shards: Federation::even_shards(index, places.len()),
+                ..place.gateway(index as u16)
+            });
+            let (name, keys) = (REGIONS[seat].into(), vec![keys[seat].public()]);
+            Operator { name, keys, map_version: 1, nodes: nodes.collect() }
+        });
+        Charter {
+            map_signatures: std::array::from_fn(|seat| keys[seat].sign(&relays[seat].map())),
+            federation: Federation { generation: 0, admission_key: maker.public(), relays },
+            amendments: Vec::new(),
+        }
+    }
+
+    fn key(&self, name: &str) -> SecretKey {
+        Seed(Hash::of("tessellate cluster key", &(self.seed, name)).0).into()
+    }
+}
+
+impl Place {
+    /// The map entry of a node here that owns no shard.
+    pub fn gateway(&self, number: u16) -> NodeInfo {
+        let address = format!("{}:{}", self.host, self.port);
+        NodeInfo {
+            number,
+            device_address: Some(address.clone()),
+            browser_url: self.browsers().map(|browsers| format!("ws://{}/", browsers.listen)),
+            trunk_address: address,
+            shards: 0..0,
+        }
+    }
+
+    /// The `node.toml` of a node here, for `nodes/NAME/` in a cluster's folder.
+    pub fn config(&self, number: u16) -> NodeFile {
+        let ip = if self.is_local() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+        let address = SocketAddr::from((ip, self.port));
+        let listen = Listen { devices: Some(address), trunks: address, admin: loopback(self.port + 1) };
+        let federation = Path::new("../..").join(files::FEDERATION);
+        NodeFile { browsers: self.browsers(), ..NodeFile::new(number, federation, listen) }
+    }
+
+    fn browsers(&self) -> Option<Browsers> {
+        self.is_local().then(|| Browsers { listen: loopback(self.port + 2), tls: None })
+    }
+
+    fn is_local(&self) -> bool {
+        self.host.parse() == Ok(Ipv4Addr::LOCALHOST)
+    }
+}
+
+/// Loopback places whose ports are free now. The search starts at random, so that clusters laid out
+/// at the same moment seldom meet.
+pub fn free_places(count: usize) -> anyhow::Result<Vec<Place>> {
+    let firsts = LOCAL_PORTS.step_by(PORTS_PER_NODE.into());
+    let start = usize::from(u16::from_le_bytes(files::random())) % firsts.len();
+    let is_free = |first: &u16| {
+        UdpSocket::bind(loopback(*first)).is_ok()
+            && (*first..first + PORTS_PER_NODE).all(|port| TcpListener::bind(loopback(port)).is_ok())
+    };
+    let free = firsts.clone().cycle().skip(start).take(firsts.len()).filter(is_free).take(count);
+    let places: Vec<Place> = free.map(|port| Place { host: Ipv4Addr::LOCALHOST.to_string(), port }).collect();
+    (places.len() == count).then_some(places).context("there are too few free ports on loopback")
+}
+
+fn loopback(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}

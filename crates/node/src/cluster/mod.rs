@@ -1,0 +1,73 @@
+//! A whole federation in one folder, for trying things out and for tests.
+//!
+//! The folder holds `federation.toml`, the app maker's keys, and `nodes/NAME/` for each node.
+
+mod layout;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use tessellate_trust::FederationFile;
+use tessellate_wire::{Federation, NodeId};
+
+use crate::{NodeFile, Report, files};
+pub use layout::{Layout, PORTS_PER_NODE, Place, REGIONS, free_places};
+
+pub const MAKER_KEYS: &str = "maker.keys";
+
+#[derive(Debug, Clone)]
+pub struct Cluster {
+    pub dir: PathBuf,
+    pub federation: FederationFile,
+    pub nodes: Vec<ClusterNode>,
+}
+
+#[derive(Debug, Clone)]
+pub struct ClusterNode {
+    pub id: NodeId,
+    pub name: String,
+    pub dir: PathBuf,
+    /// After changing this, call [`ClusterNode::save`].
+    pub config: NodeFile,
+}
+
+impl Cluster {
+    /// Reads a folder that [`Layout::create`] wrote.
+    pub fn open(dir: &Path) -> anyhow::Result<Cluster> {
+        let federation = FederationFile::load_signed(&dir.join(files::FEDERATION))?;
+        let nodes = federation.charter.federation.nodes().map(|(id, _)| {
+            let name = node_name(&federation.charter.federation, id);
+            let dir = dir.join("nodes").join(&name);
+            let config = NodeFile::load(&dir.join(files::NODE_CONFIG));
+            Ok(ClusterNode { id, config: config.with_context(|| format!("cannot open {name}"))?, name, dir })
+        });
+        Ok(Cluster { dir: dir.to_owned(), nodes: nodes.collect::<anyhow::Result<_>>()?, federation })
+    }
+
+    pub fn federation_path(&self) -> PathBuf {
+        self.dir.join(files::FEDERATION)
+    }
+}
+
+impl ClusterNode {
+    pub fn config_path(&self) -> PathBuf {
+        self.dir.join(files::NODE_CONFIG)
+    }
+
+    pub fn data_dir(&self) -> PathBuf {
+        self.dir.join(&self.config.disk.data)
+    }
+
+    pub fn save(&self) -> anyhow::Result<()> {
+        self.config.save(&self.config_path())
+    }
+
+    pub fn report(&self) -> anyhow::Result<Report> {
+        Report::fetch(self.config.listen.admin)
+    }
+}
+
+/// As in `tokyo-0`.
+pub fn node_name(federation: &Federation, id: NodeId) -> String {
+    format!("{}-{}", federation.operator(id.relay).name, id.number)
+}

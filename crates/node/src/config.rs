@@ -1,0 +1,162 @@
+//! `node.toml`, and the files around it.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Deserializer, Serialize};
+use tessellate_relay::Limits;
+use tessellate_trust::{FileError, toml_file};
+
+const VERSION: u32 = 1;
+
+/// Relative paths start at the folder of `node.toml`.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeFile {
+    pub version: u32,
+    /// The node's number in its operator's map.
+    pub number: u16,
+    pub federation: PathBuf,
+    /// The operator's secret keys. The node uses the one that the federation names as current.
+    pub keys: PathBuf,
+    pub listen: Listen,
+    pub browsers: Option<Browsers>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub disk: Disk,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub tuning: Tuning,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub limits: Limits,
+    /// Where to dial some nodes, by name, in place of their addresses in the federation.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub routes: BTreeMap<String, SocketAddr>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Listen {
+    /// TCP. A node that only owns shards needs none.
+    pub devices: Option<SocketAddr>,
+    /// UDP. The node also dials from here.
+    pub trunks: SocketAddr,
+    /// Status, readiness and metrics, over plain HTTP.
+    #[serde(deserialize_with = "loopback_only")]
+    pub admin: SocketAddr,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "UncheckedBrowsers")]
+pub struct Browsers {
+    pub listen: SocketAddr,
+    /// May be left out on a loopback address.
+    pub tls: Option<CertificateFiles>,
+}
+
+/// PEM files, read again whenever they change.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFiles {
+    pub chain: PathBuf,
+    pub key: PathBuf,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Disk {
+    pub data: PathBuf,
+    /// Memory-backed, so that it outlives the process and not the machine.
+    pub memory: PathBuf,
+    /// With less free space than this the node takes no records, and keeps the rest for consensus.
+    pub reserve_mib: u64,
+    /// For drills: a file that the node watches for [`DiskFaults`].
+    pub faults_file: Option<PathBuf>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DiskFaults {
+    pub sync_delay_ms: u64,
+    /// Acts as if free space had fallen below the reserve.
+    pub full: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Tuning {
+    /// Turns start at least this far apart, so that each wake-up, signature and sync serves more edits.
+    pub turn_us: u32,
+    /// The largest UDP payload that a trunk probes for.
+    pub max_packet_bytes: u16,
+    /// Threads for TLS handshakes, and as many again for validating commits.
+    pub worker_threads: std::num::NonZeroU8,
+}
+
+impl NodeFile {
+    /// A node with every default, whose keys lie beside its `node.toml`.
+    pub fn new(number: u16, federation: PathBuf, listen: Listen) -> NodeFile {
+        NodeFile {
+            version: VERSION,
+            number,
+            federation,
+            keys: crate::files::OPERATOR_KEYS.into(),
+            listen,
+            browsers: None,
+            disk: Disk::default(),
+            tuning: Tuning::default(),
+            limits: Limits::default(),
+            routes: BTreeMap::new(),
+        }
+    }
+
+    pub fn load(path: &Path) -> Result<NodeFile, FileError> {
+        toml_file::read(path, |text| toml_file::parse_versioned(text, VERSION))
+    }
+
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        crate::files::replace(path, toml::to_string(self)?.as_bytes())
+    }
+}
+
+impl Default for Disk {
+    fn default() -> Disk {
+        Disk { data: "data".into(), memory: "/dev/shm".into(), reserve_mib: 256, faults_file: None }
+    }
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning { turn_us: 1_000, max_packet_bytes: 1_452, worker_threads: 2.try_into().expect("not zero") }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct UncheckedBrowsers {
+    listen: SocketAddr,
+    tls: Option<CertificateFiles>,
+}
+
+impl TryFrom<UncheckedBrowsers> for Browsers {
+    type Error = &'static str;
+    fn try_from(UncheckedBrowsers { listen, tls }: UncheckedBrowsers) -> Result<Browsers, Self::Error> {
+        if tls.is_none() && !listen.ip().is_loopback() {
+            return Err("browsers need `tls = { chain, key }` unless they connect to a loopback address");
+        }
+        Ok(Browsers { listen, tls })
+    }
+}
+
+fn loopback_only<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SocketAddr, D::Error> {
+    let address = SocketAddr::deserialize(deserializer)?;
+    if !address.ip().is_loopback() {
+        return Err(serde::de::Error::custom(
+            "the admin listener has no password, so it must be on loopback",
+        ));
+    }
+    Ok(address)
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}

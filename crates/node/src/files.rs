@@ -1,0 +1,91 @@
+//! Small files that must survive a crash: keys, markers and configuration.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use tessellate_trust::{FileError, toml_file};
+use tessellate_wire::SecretKey;
+use tessellate_wire::crypto::Seed;
+
+pub const FEDERATION: &str = "federation.toml";
+pub const NODE_CONFIG: &str = "node.toml";
+pub const OPERATOR_KEYS: &str = "operator.keys";
+pub const PID: &str = "pid";
+/// Present beside `node.toml` until the node's first start, and never again.
+pub const FIRST_BOOT: &str = "first-boot";
+
+const KEYS_VERSION: u32 = 1;
+
+/// The secret keys of one operator or app maker, oldest first.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeyFile {
+    version: u32,
+    pub secrets: Vec<SecretKey>,
+}
+
+impl KeyFile {
+    pub fn new(secret: SecretKey) -> KeyFile {
+        KeyFile { version: KEYS_VERSION, secrets: vec![secret] }
+    }
+
+    pub fn load(path: &Path) -> Result<KeyFile, FileError> {
+        toml_file::read(path, |text| {
+            let file: KeyFile = toml_file::parse_versioned(text, KEYS_VERSION)?;
+            if file.secrets.is_empty() { Err(FileError::at(text, 0, "there is no key")) } else { Ok(file) }
+        })
+    }
+
+    /// Only the owner can read the file.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        replace_with_mode(path, toml::to_string(self)?.as_bytes(), 0o600)
+    }
+
+    pub fn newest(&self) -> &SecretKey {
+        self.secrets.last().expect("a key file has a key")
+    }
+}
+
+pub fn random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("the operating system has randomness");
+    bytes
+}
+
+pub fn new_secret() -> SecretKey {
+    Seed(random()).into()
+}
+
+/// Writes a file durably. A reader, or a crash, finds the old contents or the new.
+pub fn replace(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
+    replace_with_mode(path, contents, 0o644)
+}
+
+/// Removes a file durably, if it is there.
+pub fn remove(path: &Path) -> anyhow::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        result => result.and_then(|()| File::open(folder_of(path))?.sync_all()),
+    }
+    .with_context(|| format!("cannot remove {}", path.display()))
+}
+
+pub fn folder_of(path: &Path) -> &Path {
+    path.parent().filter(|folder| !folder.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
+
+fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> anyhow::Result<()> {
+    let write = || {
+        fs::create_dir_all(folder_of(path))?;
+        let draft = path.with_added_extension(format!("{:08x}.new", u32::from_le_bytes(random())));
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        let written = file.write_all(contents).and_then(|()| file.sync_all());
+        written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
+        File::open(folder_of(path))?.sync_all()
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,69 @@
+//! What a running node says about itself.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::ops::Range;
+use std::time::Duration;
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+use tessellate_relay::Status;
+use tessellate_wire::NodeId;
+use tessellate_wire::charter::Edition;
+
+const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub name: String,
+    pub id: NodeId,
+    pub pid: u32,
+    pub shards: Range<u16>,
+    pub edition: Edition,
+    /// What the node could prove about its disk when it started: first, current, unproven or lost.
+    pub boot: String,
+    pub uptime: Duration,
+    pub is_draining: bool,
+    pub disk_free_bytes: u64,
+    pub is_disk_nearly_full: bool,
+    pub turns: u64,
+    /// Time that the main thread spent working. Near `uptime`, the node is saturated.
+    pub busy: Duration,
+    pub core: Status,
+    /// The open connections to other nodes. Each appears in the reports of both ends.
+    pub trunks: Vec<TrunkReport>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct TrunkReport {
+    pub node: NodeId,
+    pub name: String,
+    pub round_trip: Duration,
+    pub window_bytes: u64,
+    pub packet_bytes: u16,
+    pub sent_bytes: u64,
+    pub sent_packets: u64,
+    pub lost_packets: u64,
+    /// Frames dropped because their lane's queue was full.
+    pub dropped_frames: u64,
+}
+
+impl Report {
+    /// Asks the node whose admin listener is at this address.
+    pub fn fetch(admin: SocketAddr) -> anyhow::Result<Report> {
+        let fetch = || {
+            let mut stream = TcpStream::connect_timeout(&admin, FETCH_TIMEOUT)?;
+            stream.set_read_timeout(Some(FETCH_TIMEOUT))?;
+            stream.write_all(b"GET /status HTTP/1.0\r\n\r\n")?;
+            let mut response = String::new();
+            stream.read_to_string(&mut response)?;
+            let (_, body) = response.split_once("\r\n\r\n").context("the answer is not HTTP")?;
+            serde_json::from_str(body).with_context(|| body.trim().to_owned())
+        };
+        fetch().with_context(|| format!("no status from the node at {admin}"))
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.core.can_vote && !self.is_draining
+    }
+}

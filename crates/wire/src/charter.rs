@@ -1,0 +1,229 @@
+//! A federation with the signatures that let anyone who knows an older one follow it.
+//!
+//! An operator signs its own map of nodes. A seat's key changes only by an amendment that a majority of
+//! the seats endorse. Whoever carries a charter needs no trust, since [`Charter::merge`] checks all news.
+
+use serde::{Deserialize, Serialize};
+
+use crate::federation::{NodeInfo, Operator};
+use crate::ids::{MAJORITY, RELAYS, SHARDS};
+use crate::{Federation, Hash, PublicKey, RelayId, RelaySet, SecretKey, Signable, Signature};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Charter {
+    pub federation: Federation,
+    /// Each seat's current key over its [`ShardMap`].
+    pub map_signatures: [Signature; RELAYS],
+    /// One for each generation so far, oldest first.
+    pub amendments: Vec<Endorsed>,
+}
+
+/// Tells cheaply whether two federations differ in age.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Edition {
+    pub generation: u32,
+    pub map_versions: [u64; RELAYS],
+}
+
+/// What an operator signs about its nodes.
+#[derive(Serialize)]
+pub struct ShardMap<'a> {
+    pub name: &'a str,
+    pub version: u64,
+    pub nodes: &'a [NodeInfo],
+}
+
+impl Signable for ShardMap<'_> {
+    const PURPOSE: &'static str = "tessellate shard map";
+}
+
+/// Gives a seat a new key, whether its operator stays or is replaced.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Amendment {
+    /// The [`Federation::keys_hash`] that it applies to.
+    pub follows: Hash,
+    pub seat: RelayId,
+    pub key: PublicKey,
+}
+
+impl Signable for Amendment {
+    const PURPOSE: &'static str = "tessellate amendment";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endorsed {
+    pub amendment: Amendment,
+    pub endorsements: Vec<(RelayId, Signature)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum CharterError {
+    #[error("relay {}: {problem}", .seat.index())]
+    Seat { seat: RelayId, problem: String },
+    #[error("the keys, the generation and the amendments do not add up")]
+    History,
+    #[error("it describes another federation, or another history of this one")]
+    Unrelated,
+    #[error("an amendment has {0} valid endorsements and needs {MAJORITY}")]
+    TooFewEndorsements(usize),
+}
+
+impl Charter {
+    /// Checks what [`Federation`]'s methods rely on, and no signature. Enough for a file that is itself
+    /// the root of trust.
+    pub fn check_shape(&self) -> Result<(), CharterError> {
+        let relays = &self.federation.relays;
+        for seat in RelayId::ALL {
+            let operator = &relays[seat.index()];
+            let is_shared = |key| seat.others().any(|other| relays[other.index()].keys.contains(key));
+            operator.check_shape().map_err(|problem| CharterError::Seat { seat, problem })?;
+            if operator.keys.iter().any(is_shared) {
+                return Err(CharterError::Seat { seat, problem: "another relay has the same key".into() });
+            }
+        }
+        let later_keys: usize = relays.iter().map(|operator| operator.keys.len() - 1).sum();
+        let adds_up =
+            later_keys == self.amendments.len() && later_keys == self.federation.generation as usize;
+        adds_up.then_some(()).ok_or(CharterError::History)
+    }
+
+    pub fn check_map_signature(&self, seat: RelayId) -> Result<(), CharterError> {
+        let operator = self.federation.operator(seat);
+        if operator.current_key().verifies(&operator.map(), &self.map_signatures[seat.index()]) {
+            return Ok(());
+        }
+        Err(CharterError::Seat { seat, problem: "its name and nodes are not signed by its key".into() })
+    }
+
+    /// This charter with everything that `other` proves to be newer, or `None` if there is nothing.
+    pub fn merge(&self, other: &Charter) -> Result<Option<Charter>, CharterError> {
+        other.check_shape()?;
+        let mut merged = self.clone();
+        for endorsed in other.amendments.iter().skip(self.amendments.len()) {
+            merged.amend(endorsed.clone())?;
+        }
+        for seat in RelayId::ALL {
+            let (mine, theirs) = (self.federation.operator(seat), other.federation.operator(seat));
+            let proven_keys = &merged.federation.operator(seat).keys;
+            if !proven_keys.starts_with(&theirs.keys) {
+                return Err(CharterError::Unrelated);
+            }
+            if (theirs.keys.len(), theirs.map_version) > (mine.keys.len(), mine.map_version) {
+                if theirs.keys != *proven_keys {
+                    return Err(CharterError::History);
+                }
+                other.check_map_signature(seat)?;
+                merged.federation.relays[seat.index()] = theirs.clone();
+                merged.map_signatures[seat.index()] = other.map_signatures[seat.index()];
+            }
+        }
+        merged.check_shape()?;
+        Ok((merged != *self).then_some(merged))
+    }
+
+    /// Gives the seat its new key. The charter is whole again once that key has signed the seat's map.
+    pub fn amend(&mut self, endorsed: Endorsed) -> Result<(), CharterError> {
+        let Amendment { follows, seat, key } = endorsed.amendment;
+        if follows != self.federation.keys_hash() {
+            return Err(CharterError::Unrelated);
+        }
+        let endorsers = endorsed.endorsers(&self.federation).len();
+        if endorsers < MAJORITY {
+            return Err(CharterError::TooFewEndorsements(endorsers));
+        }
+        self.federation.relays[seat.index()].keys.push(key);
+        self.federation.generation += 1;
+        self.amendments.push(endorsed);
+        Ok(())
+    }
+
+    pub fn sign_map(&mut self, seat: RelayId, key: &SecretKey) {
+        self.map_signatures[seat.index()] = key.sign(&self.federation.operator(seat).map());
+    }
+}
+
+impl Endorsed {
+    /// The seats whose current keys signed.
+    pub fn endorsers(&self, federation: &Federation) -> RelaySet {
+        let is_valid = |(seat, signature): &&(RelayId, Signature)| {
+            federation.operator(*seat).current_key().verifies(&self.amendment, signature)
+        };
+        self.endorsements.iter().take(RELAYS).filter(is_valid).map(|(seat, _)| *seat).collect()
+    }
+}
+
+impl Edition {
+    /// Whether the holder of `self` has something to tell the holder of `other`.
+    pub fn has_news_for(&self, other: &Edition) -> bool {
+        let has_newer_map =
+            self.map_versions.iter().zip(other.map_versions).any(|(mine, theirs)| *mine > theirs);
+        self.generation > other.generation || has_newer_map
+    }
+}
+
+impl Federation {
+    pub fn edition(&self) -> Edition {
+        Edition {
+            generation: self.generation,
+            map_versions: self.relays.each_ref().map(|operator| operator.map_version),
+        }
+    }
+
+    /// Names the federation and its generation. Maps play no part in it.
+    pub fn keys_hash(&self) -> Hash {
+        let keys = self.relays.each_ref().map(|operator| &operator.keys);
+        Hash::of("tessellate federation keys", &(self.admission_key, keys))
+    }
+}
+
+impl Operator {
+    pub fn map(&self) -> ShardMap<'_> {
+        ShardMap { name: &self.name, version: self.map_version, nodes: &self.nodes }
+    }
+
+    pub fn check_shape(&self) -> Result<(), String> {
+        let is_plain = |c: char| c.is_ascii_alphanumeric() || c == '-' || c == '_';
+        if !(1..=64).contains(&self.name.len()) || !self.name.chars().all(is_plain) {
+            return Err("a name is 1 to 64 ASCII letters, digits, dashes and underscores".into());
+        }
+        if self.keys.is_empty() {
+            return Err("it has no key".into());
+        }
+        let mut numbers: Vec<u16> = self.nodes.iter().map(|node| node.number).collect();
+        numbers.sort_unstable();
+        if let Some(pair) = numbers.windows(2).find(|pair| pair[0] == pair[1]) {
+            return Err(format!("two nodes have the number {}", pair[0]));
+        }
+        let mut addresses = self.nodes.iter().flat_map(|n| n.device_address.iter().chain([&n.trunk_address]));
+        if let Some(address) = addresses.find(|address| !is_host_and_port(address)) {
+            return Err(format!("the address {address:?} is not host:port"));
+        }
+        self.check_shards()
+    }
+
+    fn check_shards(&self) -> Result<(), String> {
+        let mut ranges: Vec<_> =
+            self.nodes.iter().map(|node| &node.shards).filter(|r| !r.is_empty()).collect();
+        ranges.sort_by_key(|range| range.start);
+        let mut next = 0;
+        for range in ranges {
+            if range.start < next {
+                return Err(format!("shard {} has two owners", range.start));
+            } else if range.start > next {
+                break;
+            }
+            next = range.end;
+        }
+        match next {
+            SHARDS => Ok(()),
+            ..SHARDS => Err(format!("shard {next} has no owner")),
+            _ => Err(format!("there are only {SHARDS} shards")),
+        }
+    }
+}
+
+fn is_host_and_port(address: &str) -> bool {
+    address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+}
