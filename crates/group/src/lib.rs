@@ -1,1 +1,47 @@
 //! Membership rules and MLS state, computed alike by members and relays.
+//!
+//! A device asks for a change with an [`Intent`]. A committer folds the waiting intents into an
+//! [`EpochValue`] with [`Member::propose`]. Relays check it with [`Observer::validate`] before they
+//! vote. Once it is chosen, members call [`Member::process`] and newcomers [`Member::join`].
+//! All of them run the one rule in [`Roster`], so each intent has the same [`Outcome`] everywhere.
+//!
+//! Nothing here does I/O or reads a clock, and all randomness, MLS's too, comes from the caller's
+//! generator. Certificates are the caller's to check.
+#![allow(unused)]
+
+mod content;
+mod error;
+mod identity;
+mod intent;
+mod invite;
+mod mailbox;
+mod member;
+mod observer;
+mod package;
+mod revocation;
+mod roster;
+mod value;
+
+pub use content::{ContentKey, KeyLink};
+pub use error::Error;
+pub use identity::Identity;
+pub use intent::{Action, Intent, IntentId, KeyUpdate, Outcome, Reason, Role};
+pub use invite::{InviteLink, Pass};
+pub use mailbox::{Directory, Mail};
+pub use member::{Member, Status};
+pub use observer::Observer;
+pub use package::{KeyPackage, Keyring, PackageKind};
+pub use revocation::Revocation;
+pub use roster::{Access, AccessChange, Invite, Progress, Roster, Seat, SeatKind, Transition, WriteRight};
+pub use value::{EpochHeader, EpochValue};
+
+/// The version of the rules. Every epoch names the one that it was made under.
+pub const RULES_VERSION: u16 = 1;
+/// An intent can be decided until the group is this many epochs past the one that it names.
+pub const INTENT_WINDOW_EPOCHS: u64 = 256;
+pub const MAX_INTENTS_PER_EPOCH: usize = 4096;
+/// Leaves room in a frame for the commit and the Welcome.
+pub const MAX_INTENT_BYTES_PER_EPOCH: usize = 2 * 1024 * 1024;
+/// Devices, recovery keys and invite links in one group.
+pub const MAX_SEATS: usize = 5000;
+pub const MAX_TITLE_BYTES: usize = 1024;

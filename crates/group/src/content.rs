@@ -1,0 +1,89 @@
+//! The key that seals an epoch's edits.
+
+use aes_gcm::aead::{AeadInOut, KeyInit};
+use aes_gcm::{Aes256Gcm, Nonce, Tag};
+use serde::{Deserialize, Serialize};
+use tessellate_wire::crypto::{Seed, random_bytes};
+use tessellate_wire::{Hash, Rng};
+
+const NONCE_BYTES: usize = 12;
+const TAG_BYTES: usize = 16;
+
+/// Exported from one MLS epoch.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ContentKey(pub(crate) Seed);
+
+/// The key of epoch `to`, encrypted under that of the later epoch `from`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyLink {
+    pub from: u64,
+    pub to: u64,
+    sealed: Seed,
+}
+
+impl ContentKey {
+    /// How much longer a sealed body is than its plaintext.
+    pub const OVERHEAD_BYTES: usize = NONCE_BYTES + TAG_BYTES;
+
+    /// AES-256-GCM with a random nonce. `context` is authenticated but not included.
+    pub fn seal(&self, context: &[u8], plaintext: &[u8], rng: &mut Rng) -> Vec<u8> {
+        let nonce: [u8; NONCE_BYTES] = random_bytes(rng);
+        let mut sealed = Vec::with_capacity(plaintext.len() + Self::OVERHEAD_BYTES);
+        sealed.extend_from_slice(&nonce);
+        sealed.extend_from_slice(plaintext);
+        let tag = self
+            .cipher()
+            .encrypt_inout_detached(&Nonce::from(nonce), context, (&mut sealed[NONCE_BYTES..]).into())
+            .expect("bodies are far below GCM's limit of 64 GiB");
+        sealed.extend_from_slice(&tag);
+        sealed
+    }
+
+    /// `None` unless `sealed` was made with this key and `context`.
+    pub fn open(&self, context: &[u8], sealed: &[u8]) -> Option<Vec<u8>> {
+        let (nonce, rest) = sealed.split_first_chunk::<NONCE_BYTES>()?;
+        let (ciphertext, tag) = rest.split_last_chunk::<TAG_BYTES>()?;
+        let mut body = ciphertext.to_vec();
+        self.cipher()
+            .decrypt_inout_detached(
+                &Nonce::from(*nonce),
+                context,
+                body.as_mut_slice().into(),
+                &Tag::from(*tag),
+            )
+            .ok()?;
+        Some(body)
+    }
+
+    pub(crate) fn hash(&self) -> Hash {
+        Hash::of("tessellate content key", self)
+    }
+
+    fn cipher(&self) -> Aes256Gcm {
+        Aes256Gcm::new(&self.0.0.into())
+    }
+}
+
+impl std::fmt::Debug for ContentKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "ContentKey(hashing to {:?})", self.hash())
+    }
+}
+
+impl KeyLink {
+    /// Deterministic, so that members can check a link by making it again.
+    pub(crate) fn new((from, newer): (u64, &ContentKey), (to, older): (u64, &ContentKey)) -> KeyLink {
+        KeyLink { from, to, sealed: mask(newer, to, older.0) }
+    }
+
+    /// The caller checks the result against the epoch's key hash.
+    pub(crate) fn open(&self, newer: &ContentKey) -> ContentKey {
+        ContentKey(mask(newer, self.to, self.sealed))
+    }
+}
+
+/// A one-time pad: each (key, epoch) pair only ever covers that epoch's key.
+fn mask(key: &ContentKey, epoch: u64, bytes: Seed) -> Seed {
+    let pad = Hash::of("tessellate key link", &(key, epoch));
+    Seed(std::array::from_fn(|index| bytes.0[index] ^ pad.0[index]))
+}

@@ -1,0 +1,181 @@
+//! Requests to change a group, and how they end.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::crypto::random_bytes;
+use tessellate_wire::limits::MAX_RECORD_BYTES;
+use tessellate_wire::record::{Authored, Header, Kind, Record};
+use tessellate_wire::{DeviceId, GroupId, Hash, Rng, StreamId, Topic, UserId, byte_string, decode, encode};
+
+use crate::error::require;
+use crate::{Error, Identity, KeyLink, KeyPackage, Pass, Revocation};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Role {
+    Viewer,
+    Editor,
+    Admin,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Action {
+    /// Admins. Made by [`crate::Directory::add`]. A user who is already a member keeps its role and
+    /// gains the devices that it lacks.
+    Add { user: UserId, role: Role, packages: Vec<KeyPackage>, revocations: Vec<Revocation> },
+    /// Seats a device or the recovery key of a user who is a member. Its credential is the authority,
+    /// so the author is that device itself, or any member.
+    AddDevice(KeyPackage),
+    /// Seats the author, and adds its user with the link's role.
+    Join { pass: Pass, package: KeyPackage },
+    /// Admins.
+    RemoveUser(UserId),
+    /// Admins, or the device's user. The device can never return to this group.
+    RemoveDevice(DeviceId),
+    /// Any member, or the revocation's signer even if it has no seat.
+    Revoke(Revocation),
+    /// Removes the author's user.
+    Leave,
+    /// Admins.
+    SetRole { user: UserId, role: Role },
+    /// Made by [`crate::Member::update_key`].
+    UpdateKey(KeyUpdate),
+    /// Gives a locked-out author a new leaf. Use the last-resort package.
+    Rejoin(KeyPackage),
+    /// Made by [`crate::Member::missing_links`].
+    ShareKeys(Vec<KeyLink>),
+    /// Admins. Made by [`crate::InviteLink::create`].
+    CreateInvite { package: KeyPackage, role: Role, expires_unix_s: Option<u64> },
+    /// Admins. Names [`crate::InviteLink::id`].
+    RevokeInvite(DeviceId),
+    /// Admins and editors. Made by [`crate::Member::set_title`].
+    SetTitle { epoch: u64, sealed: Bytes },
+    /// Admins. No epoch follows.
+    Delete,
+}
+
+/// A new MLS leaf. Unlike an MLS Update proposal, it is good in any later epoch.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyUpdate(pub(crate) Bytes);
+
+byte_string!(IntentId, 16);
+
+/// An action whose author's signature has been checked. It travels as a record of `Topic::Intents`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Intent {
+    id: IntentId,
+    group: GroupId,
+    header: Header,
+    action: Action,
+    record: Bytes,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// `left_out` are the devices of an `Add` that got no seat. Their user is a member all the same,
+    /// so each can seat itself with `AddDevice`.
+    Committed {
+        left_out: Vec<(DeviceId, Reason)>,
+    },
+    Refused(Reason),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Reason {
+    #[error("the device that asked is not a member")]
+    NotMember,
+    #[error("the role of the user who asked does not allow it")]
+    NotAllowed,
+    #[error("already a member")]
+    AlreadyMember,
+    #[error("no such member or invite link")]
+    UnknownTarget,
+    #[error("the group would be left without an admin")]
+    LastAdmin,
+    #[error("the user was removed after this was asked")]
+    Superseded,
+    #[error("the key package is malformed or wrongly signed")]
+    BadKeyPackage,
+    #[error("the key package has expired")]
+    ExpiredKeyPackage,
+    #[error("the new key is malformed, or was made for a leaf that has since been replaced")]
+    BadKeyUpdate,
+    #[error("the device, or the device that linked it, has been revoked")]
+    Revoked,
+    #[error("the revocation is wrongly signed")]
+    BadRevocation,
+    #[error("the invite link is unknown or has been revoked")]
+    BadInvite,
+    #[error("the invite link has expired")]
+    ExpiredInvite,
+    #[error("over a limit on the group's size")]
+    TooLarge,
+    #[error("the group has been deleted")]
+    Deleted,
+}
+
+impl Intent {
+    /// `epoch` is the newest that the author knows. Resend the same record until it has an outcome or
+    /// has expired: signing again makes another intent.
+    pub fn sign(author: &Identity, group: GroupId, epoch: u64, action: Action, rng: &mut Rng) -> Intent {
+        let stream = StreamId(random_bytes(rng));
+        let header = Header { kind: Kind::Intent, epoch, author: author.device(), stream, sequence: 0 };
+        let body = encode(&action);
+        let record = Record::author(&Topic::Intents(group), header, &body, &author.key).into();
+        Intent { id: IntentId::of(&header, &body), group, header, action, record }
+    }
+
+    /// Decodes a record and checks its signature.
+    pub fn parse(group: GroupId, record: &[u8]) -> Result<Intent, Error> {
+        match Record::parse(record)? {
+            Record::Authored(authored) => Intent::from_authored(group, &authored),
+            _ => Err(Error::Invalid("the record is not an intent")),
+        }
+    }
+
+    /// Checks the signature.
+    pub fn from_authored(group: GroupId, authored: &Authored) -> Result<Intent, Error> {
+        require(authored.header.kind == Kind::Intent, "the record is not an intent")?;
+        require(authored.body.len() <= MAX_RECORD_BYTES, "the intent is too large")?;
+        require(authored.is_signed_for(&Topic::Intents(group)), "the intent's signature is wrong")?;
+        Ok(Intent {
+            id: IntentId::of(&authored.header, authored.body),
+            group,
+            header: authored.header,
+            action: decode(authored.body)?,
+            record: encode(&Record::Authored(authored.clone())).into(),
+        })
+    }
+
+    pub fn id(&self) -> IntentId {
+        self.id
+    }
+
+    pub fn group(&self) -> GroupId {
+        self.group
+    }
+
+    pub fn author(&self) -> DeviceId {
+        self.header.author
+    }
+
+    pub fn epoch(&self) -> u64 {
+        self.header.epoch
+    }
+
+    pub fn action(&self) -> &Action {
+        &self.action
+    }
+
+    /// The encoded record, to submit or store.
+    pub fn record(&self) -> &Bytes {
+        &self.record
+    }
+}
+
+impl IntentId {
+    /// Covers only what is signed, so that encoding a record differently does not replay it.
+    pub fn of(header: &Header, body: &[u8]) -> IntentId {
+        let hash = Hash::of_parts(&[b"tessellate intent", &encode(header), body]);
+        IntentId(std::array::from_fn(|index| hash.0[index]))
+    }
+}

@@ -1,0 +1,83 @@
+//! Invite links.
+//!
+//! A link is a seat in the group whose private keys derive from the link's secret. Its holder can
+//! follow the epochs as that seat and commit its own `Join`, so no member need be online.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::crypto::{Seed, random_bytes};
+use tessellate_wire::{DeviceId, GroupId, Malformed, Rng, SecretKey, Signable, Signature};
+
+use crate::{Action, Identity, Keyring, PackageKind, Role};
+
+/// A secret. Its text form is `GROUP.SECRET`, in hexadecimal.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct InviteLink {
+    pub group: GroupId,
+    secret: SecretKey,
+}
+
+/// Shows that a device holds the secret of an invite link or a recovery key. No other device can use it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass {
+    pub seat: DeviceId,
+    signature: Signature,
+}
+
+#[derive(Serialize)]
+struct Holds(GroupId, DeviceId);
+
+impl Signable for Holds {
+    const PURPOSE: &'static str = "tessellate pass";
+}
+
+impl InviteLink {
+    /// The link works once the action is committed.
+    pub fn create(
+        group: GroupId,
+        role: Role,
+        expires_unix_s: Option<u64>,
+        rng: &mut Rng,
+    ) -> (InviteLink, Action) {
+        let link = InviteLink { group, secret: Seed(random_bytes(rng)).into() };
+        let package = link.seat().1.last_resort().clone();
+        (link, Action::CreateInvite { package, role, expires_unix_s })
+    }
+
+    /// The link's public name, which is also that of its seat.
+    pub fn id(&self) -> DeviceId {
+        self.seat().0.device()
+    }
+
+    /// For [`crate::Member::join`] on the epoch that created the link.
+    pub fn seat(&self) -> (Identity, Keyring) {
+        Identity::derive(&self.secret, PackageKind::Invite)
+    }
+}
+
+impl fmt::Display for InviteLink {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{}", self.group, self.secret.seed())
+    }
+}
+
+impl FromStr for InviteLink {
+    type Err = Malformed;
+    fn from_str(text: &str) -> Result<InviteLink, Malformed> {
+        let (group, secret) = text.split_once('.').ok_or_else(|| Malformed("not an invite link".into()))?;
+        Ok(InviteLink { group: group.parse()?, secret: secret.parse::<Seed>()?.into() })
+    }
+}
+
+impl Pass {
+    pub fn new(seat: &Identity, group: GroupId, holder: DeviceId) -> Pass {
+        Pass { seat: seat.device(), signature: seat.key.sign(&Holds(group, holder)) }
+    }
+
+    #[must_use]
+    pub fn is_for(&self, group: GroupId, holder: DeviceId) -> bool {
+        self.seat.key().verifies(&Holds(group, holder), &self.signature)
+    }
+}
