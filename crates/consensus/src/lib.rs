@@ -1,1 +1,17 @@
 //! Multi-Paxos over signed messages, with recovery for acceptors that forget.
+//!
+//! Devices drive a [`Proposer`], relays keep an [`Acceptor`] for each group, and anyone can check a
+//! certificate. Values are opaque hashes here. Nothing does I/O or reads a clock.
+
+mod acceptor;
+mod certificate;
+mod phase1;
+mod proposer;
+mod quorum;
+mod recovery;
+
+pub use acceptor::{Acceptor, Rejection};
+pub use certificate::{Tally, is_certified, is_fork, is_valid_certificate};
+pub use phase1::{is_justified, is_signed_prepare, is_signed_proposal, is_valid_claim};
+pub use proposer::{Proposer, Step};
+pub use recovery::Ledger;

@@ -1,15 +1,179 @@
 //! Messages that order a group's epochs.
+//!
+//! A device talks to its own relay only. That relay passes proposals on to the other four.
+//!
+//! ```text
+//! device                      its relay                    the other relays
+//!   Submit(intent)        ->    pools it, and spreads it like an edit
+//!                         <-  Prompt (waiting intents)
+//!   Prepare               ->    Prepare                ->
+//!                         <-  Promise, from each relay <-  Promise       once for each committer
+//!   Accept                ->    Accept                 ->
+//!                               Vote                  <->  Vote          all to all
+//!                               Holds                 <->  Holds
+//!                         <-  Epochs (with certificate)                  to every subscriber
+//! ```
 
+mod paxos;
+mod peer;
+
+use bytes::Bytes;
+pub use paxos::{
+    Accept, Ballot, Certificate, Choice, Claim, Incarnation, Incarnations, Prepare, Promise, Promised,
+    Proposal, Reached, RoundMark, Vote, Voted,
+};
+pub use peer::{AcceptorState, Announced, Announcement, EpochPeerMessage, Findings, Report, Subject};
 use serde::{Deserialize, Serialize};
 
-/// From a device to its relay.
+use crate::log::Records;
+use crate::{DeviceId, GroupId, Hash, RelaySet, SecretKey, Signable, Signature};
+
+/// What fills one slot. The membership rules give the parts their meaning.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum EpochRequest {}
+pub struct Value {
+    /// The commit, its intents, and the hashes of the other two parts.
+    pub body: Bytes,
+    /// The previous content key, sealed under this epoch's.
+    pub key_link: Bytes,
+    /// Empty if nobody joins, and left out for a device that is not joining.
+    pub welcome: Bytes,
+}
+
+/// A value with the proof that it was chosen.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub certificate: Certificate,
+    pub value: Value,
+}
+
+/// Lets a session act as a leaf whose key it holds, such as an invite link's.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeafProof {
+    pub leaf: DeviceId,
+    pub signature: Signature,
+}
+
+/// From a device to its relay. Any request may instead be answered by [`EpochReply::Denied`].
+/// Requests are idempotent, and a device repeats one that gets no answer.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EpochRequest {
+    /// Epoch 0. It needs no phase 1, since the group's id is its hash. Answered by [`EpochReply::Epochs`].
+    Create(Value),
+    /// Asks for a [`EpochReply::Prompt`] now. Answered by [`EpochReply::Dismissed`] if another device is
+    /// committing, or if no intent waits and `has_own_commit` (a reset, say) is not set.
+    Volunteer { has_own_commit: bool, leaf: Option<LeafProof> },
+    /// The prompted device cannot or will not commit, so the relay should ask another.
+    Decline,
+    /// Only after a prompt. Answered by an [`EpochReply::Promise`] from each relay that is reachable.
+    Prepare(Prepare),
+    /// Only after a prompt. `value` is `None` to finish another device's proposal, which the relay holds.
+    /// Answered by [`EpochReply::Epochs`], or by a promise to a higher ballot.
+    Accept { accept: Accept, value: Option<Value> },
+    /// Answered by one [`EpochReply::Epochs`]. A removed device may read up to its removal.
+    Fetch { from: u64, leaf: Option<LeafProof> },
+    /// The Welcome of `epoch`, or by default of the epoch that last added or re-keyed the device.
+    FetchWelcome { epoch: Option<u64>, leaf: Option<LeafProof> },
+    /// Answered by [`EpochReply::Links`] for the epochs below `before`, newest first.
+    FetchLinks { before: u64 },
+    /// Offers a key link in place of an epoch's unusable one.
+    PostLink { epoch: u64, link: Bytes },
+    /// Carries the next epoch to a relay that is behind. Answered by [`EpochReply::Newest`].
+    Carry(Box<Epoch>),
+    /// Answered by [`EpochReply::Enforced`].
+    AskEnforced { epoch: u64 },
+}
 
 /// From a relay to a device.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum EpochReply {}
+pub enum EpochReply {
+    /// Consecutive epochs without their Welcomes, and the newest that the device may fetch.
+    /// Live subscribers and the committer get each new epoch unasked, possibly twice.
+    Epochs {
+        epochs: Vec<Epoch>,
+        newest: u64,
+    },
+    /// What hint subscribers get of each new epoch.
+    Newest(u64),
+    /// Also sent unasked to a device on the waiting list when it is added.
+    Welcome {
+        epoch: Box<Epoch>,
+        newest: u64,
+    },
+    /// One page. An epoch's own link comes before any that members posted.
+    Links(Vec<(u64, Bytes)>),
+    /// "Commit these intent records", on top of at least `epoch`. While the turn lasts, later prompts add to
+    /// the list. The first has `claim`, the ballot to beat, or to carry on with if it is the device's own.
+    Prompt {
+        epoch: u64,
+        claim: Option<Claim>,
+        intents: Records,
+    },
+    /// The turn is over or was not given: stop proposing and forget the prompted intents.
+    Dismissed {
+        intents_waiting: u32,
+    },
+    Promise {
+        promise: Promise,
+        mark: RoundMark,
+    },
+    /// The relays known to hold the epoch, and so to enforce its removals.
+    Enforced {
+        epoch: u64,
+        by: RelaySet,
+    },
+    Denied(Denial),
+    /// Two certificates for one slot. A device that verifies both stops and says so.
+    Fork(Box<[Certificate; 2]>),
+}
 
-/// Between the owners of a shard.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum EpochPeerMessage {}
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Denial {
+    /// Carries the relay's newest epoch. The relay asks its peers for newer ones, so a retry may succeed.
+    #[error("this device is not a member")]
+    NotMember { epoch: Option<u64> },
+    #[error("the relay is catching up on this group")]
+    CatchingUp,
+    #[error("the proposal for epoch {slot} is invalid: {reason}")]
+    Invalid { slot: u64, reason: String },
+}
+
+impl Value {
+    /// What relays vote on. For epoch 0 it is the group's id.
+    pub fn hash(&self) -> Hash {
+        Hash::of_parts(&[b"tessellate epoch", &self.body])
+    }
+
+    #[must_use]
+    pub fn without_welcome(&self) -> Value {
+        Value { welcome: Bytes::new(), ..self.clone() }
+    }
+
+    pub fn size(&self) -> usize {
+        self.body.len() + self.key_link.len() + self.welcome.len()
+    }
+}
+
+impl Epoch {
+    pub fn number(&self) -> u64 {
+        self.certificate.choice.slot
+    }
+}
+
+#[derive(Serialize)]
+struct Delegates(GroupId, DeviceId);
+
+impl Signable for Delegates {
+    const PURPOSE: &'static str = "tessellate leaf";
+}
+
+impl LeafProof {
+    pub fn new(leaf_key: &SecretKey, group: GroupId, session_device: DeviceId) -> LeafProof {
+        let signature = leaf_key.sign(&Delegates(group, session_device));
+        LeafProof { leaf: DeviceId(leaf_key.public().0), signature }
+    }
+
+    #[must_use]
+    pub fn is_valid(&self, group: GroupId, session_device: DeviceId) -> bool {
+        self.leaf.key().verifies(&Delegates(group, session_device), &self.signature)
+    }
+}

@@ -1,0 +1,79 @@
+//! Assembling and checking the proof that a value was chosen.
+
+use tessellate_wire::epoch::{Certificate, Choice, Epoch, Vote, Voted};
+use tessellate_wire::{Federation, GroupId, RelaySigned};
+
+use crate::quorum::{is_quorum, quorums};
+
+/// Whether `epoch` is the group's, with a valid certificate for exactly its value.
+#[must_use]
+pub fn is_certified(federation: &Federation, group: GroupId, epoch: &Epoch) -> bool {
+    let choice = &epoch.certificate.choice;
+    choice.group == group
+        && choice.value == epoch.value.hash()
+        && is_valid_certificate(federation, &epoch.certificate)
+}
+
+#[must_use]
+pub fn is_valid_certificate(federation: &Federation, certificate: &Certificate) -> bool {
+    let Certificate { choice, votes } = certificate;
+    let signers: Vec<_> = votes.iter().map(|vote| (vote.relay, &vote.statement)).collect();
+    (choice.slot > 0 || choice.value.0 == choice.group.0)
+        && is_quorum(&signers)
+        && votes.iter().all(|vote| {
+            restated(vote, Voted { choice: *choice, incarnations: vote.statement }).is_valid(federation)
+        })
+}
+
+/// Whether these prove that two values were chosen in one slot.
+#[must_use]
+pub fn is_fork(federation: &Federation, certificates: &[Certificate; 2]) -> bool {
+    let [first, second] = certificates.each_ref().map(|certificate| certificate.choice);
+    (first.group, first.slot) == (second.group, second.slot)
+        && first.value != second.value
+        && certificates.iter().all(|certificate| is_valid_certificate(federation, certificate))
+}
+
+/// The votes seen in one group. Each relay has room for a few, so that a liar cannot crowd out the others.
+#[derive(Debug, Clone, Default)]
+pub struct Tally {
+    votes: Vec<Vote>,
+}
+
+const VOTES_PER_RELAY: usize = 4;
+
+impl Tally {
+    /// Takes a vote whose signature the caller has checked.
+    pub fn add(&mut self, vote: Vote) {
+        let (relay, choice) = (vote.relay, vote.statement.choice);
+        self.votes.retain(|held| (held.relay, held.statement.choice) != (relay, choice));
+        let mut held = self.votes.iter().enumerate().filter(|(_, held)| held.relay == relay);
+        if let Some((oldest, _)) = held.next()
+            && held.count() + 1 == VOTES_PER_RELAY
+        {
+            self.votes.remove(oldest);
+        }
+        self.votes.push(vote);
+    }
+
+    pub fn certificate(&self, slot: u64) -> Option<Certificate> {
+        let choices = self.votes.iter().map(|vote| vote.statement.choice);
+        choices.filter(|choice| choice.slot == slot).find_map(|choice| self.certify(choice))
+    }
+
+    pub fn forget_below(&mut self, slot: u64) {
+        self.votes.retain(|vote| vote.statement.choice.slot >= slot);
+    }
+
+    fn certify(&self, choice: Choice) -> Option<Certificate> {
+        let votes: Vec<&Vote> = self.votes.iter().filter(|vote| vote.statement.choice == choice).collect();
+        let smallest =
+            quorums(&votes, |vote| (vote.relay, &vote.statement.incarnations)).into_iter().next()?;
+        let votes = smallest.into_iter().map(|vote| restated(vote, vote.statement.incarnations)).collect();
+        Some(Certificate { choice, votes })
+    }
+}
+
+fn restated<T, U>(signed: &RelaySigned<T>, statement: U) -> RelaySigned<U> {
+    RelaySigned { statement, relay: signed.relay, key: signed.key, signature: signed.signature }
+}

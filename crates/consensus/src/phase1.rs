@@ -1,0 +1,121 @@
+//! What promises allow. A proposer applies this rule to pick a value, and every acceptor checks it again.
+
+use serde::Serialize;
+use tessellate_wire::epoch::{Accept, Ballot, Claim, Prepare, Promise, Proposal};
+use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelaySet, Signable};
+
+use crate::quorum::{Signer, is_quorum};
+
+/// Whether a majority has signed for the round before the claim's.
+#[must_use]
+pub fn is_valid_claim(federation: &Federation, group: GroupId, claim: &Claim) -> bool {
+    let Claim { ballot, backing } = claim;
+    let backers: RelaySet = backing.iter().map(|mark| mark.relay).collect();
+    backers.len() == backing.len()
+        && (ballot.round <= 1 || backers.len() >= MAJORITY)
+        && backing.iter().all(|mark| {
+            mark.statement.group == group
+                && mark.statement.round >= ballot.round.saturating_sub(1)
+                && mark.is_valid(federation)
+        })
+}
+
+#[must_use]
+pub fn is_signed_prepare(group: GroupId, prepare: &Prepare) -> bool {
+    let ballot = prepare.claim.ballot;
+    ballot.round > 0
+        && ballot.device.key().verifies(&Prepares(group, prepare.slot, ballot), &prepare.signature)
+}
+
+#[must_use]
+pub fn is_signed_proposal(proposal: &Proposal) -> bool {
+    proposal.choice.ballot.device.key().verifies(&proposal.choice, &proposal.signature)
+}
+
+/// Whether a member signed the proposal, and its value follows from a quorum of genuine promises.
+/// `is_member` answers for the epoch before the proposal's slot.
+#[must_use]
+pub fn is_justified(federation: &Federation, accept: &Accept, is_member: impl Fn(&DeviceId) -> bool) -> bool {
+    let choice = accept.proposal.choice;
+    let promises: Vec<&Promise> = accept.promises.iter().collect();
+    is_member(&choice.ballot.device)
+        && is_quorum(&promises.iter().map(|promise| signer(promise)).collect::<Vec<_>>())
+        && promises.iter().all(|promise| {
+            (promise.statement.group, promise.statement.ballot) == (choice.group, choice.ballot)
+                && speaks_for(promise, choice.slot, &is_member)
+                && promise.is_valid(federation)
+        })
+        && match allowed(&promises, choice.slot) {
+            Allowed::Any => true,
+            Allowed::Only(value) => value == choice.value,
+            Allowed::Undecided => false,
+        }
+        && is_signed_proposal(&accept.proposal)
+        && is_valid_claim(
+            federation,
+            choice.group,
+            &Claim { ballot: choice.ballot, backing: accept.backing.clone() },
+        )
+}
+
+#[derive(Serialize)]
+pub(crate) struct Prepares(pub GroupId, pub u64, pub Ballot);
+
+impl Signable for Prepares {
+    const PURPOSE: &'static str = "tessellate prepare";
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Allowed {
+    Any,
+    Only(Hash),
+    /// A faulty member proposed two values under one ballot, and either may have been chosen.
+    Undecided,
+}
+
+pub(crate) fn signer(promise: &Promise) -> Signer<'_> {
+    (promise.relay, &promise.statement.incarnations)
+}
+
+/// A promise from a later slot says nothing about this one, and one that reports an invented vote is a lie.
+pub(crate) fn speaks_for(promise: &Promise, slot: u64, is_member: impl Fn(&DeviceId) -> bool) -> bool {
+    let promised = &promise.statement;
+    promised.slot < slot
+        || promised.slot == slot && are_genuine(&promised.voted, promised.group, slot, is_member)
+}
+
+pub(crate) fn are_genuine(
+    voted: &[Proposal],
+    group: GroupId,
+    slot: u64,
+    is_member: impl Fn(&DeviceId) -> bool,
+) -> bool {
+    voted.len() <= RELAYS
+        && voted.iter().all(|vote| {
+            (vote.choice.group, vote.choice.slot) == (group, slot)
+                && is_member(&vote.choice.ballot.device)
+                && is_signed_proposal(vote)
+        })
+}
+
+/// `promises` are a quorum, and each [`speaks_for`] the slot.
+pub(crate) fn allowed(promises: &[&Promise], slot: u64) -> Allowed {
+    let in_slot = || promises.iter().filter(|promise| promise.statement.slot == slot);
+    let votes = || in_slot().flat_map(|promise| &promise.statement.voted).map(|vote| vote.choice);
+    let Some(highest) = votes().max_by_key(|choice| (choice.ballot, choice.value)) else {
+        return Allowed::Any;
+    };
+    let rivals = || votes().filter(|choice| choice.ballot == highest.ballot);
+    let unheard = RELAYS - promises.len();
+    let mut possible = rivals().filter(|rival| {
+        let voters =
+            in_slot().filter(|promise| promise.statement.voted.iter().any(|vote| vote.choice == *rival));
+        voters.count() + unheard >= MAJORITY
+    });
+    match possible.next() {
+        None => Allowed::Only(highest.value),
+        Some(first) if possible.all(|other| other == first) => Allowed::Only(first.value),
+        Some(_) => Allowed::Undecided,
+    }
+}

@@ -1,0 +1,32 @@
+//! Which signers may count together.
+
+use tessellate_wire::RelayId;
+use tessellate_wire::epoch::Incarnations;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
+
+pub type Signer<'a> = (RelayId, &'a Incarnations);
+
+/// A majority of distinct relays, none of which knows a newer incarnation of another.
+/// A message from before a relay's recovery thus never counts beside one from a peer that it recovered from.
+pub fn is_quorum(signers: &[Signer]) -> bool {
+    let agree = |(relay, own): &Signer, (other, seen): &Signer| {
+        relay != other && seen[relay.index()] <= own[relay.index()]
+    };
+    let pairs = || (0..signers.len()).flat_map(|a| (0..signers.len()).map(move |b| (a, b)));
+    (MAJORITY..=RELAYS).contains(&signers.len())
+        && pairs().all(|(a, b)| a == b || agree(&signers[a], &signers[b]))
+}
+
+/// Every quorum among `messages`, which has at most one for each relay. Smaller ones come first.
+pub fn quorums<'a, T>(messages: &[&'a T], signer: impl Fn(&'a T) -> Signer<'a>) -> Vec<Vec<&'a T>> {
+    let subset = |bits: u32| -> Vec<&T> {
+        messages.iter().enumerate().filter(|(index, _)| bits >> index & 1 == 1).map(|(_, m)| *m).collect()
+    };
+    let mut found: Vec<Vec<&T>> = (0..1u32 << messages.len())
+        .filter(|bits| bits.count_ones() as usize >= MAJORITY)
+        .map(subset)
+        .filter(|members| is_quorum(&members.iter().map(|member| signer(member)).collect::<Vec<_>>()))
+        .collect();
+    found.sort_by_key(Vec::len);
+    found
+}

@@ -1,0 +1,100 @@
+//! Incarnations: how a node that may have forgotten its promises and votes gets back to voting.
+//!
+//! It announces a new incarnation. Three of its four peers each record that and report their state in one
+//! step, and it merges the three reports. Any quorum that counts one of its old messages has two other
+//! signers, one of them among those three. That signer either spoke before it reported, so what it said
+//! is in the report, or after, and then it names the new incarnation, which voids the quorum.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::epoch::{Announced, Announcement, Incarnation, Incarnations};
+use tessellate_wire::{Federation, NodeId, RelayId, RelaySigner, Shard};
+
+/// Far more than an operator's nodes. It bounds what one relay can make the others store.
+const ANNOUNCEMENTS_PER_RELAY: usize = 1024;
+
+/// A node's own incarnation, and the announcements of other nodes that share its shards.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    /// `None` in the incarnation that a federation starts with.
+    own: Option<Announcement>,
+    others: Vec<Announcement>,
+}
+
+impl Ledger {
+    pub fn own(&self) -> Option<&Announcement> {
+        self.own.as_ref()
+    }
+
+    /// Starts an incarnation above every one of this relay's that the ledger holds.
+    pub fn reincarnate(&mut self, signer: &RelaySigner, node: u16, shards: Range<u16>, nonce: u64) {
+        let earlier = self.all().filter(|held| (held.relay, held.key) == (signer.relay, signer.key));
+        let count = earlier.map(|held| held.statement.incarnation.count).max().unwrap_or(0).saturating_add(1);
+        let incarnation = Incarnation { key: signer.key, count, node };
+        self.own = Some(signer.sign(Announced { incarnation, shards, nonce }));
+    }
+
+    /// Whether the announcement was genuine and told this ledger something new.
+    /// Of two with one number the first stays, which tells the second's author to pick another.
+    pub fn record(&mut self, federation: &Federation, announcement: &Announcement) -> bool {
+        let is_news = self.own() != Some(announcement)
+            && !self.others.iter().any(|held| supersedes(held, announcement))
+            && announcement.key == announcement.statement.incarnation.key
+            && announcement.is_valid(federation);
+        if !is_news {
+            return false;
+        }
+        self.others.retain(|held| !supersedes(announcement, held));
+        let has_room = self.others.iter().filter(|held| held.relay == announcement.relay).count()
+            < ANNOUNCEMENTS_PER_RELAY;
+        if has_room {
+            self.others.push(announcement.clone());
+        }
+        has_room
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Announcement> {
+        self.own.iter().chain(&self.others)
+    }
+
+    /// What this node's promises and votes list.
+    pub fn incarnations(&self, me: RelayId, shard: Shard) -> Incarnations {
+        let mut known = Incarnations::default();
+        for held in self.others.iter().filter(|held| held.statement.shards.contains(&shard.0)) {
+            let newest = &mut known[held.relay.index()];
+            *newest = held.statement.incarnation.max(*newest);
+        }
+        known[me.index()] = self.own().map(|own| own.statement.incarnation).unwrap_or_default();
+        known
+    }
+
+    /// Another announcement of this relay for some of `shards` that is not below this node's own.
+    /// The node must then reincarnate, since peers may not have recorded its own as the newest.
+    pub fn rival(&self, me: RelayId, shards: &Range<u16>) -> Option<&Announcement> {
+        let own = self.own().map(|own| own.statement.incarnation).unwrap_or_default();
+        self.others.iter().find(|held| {
+            held.relay == me && held.statement.incarnation >= own && overlap(&held.statement.shards, shards)
+        })
+    }
+
+    /// Whether another node of the peer's relay has taken the shard over, which makes the peer's disk old.
+    pub fn is_replaced(&self, peer: NodeId, shard: Shard) -> bool {
+        let covering =
+            |held: &&Announcement| held.relay == peer.relay && held.statement.shards.contains(&shard.0);
+        let newest = self.others.iter().filter(covering).map(|held| held.statement.incarnation).max();
+        newest.is_some_and(|incarnation| incarnation.node != peer.number)
+    }
+}
+
+fn supersedes(newer: &Announcement, older: &Announcement) -> bool {
+    let (new, old) = (&newer.statement, &older.statement);
+    newer.relay == older.relay
+        && new.incarnation >= old.incarnation
+        && new.shards.start <= old.shards.start
+        && new.shards.end >= old.shards.end
+}
+
+fn overlap(a: &Range<u16>, b: &Range<u16>) -> bool {
+    a.start.max(b.start) < a.end.min(b.end)
+}

@@ -1,0 +1,124 @@
+//! What acceptors say to each other.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Accept, Ballot, Certificate, Claim, Epoch, Incarnation, Prepare, Promise, Proposal, RoundMark};
+use super::{Value, Vote};
+use crate::{GroupId, RelaySigned, Signable};
+
+/// Between the owners of a shard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum EpochPeerMessage {
+    Create(Value),
+    Prepare {
+        group: GroupId,
+        prepare: Prepare,
+    },
+    /// Comes with the value of each vote that it reports, so that the proposer's relay can finish it.
+    Promise {
+        promise: Promise,
+        mark: RoundMark,
+        values: Vec<Value>,
+    },
+    Accept {
+        accept: Accept,
+        value: Value,
+    },
+    Vote(Vote),
+    /// The sender's newest durable epoch.
+    Holds {
+        group: GroupId,
+        epoch: u64,
+    },
+    /// The ballot's holder has left the sender, so there is no point in waiting for it.
+    Vacated {
+        group: GroupId,
+        ballot: Ballot,
+    },
+    /// Answered by `Epochs`, or by `Holds` if the receiver has nothing from there on.
+    Fetch {
+        group: GroupId,
+        from: u64,
+    },
+    /// With their Welcomes.
+    Epochs {
+        group: GroupId,
+        epochs: Vec<Epoch>,
+        newest: u64,
+    },
+    Link {
+        group: GroupId,
+        epoch: u64,
+        poster: crate::DeviceId,
+        link: Bytes,
+    },
+    Fork(Box<[Certificate; 2]>),
+    /// "Record this incarnation, then tell me what I may have forgotten."
+    Recover {
+        announcement: Announcement,
+        subject: Subject,
+    },
+    Report(Report),
+}
+
+/// A node's new incarnation. It is signed so that no other relay can raise it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announced {
+    pub incarnation: Incarnation,
+    pub shards: Range<u16>,
+    /// Tells this attempt from a forgotten one with the same number.
+    pub nonce: u64,
+}
+
+impl Signable for Announced {
+    const PURPOSE: &'static str = "tessellate incarnation";
+}
+
+pub type Announcement = RelaySigned<Announced>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Subject {
+    Group(GroupId),
+    /// A page of the groups with this id or a higher one.
+    From(GroupId),
+}
+
+/// Sent once the announcement is on the sender's disk.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// The nonce of the announcement that this answers.
+    pub nonce: u64,
+    /// Every announcement that the sender holds.
+    pub known: Vec<Announcement>,
+    pub findings: Findings,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Findings {
+    Group {
+        group: GroupId,
+        state: AcceptorState,
+        values: Vec<Value>,
+    },
+    /// A fingerprint of the state of each group in `from..=through`.
+    Page {
+        from: GroupId,
+        through: GroupId,
+        groups: Vec<(GroupId, u128)>,
+    },
+    /// The sender's own disk is known to be empty or old there.
+    Nothing,
+}
+
+/// All that an acceptor must remember of one group.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptorState {
+    /// The first slot without a certificate here, and the only one in which the acceptor votes.
+    pub slot: u64,
+    pub promised: Claim,
+    /// See [`super::Promised::voted`].
+    pub voted: Vec<Proposal>,
+}
