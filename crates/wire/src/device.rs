@@ -103,12 +103,19 @@ pub enum ToDevice {
     /// The session's subscriptions and unanswered requests are void, as after a reconnection.
     /// The relay ignores requests until [`ToRelay::Restarted`].
     Restart,
-    /// Live records follow from exactly `heads`. Records before `trimmed` are only in the snapshot.
+    /// Live records follow from exactly `heads`. Records before `trimmed` are only in the `snapshots`,
+    /// which are the signed notices of every confirmed snapshot that no other one includes.
     Heads {
         topic: Topic,
         epoch: Option<u64>,
         heads: Heads,
         trimmed: Heads,
+        snapshots: Records,
+    },
+    /// Asks one live writer to take a snapshot, or to check and confirm the one in this signed notice.
+    SnapshotWanted {
+        group: GroupId,
+        confirm: Option<Bytes>,
     },
     /// Live records.
     Run {

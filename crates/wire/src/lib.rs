@@ -11,6 +11,7 @@ pub mod federation;
 pub mod identity;
 pub mod ids;
 pub mod limits;
+pub mod link;
 pub mod log;
 pub mod mail;
 pub mod merkle;
@@ -18,6 +19,7 @@ pub mod peer;
 pub mod receipt;
 pub mod record;
 pub mod refusal;
+pub mod repair;
 pub mod time;
 
 pub use charter::Charter;

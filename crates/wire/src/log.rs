@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Hash, RelayId, codec};
+use crate::{Hash, RelayId, Rng, codec};
 
 /// A relay starts a new `run` whenever it might have lost something, so it never reuses a position.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -14,10 +14,21 @@ pub struct LogId {
 }
 
 impl LogId {
+    const BRANCH_BIT: u64 = 1 << 63;
+
+    pub fn fresh(relay: RelayId, rng: &mut Rng) -> LogId {
+        LogId { relay, run: rand::Rng::next_u64(rng) & !Self::BRANCH_BIT }
+    }
+
     /// The name under which a relay keeps `teller`'s version of this log, when it differs from its own.
     pub fn as_told_by(self, teller: RelayId) -> LogId {
         let hash = Hash::of("tessellate branch", &(self, teller));
-        LogId { relay: self.relay, run: u64::from_le_bytes(*hash.0.first_chunk().expect("32 bytes")) }
+        let run = u64::from_le_bytes(*hash.0.first_chunk().expect("32 bytes"));
+        LogId { relay: self.relay, run: run | Self::BRANCH_BIT }
+    }
+
+    pub fn is_branch(self) -> bool {
+        self.run & Self::BRANCH_BIT != 0
     }
 }
 

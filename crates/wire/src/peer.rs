@@ -4,8 +4,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::epoch::EpochPeerMessage;
-use crate::log::{Heads, LogId, Run};
+use crate::link::{Down, LinkFrame, Up};
+use crate::log::{LogId, Run};
 use crate::receipt::{Receipt, Witness};
+use crate::repair::RepairMessage;
 use crate::{GroupId, Topic};
 
 /// How a frame travels between two nodes. Any frame may be lost when a connection breaks.
@@ -23,11 +25,38 @@ pub enum Lane {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PeerMessage {
+    Ping {
+        sent_us: u64,
+    },
+    Pong {
+        sent_us: u64,
+        can_vote: bool,
+        is_repaired: bool,
+    },
     Batch(Batch),
     Receipt(Receipt),
     Epoch(EpochPeerMessage),
-    Witness { session: u64, witness: Witness },
-    Presence { group: GroupId, record: Bytes },
+    /// `session` is opaque to the witness, which sends it back.
+    AskWitness {
+        session: u64,
+        topic: Topic,
+        nonce: u64,
+    },
+    Witness {
+        session: u64,
+        witness: Witness,
+    },
+    Presence {
+        group: GroupId,
+        record: Bytes,
+    },
+    Repair(RepairMessage),
+    Up(LinkFrame<Up>),
+    Down(LinkFrame<Down>),
+    /// The owner has no such link, or missed one of its frames.
+    Unlinked {
+        link: u64,
+    },
 }
 
 /// Records that an origin took from devices. Their digests, in order, are the leaves of a receipt.
@@ -42,12 +71,4 @@ pub struct BatchEntry {
     pub run: Run,
     /// How much of the topic's other logs the origin held. The run may build on any of it.
     pub builds_on: Vec<(LogId, u64)>,
-}
-
-/// What a node holds of a topic.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holding {
-    pub topic: Topic,
-    pub epoch: Option<u64>,
-    pub heads: Heads,
 }

@@ -65,11 +65,15 @@ impl Signable for Fence {
     const PURPOSE: &'static str = "tessellate fence";
 }
 
-/// Says that a blob holds everything in a board's logs up to `covers`.
+/// Says that a blob, which three relays have synced, holds everything in a board's logs up to `covers`.
+/// A second writer confirms it by posting the same notice.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotNotice {
     pub blob: BlobId,
+    pub bytes: u64,
     pub covers: Heads,
+    /// Blobs that the board no longer needs once this snapshot stands.
+    pub releases: Vec<BlobId>,
 }
 
 #[derive(Serialize)]

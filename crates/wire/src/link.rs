@@ -1,0 +1,60 @@
+//! Messages between a gateway and the owner of a shard.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::device::Request;
+use crate::{DeviceId, Topic, UserId};
+
+/// Frames are numbered so that either side notices a loss. The link then ends, and its sessions restart.
+/// A frame without messages keeps the link alive.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkFrame<T> {
+    pub link: u64,
+    pub sequence: u64,
+    pub messages: Vec<T>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Up {
+    Request { session: u64, device: DeviceId, user: UserId, request: Request },
+    Closed { session: u64 },
+}
+
+/// Each `message` is an encoded [`crate::device::ToDevice`], which the gateway passes on unread.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Down {
+    Reply {
+        session: u64,
+        pace: Pace,
+        message: Bytes,
+    },
+    /// For every session that has joined the topic. The `author` is in no hurry for its own records.
+    FanOut {
+        topic: Topic,
+        pace: Pace,
+        author: Option<u64>,
+        message: Bytes,
+    },
+    Join {
+        session: u64,
+        topic: Topic,
+    },
+    Leave {
+        session: u64,
+        topic: Topic,
+    },
+}
+
+/// How soon a message is worth a socket write.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pace {
+    /// An answer that the device is waiting for.
+    Now,
+    /// At once on a quiet socket; shares a write on a busy one.
+    Soon,
+    /// Like `Soon`, but dropped for a device that reads slowly.
+    Droppable,
+    /// With the next write, or after a second.
+    Lazy,
+}
