@@ -5,7 +5,6 @@
 //! [`Output`]. It takes the next turn when something arrives or at [`Node::deadline`].
 
 mod config;
-pub mod directory;
 pub mod epochs;
 mod node;
 

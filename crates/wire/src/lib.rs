@@ -13,7 +13,6 @@ pub mod ids;
 pub mod limits;
 pub mod link;
 pub mod log;
-pub mod mail;
 pub mod merkle;
 pub mod peer;
 pub mod receipt;

@@ -9,18 +9,11 @@ mod text;
 pub use api::*;
 pub use host::Host;
 pub use identity::{Enrolment, Identity, LinkCode, RecoveryKey};
+pub use tessellate_group::{ContentKey, Role};
 use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::log::Records;
 use tessellate_wire::{DeviceId, GroupId, Hash, Refusal, Time, Topic, UserId};
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub enum Role {
-    Viewer,
-    Editor,
-    Admin,
-}
-pub struct ContentKey;
 
 pub struct Membership {
     identity: Identity,
