@@ -31,10 +31,8 @@ use crate::{DeviceId, GroupId, Hash, RelaySet, SecretKey, Signable, Signature};
 /// What fills one slot. The membership rules give the parts their meaning.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Value {
-    /// The commit, its intents, and the hashes of the other two parts.
+    /// The commit, its intents, the key link and the hash of the Welcome.
     pub body: Bytes,
-    /// The previous content key, sealed under this epoch's.
-    pub key_link: Bytes,
     /// Empty if nobody joins, and left out for a device that is not joining.
     pub welcome: Bytes,
 }
@@ -71,12 +69,8 @@ pub enum EpochRequest {
     Accept { accept: Accept, value: Option<Value> },
     /// Answered by one [`EpochReply::Epochs`]. A removed device may read up to its removal.
     Fetch { from: u64, leaf: Option<LeafProof> },
-    /// The Welcome of `epoch`, or by default of the epoch that last added or re-keyed the device.
-    FetchWelcome { epoch: Option<u64>, leaf: Option<LeafProof> },
-    /// Answered by [`EpochReply::Links`] for the epochs below `before`, newest first.
-    FetchLinks { before: u64 },
-    /// Offers a key link in place of an epoch's unusable one.
-    PostLink { epoch: u64, link: Bytes },
+    /// The epoch that last seated the device, with its Welcome.
+    FetchWelcome { leaf: Option<LeafProof> },
     /// Carries the next epoch to a relay that is behind. Answered by [`EpochReply::Newest`].
     Carry(Box<Epoch>),
     /// Answered by [`EpochReply::Enforced`].
@@ -99,8 +93,6 @@ pub enum EpochReply {
         epoch: Box<Epoch>,
         newest: u64,
     },
-    /// One page. An epoch's own link comes before any that members posted.
-    Links(Vec<(u64, Bytes)>),
     /// "Commit these intent records", on top of at least `epoch`. While the turn lasts, later prompts add to
     /// the list. The first has `claim`, the ballot to beat, or to carry on with if it is the device's own.
     Prompt {
@@ -149,7 +141,7 @@ impl Value {
     }
 
     pub fn size(&self) -> usize {
-        self.body.len() + self.key_link.len() + self.welcome.len()
+        self.body.len() + self.welcome.len()
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Accept, Ballot, Certificate, Claim, Epoch, Incarnation, Prepare, Promise, Proposal, RoundMark};
@@ -48,12 +47,6 @@ pub enum EpochPeerMessage {
         group: GroupId,
         epochs: Vec<Epoch>,
         newest: u64,
-    },
-    Link {
-        group: GroupId,
-        epoch: u64,
-        poster: crate::DeviceId,
-        link: Bytes,
     },
     Fork(Box<[Certificate; 2]>),
     /// "Record this incarnation, then tell me what I may have forgotten."
