@@ -1,7 +1,16 @@
 //! A relay node's disk: a write-ahead log in front of an embedded store.
+//!
+//! [`Store`] is what the relay core sees. [`Engine`] implements it, free of threads and files, over a
+//! backend: real ones for [`DiskStore`], and a disk that can lose power for [`SimStore`].
 
+mod disk;
+mod engine;
 mod memory;
+mod simulated;
 mod store;
 
+pub use disk::{Condition, DiskStore, Event, OpenError, Opened, Options};
+pub use engine::{Engine, Failure};
 pub use memory::MemoryStore;
+pub use simulated::{SimDisk, SimStore};
 pub use store::{LogSpan, Store, Ticket};

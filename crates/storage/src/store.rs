@@ -11,7 +11,7 @@ use tessellate_wire::log::{Head, LogId, Run};
 pub struct Ticket(pub u64);
 
 /// The part of a log that is stored: the records after `base`, up to `head`.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct LogSpan {
     pub log: LogId,
     pub base: Head,

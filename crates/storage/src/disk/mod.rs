@@ -1,0 +1,188 @@
+//! The store on a real disk.
+//!
+//! Under the data directory, `store/` holds `format`, the log's two files and `table/`. A store found
+//! damaged is moved to `damaged/`, replacing the one before.
+
+mod files;
+mod table;
+mod threads;
+mod upkeep;
+
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, Write};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use self::files::Files;
+use self::table::FjallTable;
+use self::threads::Threads;
+use crate::engine::backend::Outcome;
+use crate::engine::flush::flush;
+use crate::engine::layout::Checkpoint;
+use crate::engine::tail::Tail;
+use crate::engine::wal::{Recovered, Wal};
+use crate::{Engine, Failure, Ticket};
+
+/// Call [`crate::Store::commit`] every second or so even when idle, since that is what starts a flush.
+/// Dropping the store syncs what was committed and waits for its threads.
+pub type DiskStore = Engine<Threads>;
+
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// A tail is flushed at this size. Two are in memory under load.
+    pub tail_bytes: usize,
+    /// A smaller tail is flushed at this age.
+    pub tail_age: Duration,
+    pub cache_bytes: u64,
+    pub max_unsynced_bytes: usize,
+    /// How fast the table is read back to find damage: once at start-up, then every `scrub_interval`.
+    pub scrub_bytes_per_s: u64,
+    pub scrub_interval: Duration,
+}
+
+pub struct Opened {
+    pub store: DiskStore,
+    pub condition: Condition,
+    /// Drawn at random when the store was made. Counters compare only under the same id.
+    pub disk_id: u64,
+    /// At least the last counter that [`Event::Synced`] reported, unless the disk is an old copy.
+    pub counter: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Condition {
+    /// There was no store, and an empty one has been made.
+    Fresh,
+    Intact,
+    /// The store has been set aside for this reason, and an empty one made.
+    Damaged(String),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Event {
+    /// Everything up to `ticket` is durable. `counter` rises with every sync, across restarts.
+    Synced { ticket: Ticket, counter: u64 },
+    /// Reported once, and no sync after it. Stop the node: a read that fails panics after this report.
+    Failed(Failure),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("{0} is in use by another process")]
+    Locked(PathBuf),
+    #[error("the store has format version {0}, and this release reads only version {VERSION}")]
+    UnknownVersion(u32),
+    #[error(transparent)]
+    Failed(#[from] Failure),
+}
+
+const VERSION: u32 = 1;
+const FORMAT_NAME: &str = "tessellate-store ";
+/// Written when damage is found at run time, so that the next start sets the store aside.
+const DAMAGE_NOTE: &str = "damage";
+
+impl DiskStore {
+    /// Opens or makes the store under `dir`. `on_event` runs on the store's threads, and the next sync
+    /// waits for it.
+    pub fn open(
+        dir: &Path,
+        options: Options,
+        on_event: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<Opened, OpenError> {
+        let lock = lock(dir)?;
+        let home = dir.join("store");
+        let existing = home.try_exists().map_err(Failure::from)?.then(|| load(&home, &options));
+        let (condition, (table, recovered)) = match existing {
+            None => (Condition::Fresh, create(&home, &options)?),
+            Some(Ok(parts)) => (Condition::Intact, parts),
+            Some(Err(OpenError::Failed(Failure::Damaged(reason)))) => {
+                tracing::error!(%reason, "setting a damaged store aside");
+                set_aside(&home, &dir.join("damaged")).map_err(Failure::from)?;
+                (Condition::Damaged(reason), create(&home, &options)?)
+            }
+            Some(Err(error)) => return Err(error),
+        };
+        let (disk_id, counter) = (recovered.wal.disk_id(), recovered.wal.counter());
+        let store = Threads::start(home, lock, options, table, recovered, Box::new(on_event));
+        Ok(Opened { store, condition, disk_id, counter })
+    }
+
+    /// Whether the disk has fallen behind. Take no new records while it has, or memory grows.
+    pub fn is_backlogged(&self) -> bool {
+        self.backend.is_backlogged(self.active.bytes())
+    }
+
+    /// The table's size. The log adds about twice [`Options::tail_bytes`].
+    pub fn table_bytes(&self) -> u64 {
+        crate::engine::backend::Backend::table(&self.backend).disk_bytes()
+    }
+
+    /// How many times the whole table has been read back since the store was opened.
+    pub fn scrubs_finished(&self) -> u64 {
+        self.backend.scrubs_finished()
+    }
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options {
+            tail_bytes: 48 << 20,
+            tail_age: Duration::from_secs(10),
+            cache_bytes: 32 << 20,
+            max_unsynced_bytes: 16 << 20,
+            scrub_bytes_per_s: 16 << 20,
+            scrub_interval: Duration::from_secs(6 * 3600),
+        }
+    }
+}
+
+fn lock(dir: &Path) -> Result<File, OpenError> {
+    let file = fs::create_dir_all(dir).and_then(|()| File::create(dir.join("store.lock")));
+    let file = file.map_err(|error| Failure::Io(format!("{}: {error}", dir.display())))?;
+    file.try_lock().map_err(|_| OpenError::Locked(dir.to_owned()))?;
+    Ok(file)
+}
+
+fn load(home: &Path, options: &Options) -> Result<(FjallTable, Recovered<Files>), OpenError> {
+    let format = fs::read_to_string(home.join("format")).map_err(Failure::from)?;
+    match format.strip_prefix(FORMAT_NAME).and_then(|version| version.trim().parse().ok()) {
+        Some(VERSION) => {}
+        Some(other) => return Err(OpenError::UnknownVersion(other)),
+        None => return Err(Failure::Damaged("the format file is unreadable".into()).into()),
+    }
+    if let Ok(reason) = fs::read_to_string(home.join(DAMAGE_NOTE)) {
+        return Err(Failure::Damaged(reason).into());
+    }
+    // fjall panics on some malformed metadata.
+    let table = std::panic::catch_unwind(|| FjallTable::open(&home.join("table"), options.cache_bytes));
+    let table = table.unwrap_or_else(|_| Err(Failure::Damaged("the table does not open".into())))?;
+    let recovered =
+        Wal::recover(Files::open(home, false).map_err(Failure::from)?, Checkpoint::load(&table)?)?;
+    Ok((table, recovered))
+}
+
+/// The format file comes last, so a store that a crash left half made counts as damaged.
+fn create(home: &Path, options: &Options) -> Outcome<(FjallTable, Recovered<Files>)> {
+    let table = FjallTable::open(&home.join("table"), options.cache_bytes)?;
+    let checkpoint = Checkpoint { disk_id: RandomState::new().hash_one(home), generation: 0, frame: 0 };
+    flush(&table, &Tail::default(), checkpoint)?;
+    let recovered = Wal::recover(Files::open(home, true)?, checkpoint)?;
+    write_durably(home, "format", &format!("{FORMAT_NAME}{VERSION}\n"))?;
+    Ok((table, recovered))
+}
+
+fn set_aside(home: &Path, aside: &Path) -> io::Result<()> {
+    if aside.exists() {
+        fs::remove_dir_all(aside)?;
+    }
+    fs::rename(home, aside)
+}
+
+fn write_durably(home: &Path, name: &str, text: &str) -> io::Result<()> {
+    let mut file = File::create(home.join(name))?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    File::open(home)?.sync_all()?;
+    File::open(home.join(".."))?.sync_all()
+}

@@ -1,0 +1,244 @@
+//! The threads behind a [`DiskStore`]: one writes the log, one flushes, and one scrubs and reclaims.
+
+use std::fs::File;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::PathBuf;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use super::files::Files;
+use super::table::FjallTable;
+use super::{DAMAGE_NOTE, DiskStore, Event, Options, upkeep, write_durably};
+use crate::engine::backend::{Backend, Failure, Outcome, Work};
+use crate::engine::flush::flush;
+use crate::engine::layout::Checkpoint;
+use crate::engine::tail::Tail;
+use crate::engine::wal::{Recovered, Wal};
+use crate::{Engine, Ticket};
+
+/// Fields drop in order: closing the channels ends the threads, and the lock goes last.
+pub struct Threads {
+    to_writer: Sender<Work>,
+    to_flusher: Sender<FlushWork>,
+    _joiner: Joiner,
+    shared: Arc<Shared>,
+    /// When the active tail was first seen to hold something.
+    tail_began: Option<Instant>,
+    _lock: File,
+}
+
+pub struct Shared {
+    pub table: FjallTable,
+    pub options: Options,
+    pub scrubs_finished: AtomicU64,
+    home: PathBuf,
+    on_event: Box<dyn Fn(Event) + Send + Sync>,
+    has_failed: AtomicBool,
+    is_flushing: AtomicBool,
+    unsynced_bytes: AtomicUsize,
+    /// An emptied tail, whose pages need not be faulted in again.
+    spare: Mutex<Option<Tail>>,
+}
+
+enum FlushWork {
+    Flush(Arc<Tail>, Checkpoint),
+    Retire(Arc<Tail>),
+}
+
+struct Joiner(Vec<JoinHandle<()>>);
+
+impl Threads {
+    pub(super) fn start(
+        home: PathBuf,
+        lock: File,
+        options: Options,
+        table: FjallTable,
+        Recovered { wal, sealed, active }: Recovered<Files>,
+        on_event: Box<dyn Fn(Event) + Send + Sync>,
+    ) -> DiskStore {
+        let shared = Arc::new(Shared {
+            table,
+            options,
+            scrubs_finished: AtomicU64::new(0),
+            home,
+            on_event,
+            has_failed: AtomicBool::new(false),
+            is_flushing: AtomicBool::new(sealed.is_some()),
+            unsynced_bytes: AtomicUsize::new(0),
+            spare: Mutex::new(None),
+        });
+        let ((to_writer, work), (to_flusher, flushes), (to_upkeep, freed)) =
+            (channel(), channel(), channel());
+        let sealed = sealed.map(|(tail, checkpoint)| {
+            let tail = Arc::new(tail);
+            _ = to_flusher.send(FlushWork::Flush(tail.clone(), checkpoint));
+            tail
+        });
+        let flusher = to_flusher.clone();
+        let _joiner = Joiner(vec![
+            shared.spawn("store-log", move |shared| shared.write_log(wal, work, flusher)),
+            shared.spawn("store-flush", move |shared| shared.flush_tails(flushes, to_upkeep)),
+            shared.spawn("store-upkeep", move |shared| upkeep::run(shared, freed)),
+        ]);
+        Engine::new(
+            Threads { to_writer, to_flusher, _joiner, shared, tail_began: None, _lock: lock },
+            sealed,
+            active,
+        )
+    }
+
+    pub(super) fn is_backlogged(&self, tail_bytes: usize) -> bool {
+        let options = &self.shared.options;
+        self.shared.unsynced_bytes.load(Relaxed) > options.max_unsynced_bytes
+            || tail_bytes > options.tail_bytes + options.tail_bytes / 2
+    }
+
+    pub(super) fn scrubs_finished(&self) -> u64 {
+        self.shared.scrubs_finished.load(Relaxed)
+    }
+}
+
+/// A send fails only after its thread has reported a failure.
+impl Backend for Threads {
+    type Table = FjallTable;
+
+    fn table(&self) -> &FjallTable {
+        &self.shared.table
+    }
+
+    fn submit(&mut self, work: Work) {
+        match &work {
+            Work::Commit(_, bytes) => _ = self.shared.unsynced_bytes.fetch_add(bytes.len(), Relaxed),
+            Work::Seal(_) => {
+                self.shared.is_flushing.store(true, Release);
+                self.tail_began = None;
+            }
+        }
+        _ = self.to_writer.send(work);
+    }
+
+    fn is_flushed(&self) -> bool {
+        !self.shared.is_flushing.load(Acquire)
+    }
+
+    fn is_flush_due(&mut self, tail_bytes: usize) -> bool {
+        let age = self.tail_began.get_or_insert_with(Instant::now).elapsed();
+        tail_bytes >= self.shared.options.tail_bytes || age >= self.shared.options.tail_age
+    }
+
+    fn retire(&mut self, tail: Arc<Tail>) {
+        _ = self.to_flusher.send(FlushWork::Retire(tail));
+    }
+
+    fn empty_tail(&mut self) -> Tail {
+        let spare = self.shared.spare.try_lock().ok().and_then(|mut spare| spare.take());
+        spare.unwrap_or_else(|| Tail::with_capacity(self.shared.options.tail_bytes * 3 / 2))
+    }
+
+    fn stop(&self, failure: Failure) -> ! {
+        self.shared.fail(failure.clone());
+        panic!("{failure}");
+    }
+}
+
+impl Shared {
+    fn spawn(
+        self: &Arc<Shared>,
+        name: &'static str,
+        run: impl FnOnce(&Shared) -> Outcome<()> + Send + 'static,
+    ) -> JoinHandle<()> {
+        let shared = self.clone();
+        let thread = std::thread::Builder::new().name(name.into()).spawn(move || {
+            let outcome = catch_unwind(AssertUnwindSafe(|| run(&shared)));
+            if let Err(failure) = outcome.unwrap_or_else(|_| Err(Failure::Io(format!("{name} panicked")))) {
+                shared.fail(failure);
+            }
+        });
+        thread.expect("the store needs its threads")
+    }
+
+    fn fail(&self, failure: Failure) {
+        if let Failure::Damaged(reason) = &failure {
+            // Without the note, the damage is just found again.
+            _ = write_durably(&self.home, DAMAGE_NOTE, reason);
+        }
+        if !self.has_failed.swap(true, Relaxed) {
+            (self.on_event)(Event::Failed(failure));
+        }
+    }
+
+    /// Group commit: whatever arrived during one sync goes into the next.
+    fn write_log(
+        &self,
+        mut wal: Wal<Files>,
+        work: Receiver<Work>,
+        flusher: Sender<FlushWork>,
+    ) -> Outcome<()> {
+        while let Ok(first) = work.recv() {
+            let (mut last, mut bytes, mut sealed) = (None::<Ticket>, 0, None);
+            for item in std::iter::once(first).chain(work.try_iter()) {
+                match item {
+                    Work::Commit(ticket, commit) => {
+                        wal.push(&commit);
+                        (last, bytes) = (Some(ticket), bytes + commit.len());
+                    }
+                    Work::Seal(tail) => {
+                        sealed = Some(tail);
+                        break;
+                    }
+                }
+            }
+            if let Some(ticket) = last {
+                wal.write()?;
+                wal.sync()?;
+                if self.has_failed.load(Relaxed) {
+                    break;
+                }
+                self.unsynced_bytes.fetch_sub(bytes, Relaxed);
+                (self.on_event)(Event::Synced { ticket, counter: wal.counter() });
+            }
+            if let Some(tail) = sealed {
+                _ = flusher.send(FlushWork::Flush(tail, wal.seal()));
+            }
+        }
+        Ok(())
+    }
+
+    fn flush_tails(&self, work: Receiver<FlushWork>, upkeep: Sender<u64>) -> Outcome<()> {
+        for item in work {
+            match item {
+                FlushWork::Flush(tail, checkpoint) => {
+                    self.await_compaction();
+                    let freed = flush(&self.table, &tail, checkpoint)?;
+                    drop(tail);
+                    self.is_flushing.store(false, Release);
+                    _ = upkeep.send(freed);
+                }
+                FlushWork::Retire(tail) => {
+                    // A quiet node gives the memory back instead.
+                    let tail = Arc::into_inner(tail).filter(|tail| tail.bytes() >= self.options.tail_bytes);
+                    let spare = tail.map(Tail::emptied);
+                    *self.spare.lock().expect("nothing panics under this lock") = spare;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits for at most a second, so a long compaction slows writers and does not stop them.
+    fn await_compaction(&self) {
+        for _ in (0..100).take_while(|_| self.table.is_compaction_behind()) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+}
+
+impl Drop for Joiner {
+    fn drop(&mut self) {
+        self.0.drain(..).for_each(|thread| _ = thread.join());
+    }
+}

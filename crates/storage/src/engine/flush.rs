@@ -1,0 +1,117 @@
+//! Moves a sealed tail into the table, as a few large chunks for each log.
+
+use tessellate_wire::log::Head;
+use tessellate_wire::{Topic, codec};
+
+use super::backend::{Outcome, Sink, Table};
+use super::layout::{self, CHECKPOINT, CHUNK, Checkpoint, Chunk, ROW, SPANS};
+use super::tail::{LogTail, Tail};
+
+/// A read that starts inside a chunk hashes the records before it, so this bounds that cost.
+const CHUNK_BYTES: usize = 32 * 1024;
+
+/// Writes the tail and its checkpoint at once. Returns the bytes that trims and removals freed.
+pub fn flush(table: &impl Table, tail: &Tail, checkpoint: Checkpoint) -> Outcome<u64> {
+    let mut topics: Vec<_> = tail.topics.iter().collect();
+    topics.sort_by_cached_key(|(topic, _)| topic.key());
+    let mut freed = 0;
+    table.ingest(|sink| {
+        let mut flush = Flush { table, tail, sink, value: Vec::new(), freed: &mut freed };
+        for (topic, changes) in &topics {
+            if changes.is_removed {
+                flush.replace_topic(topic, &changes.logs)?;
+            } else {
+                changes.logs.iter().try_for_each(|log| flush.extend_log(topic, log))?;
+            }
+        }
+        sink(CHECKPOINT, Some(&codec::encode(&checkpoint)))?;
+        tail.rows.iter().try_for_each(|(key, value)| sink(&layout::key(ROW, key), value.as_deref()))?;
+        let mut value = Vec::new();
+        for (topic, changes) in &topics {
+            let mut spans = layout::load_spans(table, topic)?;
+            changes.apply(&mut spans);
+            value.clear();
+            codec::encode_into(&spans, &mut value);
+            sink(&layout::key(SPANS, &topic.key()), (!spans.is_empty()).then_some(&value))?;
+        }
+        Ok(())
+    })?;
+    Ok(freed)
+}
+
+struct Flush<'a, T> {
+    table: &'a T,
+    tail: &'a Tail,
+    sink: Sink<'a>,
+    value: Vec<u8>,
+    freed: &'a mut u64,
+}
+
+impl<T: Table> Flush<'_, T> {
+    fn extend_log(&mut self, topic: &Topic, log: &LogTail) -> Outcome<()> {
+        if log.base.position > 0 {
+            self.trim(topic, log)?;
+        }
+        write_chunks(self.tail, topic, log, &mut self.value, self.sink)
+    }
+
+    /// Deletes the chunks below the base, and cuts the one that it falls in.
+    fn trim(&mut self, topic: &Topic, log: &LogTail) -> Outcome<()> {
+        let kept = layout::chunks_after(topic, log.id, log.base.position);
+        for entry in self.table.sizes(layout::chunk_key(topic, log.id, 0)..kept.start.clone()) {
+            let (key, bytes) = entry?;
+            *self.freed += bytes;
+            (self.sink)(&key, None)?;
+        }
+        let Some((key, value)) = self.table.range(kept).next().transpose()? else { return Ok(()) };
+        let chunk = Chunk::parse(&key, &value)?;
+        if chunk.after.position < log.base.position {
+            self.value.clear();
+            start_chunk(&chunk, log.base, &mut self.value);
+            (self.sink)(&key, Some(&self.value))?;
+        }
+        Ok(())
+    }
+
+    /// A topic that was removed and written again may reuse keys, so the two are merged before writing.
+    fn replace_topic(&mut self, topic: &Topic, logs: &[LogTail]) -> Outcome<()> {
+        let prefix = layout::key(CHUNK, &topic.key());
+        let mut entries = std::collections::BTreeMap::new();
+        for entry in self.table.sizes(prefix.clone()..[&prefix[..], &[u8::MAX]].concat()) {
+            let (key, bytes) = entry?;
+            *self.freed += bytes;
+            entries.insert(key.to_vec(), None);
+        }
+        for log in logs {
+            write_chunks(self.tail, topic, log, &mut self.value, &mut |key, value| {
+                entries.insert(key.to_vec(), value.map(<[u8]>::to_vec));
+                Ok(())
+            })?;
+        }
+        entries.iter().try_for_each(|(key, value)| (self.sink)(key, value.as_deref()))
+    }
+}
+
+fn write_chunks(tail: &Tail, topic: &Topic, log: &LogTail, value: &mut Vec<u8>, sink: Sink) -> Outcome<()> {
+    value.clear();
+    let mut appends = tail.chunks(log, log.base.position).peekable();
+    while let Some(append) = appends.next() {
+        if value.is_empty() {
+            start_chunk(&append, log.base, value);
+        } else {
+            value.extend_from_slice(append.records);
+        }
+        if appends.peek().is_none_or(|next| value.len() + next.records.len() > CHUNK_BYTES) {
+            sink(&layout::chunk_key(topic, log.id, append.end), Some(value))?;
+            value.clear();
+        }
+    }
+    Ok(())
+}
+
+/// Begins a chunk's value with the records of `first` that are not below `base`.
+fn start_chunk(first: &Chunk, base: Head, value: &mut Vec<u8>) {
+    let after = if first.after.position < base.position { base } else { first.after };
+    codec::encode_into(&after, value);
+    value.extend_from_slice(first.split_at(after.position).1);
+}

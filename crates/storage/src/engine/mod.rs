@@ -1,0 +1,111 @@
+//! The store's logic, free of threads and files.
+//!
+//! Writes go into the active tail, and each commit's bytes go to the write-ahead log. A tail that is full
+//! or old is sealed and flushed into the table while a new one fills. At most one is sealed at a time.
+
+pub mod backend;
+pub mod flush;
+pub mod layout;
+mod read;
+pub mod tail;
+pub mod wal;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tessellate_wire::Topic;
+use tessellate_wire::log::{Head, LogId, Run};
+
+pub use self::backend::Failure;
+use self::backend::{Backend, Outcome, Work};
+use self::read::View;
+use self::tail::{Change, Tail};
+use crate::{LogSpan, Store, Ticket};
+
+/// A [`Store`] over a backend. See [`crate::DiskStore`] and [`crate::SimStore`].
+pub struct Engine<B> {
+    pub(crate) backend: B,
+    pub(crate) active: Tail,
+    sealed: Option<Arc<Tail>>,
+    /// How much of the active tail's changes has gone to the log.
+    committed: usize,
+    ticket: Ticket,
+}
+
+impl<B: Backend> Engine<B> {
+    /// The backend must already be flushing `sealed`.
+    pub(crate) fn new(backend: B, sealed: Option<Arc<Tail>>, active: Tail) -> Engine<B> {
+        Engine { backend, committed: active.changes.len(), active, sealed, ticket: Ticket::default() }
+    }
+
+    fn view<R>(&self, read: impl FnOnce(View<B::Table>) -> Outcome<R>) -> R {
+        let view = View { table: self.backend.table(), sealed: self.sealed.as_deref(), active: &self.active };
+        read(view).unwrap_or_else(|failure| self.backend.stop(failure))
+    }
+
+    fn seal_if_due(&mut self) {
+        if let Some(flushed) = self.sealed.take_if(|_| self.backend.is_flushed()) {
+            self.backend.retire(flushed);
+        }
+        if self.sealed.is_none() && self.committed > 0 && self.backend.is_flush_due(self.active.bytes()) {
+            let sealed = Arc::new(std::mem::replace(&mut self.active, self.backend.empty_tail()));
+            self.backend.submit(Work::Seal(sealed.clone()));
+            (self.sealed, self.committed) = (Some(sealed), 0);
+        }
+    }
+}
+
+impl<B: Backend> Store for Engine<B> {
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.view(|view| view.get(key))
+    }
+
+    fn scan(&self, keys: Range<&[u8]>, limit: usize) -> Vec<(Bytes, Bytes)> {
+        self.view(|view| view.scan(keys, limit))
+    }
+
+    fn put(&mut self, key: &[u8], value: Bytes) {
+        self.active.record(Change::Put(key, &value));
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.active.record(Change::Delete(key));
+    }
+
+    fn logs(&self, topic: &Topic) -> Vec<LogSpan> {
+        self.view(|view| view.logs(topic))
+    }
+
+    fn topics(&self, from: &[u8], limit: usize) -> Vec<Topic> {
+        self.view(|view| view.topics(from, limit))
+    }
+
+    fn append(&mut self, topic: &Topic, run: &Run, head: Head) {
+        let Run { log, after, ref records } = *run;
+        self.active.record(Change::Append { topic: *topic, log, after, head, records: &records.0 });
+    }
+
+    fn read(&self, topic: &Topic, log: LogId, position: u64, max_bytes: usize) -> Option<Run> {
+        self.view(|view| view.read(topic, log, position, max_bytes))
+    }
+
+    fn trim(&mut self, topic: &Topic, log: LogId, base: Head) {
+        self.active.record(Change::Trim(*topic, log, base));
+    }
+
+    fn remove(&mut self, topic: &Topic) {
+        self.active.record(Change::Remove(*topic));
+    }
+
+    fn commit(&mut self) -> Ticket {
+        let changes = &self.active.changes[self.committed..];
+        if !changes.is_empty() {
+            self.ticket.0 += 1;
+            self.committed += changes.len();
+            self.backend.submit(Work::Commit(self.ticket, changes.to_vec()));
+        }
+        self.seal_if_due();
+        self.ticket
+    }
+}

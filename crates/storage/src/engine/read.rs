@@ -1,0 +1,165 @@
+//! Reads: the table, overlaid with the sealed and active tails.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
+
+use bytes::Bytes;
+use itertools::{EitherOrBoth, Itertools};
+use tessellate_wire::log::{Head, LogId, Records, Run};
+use tessellate_wire::record::Record;
+use tessellate_wire::{Topic, codec};
+
+use super::backend::{Outcome, Table};
+use super::layout::{self, Chunk, ROW, SPANS};
+use super::tail::{Tail, TopicTail};
+use crate::LogSpan;
+
+pub struct View<'a, T> {
+    pub table: &'a T,
+    pub sealed: Option<&'a Tail>,
+    pub active: &'a Tail,
+}
+
+type Entry = (Bytes, Option<Bytes>);
+
+impl<'a, T: Table> View<'a, T> {
+    pub fn get(&self, key: &[u8]) -> Outcome<Option<Bytes>> {
+        match self.tails().rev().find_map(|tail| tail.rows.get(key)) {
+            Some(value) => Ok(value.clone()),
+            None => self.table.get(&layout::key(ROW, key)),
+        }
+    }
+
+    pub fn scan(&self, keys: Range<&[u8]>, limit: usize) -> Outcome<Vec<(Bytes, Bytes)>> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let bounds = (Bound::Included(keys.start), Bound::Excluded(keys.end));
+        let rows = |tail: &'a Tail| tail.rows.range::<[u8], _>(bounds).map(|(k, v)| (k.clone(), v.clone()));
+        let recent = overlay(self.sealed.into_iter().flat_map(rows), rows(self.active));
+        self.merge(layout::key(ROW, keys.start)..layout::key(ROW, keys.end), recent, limit)
+    }
+
+    pub fn logs(&self, topic: &Topic) -> Outcome<Vec<LogSpan>> {
+        let mut spans = layout::load_spans(self.table, topic)?;
+        self.changes(topic).for_each(|(_, changes)| changes.apply(&mut spans));
+        Ok(spans)
+    }
+
+    pub fn topics(&self, from: &[u8], limit: usize) -> Outcome<Vec<Topic>> {
+        let mut recent = BTreeMap::new();
+        for tail in self.tails() {
+            let keys = tail.topics.iter().map(|(topic, changes)| (topic.key(), !changes.logs.is_empty()));
+            let (present, absent): (Vec<_>, Vec<_>) =
+                keys.filter(|(key, _)| &key[..] >= from).partition(|(_, is_present)| *is_present);
+            // Sorting only what can be returned keeps a page cheap however full the tail is.
+            let removals = self.active.topics.values().filter(|changes| changes.logs.is_empty()).count();
+            recent.extend(
+                present.into_iter().k_smallest(limit.saturating_add(removals).min(tail.topics.len())),
+            );
+            recent.extend(absent);
+        }
+        let recent =
+            recent.iter().map(|(key, exists)| (Bytes::copy_from_slice(key), exists.then(Bytes::new)));
+        let entries = self.merge(layout::key(SPANS, from)..vec![SPANS + 1], recent, limit)?;
+        Ok(entries.iter().filter_map(|(key, _)| Topic::from_key(key)).collect())
+    }
+
+    pub fn read(&self, topic: &Topic, log: LogId, position: u64, max_bytes: usize) -> Outcome<Option<Run>> {
+        let (mut recent, mut is_table_void) = (Vec::new(), false);
+        for (tail, changes) in self.changes(topic) {
+            if changes.is_removed {
+                (recent, is_table_void) = (Vec::new(), true);
+            }
+            recent.extend(changes.log(log).map(|log| (tail, log)));
+        }
+        if recent.iter().any(|(_, log)| position < log.base.position) {
+            return Ok(None);
+        }
+        let mut appends = recent.iter().flat_map(|(tail, log)| tail.chunks(log, position)).peekable();
+        let mut page = Page { topic, position, room: max_bytes, after: None, records: Vec::new() };
+        if !is_table_void && appends.peek().is_none_or(|first| first.after.position > position) {
+            for entry in self.table.range(layout::chunks_after(topic, log, position)) {
+                let (key, value) = entry?;
+                if !page.take(&Chunk::parse(&key, &value)?) {
+                    return Ok(page.into_run(log));
+                }
+            }
+        }
+        appends.all(|append| page.take(&append));
+        Ok(page.into_run(log))
+    }
+
+    /// Oldest first.
+    fn tails(&self) -> impl DoubleEndedIterator<Item = &'a Tail> {
+        self.sealed.into_iter().chain([self.active])
+    }
+
+    fn changes(&self, topic: &Topic) -> impl Iterator<Item = (&'a Tail, &'a TopicTail)> {
+        self.tails().filter_map(move |tail| Some((tail, tail.topics.get(topic)?)))
+    }
+
+    /// The first `limit` entries of the table's range, without their prefix, as changed by `recent`.
+    fn merge(
+        &self,
+        keys: Range<Vec<u8>>,
+        recent: impl Iterator<Item = Entry>,
+        limit: usize,
+    ) -> Outcome<Vec<(Bytes, Bytes)>> {
+        self.table.range(keys).process_results(|stored| {
+            let entries = overlay(stored.map(|(key, value)| (key.slice(1..), Some(value))), recent);
+            entries.filter_map(|(key, value)| Some((key, value?))).take(limit).collect()
+        })
+    }
+}
+
+fn overlay(
+    older: impl Iterator<Item = Entry>,
+    newer: impl Iterator<Item = Entry>,
+) -> impl Iterator<Item = Entry> {
+    older.merge_join_by(newer, |a, b| a.0.cmp(&b.0)).map(EitherOrBoth::into_right)
+}
+
+/// A run being gathered from chunks.
+struct Page<'a> {
+    topic: &'a Topic,
+    /// Of the next record wanted.
+    position: u64,
+    room: usize,
+    after: Option<Head>,
+    records: Vec<u8>,
+}
+
+impl Page<'_> {
+    /// Adds what fits, and returns whether the next chunk is wanted.
+    fn take(&mut self, chunk: &Chunk) -> bool {
+        // The table and the sealed tail overlap once its flush has landed.
+        if chunk.end <= self.position {
+            return true;
+        }
+        if chunk.after.position > self.position {
+            return false;
+        }
+        let (skipped, wanted) = chunk.split_at(self.position);
+        self.after.get_or_insert_with(|| {
+            let skipped = codec::messages::<&[u8]>(skipped).map_while(Result::ok);
+            skipped.fold(chunk.after, |head, record| head.next(&Record::digest(self.topic, record)))
+        });
+        let mut rest = wanted;
+        while let Ok((record, unread)) = codec::decode_first::<&[u8]>(rest) {
+            let is_first = self.records.is_empty() && rest.len() == wanted.len();
+            if record.len() >= self.room && !is_first {
+                break;
+            }
+            self.room = self.room.saturating_sub(record.len() + 1);
+            self.position += 1;
+            rest = unread;
+        }
+        self.records.extend_from_slice(&wanted[..wanted.len() - rest.len()]);
+        rest.is_empty()
+    }
+
+    fn into_run(self, log: LogId) -> Option<Run> {
+        Some(Run { log, after: self.after?, records: Records(self.records.into()) })
+    }
+}
