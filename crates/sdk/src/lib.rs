@@ -1,1 +1,40 @@
 //! Tessellate Sync for Rust applications.
+//!
+//! A [`Client`] is one device of one user. It reaches its [`Group`]s, each of which has one [`Board`]:
+//! a [`yrs`] document that every member edits. One background task keeps the connection, and changes relay
+//! when it has to.
+//!
+//! Calls that change something never wait for the network. They take effect on the device, survive a
+//! restart, and go out when they can. Waiting for the relays is a separate step, such as [`Board::saved`]
+//! or awaiting a [`Pending`]. Those waits have no deadline and may be cancelled freely, so wrap them in
+//! [`tokio::time::timeout`] as the app sees fit.
+//!
+//! `examples/notes.rs` is a whole program.
+
+mod board;
+mod client;
+mod driver;
+mod error;
+mod group;
+mod link;
+mod options;
+mod shared;
+mod storage;
+
+pub use board::Board;
+pub use client::{Client, generate_recovery_key};
+pub use error::{Error, Result};
+pub use group::{Group, Pending};
+pub use link::{Dialer, Socket};
+pub use options::Options;
+pub use storage::{MemoryStorage, SqliteStorage, Storage};
+pub use tessellate_device::membership::{
+    Committed, DeviceInfo, Enrolment, Event as MembershipEvent, GroupInfo, InviteInfo, InviteLink, LinkCode,
+    MemberInfo, RecoveryKey, Role, Status,
+};
+pub use tessellate_device::{
+    Batch, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Event, Store, StoreError,
+};
+pub use tessellate_trust::FederationFile;
+pub use tessellate_wire::{BlobId, DeviceId, Federation, GroupId, NodeId, RelayId, UserId};
+pub use yrs;

@@ -1,0 +1,166 @@
+//! A group's document, with its presence and attachments.
+
+use tessellate_device::{Document, YrsDocument};
+use tokio::sync::oneshot;
+use yrs::{Transact, Transaction, TransactionMut};
+
+use crate::options::fresh_random;
+use crate::shared::{Core, Shared};
+use crate::{BlobId, BoardStatus, EditId, EditState, Error, Group, GroupId, Pending, Result};
+
+/// An open board. [`Event::Merged`](crate::Event::Merged) reports other devices' edits.
+///
+/// The closures of [`Board::edit`] and [`Board::read`] run under the client's lock: keep them short, and do
+/// not call the client from them. Look shared types up by name in each, since a board can be rebuilt.
+pub struct Board {
+    group: Group,
+}
+
+impl Board {
+    pub fn group(&self) -> &Group {
+        &self.group
+    }
+
+    pub fn read<T>(&self, look: impl FnOnce(&Transaction) -> T) -> Result<T> {
+        self.shared().read(|state| Ok(look(&self.document(&state.device)?.doc().transact())))
+    }
+
+    /// Changes the document at once and sends the change when it can. `None` if nothing changed.
+    /// `change` does not run if the device may not write.
+    pub fn edit(&self, change: impl FnOnce(&mut TransactionMut)) -> Result<Option<EditId>> {
+        self.shared().act(|state| {
+            state.device.check_writable(self.id())?;
+            let ((), update) = self.document(&state.device)?.edit(change);
+            update.map(|update| self.submit(&mut state.device, update)).transpose()
+        })
+    }
+
+    /// Makes an edit of a Yjs update, in version 1 encoding, from a document of the app's own.
+    pub fn apply_update(&self, update: Vec<u8>) -> Result<EditId> {
+        self.shared().act(|state| {
+            state.device.check_writable(self.id())?;
+            if let Some(document) = state.device.document(self.id()) {
+                // A clone is a handle to the same document.
+                document.clone().apply(&update)?;
+            }
+            self.submit(&mut state.device, update)
+        })
+    }
+
+    /// The state of an edit that this device made.
+    pub fn edit_state(&self, edit: EditId) -> Result<EditState> {
+        self.shared().read(|state| Ok(state.device.edit_state(self.id(), edit)?))
+    }
+
+    /// Waits until two relays have synced the edit and the device has checked their receipts.
+    pub async fn saved(&self, edit: EditId) -> Result<()> {
+        let is_saved = |device: &Core| match device.edit_state(self.id(), edit)? {
+            EditState::Local => Ok(None),
+            EditState::Saved => Ok(Some(())),
+            EditState::Refused => Err(Error::EditRefused),
+        };
+        self.shared().wait_for(|state| is_saved(&state.device)).await
+    }
+
+    /// Waits until no edit that this device made to the board is unsaved, those of earlier runs included.
+    pub async fn flush(&self) -> Result<()> {
+        self.shared()
+            .wait_for(|state| Ok((state.device.board_status(self.id()).unsaved == 0).then_some(())))
+            .await
+    }
+
+    /// Does [`Group::sync`], and waits until the device has all that a majority of relays held at this call.
+    pub async fn sync(&self) -> Result<()> {
+        self.group.start_sync()?;
+        self.shared().act(|state| {
+            state.device.sync_board(self.id());
+            Ok(())
+        })?;
+        let is_synced = |device: &Core| {
+            Ok(self.group.settled_info(device)?.is_some() && device.board_status(self.id()).is_synced)
+        };
+        self.shared()
+            .wait_for(|state| is_synced(&state.device).map(|is_synced| is_synced.then_some(())))
+            .await
+    }
+
+    pub fn status(&self) -> Result<BoardStatus> {
+        self.shared().read(|state| Ok(state.device.board_status(self.id())))
+    }
+
+    /// The Yjs updates of edits that were not saved before the device lost the right to write.
+    pub fn refused_edits(&self) -> Result<Vec<(EditId, Vec<u8>)>> {
+        self.shared().read(|state| Ok(state.device.refused_edits(self.id())?))
+    }
+
+    /// Shows the board's viewers this device's cursor or selection. It is encrypted and never stored.
+    pub fn set_presence(&self, presence: Vec<u8>) -> Result<()> {
+        self.shared().act(|state| Ok(state.device.set_presence(self.id(), presence)?))
+    }
+
+    /// Stores an attachment on the device and uploads it. Put its id in the document for others to find.
+    pub fn add_attachment(&self, content: &[u8]) -> Result<(BlobId, Pending<()>)> {
+        self.shared().act(|state| {
+            let blob = state.device.add_attachment(self.id(), content)?;
+            let (waiter, saved) = oneshot::channel();
+            state.uploads.insert(blob, waiter);
+            Ok((blob, Pending(saved)))
+        })
+    }
+
+    /// An attachment's content, downloaded first if the device lacks it.
+    pub async fn attachment(&self, blob: BlobId) -> Result<Vec<u8>> {
+        match self.shared().act(|state| Ok(state.device.attachment(self.id(), blob)?))? {
+            Some(content) => Ok(content),
+            None => self.shared().wait_for(|state| Ok(state.device.attachment(self.id(), blob)?)).await,
+        }
+    }
+
+    /// Calls `load` unless the board has another handle.
+    pub(crate) fn open(group: Group, load: impl FnOnce(&mut Core) -> Result<()>) -> Result<Board> {
+        group.client.shared.act(|state| {
+            if !state.open_boards.contains_key(&group.id) {
+                load(&mut state.device)?;
+            }
+            *state.open_boards.entry(group.id).or_default() += 1;
+            Ok(())
+        })?;
+        Ok(Board { group })
+    }
+
+    fn submit(&self, device: &mut Core, update: Vec<u8>) -> Result<EditId> {
+        Ok(device.submit_edit(self.id(), update)?)
+    }
+
+    fn document<'a>(&self, device: &'a Core) -> Result<&'a YrsDocument> {
+        device.document(self.id()).ok_or(Error::Closed)
+    }
+
+    fn id(&self) -> GroupId {
+        self.group.id
+    }
+
+    fn shared(&self) -> &Shared {
+        &self.group.client.shared
+    }
+}
+
+impl Drop for Board {
+    fn drop(&mut self) {
+        // An error means that the whole client is closed.
+        let _ = self.shared().act(|state| {
+            let handles = state.open_boards.get_mut(&self.id()).expect("counted on opening");
+            *handles -= 1;
+            if *handles == 0 {
+                state.open_boards.remove(&self.id());
+                state.device.close_board(self.id());
+            }
+            Ok(())
+        });
+    }
+}
+
+pub(crate) fn empty_document() -> YrsDocument {
+    // Yjs in browsers draws 32-bit client ids, and each is repeated in every update.
+    YrsDocument::new(u32::from_le_bytes(fresh_random()).into())
+}

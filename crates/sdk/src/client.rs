@@ -1,0 +1,169 @@
+//! One device of one user.
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use tessellate_device::membership::{self, ChangeId, Membership};
+use tessellate_device::{Context, Device};
+use tessellate_wire::Rng;
+use tokio::sync::{broadcast, oneshot};
+
+use crate::driver::Driver;
+use crate::options::fresh_random;
+use crate::shared::{Core, Handle, Shared, clock};
+use crate::storage::AnyStorage;
+use crate::{Connectivity, DeviceId, DeviceInfo, Enrolment, Error, Event, Group, GroupId, GroupInfo};
+use crate::{InviteLink, LinkCode, Options, Pending, RecoveryKey, RelayId, Result, Storage, UserId};
+
+const EVENT_BUFFER: usize = 1024;
+
+/// Cheap to clone. The device runs until [`Client::close`], or until the last clone, group and board is dropped.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) shared: Arc<Handle>,
+    user: UserId,
+    device: DeviceId,
+}
+
+/// The key for an [`Enrolment::NewUser`]. Show it to the user: the device does not keep it.
+pub fn generate_recovery_key() -> RecoveryKey {
+    RecoveryKey::generate(&mut Rng::from_seed(fresh_random()))
+}
+
+impl Client {
+    /// Sets up a device in empty storage. Others can add its user once [`Client::sync`] has returned.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn create(storage: impl Storage, options: Options, enrolment: Enrolment) -> Result<Client> {
+        let device =
+            Device::create(options.seeded_config(), AnyStorage(Box::new(storage)), enrolment, clock())?;
+        Ok(Client::start(device, options))
+    }
+
+    /// Resumes the device that `storage` holds, and sends whatever it had waiting.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn open(storage: impl Storage, options: Options) -> Result<Client> {
+        let device = Device::open(options.seeded_config(), AnyStorage(Box::new(storage)), clock())?;
+        Ok(Client::start(device, options))
+    }
+
+    /// Ends once everything is on disk and the storage is released. It does not wait for the relays.
+    pub async fn close(self) -> Result<()> {
+        self.shared.request_close();
+        match self.shared.wait_for(|_| Ok(None)).await {
+            Err(Error::Closed) => Ok(()),
+            ended => ended,
+        }
+    }
+
+    pub fn user(&self) -> UserId {
+        self.user
+    }
+
+    pub fn device(&self) -> DeviceId {
+        self.device
+    }
+
+    /// Events from now on, for all groups. A receiver that falls far behind is told how many it missed;
+    /// [`Options::on_event`] misses none.
+    pub fn events(&self) -> broadcast::Receiver<Event> {
+        self.shared.events.get_or_init(|| broadcast::Sender::new(EVENT_BUFFER)).subscribe()
+    }
+
+    /// Waits until the device's key packages are saved, and it has read its user's invitations and devices.
+    pub async fn sync(&self) -> Result<()> {
+        self.shared.wait_for(|state| Ok(state.device.membership().is_account_settled().then_some(()))).await
+    }
+
+    pub fn connectivity(&self) -> Result<Connectivity> {
+        self.shared.read(|state| Ok(state.device.connectivity()))
+    }
+
+    /// `false` drops the connection and makes no other until this is called with `true`.
+    pub fn set_online(&self, is_online: bool) -> Result<()> {
+        self.shared.act(|state| {
+            state.is_online = is_online;
+            Ok(())
+        })
+    }
+
+    /// Moves to this relay now, and tries it first from now on.
+    pub fn prefer_relay(&self, relay: Option<RelayId>) -> Result<()> {
+        self.shared.act(|state| {
+            state.device.prefer_relay(relay);
+            Ok(())
+        })
+    }
+
+    /// Makes a group with this user as its admin. Its board can be edited at once.
+    pub fn create_group(&self, title: &str) -> Result<(Group, Pending)> {
+        let (group, pending) = self.request(|membership, host| membership.create_group(host, title))?;
+        Ok((self.group(group), pending))
+    }
+
+    /// A handle for a group, whether or not the device has joined it yet. It joins by itself when added.
+    pub fn group(&self, id: GroupId) -> Group {
+        Group { client: self.clone(), id }
+    }
+
+    /// The groups that the device is in, is joining or has been removed from.
+    pub fn groups(&self) -> Result<Vec<GroupInfo>> {
+        self.shared.read(|state| Ok(state.device.membership().groups().cloned().collect()))
+    }
+
+    /// Joins the group that `link` names. No other member need be online.
+    pub fn join(&self, link: &InviteLink) -> Result<Pending> {
+        self.request_change(|membership, host| membership.accept_invite(host, link))
+    }
+
+    /// A code for [`Enrolment::Link`] on one new device, which then joins all the user's groups.
+    pub fn link_device(&self) -> Result<LinkCode> {
+        self.with_membership(|membership, host| Ok(membership.link_device(host)?))
+    }
+
+    pub fn devices(&self) -> Result<Vec<DeviceInfo>> {
+        self.shared.read(|state| Ok(state.device.membership().devices()))
+    }
+
+    /// Removes one of the user's devices from every group, for good.
+    pub fn revoke_device(&self, device: DeviceId) -> Result<Pending> {
+        self.request_change(|membership, host| membership.revoke_device(host, device))
+    }
+
+    fn start(core: Core, options: Options) -> Client {
+        let (user, device) = (core.user(), core.id());
+        let shared = Arc::new(Shared::new(core));
+        Driver::spawn(shared.clone(), options.dialer, options.observer);
+        Client { shared: Arc::new(Handle(shared)), user, device }
+    }
+
+    pub(crate) fn with_membership<T>(
+        &self,
+        call: impl FnOnce(&mut Membership, &mut Context<AnyStorage>) -> Result<T>,
+    ) -> Result<T> {
+        self.shared.act(|state| state.device.with_membership(call))
+    }
+
+    /// Starts a change, and listens for its outcome before a turn can report it.
+    pub(crate) fn request<T>(
+        &self,
+        start: impl FnOnce(&mut Membership, &mut Context<AnyStorage>) -> Result<(T, ChangeId), membership::Error>,
+    ) -> Result<(T, Pending)> {
+        self.shared.act(|state| {
+            let (made, change) = state.device.with_membership(start)?;
+            let (waiter, outcome) = oneshot::channel();
+            state.outcomes.insert(change, waiter);
+            Ok((made, Pending(outcome)))
+        })
+    }
+
+    pub(crate) fn request_change(
+        &self,
+        start: impl FnOnce(&mut Membership, &mut Context<AnyStorage>) -> Result<ChangeId, membership::Error>,
+    ) -> Result<Pending> {
+        Ok(self.request(|membership, host| Ok(((), start(membership, host)?)))?.1)
+    }
+}

@@ -1,0 +1,58 @@
+//! Why a call failed.
+
+use std::path::PathBuf;
+
+use tessellate_device::{BadUpdate, StoreError, membership};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// Being offline is never an error: calls wait instead.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum Error {
+    #[error("this device is not a member of the group")]
+    NotMember,
+    #[error("this device may read the board but not write to it")]
+    ReadOnly,
+    /// The group turned a change down, for this reason.
+    #[error("refused: {0}")]
+    Refused(String),
+    /// See [`Board::refused_edits`](crate::Board::refused_edits).
+    #[error("this device lost the right to write before the edit was saved")]
+    EditRefused,
+    #[error(transparent)]
+    BadUpdate(#[from] BadUpdate),
+    #[error("{0}")]
+    Federation(String),
+    #[error("the device in {} is open elsewhere", .0.display())]
+    InUse(PathBuf),
+    #[error(transparent)]
+    Device(tessellate_device::Error),
+    #[error("the client is closed")]
+    Closed,
+    #[error("the client stopped after a panic; open it again")]
+    Panicked,
+}
+
+impl From<tessellate_device::Error> for Error {
+    fn from(error: tessellate_device::Error) -> Error {
+        use tessellate_device::Error as Core;
+        match error {
+            Core::NotMember | Core::Membership(membership::Error::NotMember) => Error::NotMember,
+            Core::ReadOnly => Error::ReadOnly,
+            other => Error::Device(other),
+        }
+    }
+}
+
+impl From<membership::Error> for Error {
+    fn from(error: membership::Error) -> Error {
+        tessellate_device::Error::from(error).into()
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Error {
+        Error::Device(error.into())
+    }
+}

@@ -1,0 +1,153 @@
+//! A group's members, and changes to them.
+
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use tessellate_device::membership::{self, Change};
+use tokio::sync::oneshot;
+
+use crate::shared::{Core, clock};
+use crate::{Board, Client, Committed, DeviceId, Error, GroupId, GroupInfo, InviteInfo, InviteLink};
+use crate::{MemberInfo, Result, Role, Status, UserId};
+
+/// Questions are answered from the newest epoch that the device has entered.
+#[derive(Clone)]
+pub struct Group {
+    pub(crate) client: Client,
+    pub(crate) id: GroupId,
+}
+
+/// The outcome of something that the device has taken on. Dropping this cancels nothing.
+#[derive(Debug)]
+pub struct Pending<T = Committed>(pub(crate) oneshot::Receiver<Result<T>>);
+
+impl Group {
+    pub fn id(&self) -> GroupId {
+        self.id
+    }
+
+    /// Loads what the device has of the board, and follows it live until the last handle is dropped.
+    pub fn open_board(&self) -> Result<Board> {
+        Board::open(self.clone(), |device| Ok(device.open_board(self.id, crate::board::empty_document())?))
+    }
+
+    /// For load generators: the same on the wire, but nothing that arrives is checked, decrypted, merged or
+    /// stored. Write to it with [`Board::apply_update`]. Unless `is_live`, nothing arrives.
+    #[cfg(feature = "light")]
+    pub fn open_light_board(&self, is_live: bool) -> Result<Board> {
+        Board::open(self.clone(), |device| {
+            device.open_light_board(self.id, is_live);
+            Ok(())
+        })
+    }
+
+    /// Joins the group if invited, and waits until no epoch or change that the device knows of is outstanding.
+    /// Fails with [`Error::NotMember`] if the device then turns out not to be in the group.
+    pub async fn sync(&self) -> Result<GroupInfo> {
+        self.start_sync()?;
+        self.client.shared.wait_for(|state| self.settled_info(&state.device)).await
+    }
+
+    /// Waits until the device is a member, however long it takes someone to add it.
+    pub async fn joined(&self) -> Result<GroupInfo> {
+        self.start_sync()?;
+        let is_member = |info: &&GroupInfo| info.status == Status::Member;
+        let joined = |device: &Core| device.membership().group(self.id).filter(is_member).cloned();
+        self.client.shared.wait_for(|state| Ok(joined(&state.device))).await
+    }
+
+    /// `None` if the device has never heard of the group.
+    pub fn info(&self) -> Result<Option<GroupInfo>> {
+        self.client.shared.read(|state| Ok(state.device.membership().group(self.id).cloned()))
+    }
+
+    pub fn members(&self) -> Result<Vec<MemberInfo>> {
+        self.client.with_membership(|membership, host| Ok(membership.members(host, self.id)))
+    }
+
+    /// The user of a device that is in the group now, such as an edit's author.
+    pub fn user_of(&self, device: DeviceId) -> Result<Option<UserId>> {
+        self.client.with_membership(|membership, host| Ok(membership.user_of(host, self.id, device)))
+    }
+
+    /// Adds every device of each user, online or not. [`Committed::left_out`] names any who could not be added.
+    pub fn add(&self, users: &[UserId], role: Role) -> Result<Pending> {
+        self.change(Change::Add { users: users.to_vec(), role })
+    }
+
+    /// Removes every device of the user.
+    pub fn remove(&self, user: UserId) -> Result<Pending> {
+        self.change(Change::Remove { user })
+    }
+
+    pub fn set_role(&self, user: UserId, role: Role) -> Result<Pending> {
+        self.change(Change::SetRole { user, role })
+    }
+
+    /// Relays cannot read the title.
+    pub fn set_title(&self, title: &str) -> Result<Pending> {
+        self.change(Change::SetTitle { title: title.into() })
+    }
+
+    /// Replaces this device's keys in the group. That also happens on a schedule.
+    pub fn rotate(&self) -> Result<Pending> {
+        self.change(Change::Rotate)
+    }
+
+    pub fn leave(&self) -> Result<Pending> {
+        self.change(Change::Leave)
+    }
+
+    /// Ends the group for every member.
+    pub fn delete(&self) -> Result<Pending> {
+        self.change(Change::Delete)
+    }
+
+    /// Whoever holds the link can [join](Client::join), from when the change commits until it expires.
+    pub fn create_invite(&self, role: Role, valid_for: Duration) -> Result<(InviteLink, Pending)> {
+        let expires_unix_s = clock().unix_s.saturating_add(valid_for.as_secs());
+        self.client.request(|membership, host| membership.create_invite(host, self.id, role, expires_unix_s))
+    }
+
+    pub fn invites(&self) -> Result<Vec<InviteInfo>> {
+        self.client.with_membership(|membership, host| Ok(membership.invites(host, self.id)))
+    }
+
+    /// Those who have joined by the link stay.
+    pub fn revoke_invite(&self, invite: DeviceId) -> Result<Pending> {
+        self.change(Change::RevokeInvite { invite })
+    }
+
+    fn change(&self, change: Change) -> Result<Pending> {
+        self.client.request_change(|membership, host| membership.change(host, self.id, change))
+    }
+
+    pub(crate) fn start_sync(&self) -> Result<()> {
+        self.client.with_membership(|membership, host| {
+            membership.sync(host, self.id);
+            Ok(())
+        })
+    }
+
+    /// `None` while something is outstanding.
+    pub(crate) fn settled_info(&self, device: &Core) -> Result<Option<GroupInfo>> {
+        let info = device.membership().group(self.id);
+        match info.map(|info| info.status) {
+            Some(Status::Forked) => Err(membership::Error::Forked.into()),
+            _ if !device.membership().is_settled(self.id) => Ok(None),
+            Some(Status::Member) => Ok(info.cloned()),
+            Some(Status::Creating) => Ok(None),
+            Some(Status::Joining | Status::Removed | Status::Deleted) | None => Err(Error::NotMember),
+        }
+    }
+}
+
+impl<T> Future for Pending<T> {
+    type Output = Result<T>;
+
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<Result<T>> {
+        self.0.poll_unpin(cx).map(|outcome| outcome.unwrap_or(Err(Error::Closed)))
+    }
+}

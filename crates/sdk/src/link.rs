@@ -1,0 +1,122 @@
+//! One connection to a node: a WebSocket over TLS that is pinned to the operator's key.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+
+use bytes::Bytes;
+use futures_util::future::BoxFuture;
+use futures_util::{FutureExt, SinkExt, StreamExt};
+use tessellate_trust::tls;
+use tessellate_wire::limits::MAX_FRAME_BYTES;
+use tessellate_wire::{Federation, NodeId, PublicKey};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+use tokio_tungstenite::tungstenite::{Error as SocketError, Message};
+
+/// Small, because it is held by every idle device and cleared before every read.
+const READ_BUFFER_BYTES: usize = 2048;
+/// A link that has this much unsent is dropped. The device resends what matters from its outbox.
+const MAX_UNSENT_BYTES: usize = 8 * MAX_FRAME_BYTES;
+
+/// A byte stream to a node.
+pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
+
+/// Connects to a node, given its `host:port`.
+pub type Dialer =
+    Arc<dyn Fn(NodeId, String) -> BoxFuture<'static, io::Result<Box<dyn Socket>>> + Send + Sync>;
+
+type WebSocket = Box<WebSocketStream<TlsStream<Box<dyn Socket>>>>;
+
+pub(crate) struct Link {
+    phase: Phase,
+    unsent: VecDeque<Vec<u8>>,
+    unsent_bytes: usize,
+    needs_flush: bool,
+}
+
+enum Phase {
+    Dialling(BoxFuture<'static, Result<WebSocket, SocketError>>),
+    Open(WebSocket),
+}
+
+impl Link {
+    pub fn dial(federation: &Federation, node: NodeId, dialer: Option<Dialer>) -> Link {
+        let address = federation.node(node).and_then(|node| node.device_address.clone());
+        let key = federation.operator(node.relay).current_key();
+        let phase = Phase::Dialling(connect(node, address, key, dialer).boxed());
+        Link { phase, unsent: VecDeque::new(), unsent_bytes: 0, needs_flush: false }
+    }
+
+    pub fn queue(&mut self, frame: Vec<u8>) {
+        self.unsent_bytes += frame.len();
+        self.unsent.push_back(frame);
+    }
+
+    /// The next frame. After an error the link must be dropped.
+    pub fn poll_receive(&mut self, cx: &mut Context) -> Poll<Result<Bytes, SocketError>> {
+        loop {
+            match &mut self.phase {
+                Phase::Dialling(dialling) => self.phase = Phase::Open(ready!(dialling.poll_unpin(cx))?),
+                Phase::Open(socket) => match ready!(socket.poll_next_unpin(cx)).transpose()? {
+                    Some(Message::Binary(frame)) => return Poll::Ready(Ok(frame)),
+                    Some(Message::Ping(_) | Message::Pong(_)) => {}
+                    _ => return Poll::Ready(Err(SocketError::ConnectionClosed)),
+                },
+            }
+        }
+    }
+
+    /// Ready once everything queued is written. After an error the link must be dropped.
+    pub fn poll_send(&mut self, cx: &mut Context) -> Poll<Result<(), SocketError>> {
+        let Phase::Open(socket) = &mut self.phase else { return Poll::Pending };
+        if self.unsent_bytes > MAX_UNSENT_BYTES {
+            return Poll::Ready(Err(io::Error::other("the relay is not reading").into()));
+        }
+        while !self.unsent.is_empty() {
+            ready!(socket.poll_ready_unpin(cx))?;
+            let frame = self.unsent.pop_front().expect("checked above");
+            self.unsent_bytes -= frame.len();
+            socket.start_send_unpin(Message::Binary(frame.into()))?;
+            self.needs_flush = true;
+        }
+        if self.needs_flush {
+            ready!(socket.poll_flush_unpin(cx))?;
+            self.needs_flush = false;
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+async fn connect(
+    node: NodeId,
+    address: Option<String>,
+    key: PublicKey,
+    dialer: Option<Dialer>,
+) -> Result<WebSocket, SocketError> {
+    let address = address.ok_or_else(|| io::Error::other("the node takes no devices"))?;
+    let url = format!("wss://{address}/");
+    let socket = match dialer {
+        Some(dialer) => dialer(node, address).await?,
+        None => {
+            let tcp = TcpStream::connect(address).await?;
+            tcp.set_nodelay(true)?;
+            Box::new(tcp)
+        }
+    };
+    let name = tls::SERVER_NAME.try_into().expect("a valid name");
+    let tls = TlsConnector::from(tls::client_config(key)).connect(name, socket).await?;
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .max_message_size(Some(MAX_FRAME_BYTES))
+        .max_frame_size(Some(MAX_FRAME_BYTES));
+    let (socket, _) = tokio_tungstenite::client_async_with_config(url, tls, Some(config)).await?;
+    Ok(Box::new(socket))
+}

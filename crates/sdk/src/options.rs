@@ -1,0 +1,64 @@
+//! How a client is set up.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use tessellate_device::{Config, Event};
+use tessellate_trust::FederationFile;
+use tessellate_wire::Federation;
+
+use crate::{Dialer, Error, Result};
+
+pub(crate) type Observer = Box<dyn FnMut(&Event) + Send>;
+
+pub struct Options {
+    /// The admission token, the preferred relay and tuning. The defaults suit an app.
+    /// The seed is ignored: every client draws its own.
+    pub config: Config,
+    pub(crate) dialer: Option<Dialer>,
+    pub(crate) observer: Option<Observer>,
+}
+
+impl Options {
+    pub fn new(federation: Arc<Federation>) -> Options {
+        Options { config: Config::new(federation, [0; 32]), dialer: None, observer: None }
+    }
+
+    /// Reads a federation file, and takes the admission token from it if it has one.
+    pub fn from_file(path: impl AsRef<Path>) -> Result<Options> {
+        FederationFile::load(path.as_ref())
+            .map(Options::from)
+            .map_err(|error| Error::Federation(error.to_string()))
+    }
+
+    /// Replaces TCP as the transport under TLS, for a proxy or an emulated link.
+    #[must_use]
+    pub fn dialer(self, dialer: Dialer) -> Options {
+        Options { dialer: Some(dialer), ..self }
+    }
+
+    /// Calls `observer` with every event, in order and without loss. It runs on the client's task, so it
+    /// must not block. It may call the client.
+    #[must_use]
+    pub fn on_event(self, observer: impl FnMut(&Event) + Send + 'static) -> Options {
+        Options { observer: Some(Box::new(observer)), ..self }
+    }
+
+    pub(crate) fn seeded_config(&self) -> Config {
+        Config { seed: fresh_random(), ..self.config.clone() }
+    }
+}
+
+impl From<FederationFile> for Options {
+    fn from(file: FederationFile) -> Options {
+        let mut options = Options::new(Arc::new(file.charter.federation));
+        options.config.token = file.token;
+        options
+    }
+}
+
+pub(crate) fn fresh_random<const N: usize>() -> [u8; N] {
+    let mut bytes = [0; N];
+    getrandom::fill(&mut bytes).expect("the operating system has a source of randomness");
+    bytes
+}

@@ -1,0 +1,149 @@
+//! The device core behind a lock, shared by the app's handles and the background task.
+//!
+//! The app's calls run on the caller's thread, so an edit is in the document when its call returns.
+//! They then wake the task, which ends the turn and does the I/O.
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock};
+use std::time::{Instant, SystemTime};
+
+use futures_util::task::AtomicWaker;
+use tessellate_device::membership::{ChangeId, Committed};
+use tessellate_device::{Device, Event, YrsDocument};
+use tessellate_wire::{BlobId, Clock, GroupId, Time};
+use tokio::sync::{Notify, broadcast, oneshot};
+
+use crate::storage::AnyStorage;
+use crate::{Error, Result};
+
+pub(crate) type Core = Device<AnyStorage, YrsDocument>;
+
+pub(crate) struct Shared {
+    /// Once the task has ended, the reason why.
+    state: Mutex<Result<State>>,
+    pub task: AtomicWaker,
+    pub turn_ended: Notify,
+    /// Made on first use, since its buffer is the largest part of an idle client.
+    pub events: OnceLock<broadcast::Sender<Event>>,
+}
+
+pub(crate) struct State {
+    pub device: Core,
+    /// The app has called since the last turn.
+    pub is_turn_due: bool,
+    pub is_online: bool,
+    pub is_closing: bool,
+    /// How many handles each open board has.
+    pub open_boards: HashMap<GroupId, usize>,
+    pub outcomes: HashMap<ChangeId, oneshot::Sender<Result<Committed>>>,
+    pub uploads: HashMap<BlobId, oneshot::Sender<Result<()>>>,
+}
+
+/// The app's share. The task ends when the last one is dropped.
+pub(crate) struct Handle(pub Arc<Shared>);
+
+impl Shared {
+    pub fn new(device: Core) -> Shared {
+        let state = State {
+            device,
+            is_turn_due: true,
+            is_online: true,
+            is_closing: false,
+            open_boards: HashMap::new(),
+            outcomes: HashMap::new(),
+            uploads: HashMap::new(),
+        };
+        Shared {
+            state: Mutex::new(Ok(state)),
+            task: AtomicWaker::new(),
+            turn_ended: Notify::new(),
+            events: OnceLock::new(),
+        }
+    }
+
+    /// For calls that leave the core nothing to send or store.
+    pub fn read<T>(&self, call: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
+        call(self.lock().as_mut().map_err(|error| error.clone())?)
+    }
+
+    /// For all other calls. The task takes a turn afterwards.
+    pub fn act<T>(&self, call: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
+        let result = self.read(|state| {
+            if state.is_closing {
+                return Err(Error::Closed);
+            }
+            state.is_turn_due = true;
+            state.device.set_clock(clock());
+            call(state)
+        });
+        self.task.wake();
+        result
+    }
+
+    /// Asks `condition` now and after each turn, until it answers or fails.
+    pub async fn wait_for<T>(&self, mut condition: impl FnMut(&mut State) -> Result<Option<T>>) -> Result<T> {
+        loop {
+            let turn_ended = self.turn_ended.notified();
+            if let Some(answer) = self.read(&mut condition)? {
+                return Ok(answer);
+            }
+            turn_ended.await;
+        }
+    }
+
+    pub fn request_close(&self) {
+        // An error means that it is closing or closed already.
+        let _ = self.act(|state| {
+            state.device.checkpoint();
+            state.is_closing = true;
+            Ok(())
+        });
+    }
+
+    /// Drops the core and its store, and ends every wait with `reason`.
+    pub fn stop(&self, reason: Error) {
+        halt(&mut self.lock(), reason);
+        self.turn_ended.notify_waiters();
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Result<State>> {
+        // A panic inside an edit leaves changes in the document that no other device will get.
+        self.state.lock().unwrap_or_else(|poisoned| {
+            let mut state = poisoned.into_inner();
+            halt(&mut state, Error::Panicked);
+            self.task.wake();
+            state
+        })
+    }
+}
+
+impl Drop for Handle {
+    fn drop(&mut self) {
+        self.0.request_close();
+    }
+}
+
+impl std::ops::Deref for Handle {
+    type Target = Shared;
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+fn halt(state: &mut Result<State>, reason: Error) {
+    let Ok(running) = state else { return };
+    running.outcomes.drain().for_each(|(_, waiter)| drop(waiter.send(Err(reason.clone()))));
+    running.uploads.drain().for_each(|(_, waiter)| drop(waiter.send(Err(reason.clone()))));
+    *state = Err(reason);
+}
+
+static CLOCK_START: LazyLock<Instant> = LazyLock::new(Instant::now);
+
+pub(crate) fn clock() -> Clock {
+    let unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_secs());
+    Clock { now: Time::default() + CLOCK_START.elapsed(), unix_s }
+}
+
+pub(crate) fn instant(time: Time) -> Instant {
+    *CLOCK_START + (time - Time::default())
+}

@@ -1,0 +1,183 @@
+//! A device's store in SQLite.
+//!
+//! Commits go to the write-ahead log without waiting for the disk, which keeps the database whole but may
+//! lose the newest ones. [`Storage::sync`] then syncs that log on the runtime's blocking pool, so editing
+//! goes on meanwhile.
+
+use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+use std::sync::Arc;
+
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use rusqlite::{Connection, OptionalExtension};
+use tessellate_device::{Batch, Store, StoreError};
+
+use super::Storage;
+use crate::{Error, Result};
+
+/// Of the table alone. The device versions what it keeps there.
+const SCHEMA_VERSION: u32 = 1;
+const DATABASE: &str = "device.sqlite";
+
+pub struct SqliteStorage {
+    database: Connection,
+    log: Arc<File>,
+    /// Last, so that it is released after the database has closed.
+    _lock: File,
+}
+
+impl SqliteStorage {
+    /// Opens the store in `directory`, creating both if need be, readable by their owner alone.
+    /// Fails with [`Error::InUse`] while it is open anywhere else.
+    pub fn open(directory: impl AsRef<Path>) -> Result<SqliteStorage> {
+        let directory = directory.as_ref();
+        let name = |error: &dyn std::fmt::Display| StoreError(format!("{}: {error}", directory.display()));
+        DirBuilder::new().recursive(true).mode(0o700).create(directory).map_err(|error| name(&error))?;
+        let lock = private_file(&directory.join("lock")).map_err(|error| name(&error))?;
+        match lock.try_lock() {
+            Ok(()) => Ok(Self::open_locked(directory, lock).map_err(|error| name(&error))?),
+            Err(TryLockError::WouldBlock) => Err(Error::InUse(directory.into())),
+            Err(TryLockError::Error(error)) => Err(name(&error).into()),
+        }
+    }
+
+    fn open_locked(directory: &Path, lock: File) -> Result<SqliteStorage, Box<dyn std::error::Error>> {
+        // SQLite gives its log the database's permissions.
+        let path = directory.join(DATABASE);
+        private_file(&path)?;
+        let database = Connection::open(&path)?;
+        database.execute_batch(
+            "PRAGMA locking_mode = EXCLUSIVE;
+             PRAGMA journal_mode = WAL;
+             PRAGMA synchronous = NORMAL;
+             PRAGMA secure_delete = ON;",
+        )?;
+        match database.pragma_query_value(None, "user_version", |row| row.get::<_, u32>(0))? {
+            0 => database.execute_batch(&format!(
+                "BEGIN;
+                 CREATE TABLE pairs (key BLOB PRIMARY KEY, value BLOB NOT NULL);
+                 PRAGMA user_version = {SCHEMA_VERSION};
+                 COMMIT;"
+            ))?,
+            SCHEMA_VERSION => {}
+            found => {
+                Err(format!("the store has format {found}, and this release reads format {SCHEMA_VERSION}"))?
+            }
+        }
+        let log = File::open(directory.join(format!("{DATABASE}-wal")))?;
+        File::open(directory)?.sync_all()?;
+        Ok(SqliteStorage { database, log: Arc::new(log), _lock: lock })
+    }
+
+    fn try_scan(&self, prefix: &[u8]) -> rusqlite::Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        let mut select =
+            self.database.prepare_cached("SELECT key, value FROM pairs WHERE key >= ? ORDER BY key")?;
+        let (mut rows, mut pairs) = (select.query([prefix])?, Vec::new());
+        while let Some(row) = rows.next()? {
+            let key: Vec<u8> = row.get(0)?;
+            if !key.starts_with(prefix) {
+                break;
+            }
+            pairs.push((key, row.get(1)?));
+        }
+        Ok(pairs)
+    }
+
+    fn try_write(&mut self, batch: Batch) -> rusqlite::Result<()> {
+        let transaction = self.database.transaction()?;
+        {
+            let mut put = transaction.prepare_cached(
+                "INSERT INTO pairs VALUES (?, ?) ON CONFLICT (key) DO UPDATE SET value = excluded.value",
+            )?;
+            let mut delete = transaction.prepare_cached("DELETE FROM pairs WHERE key = ?")?;
+            for (key, value) in batch {
+                match value {
+                    Some(value) => put.execute([key, value])?,
+                    None => delete.execute([key])?,
+                };
+            }
+        }
+        transaction.commit()
+    }
+}
+
+impl Store for SqliteStorage {
+    fn get(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        let mut select =
+            self.database.prepare_cached("SELECT value FROM pairs WHERE key = ?").map_err(failed)?;
+        select.query_row([key], |row| row.get(0)).optional().map_err(failed)
+    }
+
+    fn scan(&self, prefix: &[u8]) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StoreError> {
+        self.try_scan(prefix).map_err(failed)
+    }
+
+    fn write(&mut self, batch: Batch) -> Result<(), StoreError> {
+        self.try_write(batch).map_err(failed)
+    }
+}
+
+impl Storage for SqliteStorage {
+    fn sync(&self) -> BoxFuture<'static, Result<(), StoreError>> {
+        let log = self.log.clone();
+        let syncing = tokio::task::spawn_blocking(move || log.sync_data());
+        async { syncing.await.map_err(failed)?.map_err(failed) }.boxed()
+    }
+}
+
+fn private_file(path: &Path) -> std::io::Result<File> {
+    OpenOptions::new().create(true).append(true).mode(0o600).open(path)
+}
+
+fn failed(error: impl ToString) -> StoreError {
+    StoreError(error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    fn batch(pairs: &[(&[u8], Option<&[u8]>)]) -> Batch {
+        pairs.iter().map(|(key, value)| (key.to_vec(), value.map(<[u8]>::to_vec))).collect()
+    }
+
+    #[tokio::test]
+    async fn synced_batches_are_in_a_copy_of_the_open_files() {
+        let (home, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let mut store = SqliteStorage::open(&home).unwrap();
+        store.write(batch(&[(b"a", Some(b"1")), (b"b\xff", Some(b"2")), (b"c", Some(b"3"))])).unwrap();
+        store.write(batch(&[(b"a", None), (b"b", Some(b"")), (b"c", Some(b"4"))])).unwrap();
+        store.sync().await.unwrap();
+        for file in std::fs::read_dir(&home).unwrap().map(Result::unwrap) {
+            assert_eq!(file.metadata().unwrap().permissions().mode() & 0o077, 0);
+            std::fs::copy(file.path(), copy.path().join(file.file_name())).unwrap();
+        }
+
+        let store = SqliteStorage::open(&copy).unwrap();
+        assert_eq!(store.get(b"a").unwrap(), None);
+        assert_eq!(store.get(b"c").unwrap(), Some(b"4".to_vec()));
+        assert_eq!(store.scan(b"b").unwrap(), [(b"b".to_vec(), vec![]), (b"b\xff".to_vec(), b"2".to_vec())]);
+        assert_eq!(store.scan(b"").unwrap().len(), 3);
+    }
+
+    #[test]
+    fn a_store_is_open_in_one_place_at_a_time() {
+        let home = tempfile::tempdir().unwrap();
+        let first = SqliteStorage::open(&home).unwrap();
+        assert!(matches!(SqliteStorage::open(&home), Err(Error::InUse(_))));
+        drop(first);
+        SqliteStorage::open(&home).unwrap();
+    }
+
+    #[test]
+    fn a_newer_format_is_refused() {
+        let home = tempfile::tempdir().unwrap();
+        SqliteStorage::open(&home).unwrap().database.pragma_update(None, "user_version", 2).unwrap();
+        let error = SqliteStorage::open(&home).err().unwrap().to_string();
+        assert!(error.contains("has format 2, and this release reads format 1"), "{error}");
+    }
+}
