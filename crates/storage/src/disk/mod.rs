@@ -4,6 +4,8 @@
 //! damaged is moved to `damaged/`, replacing the one before.
 
 mod files;
+mod heap;
+mod index;
 mod table;
 mod threads;
 mod upkeep;
@@ -15,7 +17,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use self::files::Files;
-use self::table::FjallTable;
+use self::table::DiskTable;
 use self::threads::Threads;
 use crate::engine::backend::Outcome;
 use crate::engine::flush::flush;
@@ -144,7 +146,7 @@ fn lock(dir: &Path) -> Result<File, OpenError> {
     Ok(file)
 }
 
-fn load(home: &Path, options: &Options) -> Result<(FjallTable, Recovered<Files>), OpenError> {
+fn load(home: &Path, options: &Options) -> Result<(DiskTable, Recovered<Files>), OpenError> {
     let format = fs::read_to_string(home.join("format")).map_err(Failure::from)?;
     match format.strip_prefix(FORMAT_NAME).and_then(|version| version.trim().parse().ok()) {
         Some(VERSION) => {}
@@ -155,7 +157,7 @@ fn load(home: &Path, options: &Options) -> Result<(FjallTable, Recovered<Files>)
         return Err(Failure::Damaged(reason).into());
     }
     // fjall panics on some malformed metadata.
-    let table = std::panic::catch_unwind(|| FjallTable::open(&home.join("table"), options.cache_bytes));
+    let table = std::panic::catch_unwind(|| DiskTable::open(&home.join("table"), options.cache_bytes));
     let table = table.unwrap_or_else(|_| Err(Failure::Damaged("the table does not open".into())))?;
     let recovered =
         Wal::recover(Files::open(home, false).map_err(Failure::from)?, Checkpoint::load(&table)?)?;
@@ -163,8 +165,8 @@ fn load(home: &Path, options: &Options) -> Result<(FjallTable, Recovered<Files>)
 }
 
 /// The format file comes last, so a store that a crash left half made counts as damaged.
-fn create(home: &Path, options: &Options) -> Outcome<(FjallTable, Recovered<Files>)> {
-    let table = FjallTable::open(&home.join("table"), options.cache_bytes)?;
+fn create(home: &Path, options: &Options) -> Outcome<(DiskTable, Recovered<Files>)> {
+    let table = DiskTable::open(&home.join("table"), options.cache_bytes)?;
     let checkpoint = Checkpoint { disk_id: RandomState::new().hash_one(home), generation: 0, frame: 0 };
     flush(&table, &Tail::default(), checkpoint)?;
     let recovered = Wal::recover(Files::open(home, true)?, checkpoint)?;

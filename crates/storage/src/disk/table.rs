@@ -1,91 +1,197 @@
-//! The table, in fjall. It is written only by ingesting sorted files, never through fjall's own journal.
+//! The table on a real disk: an index that holds each value, or its place in the heap.
 
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
 
 use bytes::Bytes;
-use fjall::config::{BlockSizePolicy, CompressionPolicy, PartitioningPolicy};
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions};
+use fjall::Slice;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::codec;
 
-use crate::engine::backend::{Failure, Outcome, Sink, Table};
+use super::heap::{HeapWriter, Place};
+use super::index::{Index, Version};
+use crate::engine::backend::{Outcome, Sink, Table};
 
-/// Larger values live in blob files, which compaction does not rewrite. Smaller chunks stay in the tree,
-/// where compaction brings a quiet topic's together.
-const BLOB_BYTES: u32 = 2048;
-/// Ingestion has no brake of its own, and every run that awaits compaction slows reads.
-const MAX_UNCOMPACTED_TABLES: usize = 24;
+/// Smaller chunks stay in the index, where compaction brings a quiet topic's together.
+const HEAP_VALUE_BYTES: usize = 1024;
+/// How much one step of reclaiming moves, and so how long it can hold up a flush.
+const MOVE_BYTES: u64 = 16 << 20;
 
-#[derive(Clone)]
-pub struct FjallTable {
-    keyspace: Keyspace,
-    _database: Database,
+pub struct DiskTable {
+    pub index: Index,
+    heap_dir: PathBuf,
+    heap_bytes: AtomicU64,
+    /// Held by whoever changes the table.
+    writer: Mutex<HeapWriter>,
+    current: Mutex<Reader>,
 }
 
-impl FjallTable {
-    pub fn open(dir: &Path, cache_bytes: u64) -> Outcome<FjallTable> {
-        let builder = Database::builder(dir).cache_size(cache_bytes).max_cached_files(Some(256));
-        let database = builder.worker_threads(2).open()?;
-        // Records are ciphertext and keys are hashes, so nothing compresses.
-        let blobs = KvSeparationOptions::default().compression(CompressionType::None);
-        let keyspace = database.keyspace("store", || {
-            KeyspaceCreateOptions::default()
-                .with_kv_separation(Some(blobs.separation_threshold(BLOB_BYTES)))
-                .data_block_compression_policy(CompressionPolicy::disabled())
-                .data_block_size_policy(BlockSizePolicy::all(4096))
-                .index_block_partitioning_policy(PartitioningPolicy::all(true))
-        })?;
-        Ok(FjallTable { keyspace, _database: database })
+#[derive(Clone)]
+struct Reader {
+    version: Arc<Version>,
+    /// Shared by all readers since heap files were last deleted.
+    lease: Arc<()>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Value<'a> {
+    Inline(#[serde(with = "serde_bytes")] &'a [u8]),
+    Heap(Place),
+}
+
+impl DiskTable {
+    pub fn open(dir: &Path, cache_bytes: u64) -> Outcome<DiskTable> {
+        let (index, heap_dir) = (Index::open(&dir.join("index"), cache_bytes)?, dir.join("heap"));
+        let writer = HeapWriter::open(heap_dir.clone())?;
+        let current = Mutex::new(Reader { version: Arc::new(index.version()), lease: Arc::new(()) });
+        let heap_bytes = AtomicU64::new(writer.files.values().sum());
+        Ok(DiskTable { index, heap_dir, heap_bytes, writer: Mutex::new(writer), current })
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.keyspace.disk_space()
+        self.index.disk_bytes() + self.heap_bytes()
     }
 
-    pub fn is_compaction_behind(&self) -> bool {
-        self.keyspace.l0_table_count() > MAX_UNCOMPACTED_TABLES
+    pub fn heap_bytes(&self) -> u64 {
+        self.heap_bytes.load(Relaxed)
     }
 
-    /// The first pass finds the dead values, and the second rewrites the blob files that hold them.
-    pub fn reclaim(&self) -> Outcome<()> {
-        self.keyspace.major_compact()?;
-        Ok(self.keyspace.major_compact()?)
+    /// Lets readers see the result of compactions, and so lets go of the files that those replaced.
+    pub fn refresh(&self) {
+        self.publish(&lock(&self.writer));
+    }
+
+    /// Deletes every heap file that is mostly dead, after moving what lives in it.
+    pub fn reclaim_heap(&self) -> Outcome<()> {
+        let mut sparse = {
+            let mut writer = lock(&self.writer);
+            writer.close_file()?;
+            writer
+                .files
+                .iter()
+                .map(|(file, length)| (*file, (*length, 0)))
+                .collect::<tessellate_wire::Map<_, _>>()
+        };
+        self.for_each_place(|_, place| {
+            sparse.entry(place.file).and_modify(|(_, live)| *live += place.length);
+            Ok(())
+        })?;
+        sparse.retain(|_, (length, live)| *live * 3 <= *length * 2);
+        if sparse.is_empty() {
+            return Ok(());
+        }
+        let (mut moving, mut bytes) = (Vec::new(), 0);
+        self.for_each_place(|key, place| {
+            if sparse.contains_key(&place.file) {
+                moving.push((key, place));
+                bytes += place.length;
+            }
+            if bytes > MOVE_BYTES {
+                bytes = 0;
+                self.move_values(std::mem::take(&mut moving))?;
+            }
+            Ok(())
+        })?;
+        self.move_values(moving)?;
+
+        let lease = std::mem::take(&mut lock(&self.current).lease);
+        while Arc::strong_count(&lease) > 1 {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        sparse.keys().try_for_each(|file| lock(&self.writer).delete(*file))?;
+        self.refresh();
+        Ok(())
+    }
+
+    fn move_values(&self, values: Vec<(Slice, Place)>) -> Outcome<()> {
+        self.ingest(|sink| {
+            let version = self.reader().version;
+            for (key, place) in values {
+                // A flush may have replaced or deleted the value since it was listed.
+                if (version.get)(&key)?.is_some_and(|stored| *stored == codec::encode(&Value::Heap(place))) {
+                    sink(&key, Some(&place.read(&self.heap_dir)?))?;
+                }
+            }
+            Ok(())
+        })
+    }
+
+    fn for_each_place(&self, mut visit: impl FnMut(Slice, Place) -> Outcome<()>) -> Outcome<()> {
+        (self.reader().version.range)(Vec::new()..vec![u8::MAX]).try_for_each(|entry| {
+            let (key, stored) = entry?;
+            if let Value::Heap(place) = codec::decode(&stored)? { visit(key, place) } else { Ok(()) }
+        })
+    }
+
+    fn reader(&self) -> Reader {
+        lock(&self.current).clone()
+    }
+
+    fn publish(&self, writer: &HeapWriter) {
+        self.heap_bytes.store(writer.files.values().sum(), Relaxed);
+        let version = Arc::new(self.index.version());
+        // Dropping a version may delete files, so that happens outside the lock.
+        let _old = std::mem::replace(&mut lock(&self.current).version, version);
+    }
+
+    fn resolve(&self, stored: &[u8]) -> Outcome<Bytes> {
+        Ok(match codec::decode(stored)? {
+            Value::Inline(value) => Bytes::copy_from_slice(value),
+            Value::Heap(place) => place.read(&self.heap_dir)?.into(),
+        })
     }
 }
 
-impl Table for FjallTable {
+impl Table for DiskTable {
     fn get(&self, key: &[u8]) -> Outcome<Option<Bytes>> {
-        Ok(self.keyspace.get(key)?.map(Bytes::from_owner))
+        let reader = self.reader();
+        (reader.version.get)(key)?.map(|stored| self.resolve(&stored)).transpose()
     }
 
     fn range(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, Bytes)>> {
-        self.keyspace.range(keys).map(|entry| {
-            let (key, value) = entry.into_inner()?;
-            Ok((Bytes::from_owner(key), Bytes::from_owner(value)))
+        let Reader { version, lease } = self.reader();
+        (version.range)(keys).map(move |entry| {
+            let (_lease, (key, stored)) = (&lease, entry?);
+            Ok((Bytes::from_owner(key), self.resolve(&stored)?))
         })
     }
 
     fn sizes(&self, keys: Range<Vec<u8>>) -> impl Iterator<Item = Outcome<(Bytes, u64)>> {
-        // An entry gives up its key or its size, not both.
-        let entries = self.keyspace.range(keys.clone()).zip(self.keyspace.range(keys));
-        entries.map(|(key, size)| Ok((Bytes::from_owner(key.key()?), size.size()?.into())))
+        (self.reader().version.range)(keys).map(|entry| {
+            let (key, stored) = entry?;
+            let length = match codec::decode(&stored)? {
+                Value::Inline(value) => value.len() as u64,
+                Value::Heap(place) => place.length,
+            };
+            Ok((Bytes::from_owner(key), length))
+        })
     }
 
     fn ingest(&self, fill: impl FnOnce(Sink) -> Outcome<()>) -> Outcome<()> {
-        let mut ingestion = self.keyspace.start_ingestion()?;
-        fill(&mut |key, value| match value {
-            Some(value) => Ok(ingestion.write(key, value)?),
-            None => Ok(ingestion.write_tombstone(key)?),
+        let (mut heap, mut stored) = (lock(&self.writer), Vec::new());
+        self.index.ingest(|index| {
+            fill(&mut |key, value| {
+                let value = match value {
+                    None => return index(key, None),
+                    Some(value) if value.len() < HEAP_VALUE_BYTES => Value::Inline(value),
+                    Some(value) => Value::Heap(heap.append(value)?),
+                };
+                stored.clear();
+                codec::encode_into(&value, &mut stored);
+                index(key, Some(&stored))
+            })?;
+            Ok(heap.sync()?)
         })?;
-        Ok(ingestion.finish()?)
+        self.publish(&heap);
+        Ok(())
     }
 }
 
-impl From<fjall::Error> for Failure {
-    fn from(error: fjall::Error) -> Failure {
-        match error {
-            fjall::Error::Io(error) | fjall::Error::Storage(fjall::LsmError::Io(error)) => error.into(),
-            fjall::Error::Poisoned | fjall::Error::Locked => Failure::Io(error.to_string()),
-            _ => Failure::Damaged(error.to_string()),
-        }
-    }
+/// A panic under one of these locks has already stopped the store.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("the store has stopped")
 }

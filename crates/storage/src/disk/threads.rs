@@ -11,7 +11,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use super::files::Files;
-use super::table::FjallTable;
+use super::table::DiskTable;
 use super::{DAMAGE_NOTE, DiskStore, Event, Options, upkeep, write_durably};
 use crate::engine::backend::{Backend, Failure, Outcome, Work};
 use crate::engine::flush::flush;
@@ -32,7 +32,7 @@ pub struct Threads {
 }
 
 pub struct Shared {
-    pub table: FjallTable,
+    pub table: DiskTable,
     pub options: Options,
     pub scrubs_finished: AtomicU64,
     home: PathBuf,
@@ -56,7 +56,7 @@ impl Threads {
         home: PathBuf,
         lock: File,
         options: Options,
-        table: FjallTable,
+        table: DiskTable,
         Recovered { wal, sealed, active }: Recovered<Files>,
         on_event: Box<dyn Fn(Event) + Send + Sync>,
     ) -> DiskStore {
@@ -104,9 +104,9 @@ impl Threads {
 
 /// A send fails only after its thread has reported a failure.
 impl Backend for Threads {
-    type Table = FjallTable;
+    type Table = DiskTable;
 
-    fn table(&self) -> &FjallTable {
+    fn table(&self) -> &DiskTable {
         &self.shared.table
     }
 
@@ -231,7 +231,7 @@ impl Shared {
 
     /// Waits for at most a second, so a long compaction slows writers and does not stop them.
     fn await_compaction(&self) {
-        for _ in (0..100).take_while(|_| self.table.is_compaction_behind()) {
+        for _ in (0..100).take_while(|_| self.table.index.is_compaction_behind()) {
             std::thread::sleep(Duration::from_millis(10));
         }
     }

@@ -1,4 +1,4 @@
-//! Background work on the table: reading it back to find damage, and giving trimmed space back.
+//! Background work on the table: reading it back to find damage, and giving dead space back.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, RecvTimeoutError};
@@ -8,26 +8,37 @@ use super::threads::Shared;
 use crate::engine::backend::{Outcome, Table};
 
 const SCRUB_STEP: Duration = Duration::from_millis(50);
+const IDLE_STEP: Duration = Duration::from_secs(1);
+/// Overwritten rows are not counted as dead, so the heap is also searched whenever it has doubled past this.
+const MIN_HEAP_BYTES: u64 = 128 << 20;
 
 /// Runs until the flusher, which reports the bytes that each flush freed, is gone.
 pub fn run(shared: &Shared, freed: Receiver<u64>) -> Outcome<()> {
     let Shared { table, options, .. } = shared;
     let step_bytes = (options.scrub_bytes_per_s as f64 * SCRUB_STEP.as_secs_f64()) as usize;
-    let (mut cursor, mut next_step, mut dead_bytes) = (Vec::new(), Instant::now() + SCRUB_STEP, 0);
+    let (mut cursor, mut next_scrub) = (Vec::new(), Instant::now());
+    let (mut dead_bytes, mut heap_bytes) = (0, table.heap_bytes());
     loop {
-        match freed.recv_timeout(next_step.saturating_duration_since(Instant::now())) {
+        match freed.recv_timeout(if Instant::now() < next_scrub { IDLE_STEP } else { SCRUB_STEP }) {
             Ok(bytes) => dead_bytes += bytes,
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
-            Err(RecvTimeoutError::Timeout) => {
-                cursor = scrub(table, cursor, step_bytes)?;
-                shared.scrubs_finished.fetch_add(cursor.is_empty().into(), Relaxed);
-                next_step =
-                    Instant::now() + if cursor.is_empty() { options.scrub_interval } else { SCRUB_STEP };
+            Err(RecvTimeoutError::Timeout) => table.refresh(),
+        }
+        if Instant::now() >= next_scrub {
+            cursor = scrub(table, cursor, step_bytes)?;
+            if cursor.is_empty() {
+                shared.scrubs_finished.fetch_add(1, Relaxed);
+                next_scrub = Instant::now() + options.scrub_interval;
             }
         }
-        // Waiting until half is dead means that a byte written is rewritten about once for this.
-        if dead_bytes > table.disk_bytes() / 2 {
-            table.reclaim()?;
+        // Waiting until half is dead means that a byte is rewritten about once for this.
+        let is_half_dead = dead_bytes > table.disk_bytes() / 2;
+        if is_half_dead || table.heap_bytes() > 2 * heap_bytes.max(MIN_HEAP_BYTES) {
+            table.reclaim_heap()?;
+            heap_bytes = table.heap_bytes();
+        }
+        if is_half_dead {
+            table.index.compact()?;
             dead_bytes = 0;
         }
     }

@@ -1,0 +1,99 @@
+//! The table's large values, in numbered append-only files that compaction never rewrites.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use crate::engine::backend::{Failure, Outcome};
+
+const FILE_BYTES: u64 = 64 << 20;
+const BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub file: u64,
+    offset: u64,
+    pub length: u64,
+    checksum: u32,
+}
+
+pub struct HeapWriter {
+    dir: PathBuf,
+    /// Each file's length, by number.
+    pub files: BTreeMap<u64, u64>,
+    open: Option<(u64, BufWriter<File>)>,
+    next_number: u64,
+}
+
+impl Place {
+    pub fn read(&self, dir: &Path) -> Outcome<Vec<u8>> {
+        let mut value = vec![0; self.length as usize];
+        File::open(dir.join(self.file.to_string()))?.read_exact_at(&mut value, self.offset)?;
+        if crc32fast::hash(&value) != self.checksum {
+            return Err(Failure::Damaged(format!(
+                "bad checksum in heap file {} at {}",
+                self.file, self.offset
+            )));
+        }
+        Ok(value)
+    }
+}
+
+impl HeapWriter {
+    pub fn open(dir: PathBuf) -> io::Result<HeapWriter> {
+        fs::create_dir_all(&dir)?;
+        let mut files = BTreeMap::new();
+        for entry in fs::read_dir(&dir)? {
+            let entry = entry?;
+            if let Some(number) = entry.file_name().to_str().and_then(|name| name.parse().ok()) {
+                files.insert(number, entry.metadata()?.len());
+            }
+        }
+        let next_number = files.last_key_value().map_or(0, |(number, _)| number + 1);
+        Ok(HeapWriter { dir, files, open: None, next_number })
+    }
+
+    /// The value is readable and durable after [`HeapWriter::sync`].
+    pub fn append(&mut self, value: &[u8]) -> io::Result<Place> {
+        let (file, writer) = match &mut self.open {
+            Some(open) => open,
+            None => {
+                let file = File::create_new(self.dir.join(self.next_number.to_string()))?;
+                File::open(&self.dir)?.sync_all()?;
+                self.next_number += 1;
+                self.open.insert((self.next_number - 1, BufWriter::with_capacity(BUFFER_BYTES, file)))
+            }
+        };
+        writer.write_all(value)?;
+        let end = self.files.entry(*file).or_default();
+        let place =
+            Place { file: *file, offset: *end, length: value.len() as u64, checksum: crc32fast::hash(value) };
+        *end += place.length;
+        if *end >= FILE_BYTES {
+            self.close_file()?;
+        }
+        Ok(place)
+    }
+
+    pub fn sync(&mut self) -> io::Result<()> {
+        let Some((_, writer)) = &mut self.open else { return Ok(()) };
+        writer.flush()?;
+        writer.get_ref().sync_data()
+    }
+
+    /// Later values go to a new file.
+    pub fn close_file(&mut self) -> io::Result<()> {
+        self.sync()?;
+        self.open = None;
+        Ok(())
+    }
+
+    pub fn delete(&mut self, file: u64) -> io::Result<()> {
+        self.files.remove(&file);
+        fs::remove_file(self.dir.join(file.to_string()))
+    }
+}

@@ -1,0 +1,176 @@
+//! Random writes, reads and crashes, with [`MemoryStore`] as the judge.
+
+use std::sync::mpsc::{Receiver, channel};
+
+use rand::{RngExt, SeedableRng};
+use tessellate_storage::{
+    Condition, DiskStore, Event, MemoryStore, Options, SimDisk, SimStore, Store, Ticket,
+};
+use tessellate_wire::log::{Head, LogId, Run};
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, RelayId, Rng, Topic};
+
+const TOPICS: u8 = 5;
+
+#[test]
+fn a_crash_keeps_a_prefix_of_the_commits_with_every_synced_one() {
+    let mut commits_lost = 0;
+    for seed in 0..300 {
+        let rng = &mut Rng::seed_from_u64(seed);
+        let tail_bytes = rng.random_range(500..20_000);
+        let mut store = SimStore::recover(SimDisk::new(rng), tail_bytes).unwrap();
+        let mut model = MemoryStore::default();
+        let (mut history, mut synced, mut counter) = (vec![model.clone()], 0, 0);
+        for _ in 0..400 {
+            match rng.random_range(0..100) {
+                0..40 => write(rng, &mut model, &mut store, 60),
+                40..55 if store.commit().0 as usize == history.len() => history.push(model.clone()),
+                55..75 => {
+                    if let Some(ticket) = store.step_log() {
+                        (synced, counter) = (ticket.0 as usize, store.counter());
+                    }
+                }
+                75..80 => store.step_flush(),
+                80..83 => {
+                    let mut disk = store.disk();
+                    if rng.random_bool(0.7) {
+                        disk.lose_power(rng);
+                    }
+                    store = SimStore::recover(disk, tail_bytes).unwrap();
+                    assert!(store.counter() >= counter, "seed {seed}");
+                    let found = contents(&store);
+                    let kept = history[synced..].iter().rposition(|state| contents(state) == found);
+                    let kept = synced + kept.unwrap_or_else(|| panic!("seed {seed}: not a synced prefix"));
+                    commits_lost += history.len() - 1 - kept;
+                    model = history.swap_remove(kept);
+                    (history, synced) = (vec![model.clone()], 0);
+                }
+                _ => compare_reads(rng, &model, &store),
+            }
+        }
+    }
+    assert!(commits_lost > 100, "the crashes never bit");
+}
+
+#[test]
+fn a_flipped_bit_in_the_log_is_harmless_or_reported_or_lowers_the_counter() {
+    let mut reported = 0;
+    for seed in 0..300 {
+        let rng = &mut Rng::seed_from_u64(seed);
+        let mut store = SimStore::recover(SimDisk::new(rng), 6_000).unwrap();
+        let mut model = MemoryStore::default();
+        for _ in 0..60 {
+            write(rng, &mut model, &mut store, 60);
+            store.commit();
+            while store.has_log_work() {
+                store.step_log();
+            }
+            if rng.random_bool(0.2) {
+                store.step_flush();
+            }
+        }
+        let mut disk = store.disk();
+        disk.damage_log(rng);
+        match SimStore::recover(disk, 6_000) {
+            Err(_) => reported += 1,
+            // Damage to the very last frame looks like a torn write.
+            Ok(reopened) if reopened.counter() + 1 == store.counter() => {}
+            Ok(reopened) => assert_eq!(contents(&reopened), contents(&model), "seed {seed}"),
+        }
+    }
+    assert!(reported > 30);
+}
+
+#[test]
+fn the_disk_store_agrees_across_flushes_and_reopenings() {
+    let dir = tempfile::tempdir().unwrap();
+    let rng = &mut Rng::seed_from_u64(1);
+    let mut model = MemoryStore::default();
+    let mut last_counter = 0;
+    for round in 0..8 {
+        let (events, reports) = channel();
+        let options = Options { tail_bytes: 100_000, ..Options::default() };
+        let opened = DiskStore::open(dir.path(), options, move |event| _ = events.send(event)).unwrap();
+        assert_eq!(opened.condition, if round == 0 { Condition::Fresh } else { Condition::Intact });
+        assert_eq!(opened.counter, last_counter);
+        let mut store = opened.store;
+        assert_eq!(contents(&store), contents(&model));
+        for _ in 0..60 {
+            for _ in 0..10 {
+                write(rng, &mut model, &mut store, 3_000);
+                compare_reads(rng, &model, &store);
+            }
+            let counter = await_sync(&reports, store.commit());
+            assert!(counter > last_counter);
+            last_counter = counter;
+        }
+    }
+}
+
+fn await_sync(reports: &Receiver<Event>, wanted: Ticket) -> u64 {
+    match reports.recv().unwrap() {
+        Event::Synced { ticket, counter } if ticket == wanted => counter,
+        other => panic!("{other:?}"),
+    }
+}
+
+fn topic(number: u8) -> Topic {
+    Topic::Board(GroupId([number; 32]))
+}
+
+fn pick_log(rng: &mut Rng) -> (Topic, LogId) {
+    let log = LogId { relay: RelayId::ALL[rng.random_range(0..2)], run: rng.random_range(255..257) };
+    (topic(rng.random_range(0..TOPICS)), log)
+}
+
+fn pick_key(rng: &mut Rng) -> Vec<u8> {
+    (0..rng.random_range(0..3)).map(|_| [0, 7, 255][rng.random_range(0..3)]).collect()
+}
+
+fn write(rng: &mut Rng, model: &mut MemoryStore, store: &mut dyn Store, max_bytes: usize) {
+    let (topic, log) = pick_log(rng);
+    let key = pick_key(rng);
+    let head = model.logs(&topic).iter().find(|span| span.log == log).map_or(Head::START, |span| span.head);
+    let records: Vec<Vec<u8>> =
+        (0..rng.random_range(0..6)).map(|_| vec![rng.random(); rng.random_range(0..max_bytes)]).collect();
+    let next = records.iter().fold(head, |head, record| head.next(&Record::digest(&topic, record)));
+    let inside =
+        model.read(&topic, log, rng.random_range(0..=head.position), 0).map_or(head, |run| run.after);
+    let choice = rng.random_range(0..100);
+    for store in [model, store] {
+        match choice {
+            0..65 => store.append(&topic, &Run { log, after: head, records: records.iter().collect() }, next),
+            65..80 => store.put(&key, records.concat().into()),
+            80..88 => store.delete(&key),
+            88..96 => store.trim(&topic, log, inside),
+            96..98 => store.trim(&topic, log, next),
+            _ => store.remove(&topic),
+        }
+    }
+}
+
+fn compare_reads(rng: &mut Rng, model: &MemoryStore, store: &dyn Store) {
+    let ((topic, log), from, to, limit) =
+        (pick_log(rng), pick_key(rng), pick_key(rng), rng.random_range(0..6));
+    assert_eq!(store.get(&from), model.get(&from));
+    assert_eq!(store.scan(&from..&to, limit), model.scan(&from..&to, limit));
+    assert_eq!(store.topics(&topic.key(), limit), model.topics(&topic.key(), limit));
+    let spans = model.logs(&topic);
+    assert_eq!(store.logs(&topic), spans);
+    let end = spans.iter().find(|span| span.log == log).map_or(0, |span| span.head.position);
+    for position in [rng.random_range(0..end + 2), rng.random_range(end.saturating_sub(8)..end + 1)] {
+        let max_bytes = 1 << rng.random_range(0..17);
+        assert_eq!(
+            store.read(&topic, log, position, max_bytes),
+            model.read(&topic, log, position, max_bytes)
+        );
+    }
+}
+
+fn contents(store: &dyn Store) -> impl PartialEq + std::fmt::Debug + use<> {
+    let logs = store.topics(&[], usize::MAX).into_iter().flat_map(|topic| {
+        let spans = store.logs(&topic).into_iter();
+        spans.map(move |span| (topic, span, store.read(&topic, span.log, span.base.position, usize::MAX)))
+    });
+    (store.scan(&[]..&[255; 3], usize::MAX), logs.collect::<Vec<_>>())
+}

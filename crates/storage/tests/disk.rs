@@ -1,0 +1,147 @@
+//! What only a real disk can show: damage, versions, locking and space.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, channel};
+use std::time::Duration;
+
+use tessellate_storage::{Condition, DiskStore, Event, Failure, OpenError, Opened, Options, Store};
+use tessellate_wire::log::{Head, LogId, Run};
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, RelayId, Topic};
+
+const TOPIC: Topic = Topic::Board(GroupId([1; 32]));
+const LOG: LogId = LogId { relay: RelayId::ALL[0], run: 1 };
+
+#[test]
+fn an_unknown_version_is_refused_and_left_alone() {
+    let dir = tempfile::tempdir().unwrap();
+    drop(open(dir.path(), Options::default()));
+    fs::write(dir.path().join("store/format"), "tessellate-store 2\n").unwrap();
+    let error = DiskStore::open(dir.path(), Options::default(), drop).err().unwrap();
+    assert!(matches!(error, OpenError::UnknownVersion(2)), "{error}");
+    assert!(!dir.path().join("damaged").exists());
+}
+
+#[test]
+fn a_store_opens_only_once() {
+    let dir = tempfile::tempdir().unwrap();
+    let _first = open(dir.path(), Options::default());
+    assert!(matches!(DiskStore::open(dir.path(), Options::default(), drop), Err(OpenError::Locked(_))));
+}
+
+#[test]
+fn a_missing_part_or_a_bad_frame_before_the_last_is_damage() {
+    let harms: [fn(&Path); 5] = [
+        |home| flip(&home.join("log-0"), 40),
+        |home| flip(&home.join("log-0"), 9),
+        |home| fs::remove_file(home.join("log-1")).unwrap(),
+        |home| fs::remove_dir_all(home.join("table")).unwrap(),
+        |home| fs::remove_file(home.join("format")).unwrap(),
+    ];
+    for harm in harms {
+        let dir = tempfile::tempdir().unwrap();
+        let (mut first, reports) = open(dir.path(), Options::default());
+        fill(&mut first.store, &reports, 3);
+        drop(first.store);
+        harm(&dir.path().join("store"));
+        let (second, _) = open(dir.path(), Options::default());
+        assert!(matches!(second.condition, Condition::Damaged(_)), "{:?}", second.condition);
+        assert_ne!(second.disk_id, first.disk_id);
+        assert_eq!(second.store.logs(&TOPIC), []);
+        assert!(dir.path().join("damaged").exists());
+    }
+}
+
+#[test]
+fn the_scrub_finds_damage_that_nothing_reads() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut opened, reports) = open(dir.path(), eager());
+    fill(&mut opened.store, &reports, 1);
+    drop(opened);
+    flip(&dir.path().join("store/table/heap/0"), 50_000);
+
+    let (opened, reports) = open(dir.path(), eager());
+    assert_eq!(opened.condition, Condition::Intact);
+    let report = reports.recv_timeout(Duration::from_secs(60)).unwrap();
+    assert!(matches!(report, Event::Failed(Failure::Damaged(_))), "{report:?}");
+    drop(opened);
+    assert!(matches!(open(dir.path(), eager()).0.condition, Condition::Damaged(_)));
+}
+
+#[test]
+fn trimming_gives_space_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let (Opened { mut store, .. }, reports) = open(dir.path(), eager());
+    let head = fill(&mut store, &reports, 100);
+    wait_until(&mut store, |store| store.table_bytes() > 10_000_000);
+    let kept = store.read(&TOPIC, LOG, head.position - 50, usize::MAX).unwrap();
+    store.trim(&TOPIC, LOG, kept.after);
+    wait_until(&mut store, |store| store.table_bytes() < 500_000);
+    assert_eq!(store.read(&TOPIC, LOG, head.position - 50, usize::MAX), Some(kept));
+    let parts = ["heap", "index/keyspaces"].map(|part| dir.path().join("store/table").join(part));
+    let file_bytes = || {
+        parts.iter().flat_map(|part| files(part)).flat_map(fs::metadata).map(|file| file.len()).sum::<u64>()
+    };
+    wait_until(&mut store, |_| file_bytes() < 1_000_000);
+}
+
+#[test]
+fn a_disk_that_falls_behind_says_so() {
+    let dir = tempfile::tempdir().unwrap();
+    let (release, gate) = channel::<()>();
+    let gate = std::sync::Mutex::new(gate);
+    let options = Options { max_unsynced_bytes: 10_000, ..Options::default() };
+    let stall = move |_| _ = gate.lock().unwrap().recv();
+    let mut store = DiskStore::open(dir.path(), options, stall).unwrap().store;
+    while !store.is_backlogged() {
+        store.put(b"row", vec![0; 1000].into());
+        store.commit();
+    }
+    drop(release);
+    wait_until(&mut store, |store| !store.is_backlogged());
+}
+
+/// Flushes at every commit.
+fn eager() -> Options {
+    Options { tail_age: Duration::ZERO, ..Options::default() }
+}
+
+fn open(dir: &Path, options: Options) -> (Opened, Receiver<Event>) {
+    let (events, reports) = channel();
+    (DiskStore::open(dir, options, move |event| _ = events.send(event)).unwrap(), reports)
+}
+
+/// Syncs `commits` runs of 100 kB.
+fn fill(store: &mut DiskStore, reports: &Receiver<Event>, commits: usize) -> Head {
+    let records = [[7; 1000]; 100];
+    (0..commits).fold(Head::START, |after, _| {
+        let head = records.iter().fold(after, |head, record| head.next(&Record::digest(&TOPIC, record)));
+        store.append(&TOPIC, &Run { log: LOG, after, records: records.iter().collect() }, head);
+        store.commit();
+        assert!(matches!(reports.recv().unwrap(), Event::Synced { .. }));
+        head
+    })
+}
+
+fn wait_until(store: &mut DiskStore, is_done: impl Fn(&DiskStore) -> bool) {
+    for _ in 0..6_000 {
+        store.commit();
+        if is_done(store) {
+            return;
+        }
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    panic!("it never happened; the table has {} bytes", store.table_bytes());
+}
+
+fn flip(path: &Path, offset: usize) {
+    let mut bytes = fs::read(path).unwrap();
+    bytes[offset] ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+fn files(dir: &Path) -> Vec<PathBuf> {
+    let entries = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
+    entries.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
