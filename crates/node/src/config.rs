@@ -20,6 +20,8 @@ pub struct NodeFile {
     pub federation: PathBuf,
     /// The operator's secret keys. The node uses the one that the federation names as current.
     pub keys: PathBuf,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub log: LogFormat,
     pub listen: Listen,
     pub browsers: Option<Browsers>,
     #[serde(default, skip_serializing_if = "is_default")]
@@ -31,6 +33,15 @@ pub struct NodeFile {
     /// Where to dial some nodes, by name, in place of their addresses in the federation.
     #[serde(default, skip_serializing_if = "is_default")]
     pub routes: BTreeMap<String, SocketAddr>,
+}
+
+/// Logs go to standard error. `RUST_LOG` sets their level.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum LogFormat {
+    #[default]
+    Text,
+    Json,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -100,6 +111,7 @@ impl NodeFile {
             number,
             federation,
             keys: crate::files::OPERATOR_KEYS.into(),
+            log: LogFormat::default(),
             listen,
             browsers: None,
             disk: Disk::default(),

@@ -8,12 +8,14 @@ use std::path::Path;
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tessellate_trust::{FileError, toml_file};
-use tessellate_wire::SecretKey;
 use tessellate_wire::crypto::Seed;
+use tessellate_wire::{Federation, RelaySigner, SecretKey};
 
 pub const FEDERATION: &str = "federation.toml";
 pub const NODE_CONFIG: &str = "node.toml";
 pub const OPERATOR_KEYS: &str = "operator.keys";
+/// Beside `node.toml`: the newest federation that the node has heard of.
+pub const LEARNED_FEDERATION: &str = "federation.learned.toml";
 pub const PID: &str = "pid";
 /// Present beside `node.toml` until the node's first start, and never again.
 pub const FIRST_BOOT: &str = "first-boot";
@@ -43,6 +45,13 @@ impl KeyFile {
     /// Only the owner can read the file.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
         replace_with_mode(path, toml::to_string(self)?.as_bytes(), 0o600)
+    }
+
+    /// The key here that is some relay's current one.
+    pub fn signer(&self, federation: &Federation) -> Option<RelaySigner> {
+        let mut signers =
+            self.secrets.iter().filter_map(|secret| RelaySigner::find(federation, secret.clone()));
+        signers.find(|signer| federation.operator(signer.relay).current_key() == signer.secret.public())
     }
 
     pub fn newest(&self) -> &SecretKey {

@@ -1,15 +1,26 @@
 //! Runs the relay core on real sockets and disks.
+//!
+//! One thread takes the core's turns and does all its socket I/O. Whatever may be slow happens on other
+//! threads, which report through a mailbox: handshakes, the core's jobs, the disk, and watched files.
 
+mod admin;
+mod boot;
 pub mod cluster;
 pub mod config;
+mod devices;
+mod driver;
 pub mod files;
+mod home;
+mod jobs;
+mod mailbox;
+mod metrics;
+mod process;
 pub mod report;
+mod services;
+pub mod trunk;
+mod watcher;
 
 pub use config::NodeFile;
+pub use home::Home;
+pub use process::run;
 pub use report::Report;
-
-/// Runs a node until it is told to stop.
-pub fn run(config: &std::path::Path) -> anyhow::Result<()> {
-    NodeFile::load(config)?;
-    anyhow::bail!("the event loop is not written yet")
-}

@@ -24,12 +24,18 @@ pub struct Report {
     pub boot: String,
     pub uptime: Duration,
     pub is_draining: bool,
+    /// Other relays' owners of this node's shards that are down, cannot vote, or are still repairing.
+    /// With none, it is safe to restart this node.
+    pub unready_peers: Vec<String>,
+    pub stored_bytes: u64,
     pub disk_free_bytes: u64,
     pub is_disk_nearly_full: bool,
     pub turns: u64,
     /// Time that the main thread spent working. Near `uptime`, the node is saturated.
     pub busy: Duration,
     pub core: Status,
+    /// The names of `core.peers`, in the same order.
+    pub peer_names: Vec<String>,
     /// The open connections to other nodes. Each appears in the reports of both ends.
     pub trunks: Vec<TrunkReport>,
 }

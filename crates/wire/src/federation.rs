@@ -28,6 +28,7 @@ pub struct Operator {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct NodeInfo {
     pub number: u16,
     /// `host:port` of the TLS WebSocket listener. `None` for a node that only owns shards.
@@ -38,6 +39,9 @@ pub struct NodeInfo {
     pub trunk_address: String,
     /// Empty for a node that is only a gateway.
     pub shards: Range<u16>,
+    /// The map version in which the node last gained shards. It tells a node that missed some maps
+    /// whether another has voted in its place.
+    pub gained_at: u64,
 }
 
 impl Federation {

@@ -73,7 +73,10 @@ impl Layout {
         KeyFile::new(maker).save(&dir.join(MAKER_KEYS))?;
         // Written last, so that a folder with this file is complete.
         files::replace(&path, FederationFile { charter, token: Some(token) }.to_toml().as_bytes())?;
-        Cluster::open(dir)
+        let cluster = Cluster::open(dir)?;
+        // An earlier cluster with the same seed may have left some.
+        cluster.forget_proofs()?;
+        Ok(cluster)
     }
 
     fn charter(&self, maker: &SecretKey) -> Charter {
@@ -109,6 +112,7 @@ impl Place {
             browser_url: self.browsers().map(|browsers| format!("ws://{}/", browsers.listen)),
             trunk_address: address,
             shards: 0..0,
+            gained_at: 0,
         }
     }
 

@@ -47,6 +47,16 @@ impl Cluster {
     pub fn federation_path(&self) -> PathBuf {
         self.dir.join(files::FEDERATION)
     }
+
+    /// Clears what the stopped nodes keep in memory-backed storage. Call it before deleting the folder.
+    pub fn forget_proofs(&self) -> anyhow::Result<()> {
+        self.nodes.iter().try_for_each(|node| self.forget_proof(node))
+    }
+
+    /// Does to a stopped node what a reboot would: it can no longer prove that its disk is current.
+    pub fn forget_proof(&self, node: &ClusterNode) -> anyhow::Result<()> {
+        files::remove(&crate::boot::proof_path(&node.config, &self.federation.charter.federation, node.id))
+    }
 }
 
 impl ClusterNode {

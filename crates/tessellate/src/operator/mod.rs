@@ -1,10 +1,38 @@
 //! Commands for those who run relays.
 
-#[derive(clap::Subcommand)]
-pub enum Command {}
+mod cluster;
+
+use std::path::PathBuf;
+
+use clap::Subcommand;
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Run one node of a relay in the foreground
+    Node {
+        /// The node's node.toml
+        #[arg(long)]
+        config: PathBuf,
+        /// Stop when the process that started this one ends
+        #[arg(long, hide = true)]
+        stop_with_parent: bool,
+    },
+    /// Run all five relays on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Command),
+}
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
-        match self {}
+        match self {
+            Command::Node { config, stop_with_parent } => {
+                if stop_with_parent {
+                    #[cfg(target_os = "linux")]
+                    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::TERM))?;
+                }
+                tessellate_node::run(&config)
+            }
+            Command::Cluster(command) => command.run(),
+        }
     }
 }

@@ -1,0 +1,208 @@
+//! Decides what a starting node may believe about its disk.
+//!
+//! Before any sync is reported to the core, its counter is copied to memory-backed storage. That copy
+//! outlives the process and not the machine, and no backup or disk snapshot includes it. So a disk that
+//! is at least as new as the copy is current, and one that is behind it is an old copy.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tessellate_relay::Boot;
+use tessellate_storage::{DiskStore, Event, Failure, Opened, Options, Store, Ticket};
+use tessellate_wire::federation::NodeInfo;
+use tessellate_wire::{Federation, Hash, NodeId, PublicKey, decode, encode};
+
+use crate::{Home, NodeFile, files};
+
+/// Outside the ranges that the core uses.
+const RUN_KEY: &[u8] = b"\xffrun";
+
+/// The last sync that a run of the node reported.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct Proof {
+    run: u64,
+    counter: u64,
+}
+
+/// The row that each run writes in its first commit.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Run {
+    id: u64,
+    /// The proof that showed the disk current. It stands until this run has written its own.
+    continues: Option<Proof>,
+    /// The seat's first key, and the node's number.
+    owner: (PublicKey, u16),
+    shards: Range<u16>,
+    gained_at: u64,
+}
+
+struct Evidence<'a> {
+    is_first_boot: bool,
+    proof: Option<Proof>,
+    /// `None` for a store that is empty, or was set aside.
+    last_run: Option<&'a Run>,
+    disk_counter: u64,
+}
+
+/// Opens the store. `on_sync` hears of a sync once it can be proved after a restart.
+pub fn open_store(
+    home: &Home,
+    on_sync: impl Fn(Result<Ticket, Failure>) + Send + Sync + 'static,
+) -> anyhow::Result<(DiskStore, Boot)> {
+    let federation = &home.charter.federation;
+    let proof_file = open_proof(&proof_path(&home.config, federation, home.id))
+        .inspect_err(|error| tracing::warn!("every start will need three peers' help: {error:#}"))
+        .ok()
+        .map(Arc::new);
+    let (marker, id) = (home.dir.join(files::FIRST_BOOT), u64::from_le_bytes(files::random()));
+    let is_first_boot = marker.exists();
+    let prover = Prover { run: id, file: proof_file.clone(), first_boot: Mutex::new(Some(marker)) };
+    let data = home.dir.join(&home.config.disk.data);
+    let opened = DiskStore::open(&data, Options::default(), move |event| match event {
+        Event::Synced { ticket, .. } if ticket == Ticket::default() => {}
+        Event::Synced { ticket, counter } => on_sync(prover.prove(counter).map(|()| ticket)),
+        Event::Failed(failure) => on_sync(Err(failure)),
+    });
+    let Opened { mut store, counter, .. } =
+        opened.with_context(|| format!("cannot open {}", data.display()))?;
+
+    let owner = (federation.operator(home.id.relay).keys[0], home.id.number);
+    let last_run = store.get(RUN_KEY).map(|row| decode::<Run>(&row)).transpose()?;
+    ensure!(
+        last_run.as_ref().is_none_or(|run| run.owner == owner),
+        "{} belongs to another node",
+        data.display()
+    );
+    let proof = proof_file.and_then(|file| read_proof(&file));
+    let evidence = Evidence { is_first_boot, proof, last_run: last_run.as_ref(), disk_counter: counter };
+    let (boot, reason) = decide(&evidence, &home.info);
+    tracing::info!(?boot, reason, "opened the store");
+    let continues = proof.filter(|_| boot == Boot::Current);
+    let run = Run { id, continues, owner, shards: home.info.shards.clone(), gained_at: home.info.gained_at };
+    store.put(RUN_KEY, encode(&run).into());
+    Ok((store, boot))
+}
+
+/// Named after the node and not its folder, so that a copy of the folder meets the same proof.
+pub fn proof_path(config: &NodeFile, federation: &Federation, id: NodeId) -> PathBuf {
+    let node = (federation.operator(id.relay).keys[0], id.number, config.listen.trunks);
+    config.disk.memory.join(format!("tessellate-{:.24}", Hash::of("tessellate proof", &node).to_string()))
+}
+
+fn decide(evidence: &Evidence<'_>, info: &NodeInfo) -> (Boot, &'static str) {
+    let Some(run) = evidence.last_run else {
+        return match evidence {
+            Evidence { is_first_boot: true, proof: None, .. } => (Boot::First, "this is the first boot"),
+            _ => (Boot::Lost, "the store is empty"),
+        };
+    };
+    let held_all = run.shards.start <= info.shards.start && info.shards.end <= run.shards.end;
+    if run.gained_at != info.gained_at || !(held_all || info.shards.is_empty()) {
+        return (Boot::Lost, "the node has gained shards");
+    }
+    match evidence.proof {
+        None => (Boot::Unproven, "the machine has restarted"),
+        Some(proof) if proof.run == run.id && proof.counter <= evidence.disk_counter => {
+            (Boot::Current, "the store has the last sync")
+        }
+        Some(proof) if run.continues == Some(proof) => (Boot::Current, "the last run reported no sync"),
+        Some(_) => (Boot::Lost, "the store is an old copy"),
+    }
+}
+
+struct Prover {
+    run: u64,
+    file: Option<Arc<File>>,
+    first_boot: Mutex<Option<PathBuf>>,
+}
+
+impl Prover {
+    fn prove(&self, counter: u64) -> Result<(), Failure> {
+        if let Some(file) = &self.file {
+            file.write_all_at([self.run, counter].map(u64::to_le_bytes).as_flattened(), 0)?;
+        }
+        // The core has not voted yet, so a crash before this point may boot as the first again.
+        let marker = self.first_boot.lock().expect("nothing panics under this lock").take();
+        marker
+            .map_or(Ok(()), |marker| files::remove(&marker))
+            .map_err(|error| Failure::Io(format!("{error:#}")))
+    }
+}
+
+fn open_proof(path: &Path) -> anyhow::Result<File> {
+    let folder = files::folder_of(path);
+    ensure!(is_in_memory(folder).unwrap_or(false), "{} is not memory-backed", folder.display());
+    // The folder is open to all users, so the file must be ours and no link.
+    let no_link = rustix::fs::OFlags::NOFOLLOW.bits() as i32;
+    let mut options = OpenOptions::new();
+    let file = options.read(true).write(true).create(true).mode(0o600).custom_flags(no_link).open(path)?;
+    ensure!(file.metadata()?.uid() == rustix::process::geteuid().as_raw(), "{} is not ours", path.display());
+    Ok(file)
+}
+
+fn read_proof(file: &File) -> Option<Proof> {
+    let mut words = [[0; 8]; 2];
+    file.read_exact_at(words.as_flattened_mut(), 0).ok()?;
+    let [run, counter] = words.map(u64::from_le_bytes);
+    Some(Proof { run, counter })
+}
+
+fn is_in_memory(folder: &Path) -> io::Result<bool> {
+    const TMPFS_MAGIC: u64 = 0x0102_1994;
+    Ok(cfg!(target_os = "linux") && rustix::fs::statfs(folder)?.f_type as u64 == TMPFS_MAGIC)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::cluster::Place;
+
+    const PROOF: Proof = Proof { run: 7, counter: 50 };
+
+    fn run() -> Run {
+        Run { id: 7, continues: None, owner: (PublicKey([0; 32]), 0), shards: 100..200, gained_at: 0 }
+    }
+
+    fn info() -> NodeInfo {
+        NodeInfo { shards: 100..200, ..Place { host: "host".into(), port: 1 }.gateway(0) }
+    }
+
+    fn boot(is_first_boot: bool, proof: Option<Proof>, last_run: Option<&Run>, disk_counter: u64) -> Boot {
+        decide(&Evidence { is_first_boot, proof, last_run, disk_counter }, &info()).0
+    }
+
+    #[test]
+    fn an_empty_disk_is_lost_except_on_the_first_boot() {
+        assert_eq!(boot(true, None, None, 0), Boot::First);
+        assert_eq!(boot(false, None, None, 0), Boot::Lost);
+        assert_eq!(boot(true, Some(PROOF), None, 0), Boot::Lost, "a restored marker starts nothing afresh");
+    }
+
+    #[test]
+    fn the_proof_tells_a_current_disk_from_an_old_copy() {
+        assert_eq!(boot(false, Some(PROOF), Some(&run()), 50), Boot::Current);
+        assert_eq!(boot(false, Some(PROOF), Some(&run()), 49), Boot::Lost);
+        assert_eq!(boot(false, Some(PROOF), Some(&Run { id: 6, ..run() }), 99), Boot::Lost);
+        assert_eq!(boot(false, None, Some(&run()), 50), Boot::Unproven);
+    }
+
+    #[test]
+    fn a_crash_before_the_first_proof_of_a_run_costs_nothing() {
+        let next = Run { id: 8, continues: Some(PROOF), ..run() };
+        assert_eq!(boot(false, Some(PROOF), Some(&next), 51), Boot::Current);
+    }
+
+    #[test]
+    fn gained_shards_are_lost_and_given_up_ones_are_not() {
+        let with = |last_run: Run| boot(false, Some(PROOF), Some(&last_run), 50);
+        assert_eq!(with(Run { shards: 0..300, ..run() }), Boot::Current);
+        assert_eq!(with(Run { shards: 100..150, ..run() }), Boot::Lost);
+        assert_eq!(with(Run { gained_at: 3, ..run() }), Boot::Lost, "they went away and came back");
+    }
+}

@@ -1,0 +1,108 @@
+//! Accepts devices and runs their TLS and WebSocket handshakes, away from the main thread.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustls::{ServerConfig, ServerConnection};
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio_rustls::TlsAcceptor;
+use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
+
+use crate::mailbox::{Input, Mailbox};
+
+const BACKLOG: u32 = 8_192;
+const HANDSHAKES_AT_ONCE: usize = 4_096;
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// Descriptors that devices cannot take, since the store needs them.
+const RESERVED_DESCRIPTORS: u64 = 512;
+/// Finds a device that vanished while its connection was idle.
+const KEEP_ALIVE: Duration = Duration::from_secs(120);
+
+/// A connection that has finished its handshakes.
+pub struct Accepted {
+    pub socket: std::net::TcpStream,
+    pub tls: Option<Box<ServerConnection>>,
+    pub descriptor: OwnedSemaphorePermit,
+}
+
+/// Follows a certificate as it is renewed.
+pub type Tls = watch::Receiver<Arc<ServerConfig>>;
+
+/// Raises the process's limit on descriptors, and gives one permit for each that devices may use.
+pub fn descriptor_budget() -> Arc<Semaphore> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::warn!(%error, "cannot raise the limit on open files");
+    }
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24);
+    Arc::new(Semaphore::new((limit - RESERVED_DESCRIPTORS.min(limit / 2)) as usize))
+}
+
+pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+pub async fn serve(listener: TcpListener, tls: Option<Tls>, descriptors: Arc<Semaphore>, mailbox: Mailbox) {
+    let handshakes = Arc::new(Semaphore::new(HANDSHAKES_AT_ONCE));
+    while let (Ok(descriptor), Ok(turn)) =
+        (descriptors.clone().acquire_owned().await, handshakes.clone().acquire_owned().await)
+    {
+        let socket = accept(&listener).await;
+        let (tls, mailbox) = (tls.as_ref().map(|tls| tls.borrow().clone()), mailbox.clone());
+        tokio::spawn(async move {
+            let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, shake_hands(socket, tls, descriptor)).await;
+            match outcome.unwrap_or_else(|late| Err(late.into())) {
+                Ok(accepted) => mailbox.post(Input::Device(accepted)),
+                Err(error) => tracing::debug!(%error, "a device's handshake failed"),
+            }
+            drop(turn);
+        });
+    }
+}
+
+pub async fn accept(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((socket, _)) => return socket,
+            Err(error) => tracing::warn!(%error, "cannot accept a connection"),
+        }
+        tokio::time::sleep(ACCEPT_RETRY).await;
+    }
+}
+
+async fn shake_hands(
+    mut socket: TcpStream,
+    tls: Option<Arc<ServerConfig>>,
+    descriptor: OwnedSemaphorePermit,
+) -> anyhow::Result<Accepted> {
+    socket.set_nodelay(true)?;
+    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE))?;
+    // Backfill that waits in the kernel would stand in front of live edits. The core orders it better.
+    #[cfg(target_os = "linux")]
+    SockRef::from(&socket).set_tcp_notsent_lowat(64 << 10)?;
+    let Some(tls) = tls else {
+        upgrade(&mut socket).await?;
+        return Ok(Accepted { socket: socket.into_std()?, tls: None, descriptor });
+    };
+    let mut stream = TlsAcceptor::from(tls).accept(socket).await?;
+    upgrade(&mut stream).await?;
+    let (socket, tls) = stream.into_inner();
+    Ok(Accepted { socket: socket.into_std()?, tls: Some(Box::new(tls)), descriptor })
+}
+
+/// Leaves nothing buffered: a client may not send until it has the answer.
+async fn upgrade(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> anyhow::Result<()> {
+    let config = WebSocketConfig::default().read_buffer_size(0);
+    tokio_tungstenite::accept_async_with_config(stream, Some(config)).await?;
+    Ok(())
+}

@@ -1,0 +1,263 @@
+//! The main thread: takes the core's turns and carries out what it asks.
+
+use std::io;
+use std::sync::mpsc;
+use std::time::{Duration, Instant, SystemTime};
+
+use mio::{Events, Poll, Token};
+use tessellate_relay::{Boot, Job, Node, NodeConfig, Output, Status};
+use tessellate_storage::DiskStore;
+use tessellate_wire::peer::Lane;
+use tessellate_wire::{Charter, Clock, NodeId, Time};
+
+use crate::cluster::node_name;
+use crate::devices::Devices;
+use crate::mailbox::{DiskSpace, Input};
+use crate::trunk::{Arrival, Trunks};
+use crate::{Home, Report, files};
+
+/// Every other token is a session's number.
+pub const MAILBOX: Token = Token(usize::MAX - 1);
+pub const TRUNKS: Token = Token(usize::MAX - 2);
+
+const EVENTS_PER_TURN: usize = 2_048;
+const INPUTS_PER_TURN: usize = 256;
+/// The store starts its flushes from commits, so even an idle node takes turns.
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const LONGEST_DRAIN: Duration = Duration::from_secs(5);
+/// A disk that stays behind for this long also stops taking other relays' records. Repair fetches them later.
+const LONG_BACKLOG: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Exit {
+    Stop,
+    StartOver,
+}
+
+pub struct Parts {
+    pub home: Home,
+    pub poll: Poll,
+    pub inputs: mpsc::Receiver<Input>,
+    pub trunks: Trunks,
+    pub jobs: mpsc::Sender<Job>,
+}
+
+pub struct Driver {
+    parts: Parts,
+    core: Node<DiskStore>,
+    devices: Devices,
+    boot: Boot,
+    started: Instant,
+    space: DiskSpace,
+    backlogged_since: Option<Instant>,
+    has_unread_inputs: bool,
+    /// How to end, and by when.
+    leaving: Option<(Exit, Instant)>,
+    turns: u64,
+    busy: Duration,
+}
+
+impl Driver {
+    pub fn new(parts: Parts, store: DiskStore, boot: Boot) -> Driver {
+        let (home, started) = (&parts.home, Instant::now());
+        let config = NodeConfig {
+            id: home.id,
+            federation: home.charter.federation.clone().into(),
+            signer: home.signer.clone(),
+            boot,
+            limits: home.config.limits.clone(),
+            seed: files::random(),
+        };
+        Driver {
+            core: Node::new(config, store, clock(started, started)),
+            parts,
+            devices: Devices::new(),
+            boot,
+            started,
+            space: DiskSpace::default(),
+            backlogged_since: None,
+            has_unread_inputs: true,
+            leaving: None,
+            turns: 0,
+            busy: Duration::ZERO,
+        }
+    }
+
+    pub fn run(mut self) -> io::Result<Exit> {
+        let spacing = Duration::from_micros(self.parts.home.config.tuning.turn_us.into());
+        let (mut events, mut previous) = (Events::with_capacity(EVENTS_PER_TURN), self.started);
+        loop {
+            match self.parts.poll.poll(&mut events, Some(self.wait())) {
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                result => result?,
+            }
+            let now = Instant::now();
+            self.take_turn(now, &events);
+            let worked = now.elapsed();
+            self.turns += 1;
+            self.busy += worked;
+            if let Some((exit, _)) = self.leaving.filter(|(_, by)| self.devices.is_empty() || now >= *by) {
+                self.parts.trunks.close(now);
+                return Ok(exit);
+            }
+            // Asleep here the thread cannot be woken, so arrivals gather. A quiet node skips the nap,
+            // which would only cost it another wake-up.
+            if now - previous < 2 * spacing {
+                std::thread::sleep(spacing.saturating_sub(worked));
+            }
+            previous = now;
+        }
+    }
+
+    fn wait(&self) -> Duration {
+        if self.has_unread_inputs {
+            return Duration::ZERO;
+        }
+        let now = Instant::now();
+        let devices = self.devices.deadline().filter(|_| self.backlogged_since.is_none());
+        let sockets = [devices, self.parts.trunks.deadline(), self.leaving.map(|(_, by)| by)];
+        let waits = sockets.into_iter().flatten().map(|deadline| deadline.saturating_duration_since(now));
+        waits.fold(LONGEST_WAIT, Duration::min).min(self.core.deadline() - clock(self.started, now).now)
+    }
+
+    fn take_turn(&mut self, now: Instant, events: &Events) {
+        self.core.set_clock(clock(self.started, now));
+        for event in events {
+            match event.token() {
+                MAILBOX => {}
+                TRUNKS => self.parts.trunks.set_readable(),
+                _ => self.devices.handle_event(&mut self.core, event),
+            }
+        }
+        let inputs: Vec<Input> = self.parts.inputs.try_iter().take(INPUTS_PER_TURN).collect();
+        self.has_unread_inputs = inputs.len() == INPUTS_PER_TURN;
+        inputs.into_iter().for_each(|input| self.handle_input(now, input));
+
+        // Unread devices wait in their TCP windows, which slows them to the disk's pace.
+        let is_backlogged = self.core.store_mut().is_backlogged();
+        self.backlogged_since = is_backlogged.then(|| self.backlogged_since.unwrap_or(now));
+        self.read_trunks(now);
+        if !is_backlogged {
+            self.devices.read(&mut self.core, now);
+        }
+        self.core.end_turn();
+        self.carry_out(now);
+    }
+
+    fn read_trunks(&mut self, now: Instant) {
+        let is_shedding = self.backlogged_since.is_some_and(|since| now > since + LONG_BACKLOG);
+        let mut charters = Vec::new();
+        self.parts.trunks.receive(now, |arrival| match arrival {
+            Arrival::Frame(_, Lane::Live | Lane::Bulk, _) if is_shedding => {}
+            Arrival::Frame(from, _, frame) => self.core.handle_peer_frame(from, frame),
+            Arrival::Charter(charter) => charters.push(charter),
+        });
+        charters.iter().for_each(|charter| self.learn(now, charter));
+    }
+
+    /// Peers go first: they are furthest away, and devices may take thousands of writes.
+    fn carry_out(&mut self, now: Instant) {
+        let mut for_devices = Vec::new();
+        while let Some(output) = self.core.poll_output() {
+            match output {
+                Output::Peer { to, lane, frame } => self.parts.trunks.send(now, to, lane, frame),
+                Output::Job(job) => self.parts.jobs.send(job).expect("job threads outlive the driver"),
+                Output::Device { session, frame } => for_devices.push((session, Some(frame))),
+                Output::Close { session } => for_devices.push((session, None)),
+            }
+        }
+        self.parts.trunks.flush(Instant::now());
+        for (session, frame) in for_devices {
+            match frame {
+                Some(frame) => self.devices.send(&mut self.core, session, &frame),
+                None => self.devices.close(&mut self.core, now, session),
+            }
+        }
+    }
+
+    fn handle_input(&mut self, now: Instant, input: Input) {
+        match input {
+            Input::Device(accepted) => {
+                self.devices.insert(&mut self.core, self.parts.poll.registry(), accepted)
+            }
+            Input::Synced(ticket) => self.core.handle_synced(ticket),
+            Input::JobDone(done) => self.core.handle_job_done(*done),
+            Input::DiskSpace(space) => {
+                if space.is_nearly_full != self.space.is_nearly_full {
+                    tracing::warn!(space.is_nearly_full, space.free_bytes, "free space crossed the reserve");
+                    self.core.set_disk_nearly_full(space.is_nearly_full);
+                }
+                self.space = space;
+            }
+            Input::Charter(charter) => self.learn(now, &charter),
+            Input::Report(reply) => drop(reply.send(self.report(now))),
+            Input::Stop if matches!(self.leaving, Some((Exit::Stop, _))) => {
+                self.leaving = Some((Exit::Stop, now))
+            }
+            Input::Stop => self.leave(now, Exit::Stop),
+        }
+    }
+
+    fn learn(&mut self, now: Instant, offered: &Charter) {
+        let home = &mut self.parts.home;
+        match home.learn(offered) {
+            Ok(true) => {
+                tracing::info!(edition = ?home.charter.federation.edition(), "the federation has changed")
+            }
+            Ok(false) => return,
+            Err(error) => return tracing::warn!("refused a federation: {error:#}"),
+        }
+        self.parts.trunks.set_charter(now, home.charter.clone());
+        if !home.has_new_duties() {
+            self.core.set_federation(home.charter.federation.clone().into());
+        } else if self.leaving.is_none() {
+            let is_listed = home.charter.federation.node(home.id).is_some();
+            self.leave(now, if is_listed { Exit::StartOver } else { Exit::Stop });
+        }
+    }
+
+    fn leave(&mut self, now: Instant, exit: Exit) {
+        tracing::info!(then = ?exit, "sending devices elsewhere");
+        self.core.drain();
+        self.leaving = Some((exit, now + LONGEST_DRAIN));
+    }
+
+    fn report(&mut self, now: Instant) -> Report {
+        let (home, core) = (&self.parts.home, self.core.status());
+        let federation = &home.charter.federation;
+        Report {
+            name: home.name(),
+            id: home.id,
+            pid: std::process::id(),
+            shards: home.info.shards.clone(),
+            edition: federation.edition(),
+            boot: format!("{:?}", self.boot).to_lowercase(),
+            uptime: now - self.started,
+            is_draining: self.leaving.is_some(),
+            unready_peers: unready_peers(home, &core).map(|peer| node_name(federation, peer)).collect(),
+            stored_bytes: self.core.store_mut().table_bytes(),
+            disk_free_bytes: self.space.free_bytes,
+            is_disk_nearly_full: self.space.is_nearly_full,
+            turns: self.turns,
+            busy: self.busy,
+            peer_names: core.peers.iter().map(|peer| node_name(federation, peer.node)).collect(),
+            trunks: self.parts.trunks.report(),
+            core,
+        }
+    }
+}
+
+fn unready_peers(home: &Home, status: &Status) -> impl Iterator<Item = NodeId> {
+    let own = &home.info.shards;
+    let co_owners = home.charter.federation.nodes().filter(|(id, node)| {
+        id.relay != home.id.relay && node.shards.start.max(own.start) < node.shards.end.min(own.end)
+    });
+    co_owners.map(|(id, _)| id).filter(|id| {
+        !status.peers.iter().any(|peer| peer.node == *id && peer.is_up && peer.can_vote && peer.is_repaired)
+    })
+}
+
+fn clock(started: Instant, now: Instant) -> Clock {
+    let unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
+    Clock { now: Time((now - started).as_micros() as u64), unix_s }
+}

@@ -1,0 +1,51 @@
+//! How other threads reach the main one.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+
+use mio::{Registry, Token, Waker};
+use tessellate_relay::JobDone;
+use tessellate_storage::Ticket;
+use tessellate_wire::Charter;
+use tokio::sync::oneshot;
+
+use crate::Report;
+use crate::devices::Accepted;
+
+/// Each sender is bounded by something else: descriptors, syncs, jobs in progress, or a timer.
+pub enum Input {
+    Device(Accepted),
+    Synced(Ticket),
+    JobDone(Box<JobDone>),
+    DiskSpace(DiskSpace),
+    /// Not verified.
+    Charter(Box<Charter>),
+    Report(oneshot::Sender<Report>),
+    Stop,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    pub is_nearly_full: bool,
+}
+
+#[derive(Clone)]
+pub struct Mailbox {
+    sender: mpsc::Sender<Input>,
+    waker: Arc<Waker>,
+}
+
+impl Mailbox {
+    pub fn new(registry: &Registry, token: Token) -> io::Result<(Mailbox, mpsc::Receiver<Input>)> {
+        let (sender, receiver) = mpsc::channel();
+        Ok((Mailbox { sender, waker: Arc::new(Waker::new(registry, token)?) }, receiver))
+    }
+
+    /// Does nothing once the node has stopped.
+    pub fn post(&self, input: Input) {
+        if self.sender.send(input).is_ok() {
+            self.waker.wake().expect("an open waker can be woken");
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! A [`Report`] in Prometheus's text format. Names that end in `_total` are counters.
+
+use std::fmt::Write;
+
+use crate::Report;
+
+pub fn render(report: &Report) -> String {
+    let mut page = Page::default();
+    describe_node(&mut page, report);
+    describe_peers(&mut page, report);
+    page.0
+}
+
+fn describe_node(page: &mut Page, report: &Report) {
+    let core = &report.core;
+    let states = [
+        ("ready", "The node can vote and is not draining.", report.is_ready()),
+        ("repaired", "The node has all that its peers held when it started.", core.is_repaired),
+        (
+            "safe_to_restart",
+            "The other owners of its shards are all healthy.",
+            report.unready_peers.is_empty(),
+        ),
+        ("disk_nearly_full", "The node is refusing records.", report.is_disk_nearly_full),
+    ];
+    let counts = [
+        ("federation_generation", "Key changes so far.", report.edition.generation.into()),
+        ("sessions", "Connected devices.", core.sessions as u64),
+        ("cached_topics", "Topics held in memory.", core.cached_topics as u64),
+        ("topics_to_repair", "Topics known to be behind a peer.", core.topics_to_repair as u64),
+        ("stored_bytes", "Size of the store's table.", report.stored_bytes),
+        ("disk_free_bytes", "Free space on the data disk.", report.disk_free_bytes),
+        ("records_taken_total", "Records taken from devices.", core.records_taken),
+        ("records_copied_total", "Records copied live from other relays.", core.records_copied),
+        ("records_repaired_total", "Records fetched by repair.", core.records_repaired),
+        ("deliveries_total", "Live records handed to devices.", core.deliveries),
+        ("backfill_bytes_total", "Bytes of history served to devices.", core.backfill_bytes),
+        ("refusals_total", "Requests refused.", core.refusals),
+        ("turns_total", "Turns of the main thread.", report.turns),
+    ];
+    let times = [
+        ("uptime_seconds", "Time since the node started.", report.uptime),
+        ("busy_seconds_total", "Time that the main thread spent working.", report.busy),
+    ];
+    states.into_iter().for_each(|(name, help, value)| page.single(name, help, value.into()));
+    counts.into_iter().for_each(|(name, help, value)| page.single(name, help, value as f64));
+    times.into_iter().for_each(|(name, help, value)| page.single(name, help, value.as_secs_f64()));
+}
+
+fn describe_peers(page: &mut Page, report: &Report) {
+    let peers: Vec<_> = report.peer_names.iter().zip(&report.core.peers).collect();
+    page.by_peer("peer_up", "The peer's heartbeats arrive.", &peers, |peer| Some(peer.is_up.into()));
+    page.by_peer("peer_lag_seconds", "Time since this node had all that the peer held.", &peers, |peer| {
+        peer.lag.map(|lag| lag.as_secs_f64())
+    });
+    let trunks: Vec<_> = report.trunks.iter().map(|trunk| (&trunk.name, trunk)).collect();
+    page.by_peer("trunk_round_trip_seconds", "Smoothed round trip.", &trunks, |trunk| {
+        Some(trunk.round_trip.as_secs_f64())
+    });
+    page.by_peer("trunk_window_bytes", "Congestion window.", &trunks, |t| Some(t.window_bytes as f64));
+    page.by_peer("trunk_sent_bytes_total", "UDP payload sent.", &trunks, |t| Some(t.sent_bytes as f64));
+    page.by_peer("trunk_sent_packets_total", "Packets sent.", &trunks, |t| Some(t.sent_packets as f64));
+    page.by_peer("trunk_lost_packets_total", "Packets lost.", &trunks, |t| Some(t.lost_packets as f64));
+    page.by_peer("trunk_dropped_frames_total", "Frames that found their lane full.", &trunks, |trunk| {
+        Some(trunk.dropped_frames as f64)
+    });
+}
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    fn single(&mut self, name: &str, help: &str, value: f64) {
+        self.family(name, help, [(String::new(), value)]);
+    }
+
+    /// A node's name needs no escaping.
+    fn by_peer<T>(
+        &mut self,
+        name: &str,
+        help: &str,
+        peers: &[(&String, T)],
+        value: impl Fn(&T) -> Option<f64>,
+    ) {
+        let samples =
+            peers.iter().filter_map(|(peer, row)| Some((format!("{{peer=\"{peer}\"}}"), value(row)?)));
+        self.family(name, help, samples);
+    }
+
+    fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, f64)>) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let _ = writeln!(self.0, "# HELP tessellate_{name} {help}\n# TYPE tessellate_{name} {kind}");
+        for (labels, value) in samples {
+            let _ = writeln!(self.0, "tessellate_{name}{labels} {value}");
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! A node's life as a process: starting, stopping, and starting over.
+
+use std::io::IsTerminal;
+use std::os::unix::process::CommandExt;
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::Context;
+use mio::Poll;
+use tessellate_storage::Failure;
+use tracing_subscriber::EnvFilter;
+
+use crate::config::LogFormat;
+use crate::driver::{Driver, Exit, MAILBOX, Parts, TRUNKS};
+use crate::mailbox::{Input, Mailbox};
+use crate::trunk::{TrunkConfig, Trunks};
+use crate::watcher::Watcher;
+use crate::{Home, boot, files, jobs, services};
+
+/// Runs a node until SIGTERM or SIGINT, or until its operator's map drops it.
+///
+/// Give it a process of its own. To take up new shards or a new key, or to recover from a damaged
+/// store, it executes the same command line again under the same process id.
+pub fn run(config: &Path) -> anyhow::Result<()> {
+    let home = Home::open(config)?;
+    start_logging(home.config.log);
+    let (name, pid_file) = (home.name(), home.dir.join(files::PID));
+    let poll = Poll::new()?;
+    let (mailbox, inputs) = Mailbox::new(poll.registry(), MAILBOX)?;
+    let watcher = Watcher::new(&home)?;
+
+    let (sync_delay_ms, synced) = (watcher.sync_delay_ms(), mailbox.clone());
+    let (store, boot) = boot::open_store(&home, move |sync| match sync {
+        Ok(ticket) => {
+            std::thread::sleep(Duration::from_millis(sync_delay_ms.load(Ordering::Relaxed)));
+            synced.post(Input::Synced(ticket));
+        }
+        Err(failure) => stop_for(&failure),
+    })?;
+    let trunks = bind_trunks(&home, &poll)?;
+    let services = services::start(&home, watcher.browser_tls(), &mailbox)?;
+    let jobs = jobs::start(home.config.tuning.worker_threads.get(), &mailbox)?;
+    watcher.start(mailbox)?;
+    // The store's lock is held, so no other process is this node.
+    if let Err(error) = files::replace(&pid_file, format!("{}\n", std::process::id()).as_bytes()) {
+        tracing::warn!("{error:#}");
+    }
+
+    tracing::info!(name, shards = ?home.info.shards, version = env!("CARGO_PKG_VERSION"), "started");
+    let exit = Driver::new(Parts { home, poll, inputs, trunks, jobs }, store, boot).run()?;
+    drop(services);
+    if exit == Exit::StartOver {
+        return Err(start_over());
+    }
+    tracing::info!(name, "stopped");
+    files::remove(&pid_file)
+}
+
+fn bind_trunks(home: &Home, poll: &Poll) -> anyhow::Result<Trunks> {
+    let listen = home.config.listen.trunks;
+    let config = TrunkConfig {
+        id: home.id,
+        secret: home.signer.secret.clone(),
+        charter: home.charter.clone(),
+        listen,
+        routes: home.config.routes.clone(),
+        max_packet_bytes: home.config.tuning.max_packet_bytes,
+    };
+    Trunks::bind(config, poll.registry(), TRUNKS).with_context(|| format!("cannot listen on UDP {listen}"))
+}
+
+/// Runs on the store's threads. Nothing that was not synced has been acknowledged.
+fn stop_for(failure: &Failure) -> ! {
+    if matches!(failure, Failure::Damaged(_)) {
+        tracing::error!(%failure, "starting over, to repair from the other relays");
+        tracing::error!("{:#}", start_over());
+    } else {
+        tracing::error!(%failure, "stopping; mend the disk or free some space, then start the node");
+    }
+    std::process::exit(1)
+}
+
+/// Returns only on failure.
+fn start_over() -> anyhow::Error {
+    let mut arguments = std::env::args_os();
+    let error = Command::new(arguments.next().unwrap_or_default()).args(arguments).exec();
+    anyhow::Error::new(error).context("cannot start over")
+}
+
+fn start_logging(format: LogFormat) {
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,tessellate=info".into());
+    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A program that embeds a node may have set up its own.
+    let _ = match format {
+        LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).with_target(false).try_init(),
+        LogFormat::Json => logs.json().flatten_event(true).try_init(),
+    };
+}

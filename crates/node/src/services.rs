@@ -1,0 +1,56 @@
+//! The asynchronous side of a node: listeners, handshakes and signals.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Context;
+use tokio::runtime::{Builder, Runtime};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+
+use crate::devices::listener::{self, Tls};
+use crate::mailbox::{Input, Mailbox};
+use crate::{Home, admin};
+
+/// When cores are short, a storm of handshakes yields to the edits of devices already connected.
+#[cfg(target_os = "linux")]
+const HANDSHAKE_NICENESS: i32 = 5;
+
+/// Everything stops when the runtime is dropped.
+pub fn start(home: &Home, browser_tls: Option<Tls>, mailbox: &Mailbox) -> anyhow::Result<Runtime> {
+    let config = &home.config;
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(config.tuning.worker_threads.get().into())
+        .thread_name("handshake")
+        .on_thread_start(lower_priority)
+        .enable_all()
+        .build()?;
+    let _context = runtime.enter();
+    let bind =
+        |address: SocketAddr| listener::bind(address).with_context(|| format!("cannot listen on {address}"));
+
+    let (_, pinned) =
+        watch::channel(Arc::new(tessellate_trust::tls::server_config(&home.signer.secret, None)));
+    let devices = config.listen.devices.map(|address| (address, Some(pinned)));
+    let browsers = config.browsers.as_ref().map(|browsers| (browsers.listen, browser_tls));
+    let descriptors = listener::descriptor_budget();
+    for (address, tls) in devices.into_iter().chain(browsers) {
+        runtime.spawn(listener::serve(bind(address)?, tls, descriptors.clone(), mailbox.clone()));
+    }
+    runtime.spawn(admin::serve(bind(config.listen.admin)?, mailbox.clone()));
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, mailbox) = (signal(kind)?, mailbox.clone());
+        runtime.spawn(async move {
+            while signals.recv().await.is_some() {
+                mailbox.post(Input::Stop);
+            }
+        });
+    }
+    Ok(runtime)
+}
+
+/// Only on Linux does a thread have a priority of its own.
+fn lower_priority() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::nice(HANDSHAKE_NICENESS);
+}

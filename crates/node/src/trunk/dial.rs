@@ -1,0 +1,100 @@
+//! Reaching a node that has no trunk yet.
+
+use std::collections::VecDeque;
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use tessellate_wire::NodeId;
+use tessellate_wire::limits::MAX_FRAME_BYTES;
+use tessellate_wire::peer::Lane;
+
+use super::TrunkConfig;
+use crate::cluster::node_name;
+
+/// Attempts overlap, so a healed link is found this soon and not after QUIC's doubling waits.
+const REDIAL: Duration = Duration::from_millis(500);
+const LOOKUP_POLL: Duration = Duration::from_millis(5);
+/// Long enough for a handshake across the world that loses a packet.
+const HOLD: Duration = Duration::from_millis(2_500);
+const HELD_BYTES: usize = 2 * MAX_FRAME_BYTES;
+
+pub struct Dial {
+    next_attempt: Instant,
+    lookup: Option<JoinHandle<Option<SocketAddr>>>,
+    held: VecDeque<(Instant, Lane, Bytes)>,
+    held_bytes: usize,
+}
+
+impl Dial {
+    pub fn new(now: Instant) -> Dial {
+        Dial { next_attempt: now, lookup: None, held: VecDeque::new(), held_bytes: 0 }
+    }
+
+    pub fn hold(&mut self, now: Instant, lane: Lane, frame: Bytes) {
+        self.held_bytes += frame.len();
+        self.held.push_back((now, lane, frame));
+        self.drop_oldest(now);
+    }
+
+    /// The address to dial, when an attempt is due.
+    pub fn poll(
+        &mut self,
+        now: Instant,
+        config: &TrunkConfig,
+        peer: NodeId,
+        address: &str,
+    ) -> Option<SocketAddr> {
+        if now < self.next_attempt {
+            return None;
+        }
+        self.drop_oldest(now);
+        self.next_attempt = now + REDIAL;
+        let route = config.routes.get(&node_name(&config.charter.federation, peer)).copied();
+        let found = route.or(address.parse().ok()).or_else(|| self.look_up(now, address, config.listen))?;
+        Some(match found {
+            SocketAddr::V4(v4) if config.listen.is_ipv6() => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
+            _ => found,
+        })
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        !self.held.is_empty()
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.next_attempt
+    }
+
+    pub fn into_frames(self) -> impl Iterator<Item = (Lane, Bytes)> {
+        self.held.into_iter().map(|(_, lane, frame)| (lane, frame))
+    }
+
+    /// The resolver blocks, so it gets a thread.
+    fn look_up(&mut self, now: Instant, address: &str, own: SocketAddr) -> Option<SocketAddr> {
+        if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished()) {
+            return lookup.join().ok()?;
+        }
+        if self.lookup.is_none() {
+            let address = address.to_owned();
+            let lookup = move || {
+                let found = address.to_socket_addrs();
+                let mut found =
+                    found.inspect_err(|error| tracing::warn!(address, %error, "no such host")).ok()?;
+                found.find(|found| own.is_ipv6() || found.is_ipv4())
+            };
+            self.lookup = Some(std::thread::Builder::new().name("lookup".into()).spawn(lookup).ok()?);
+        }
+        self.next_attempt = now + LOOKUP_POLL;
+        None
+    }
+
+    fn drop_oldest(&mut self, now: Instant) {
+        while let Some((.., frame)) =
+            self.held.pop_front_if(|(since, ..)| self.held_bytes > HELD_BYTES || now > *since + HOLD)
+        {
+            self.held_bytes -= frame.len();
+        }
+    }
+}

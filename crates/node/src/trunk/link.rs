@@ -1,0 +1,222 @@
+//! One QUIC connection to another node.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use quinn_proto::{
+    Connection, ConnectionError, ConnectionEvent, ConnectionHandle, Dir, Endpoint, Event, StreamEvent,
+    StreamId,
+};
+use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::charter::Edition;
+use tessellate_wire::peer::Lane;
+use tessellate_wire::{Charter, NodeId, PublicKey, decode, encode};
+
+use super::socket::Socket;
+use super::streams::{Channel, MAX_STREAMS, Reader, Writer};
+use crate::report::TrunkReport;
+
+/// What the two ends say about the link itself, in order.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum LinkMessage {
+    Hello { from: NodeId, edition: Edition },
+    Offer { attempt: u64 },
+    Chosen,
+    Edition(Edition),
+    SendCharter,
+    Charter(Box<Charter>),
+}
+
+pub enum Heard<'a> {
+    Connected,
+    Message(LinkMessage),
+    Frame(NodeId, Lane, &'a [u8]),
+}
+
+pub struct Link {
+    handle: ConnectionHandle,
+    connection: Connection,
+    dialled: Option<NodeId>,
+    /// Set once the peer's name has been checked against its key.
+    peer: Option<NodeId>,
+    writer: Writer,
+    reader: Reader,
+    dropped_frames: u64,
+    deadline: Option<Instant>,
+    has_input: bool,
+    has_output: bool,
+}
+
+impl Link {
+    pub fn new(handle: ConnectionHandle, connection: Connection, dialled: Option<NodeId>) -> Link {
+        Link {
+            handle,
+            connection,
+            dialled,
+            peer: None,
+            writer: Writer::default(),
+            reader: Reader::default(),
+            dropped_frames: 0,
+            deadline: None,
+            has_input: true,
+            has_output: true,
+        }
+    }
+
+    pub fn peer(&self) -> Option<NodeId> {
+        self.peer
+    }
+
+    /// The key that the peer proved in the handshake.
+    pub fn key(&self) -> Option<PublicKey> {
+        let identity = self.connection.crypto_session().peer_identity()?;
+        tessellate_trust::tls::presented_key(identity.downcast_ref::<Vec<CertificateDer>>()?.first()?)
+    }
+
+    /// Accepts the peer's name if it holds `key`, and is the node that was dialled.
+    #[must_use]
+    pub fn identify(&mut self, claimed: NodeId, key: PublicKey) -> bool {
+        if self.key() == Some(key) && self.dialled.is_none_or(|dialled| dialled == claimed) {
+            self.peer = Some(claimed);
+            self.connection.set_max_concurrent_streams(Dir::Uni, MAX_STREAMS.into());
+        }
+        self.peer.is_some()
+    }
+
+    pub fn say(&mut self, message: &LinkMessage) {
+        self.push(Instant::now(), Channel::Link, encode(message).into());
+    }
+
+    pub fn send(&mut self, now: Instant, lane: Lane, frame: Bytes) {
+        self.push(now, Channel::Lane(lane), frame);
+    }
+
+    /// The peer logs a reason that is not empty.
+    pub fn close(&mut self, now: Instant, reason: &'static str) {
+        self.connection.close(now, 0u32.into(), Bytes::from_static(reason.as_bytes()));
+        self.has_output = true;
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.connection.is_closed()
+    }
+
+    pub fn is_drained(&self) -> bool {
+        self.connection.is_drained()
+    }
+
+    pub fn deadline(&self) -> Option<Instant> {
+        self.deadline
+    }
+
+    pub fn handle_event(&mut self, event: ConnectionEvent) {
+        self.connection.handle_event(event);
+        self.has_input = true;
+    }
+
+    pub fn poll(&mut self, now: Instant, endpoint: &mut Endpoint, deliver: &mut impl FnMut(Heard<'_>)) {
+        let is_due = self.deadline.is_some_and(|deadline| deadline <= now);
+        if !std::mem::take(&mut self.has_input) && !is_due {
+            return;
+        }
+        self.has_output = true;
+        self.connection.handle_timeout(now);
+        while let Some(event) = self.connection.poll_endpoint_events() {
+            if let Some(event) = endpoint.handle_event(self.handle, event) {
+                self.connection.handle_event(event);
+            }
+        }
+        while let Some(event) = self.connection.poll() {
+            if let Err(reason) = self.handle_quic_event(event, deliver) {
+                self.close(now, reason);
+            }
+        }
+    }
+
+    pub fn flush(&mut self, now: Instant, socket: &mut Socket) {
+        if !std::mem::take(&mut self.has_output) {
+            return;
+        }
+        if let Err(reason) = self.writer.flush(&mut self.connection) {
+            self.close(now, reason);
+        }
+        socket.send_all(now, &mut self.connection);
+        self.deadline = self.connection.poll_timeout();
+    }
+
+    pub fn report(&self, node: NodeId, name: String) -> TrunkReport {
+        let stats = self.connection.stats();
+        TrunkReport {
+            node,
+            name,
+            round_trip: stats.path.rtt,
+            window_bytes: stats.path.cwnd,
+            packet_bytes: stats.path.current_mtu,
+            sent_bytes: stats.udp_tx.bytes,
+            sent_packets: stats.path.sent_packets,
+            lost_packets: stats.path.lost_packets,
+            dropped_frames: self.dropped_frames,
+        }
+    }
+
+    fn push(&mut self, now: Instant, channel: Channel, frame: Bytes) {
+        self.has_output = true;
+        if !self.writer.push(channel, frame) {
+            self.dropped_frames += 1;
+            // Ordered frames may be lost only with their connection.
+            if channel.is_ordered() {
+                self.close(now, "you read too slowly");
+            }
+        }
+    }
+
+    fn handle_quic_event(
+        &mut self,
+        event: Event,
+        deliver: &mut impl FnMut(Heard<'_>),
+    ) -> Result<(), &'static str> {
+        match event {
+            Event::Connected => deliver(Heard::Connected),
+            Event::ConnectionLost { reason } => self.log_loss(&reason),
+            Event::Stream(StreamEvent::Opened { .. }) => {
+                while let Some(id) = self.connection.streams().accept(Dir::Uni) {
+                    self.read(id, deliver)?;
+                }
+            }
+            Event::Stream(StreamEvent::Readable { id }) => self.read(id, deliver)?,
+            Event::Stream(StreamEvent::Finished { id }) => self.writer.handle_acknowledged(id),
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn read(&mut self, id: StreamId, deliver: &mut impl FnMut(Heard<'_>)) -> Result<(), &'static str> {
+        let mut outcome = Ok(());
+        self.reader.read(&mut self.connection, id, |channel, frame| match (channel, self.peer) {
+            (Channel::Link, _) => match decode(frame) {
+                Ok(message) => deliver(Heard::Message(message)),
+                Err(_) => outcome = Err("malformed message"),
+            },
+            (Channel::Lane(lane), Some(peer)) => deliver(Heard::Frame(peer, lane, frame)),
+            (_, None) => outcome = Err("a frame came before the greeting"),
+        })?;
+        outcome
+    }
+
+    /// Timeouts and resets are ordinary. A refusal usually means a wrong key, address or version.
+    fn log_loss(&self, reason: &ConnectionError) {
+        let address = self.connection.remote_address();
+        match reason {
+            ConnectionError::ApplicationClosed(close) if close.reason.is_empty() => {}
+            ConnectionError::ApplicationClosed(_) => {
+                tracing::info!(%address, %reason, "the peer closed a trunk")
+            }
+            ConnectionError::TimedOut | ConnectionError::Reset => {
+                tracing::debug!(%address, %reason, "trunk lost")
+            }
+            _ if self.dialled.is_none() => tracing::debug!(%address, %reason, "refused a caller"),
+            _ => tracing::warn!(%address, %reason, "trunk refused; compare federation files and versions"),
+        }
+    }
+}

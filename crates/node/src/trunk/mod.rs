@@ -1,0 +1,298 @@
+//! QUIC connections between nodes: one for each pair that has something to say.
+//!
+//! Both ends prove their operator's key. Like the core, this is driven in turns: [`Trunks::receive`],
+//! any number of [`Trunks::send`], then [`Trunks::flush`].
+
+mod congestion;
+mod dial;
+mod link;
+mod settings;
+mod socket;
+mod streams;
+
+use std::collections::{BTreeMap, HashMap};
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use mio::{Registry, Token};
+use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, Incoming};
+use tessellate_wire::peer::Lane;
+use tessellate_wire::{Charter, NodeId, SecretKey};
+
+use crate::cluster::node_name;
+use crate::report::TrunkReport;
+use dial::Dial;
+use link::{Heard, Link, LinkMessage};
+use socket::{Inbox, Socket};
+
+const MAX_LINKS: usize = 4_096;
+/// With more handshakes than this under way, a caller first has to prove its address.
+const UNPROVEN_HANDSHAKES: usize = 64;
+/// System calls that read packets in one turn.
+const READS_PER_TURN: usize = 16;
+
+pub struct TrunkConfig {
+    pub id: NodeId,
+    pub secret: SecretKey,
+    pub charter: Arc<Charter>,
+    pub listen: SocketAddr,
+    pub routes: BTreeMap<String, SocketAddr>,
+    pub max_packet_bytes: u16,
+}
+
+pub enum Arrival<'a> {
+    Frame(NodeId, Lane, &'a [u8]),
+    /// Said to be newer than ours, and not verified.
+    Charter(Box<Charter>),
+}
+
+pub struct Trunks {
+    config: TrunkConfig,
+    endpoint: Endpoint,
+    socket: Socket,
+    inbox: Inbox,
+    links: BTreeMap<usize, Link>,
+    /// The link that carries each peer's frames.
+    chosen: HashMap<NodeId, usize>,
+    dials: BTreeMap<NodeId, Dial>,
+    /// Drawn afresh after losing a link, so that the peer can tell a replacement from a duplicate.
+    attempts: HashMap<NodeId, u64>,
+}
+
+impl Trunks {
+    pub fn bind(config: TrunkConfig, registry: &Registry, token: Token) -> io::Result<Trunks> {
+        let socket = Socket::bind(config.listen, registry, token)?;
+        let server = Some(settings::server(&config));
+        Ok(Trunks {
+            endpoint: Endpoint::new(settings::endpoint(&config), server, !socket.may_fragment(), None),
+            socket,
+            inbox: Inbox::new(),
+            config,
+            links: BTreeMap::new(),
+            chosen: HashMap::new(),
+            dials: BTreeMap::new(),
+            attempts: HashMap::new(),
+        })
+    }
+
+    /// Call when the socket's token is reported.
+    pub fn set_readable(&mut self) {
+        self.socket.is_readable = true;
+    }
+
+    pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Arrival<'_>)) {
+        for _ in 0..READS_PER_TURN {
+            self.read_packets(now);
+        }
+        let mut messages = Vec::new();
+        for (handle, link) in &mut self.links {
+            link.poll(now, &mut self.endpoint, &mut |heard| match heard {
+                Heard::Frame(from, lane, frame) => deliver(Arrival::Frame(from, lane, frame)),
+                Heard::Message(LinkMessage::Charter(charter)) => deliver(Arrival::Charter(charter)),
+                Heard::Message(message) => messages.push((*handle, Some(message))),
+                Heard::Connected => messages.push((*handle, None)),
+            });
+        }
+        for (handle, message) in messages {
+            match message {
+                Some(message) => self.handle_message(now, handle, message),
+                None => self.greet(handle),
+            }
+        }
+        self.forget_closed_links();
+    }
+
+    /// Queues a frame, and dials if need be. Drops it if the peer stays out of reach or the lane is full.
+    pub fn send(&mut self, now: Instant, to: NodeId, lane: Lane, frame: Bytes) {
+        match self.chosen.get(&to).and_then(|handle| self.links.get_mut(handle)) {
+            Some(link) => link.send(now, lane, frame),
+            None => self.dials.entry(to).or_insert_with(|| Dial::new(now)).hold(now, lane, frame),
+        }
+    }
+
+    pub fn flush(&mut self, now: Instant) {
+        self.dial(now);
+        for link in self.links.values_mut() {
+            link.flush(now, &mut self.socket);
+        }
+    }
+
+    /// When the next turn is due, if no packet comes first.
+    pub fn deadline(&self) -> Option<Instant> {
+        let links = self.links.values().filter_map(Link::deadline);
+        let unread = self.socket.is_readable.then(Instant::now);
+        links.chain(self.dials.values().map(Dial::deadline)).chain(unread).min()
+    }
+
+    /// Takes a verified charter: drops links made with retired keys, and offers it on the rest.
+    pub fn set_charter(&mut self, now: Instant, charter: Arc<Charter>) {
+        self.config.charter = charter;
+        self.endpoint.set_server_config(Some(settings::server(&self.config)));
+        let federation = &self.config.charter.federation;
+        for link in self.links.values_mut() {
+            let Some(peer) = link.peer() else { continue };
+            if link.key() == Some(federation.operator(peer.relay).current_key()) {
+                link.say(&LinkMessage::Edition(federation.edition()));
+            } else {
+                link.close(now, "your key is retired");
+            }
+        }
+    }
+
+    /// Tells every peer at once, so that none waits for a timeout.
+    pub fn close(&mut self, now: Instant) {
+        for link in self.links.values_mut() {
+            link.flush(now, &mut self.socket);
+            link.close(now, "stopping");
+            link.flush(now, &mut self.socket);
+        }
+    }
+
+    pub fn report(&self) -> Vec<TrunkReport> {
+        let federation = &self.config.charter.federation;
+        let links = self.chosen.iter().filter_map(|(peer, handle)| Some((*peer, self.links.get(handle)?)));
+        let mut trunks: Vec<_> =
+            links.map(|(peer, link)| link.report(peer, node_name(federation, peer))).collect();
+        trunks.sort_by_key(|trunk| trunk.node);
+        trunks
+    }
+
+    fn read_packets(&mut self, now: Instant) {
+        let mut callers = Vec::new();
+        let mut reply = Vec::new();
+        for (meta, packet) in self.socket.receive(&mut self.inbox) {
+            reply.clear();
+            match self.endpoint.handle(now, meta.addr, meta.dst_ip, None, packet, &mut reply) {
+                Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                    if let Some(link) = self.links.get_mut(&handle.0) {
+                        link.handle_event(event);
+                    }
+                }
+                Some(DatagramEvent::NewConnection(incoming)) => callers.push(incoming),
+                Some(DatagramEvent::Response(transmit)) => self.socket.send(&transmit, &reply),
+                None => {}
+            }
+        }
+        callers.into_iter().for_each(|incoming| self.answer(now, incoming));
+    }
+
+    fn answer(&mut self, now: Instant, incoming: Incoming) {
+        let mut reply = Vec::new();
+        let is_crowded = self.links.len() - self.chosen.len() > UNPROVEN_HANDSHAKES;
+        let transmit = if self.links.len() >= MAX_LINKS {
+            Some(self.endpoint.refuse(incoming, &mut reply))
+        } else if is_crowded && incoming.may_retry() {
+            self.endpoint.retry(incoming, &mut reply).ok()
+        } else {
+            match self.endpoint.accept(incoming, now, &mut reply, None) {
+                Ok((handle, connection)) => return self.insert(handle, connection, None),
+                Err(error) => error.response,
+            }
+        };
+        if let Some(transmit) = transmit {
+            self.socket.send(&transmit, &reply);
+        }
+    }
+
+    fn dial(&mut self, now: Instant) {
+        let config = &self.config;
+        let mut dialled = Vec::new();
+        self.dials.retain(|peer, dial| {
+            let Some(info) = config.charter.federation.node(*peer) else { return false };
+            if let Some(address) = dial.poll(now, config, *peer, &info.trunk_address) {
+                let (client, name) =
+                    (settings::client(config, peer.relay), tessellate_trust::tls::SERVER_NAME);
+                match self.endpoint.connect(now, client, address, name) {
+                    Ok(connection) => dialled.push((*peer, connection)),
+                    Err(error) => tracing::warn!(%address, %error, "cannot dial a node"),
+                }
+            }
+            dial.is_wanted()
+        });
+        for (peer, (handle, connection)) in dialled {
+            self.insert(handle, connection, Some(peer));
+        }
+    }
+
+    fn insert(&mut self, handle: ConnectionHandle, connection: quinn_proto::Connection, to: Option<NodeId>) {
+        self.links.insert(handle.0, Link::new(handle, connection, to));
+    }
+
+    fn greet(&mut self, handle: usize) {
+        let (from, edition) = (self.config.id, self.config.charter.federation.edition());
+        self.link(handle).say(&LinkMessage::Hello { from, edition });
+    }
+
+    /// Two nodes may dial each other at once, or one may dial twice. The node with the higher id offers
+    /// every connection, and the other chooses, so that both use the same and ordered frames stay in order.
+    fn handle_message(&mut self, now: Instant, handle: usize, message: LinkMessage) {
+        let (own_id, charter) = (self.config.id, self.config.charter.clone());
+        let link = self.link(handle);
+        match (message, link.peer()) {
+            _ if link.is_closed() => {}
+            (LinkMessage::Hello { from, edition }, None) => {
+                let key = charter.federation.operator(from.relay).current_key();
+                if from == own_id || !link.identify(from, key) {
+                    return link.close(now, "you are not the node that I expected");
+                }
+                self.handle_message(now, handle, LinkMessage::Edition(edition));
+                if own_id > from {
+                    let attempt = *self.attempts.entry(from).or_insert_with(draw_attempt);
+                    self.link(handle).say(&LinkMessage::Offer { attempt });
+                }
+            }
+            (LinkMessage::Offer { attempt }, Some(peer)) if own_id < peer => {
+                if self.attempts.insert(peer, attempt) == Some(attempt) && self.chosen.contains_key(&peer) {
+                    return self.link(handle).close(now, "");
+                }
+                self.link(handle).say(&LinkMessage::Chosen);
+                self.choose(now, peer, handle);
+            }
+            (LinkMessage::Chosen, Some(peer)) if own_id > peer => self.choose(now, peer, handle),
+            (LinkMessage::Edition(edition), Some(_)) => {
+                if edition.has_news_for(&charter.federation.edition()) {
+                    link.say(&LinkMessage::SendCharter);
+                }
+            }
+            (LinkMessage::SendCharter, Some(_)) => {
+                link.say(&LinkMessage::Charter(Box::new((*charter).clone())))
+            }
+            _ => link.close(now, "unexpected message"),
+        }
+    }
+
+    fn choose(&mut self, now: Instant, peer: NodeId, handle: usize) {
+        if let Some(old) = self.chosen.insert(peer, handle).filter(|old| *old != handle) {
+            self.link(old).close(now, "");
+        }
+        tracing::info!(peer = node_name(&self.config.charter.federation, peer), "trunk is up");
+        let held = self.dials.remove(&peer);
+        let link = self.link(handle);
+        for (lane, frame) in held.into_iter().flat_map(Dial::into_frames) {
+            link.send(now, lane, frame);
+        }
+    }
+
+    fn forget_closed_links(&mut self) {
+        self.chosen.retain(|peer, handle| {
+            let is_open = !self.links[handle].is_closed();
+            if !is_open {
+                tracing::info!(peer = node_name(&self.config.charter.federation, *peer), "trunk is down");
+                self.attempts.remove(peer);
+            }
+            is_open
+        });
+        self.links.retain(|_, link| !link.is_drained());
+    }
+
+    fn link(&mut self, handle: usize) -> &mut Link {
+        self.links.get_mut(&handle).expect("a link is forgotten only at the end of `receive`")
+    }
+}
+
+fn draw_attempt() -> u64 {
+    u64::from_le_bytes(crate::files::random())
+}

@@ -1,0 +1,84 @@
+//! How QUIC is set up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{
+    AckFrequencyConfig, ClientConfig, EndpointConfig, HashedConnectionIdGenerator, MtuDiscoveryConfig,
+    ServerConfig, TransportConfig,
+};
+use tessellate_trust::tls;
+use tessellate_wire::limits::PROTOCOL_VERSION;
+use tessellate_wire::{Hash, RelayId};
+
+use super::TrunkConfig;
+use super::congestion::QueueDelayFactory;
+
+const IDLE_TIMEOUT_MS: u32 = 3_000;
+const KEEP_ALIVE: Duration = Duration::from_secs(1);
+const MIN_PACKET_BYTES: u16 = 1_200;
+/// Far above the lanes' own limits, so that flow control never lets one lane block another.
+const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;
+const STREAM_WINDOW_BYTES: u32 = 32 << 20;
+
+/// The keys for connection ids and resets outlive the process, so a restarted node ends its old
+/// connections at their first packet.
+pub fn endpoint(config: &TrunkConfig) -> Arc<EndpointConfig> {
+    let derive = |purpose| Hash::of(purpose, &(config.secret.seed(), config.id)).0;
+    let id_key = u64::from_le_bytes(*derive("tessellate connection ids").first_chunk().expect("32 bytes"));
+    let reset_key = aws_lc_rs::hmac::Key::new(aws_lc_rs::hmac::HMAC_SHA256, &derive("tessellate resets"));
+    let mut endpoint = EndpointConfig::new(Arc::new(reset_key));
+    endpoint.cid_generator(move || Box::new(HashedConnectionIdGenerator::from_key(id_key)));
+    let largest = config.max_packet_bytes.clamp(MIN_PACKET_BYTES, 65_527);
+    endpoint.max_udp_payload_size(largest).expect("within QUIC's range");
+    Arc::new(endpoint)
+}
+
+pub fn server(config: &TrunkConfig) -> Arc<ServerConfig> {
+    let keys = config.charter.federation.relays.iter().map(|operator| operator.current_key()).collect();
+    let mut tls = tls::server_config(&config.secret, Some(keys));
+    tls.alpn_protocols = protocols();
+    let tls = QuicServerConfig::try_from(tls).expect("the provider has QUIC's cipher");
+    let mut server = ServerConfig::with_crypto(Arc::new(tls));
+    server.transport_config(transport(config));
+    Arc::new(server)
+}
+
+pub fn client(config: &TrunkConfig, relay: RelayId) -> ClientConfig {
+    let key = config.charter.federation.operator(relay).current_key();
+    let mut tls = tls::mutual_client_config(&config.secret, key);
+    tls.alpn_protocols = protocols();
+    let tls = QuicClientConfig::try_from(tls).expect("the provider has QUIC's cipher");
+    let mut client = ClientConfig::new(Arc::new(tls));
+    client.transport_config(transport(config));
+    client
+}
+
+/// A node of another version is refused in the handshake.
+fn protocols() -> Vec<Vec<u8>> {
+    vec![format!("tessellate-trunk/{PROTOCOL_VERSION}").into_bytes()]
+}
+
+fn transport(config: &TrunkConfig) -> Arc<TransportConfig> {
+    let mut discovery = MtuDiscoveryConfig::default();
+    discovery.upper_bound(config.max_packet_bytes.max(MIN_PACKET_BYTES));
+    let mut acks = AckFrequencyConfig::default();
+    acks.ack_eliciting_threshold(16u32.into()).max_ack_delay(Some(Duration::from_millis(10)));
+    let mut transport = TransportConfig::default();
+    transport
+        .max_idle_timeout(Some(quinn_proto::VarInt::from(IDLE_TIMEOUT_MS).into()))
+        .keep_alive_interval(Some(KEEP_ALIVE))
+        .initial_rtt(Duration::from_millis(150))
+        .max_concurrent_bidi_streams(0u32.into())
+        // Raised once the peer has proved its key.
+        .max_concurrent_uni_streams(1u32.into())
+        .stream_receive_window(STREAM_WINDOW_BYTES.into())
+        .receive_window(CONNECTION_WINDOW_BYTES.into())
+        .send_window(CONNECTION_WINDOW_BYTES.into())
+        .send_fairness(false)
+        .mtu_discovery_config(Some(discovery))
+        .ack_frequency_config(Some(acks))
+        .congestion_controller_factory(Arc::new(QueueDelayFactory));
+    Arc::new(transport)
+}

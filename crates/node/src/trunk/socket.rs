@@ -1,0 +1,103 @@
+//! The UDP socket, with many packets to a system call where the kernel allows.
+
+use std::io::{self, IoSliceMut};
+use std::net::SocketAddr;
+
+use bytes::BytesMut;
+use mio::net::UdpSocket;
+use mio::{Interest, Registry, Token};
+use quinn_proto::{Connection, Transmit};
+use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
+
+/// The kernel grants at most `net.core.rmem_max` and `wmem_max`.
+const BUFFER_BYTES: usize = 16 << 20;
+/// The most that one message to or from the kernel holds.
+const MESSAGE_BYTES: usize = 65_536;
+const HEADER_ALLOWANCE_BYTES: usize = 128;
+
+pub struct Socket {
+    pub is_readable: bool,
+    socket: UdpSocket,
+    state: UdpSocketState,
+    outgoing: Vec<u8>,
+}
+
+/// Room for one read.
+pub struct Inbox {
+    buffer: Vec<u8>,
+    metas: [RecvMeta; BATCH_SIZE],
+}
+
+impl Inbox {
+    pub fn new() -> Inbox {
+        Inbox { buffer: vec![0; BATCH_SIZE * MESSAGE_BYTES], metas: [RecvMeta::default(); BATCH_SIZE] }
+    }
+}
+
+impl Socket {
+    pub fn bind(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<Socket> {
+        let mut socket = UdpSocket::bind(address)?;
+        registry.register(&mut socket, token, Interest::READABLE)?;
+        let state = UdpSocketState::new((&socket).into())?;
+        let receive = state.set_recv_buffer_size((&socket).into(), BUFFER_BYTES);
+        if let Err(error) = receive.and(state.set_send_buffer_size((&socket).into(), BUFFER_BYTES)) {
+            tracing::warn!(%error, "cannot enlarge the trunk socket's buffers");
+        }
+        Ok(Socket { is_readable: true, socket, state, outgoing: Vec::new() })
+    }
+
+    pub fn may_fragment(&self) -> bool {
+        self.state.may_fragment()
+    }
+
+    /// The packets of one read.
+    pub fn receive<'a>(
+        &mut self,
+        inbox: &'a mut Inbox,
+    ) -> impl Iterator<Item = (RecvMeta, BytesMut)> + use<'a> {
+        let count = if self.is_readable { self.read(inbox) } else { 0 };
+        inbox.metas[..count].iter().zip(inbox.buffer.chunks(MESSAGE_BYTES)).flat_map(|(meta, message)| {
+            let mut packets = BytesMut::from(&message[..meta.len]);
+            std::iter::from_fn(move || {
+                let bytes = meta.stride.max(1).min(packets.len());
+                (bytes > 0).then(|| (*meta, packets.split_to(bytes)))
+            })
+        })
+    }
+
+    /// Sends all that the connection has ready.
+    pub fn send_all(&mut self, now: std::time::Instant, connection: &mut Connection) {
+        let fit = (MESSAGE_BYTES - HEADER_ALLOWANCE_BYTES) / usize::from(connection.current_mtu());
+        let packets = fit.clamp(1, self.state.max_gso_segments());
+        while let Some(transmit) = connection.poll_transmit(now, packets, &mut self.outgoing) {
+            self.send(&transmit, &self.outgoing);
+            self.outgoing.clear();
+        }
+    }
+
+    /// A packet that the kernel refuses is lost, and QUIC treats it as such.
+    pub fn send(&self, transmit: &Transmit, buffer: &[u8]) {
+        let Transmit { destination, segment_size, src_ip, size, .. } = *transmit;
+        let packets =
+            quinn_udp::Transmit { destination, ecn: None, contents: &buffer[..size], segment_size, src_ip };
+        if let Err(error) = self.state.try_send((&self.socket).into(), &packets) {
+            tracing::debug!(%destination, %error, "cannot send a packet");
+        }
+    }
+
+    fn read(&mut self, inbox: &mut Inbox) -> usize {
+        let mut messages = inbox.buffer.chunks_mut(MESSAGE_BYTES).map(IoSliceMut::new);
+        let mut messages: [_; BATCH_SIZE] = std::array::from_fn(|_| messages.next().expect("sized to match"));
+        match self.state.recv((&self.socket).into(), &mut messages, &mut inbox.metas) {
+            Ok(count) => {
+                // A short read emptied the socket, and the next packet is reported anew.
+                self.is_readable = count == BATCH_SIZE;
+                count
+            }
+            Err(error) => {
+                self.is_readable = error.kind() != io::ErrorKind::WouldBlock;
+                0
+            }
+        }
+    }
+}

@@ -1,0 +1,186 @@
+//! Frames on QUIC streams. A stream is one byte that names its channel, then frames with their lengths.
+//!
+//! An ordered channel keeps one stream. The others open one each turn, so a lost packet holds up only
+//! the frames of its own turn.
+
+use std::collections::{HashMap, VecDeque};
+
+use bytes::Bytes;
+use quinn_proto::{Connection, Dir, ReadError, StreamId, WriteError};
+use tessellate_wire::limits::MAX_FRAME_BYTES;
+use tessellate_wire::peer::Lane;
+
+pub const MAX_STREAMS: u32 = 2_048;
+/// Leaves the rest of [`MAX_STREAMS`] to the other channels, however slow the link.
+const STREAMS_PER_CHANNEL: usize = 640;
+/// Queued or unacknowledged in one channel.
+const CHANNEL_BYTES: usize = 4 * MAX_FRAME_BYTES;
+/// Held in frames that have only partly arrived.
+const PARTIAL_BYTES: usize = CHANNELS * CHANNEL_BYTES;
+const CHANNELS: usize = 5;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Channel {
+    /// The trunk's own messages.
+    Link,
+    Lane(Lane),
+}
+
+#[derive(Default)]
+pub struct Writer {
+    queues: [Queue; CHANNELS],
+    /// The channel and size of each finished stream, until the peer has all of it.
+    unacknowledged: HashMap<StreamId, (Channel, usize)>,
+}
+
+#[derive(Default)]
+struct Queue {
+    chunks: VecDeque<Bytes>,
+    stream: Option<StreamId>,
+    /// Written to `stream`, if it is to be finished.
+    stream_bytes: usize,
+    streams: usize,
+    bytes: usize,
+}
+
+#[derive(Default)]
+pub struct Reader {
+    /// The channel's byte and the start of a frame, for each stream that is under way.
+    partial: HashMap<StreamId, Vec<u8>>,
+    partial_bytes: usize,
+}
+
+impl Channel {
+    /// In order of priority.
+    const ALL: [Channel; CHANNELS] = [
+        Channel::Link,
+        Channel::Lane(Lane::Control),
+        Channel::Lane(Lane::Live),
+        Channel::Lane(Lane::Sessions),
+        Channel::Lane(Lane::Bulk),
+    ];
+
+    pub fn is_ordered(self) -> bool {
+        matches!(self, Channel::Link | Channel::Lane(Lane::Sessions))
+    }
+
+    fn index(self) -> usize {
+        Self::ALL.iter().position(|channel| *channel == self).expect("every channel is listed")
+    }
+}
+
+impl Writer {
+    /// Whether there was room.
+    #[must_use]
+    pub fn push(&mut self, channel: Channel, frame: Bytes) -> bool {
+        let queue = &mut self.queues[channel.index()];
+        let has_room = frame.len() <= MAX_FRAME_BYTES && queue.bytes + frame.len() <= CHANNEL_BYTES;
+        if has_room {
+            let length = length_prefix(&frame);
+            queue.bytes += length.len() + frame.len();
+            queue.chunks.extend([Bytes::copy_from_slice(&length), frame]);
+        }
+        has_room
+    }
+
+    pub fn handle_acknowledged(&mut self, stream: StreamId) {
+        if let Some((channel, bytes)) = self.unacknowledged.remove(&stream) {
+            self.queues[channel.index()].bytes -= bytes;
+            self.queues[channel.index()].streams -= 1;
+        }
+    }
+
+    pub fn flush(&mut self, connection: &mut Connection) -> Result<(), &'static str> {
+        const STOPPED: &str = "you stopped a stream";
+        for (channel, queue) in Channel::ALL.into_iter().zip(&mut self.queues) {
+            let Some(id) = queue.stream_for_chunks(channel, connection) else { continue };
+            let mut stream = connection.send_stream(id);
+            stream.set_priority(-(channel.index() as i32)).map_err(|_| STOPPED)?;
+            let written = match stream.write_chunks(queue.chunks.make_contiguous()) {
+                Ok(written) => written,
+                Err(WriteError::Blocked) => continue,
+                Err(_) => return Err(STOPPED),
+            };
+            queue.chunks.drain(..written.chunks);
+            if channel.is_ordered() {
+                queue.bytes -= written.bytes;
+                continue;
+            }
+            queue.stream_bytes += written.bytes;
+            if queue.chunks.is_empty() {
+                stream.finish().map_err(|_| STOPPED)?;
+                self.unacknowledged.insert(id, (channel, std::mem::take(&mut queue.stream_bytes)));
+                queue.stream = None;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Queue {
+    fn stream_for_chunks(&mut self, channel: Channel, connection: &mut Connection) -> Option<StreamId> {
+        if self.chunks.is_empty() {
+            return None;
+        }
+        if self.stream.is_none() && self.streams < STREAMS_PER_CHANNEL {
+            self.stream = Some(connection.streams().open(Dir::Uni)?);
+            self.chunks.push_front(Bytes::from(vec![channel.index() as u8]));
+            self.bytes += 1;
+            self.streams += 1;
+        }
+        self.stream
+    }
+}
+
+impl Reader {
+    /// Delivers the frames that the stream has completed.
+    pub fn read(
+        &mut self,
+        connection: &mut Connection,
+        id: StreamId,
+        mut deliver: impl FnMut(Channel, &[u8]),
+    ) -> Result<(), &'static str> {
+        let mut stream = connection.recv_stream(id);
+        let Ok(mut chunks) = stream.read(true) else { return Ok(()) };
+        let mut buffer = self.partial.remove(&id).unwrap_or_default();
+        self.partial_bytes -= buffer.len();
+        let is_open = loop {
+            match chunks.next(usize::MAX) {
+                Ok(Some(chunk)) => buffer.extend_from_slice(&chunk.bytes),
+                Err(ReadError::Blocked) => break true,
+                Ok(None) | Err(ReadError::Reset(_)) => break false,
+            }
+        };
+        // The link is flushed after every poll, so there is no need to ask whether credit is due.
+        let _ = chunks.finalize();
+        let Some((channel, frames)) = buffer.split_first() else { return Ok(()) };
+        let channel = *Channel::ALL.get(usize::from(*channel)).ok_or("unknown channel")?;
+        let used = split_frames(frames, |frame| deliver(channel, frame))?;
+        if is_open {
+            buffer.drain(1..1 + used);
+            buffer.shrink_to(2 * buffer.len() + (64 << 10));
+            self.partial_bytes += buffer.len();
+            self.partial.insert(id, buffer);
+        }
+        (self.partial_bytes <= PARTIAL_BYTES).then_some(()).ok_or("too many unfinished frames")
+    }
+}
+
+pub fn length_prefix(frame: &[u8]) -> [u8; 4] {
+    (frame.len() as u32).to_le_bytes()
+}
+
+/// Delivers the whole frames at the start of `bytes`, and says how many bytes they took.
+pub fn split_frames(bytes: &[u8], mut deliver: impl FnMut(&[u8])) -> Result<usize, &'static str> {
+    let mut unread = bytes;
+    while let Some((length, rest)) = unread.split_first_chunk() {
+        let length = u32::from_le_bytes(*length) as usize;
+        if length > MAX_FRAME_BYTES {
+            return Err("oversized frame");
+        }
+        let Some((frame, rest)) = rest.split_at_checked(length) else { break };
+        deliver(frame);
+        unread = rest;
+    }
+    Ok(bytes.len() - unread.len())
+}

@@ -1,0 +1,146 @@
+//! Follows what changes on disk while a node runs: the federation, certificates and free space.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use rustls::ServerConfig;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tessellate_trust::{FederationFile, toml_file};
+use tokio::sync::watch;
+
+use crate::Home;
+use crate::config::DiskFaults;
+use crate::devices::listener::Tls;
+use crate::mailbox::{DiskSpace, Input, Mailbox};
+
+const INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct Watcher {
+    federation: Watched,
+    certificate: Option<Certificate>,
+    faults_file: Option<Watched>,
+    is_told_full: bool,
+    sync_delay_ms: Arc<AtomicU64>,
+    data: PathBuf,
+    reserve_bytes: u64,
+    space: Option<DiskSpace>,
+}
+
+struct Certificate {
+    chain: Watched,
+    key: Watched,
+    current: watch::Sender<Arc<ServerConfig>>,
+}
+
+struct Watched {
+    path: PathBuf,
+    seen: Option<(SystemTime, u64, u64)>,
+}
+
+impl Watcher {
+    /// Fails if the browsers' certificate is unusable. Later, a bad one leaves the last in use.
+    pub fn new(home: &Home) -> anyhow::Result<Watcher> {
+        let (config, watched) =
+            (&home.config, |path: &PathBuf| Watched { path: home.dir.join(path), seen: None });
+        let certificate = config.browsers.as_ref().and_then(|browsers| browsers.tls.as_ref()).map(|files| {
+            let (chain, key) = (watched(&files.chain), watched(&files.key));
+            let current = watch::Sender::new(load_certificate(&chain.path, &key.path)?);
+            anyhow::Ok(Certificate { chain, key, current })
+        });
+        Ok(Watcher {
+            federation: watched(&config.federation),
+            certificate: certificate.transpose()?,
+            faults_file: config.disk.faults_file.as_ref().map(watched),
+            is_told_full: false,
+            sync_delay_ms: Arc::default(),
+            data: home.dir.join(&config.disk.data),
+            reserve_bytes: config.disk.reserve_mib.saturating_mul(1 << 20),
+            space: None,
+        })
+    }
+
+    pub fn browser_tls(&self) -> Option<Tls> {
+        self.certificate.as_ref().map(|certificate| certificate.current.subscribe())
+    }
+
+    /// Zero outside drills.
+    pub fn sync_delay_ms(&self) -> Arc<AtomicU64> {
+        self.sync_delay_ms.clone()
+    }
+
+    /// Watches for as long as the process lives.
+    pub fn start(mut self, mailbox: Mailbox) -> std::io::Result<()> {
+        self.look(&mailbox);
+        let watch = move || {
+            loop {
+                std::thread::sleep(INTERVAL);
+                self.look(&mailbox);
+            }
+        };
+        std::thread::Builder::new().name("watcher".into()).spawn(watch).map(drop)
+    }
+
+    fn look(&mut self, mailbox: &Mailbox) {
+        if self.federation.has_changed() {
+            match FederationFile::load_signed(&self.federation.path) {
+                Ok(file) => mailbox.post(Input::Charter(Box::new(file.charter))),
+                Err(error) => tracing::error!(%error, "ignoring the changed federation file"),
+            }
+        }
+        if let Some(Certificate { chain, key, current }) = &mut self.certificate
+            && (chain.has_changed() | key.has_changed())
+        {
+            match load_certificate(&chain.path, &key.path) {
+                Ok(config) => drop(current.send_replace(config)),
+                Err(error) => tracing::error!("keeping the old certificate: {error:#}"),
+            }
+        }
+        if let Some(file) = &mut self.faults_file
+            && file.has_changed()
+        {
+            let faults: DiskFaults = toml_file::read(&file.path, toml_file::parse).unwrap_or_default();
+            self.sync_delay_ms.store(faults.sync_delay_ms, Ordering::Relaxed);
+            self.is_told_full = faults.full;
+        }
+        if let Some(space) = self.measure_space().filter(|space| Some(*space) != self.space) {
+            self.space = Some(space);
+            mailbox.post(Input::DiskSpace(space));
+        }
+    }
+
+    fn measure_space(&self) -> Option<DiskSpace> {
+        let stats = rustix::fs::statvfs(&self.data).ok()?;
+        let free_bytes = stats.f_bavail.saturating_mul(stats.f_frsize) >> 20 << 20;
+        // The margin keeps a disk at the threshold from flapping.
+        let margin =
+            if self.space.is_some_and(|space| space.is_nearly_full) { self.reserve_bytes / 8 } else { 0 };
+        let is_nearly_full = self.is_told_full || free_bytes < self.reserve_bytes.saturating_add(margin);
+        Some(DiskSpace { free_bytes, is_nearly_full })
+    }
+}
+
+impl Watched {
+    fn has_changed(&mut self) -> bool {
+        let now =
+            self.path.metadata().ok().and_then(|file| Some((file.modified().ok()?, file.ino(), file.len())));
+        std::mem::replace(&mut self.seen, now) != now
+    }
+}
+
+fn load_certificate(chain: &Path, key: &Path) -> anyhow::Result<Arc<ServerConfig>> {
+    let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
+    let certificates = certificates.with_context(|| format!("cannot read {}", chain.display()))?;
+    let secret =
+        PrivateKeyDer::from_pem_file(key).with_context(|| format!("cannot read {}", key.display()))?;
+    let config = ServerConfig::builder_with_provider(tessellate_trust::tls::provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])?
+        .with_no_client_auth()
+        .with_single_cert(certificates, secret)
+        .with_context(|| format!("{} and {} are not a usable pair", chain.display(), key.display()))?;
+    Ok(Arc::new(config))
+}
