@@ -1,13 +1,15 @@
 //! What a node is told when it starts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{Federation, NodeId, RelaySigner};
+use tessellate_wire::charter::Charter;
+use tessellate_wire::{NodeId, RelaySigner};
 
 pub struct NodeConfig {
     pub id: NodeId,
-    pub federation: Arc<Federation>,
+    pub charter: Arc<Charter>,
     pub signer: RelaySigner,
     pub boot: Boot,
     pub limits: Limits,
@@ -41,6 +43,26 @@ pub struct Limits {
     pub group_stored_bytes: u64,
     pub backfill_bytes_per_s: u64,
     pub repair_bytes_per_s: u64,
+    /// Read for each class of catching up before live work gets its next turn.
+    pub read_bytes_per_turn: usize,
+    /// The least time between two batches, syncs or packets to one peer.
+    pub batch_spacing_us: u64,
+    /// The least time between two writes of live records to one device.
+    pub write_spacing_us: u64,
+    /// A board with this many records since its last snapshot gets a new one.
+    pub snapshot_after_records: u64,
+    /// How long a confirmed snapshot stands before the records under it are dropped.
+    pub trim_grace_s: u64,
+}
+
+impl Limits {
+    pub(crate) fn batch_spacing(&self) -> Duration {
+        Duration::from_micros(self.batch_spacing_us)
+    }
+
+    pub(crate) fn write_spacing(&self) -> Duration {
+        Duration::from_micros(self.write_spacing_us)
+    }
 }
 
 impl Default for Limits {
@@ -55,6 +77,11 @@ impl Default for Limits {
             group_stored_bytes: 10 << 30,
             backfill_bytes_per_s: 400 << 20,
             repair_bytes_per_s: 200 << 20,
+            read_bytes_per_turn: 512 << 10,
+            batch_spacing_us: 4_000,
+            write_spacing_us: 8_000,
+            snapshot_after_records: 5_000,
+            trim_grace_s: 120,
         }
     }
 }

@@ -4,9 +4,19 @@
 //! whatever has arrived with the `handle_*` methods, calls [`Node::end_turn`], and carries out every
 //! [`Output`]. It takes the next turn when something arrives or at [`Node::deadline`].
 
+mod budget;
 mod config;
+mod context;
 pub mod epochs;
+mod gateway;
+mod job;
+mod link_end;
 mod node;
+mod owner;
+mod peers;
+mod status;
 
 pub use config::{Boot, Limits, NodeConfig};
-pub use node::{Job, JobDone, Node, Output, PeerStatus, SessionId, Status};
+pub use job::{Job, JobDone};
+pub use node::{Node, Output, SessionId};
+pub use status::{PeerStatus, Status};

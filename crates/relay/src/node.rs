@@ -1,18 +1,35 @@
 //! One process of a relay: a gateway for devices and the owner of some shards.
-#![allow(unused_variables, dead_code)]
 
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::SeedableRng;
 use tessellate_storage::{Store, Ticket};
-use tessellate_wire::peer::Lane;
-use tessellate_wire::{Clock, Federation, NodeId, Time};
+use tessellate_wire::charter::Charter;
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::{Clock, NodeId, Rng, Time, codec};
 
-use crate::{NodeConfig, epochs};
+use crate::context::Context;
+use crate::gateway::Gateway;
+use crate::job::Outcome;
+use crate::owner::{LinkNumber, Owner};
+use crate::peers::Peers;
+use crate::{Job, JobDone, NodeConfig, Status};
+
+/// Heartbeats, resends and repair.
+const TICK: Duration = Duration::from_millis(200);
+/// Freeing what has gone idle.
+const SWEEP: Duration = Duration::from_secs(5);
 
 pub struct Node<S> {
-    store: S,
+    gateway: Gateway,
+    owner: Owner<S>,
+    /// A beat seals batches, starts a sync and sends what has gathered for peers. A quiet node beats at once.
+    next_beat: Time,
+    next_tick: Time,
+    next_sweep: Time,
 }
 
 /// A device's connection. Never reused while the process lives.
@@ -31,83 +48,180 @@ pub enum Output {
     Job(Job),
 }
 
-/// Work too slow for the main thread.
-#[derive(Debug)]
-pub struct Job(epochs::Job);
-
-#[derive(Debug)]
-pub struct JobDone(epochs::JobDone);
-
-impl Job {
-    pub fn run(self) -> JobDone {
-        JobDone(self.0.run())
-    }
-}
-
-#[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
-pub struct Status {
-    pub can_vote: bool,
-    /// Has copied everything that its peers held when it started.
-    pub is_repaired: bool,
-    pub sessions: usize,
-    pub cached_topics: usize,
-    pub topics_to_repair: usize,
-    pub records_taken: u64,
-    pub records_copied: u64,
-    pub records_repaired: u64,
-    pub deliveries: u64,
-    pub backfill_bytes: u64,
-    pub refusals: u64,
-    pub peers: Vec<PeerStatus>,
-}
-
-#[derive(Debug, Clone, serde::Serialize, serde::Deserialize)]
-pub struct PeerStatus {
-    pub node: NodeId,
-    pub is_up: bool,
-    pub can_vote: bool,
-    pub is_repaired: bool,
-    pub round_trip: Option<Duration>,
-    /// How long ago this node last had everything that the peer held.
-    pub lag: Option<Duration>,
-}
-
 impl<S: Store> Node<S> {
     pub fn new(config: NodeConfig, store: S, clock: Clock) -> Node<S> {
-        Node { store }
+        let federation = Arc::new(config.charter.federation.clone());
+        let mut peers = Peers::default();
+        peers.update(&federation, config.id);
+        let cx = Context {
+            id: config.id,
+            charter: config.charter,
+            federation,
+            signer: config.signer,
+            limits: config.limits,
+            clock,
+            rng: Rng::from_seed(config.seed),
+            peers,
+            outputs: VecDeque::new(),
+            counters: Status::default(),
+            frames: BTreeMap::new(),
+        };
+        let owner = Owner::new(cx, store, config.boot);
+        Node { gateway: Gateway::default(), owner, next_beat: clock.now, next_tick: clock.now, next_sweep: clock.now }
     }
-    pub fn set_clock(&mut self, clock: Clock) {}
+
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.owner.cx.clock = clock;
+    }
+
     /// A device finished its TLS and WebSocket handshakes.
     pub fn handle_device_connected(&mut self) -> SessionId {
-        SessionId(0)
+        self.gateway.handle_connected(&mut self.owner.cx)
     }
-    pub fn handle_device_frame(&mut self, session: SessionId, frame: &[u8]) {}
+
+    pub fn handle_device_frame(&mut self, session: SessionId, frame: &[u8]) {
+        self.gateway.handle_frame(&mut self.owner.cx, session, frame);
+    }
+
     /// The socket took this many more bytes of the session's frames.
-    pub fn handle_device_written(&mut self, session: SessionId, bytes: usize) {}
-    pub fn handle_device_closed(&mut self, session: SessionId) {}
+    pub fn handle_device_written(&mut self, session: SessionId, bytes: usize) {
+        if let Some(session) = self.gateway.sessions.get_mut(session) {
+            session.unwritten = session.unwritten.saturating_sub(bytes);
+        }
+    }
+
+    pub fn handle_device_closed(&mut self, session: SessionId) {
+        self.gateway.handle_closed(&mut self.owner.cx, session);
+    }
+
     /// The driver has authenticated `from.relay`.
-    pub fn handle_peer_frame(&mut self, from: NodeId, frame: &[u8]) {}
+    pub fn handle_peer_frame(&mut self, from: NodeId, frame: &[u8]) {
+        if from == self.owner.cx.id || self.owner.cx.federation.node(from).is_none() {
+            return;
+        }
+        for message in codec::messages(frame) {
+            let cx = &mut self.owner.cx;
+            match message {
+                Ok(PeerMessage::Down(frame)) => {
+                    for message in self.gateway.uplinks.accept(cx, from, frame) {
+                        self.gateway.handle_down(cx, from, message);
+                    }
+                }
+                Ok(PeerMessage::Unlinked { link }) => self.gateway.uplinks.handle_unlinked(cx, from, link),
+                Ok(message) => self.owner.handle_peer(from, message),
+                Err(error) => tracing::warn!(?from, %error, "dropping the rest of a peer's frame"),
+            }
+            self.gateway.restart_unlinked(&mut self.owner.cx);
+        }
+    }
+
     /// Everything up to and including this ticket is durable.
-    pub fn handle_synced(&mut self, ticket: Ticket) {}
-    pub fn handle_job_done(&mut self, done: JobDone) {}
+    pub fn handle_synced(&mut self, ticket: Ticket) {
+        self.owner.handle_synced(ticket);
+    }
+
+    pub fn handle_job_done(&mut self, done: JobDone) {
+        match done.0 {
+            Outcome::Admit(verdict) => self.gateway.handle_verdict(&mut self.owner.cx, verdict),
+            Outcome::Lookup(found) => self.owner.handle_found(found),
+            Outcome::Epoch(done) => self.owner.run_epochs(|epochs, host| epochs.handle_job_done(host, *done)),
+        }
+    }
+
     /// While set, new records are refused and the remaining room is kept for consensus.
-    pub fn set_disk_nearly_full(&mut self, is_nearly_full: bool) {}
-    /// Takes a newer federation, already verified.
-    pub fn set_federation(&mut self, federation: Arc<Federation>) {}
+    pub fn set_disk_nearly_full(&mut self, is_nearly_full: bool) {
+        self.owner.is_disk_nearly_full = is_nearly_full;
+    }
+
+    /// While set, devices are told to try again shortly and background repair waits.
+    pub fn set_disk_behind(&mut self, is_behind: bool) {
+        self.owner.is_disk_behind = is_behind;
+    }
+
+    /// Takes a newer charter, already verified, in which this node keeps its shards and its key.
+    pub fn set_charter(&mut self, charter: Arc<Charter>) {
+        let cx = &mut self.owner.cx;
+        let earlier = std::mem::replace(&mut cx.federation, Arc::new(charter.federation.clone()));
+        cx.charter = charter;
+        self.gateway.uplinks.handle_new_maps(cx, &earlier);
+        self.gateway.restart_unlinked(cx);
+        self.gateway.share_charter_with_all(cx);
+        self.owner.handle_federation_changed();
+    }
+
     /// Sends every device away, a few at a time, and takes no new ones.
-    pub fn drain(&mut self) {}
+    pub fn drain(&mut self) {
+        self.gateway.is_draining = true;
+    }
+
+    /// Ends a clean shutdown, so that the next start continues this one's logs instead of adding new ones.
+    /// The driver then only waits for the store to sync.
+    pub fn stop(mut self) -> S {
+        self.owner.stop();
+        self.owner.store
+    }
+
     /// Runs timers, seals batches, commits the store and fills the output queue.
-    pub fn end_turn(&mut self) {}
+    pub fn end_turn(&mut self) {
+        let now = self.owner.cx.now();
+        self.exchange_locally();
+        let is_tick = now >= self.next_tick;
+        if is_tick {
+            self.next_tick = now + TICK;
+            self.owner.tick();
+            self.gateway.tick(&mut self.owner.cx);
+            self.gateway.restart_unlinked(&mut self.owner.cx);
+        }
+        if now >= self.next_sweep {
+            self.next_sweep = now + SWEEP;
+            self.owner.sweep();
+            self.gateway.sweep(&mut self.owner.cx);
+        }
+        self.owner.work();
+        let is_beat = is_tick || (now >= self.next_beat && self.needs_beat());
+        if is_beat {
+            self.next_beat = now + self.owner.cx.limits.batch_spacing();
+            self.owner.beat();
+            self.gateway.uplinks.flush(&mut self.owner.cx);
+        }
+        self.exchange_locally();
+        self.gateway.sessions.write_due(&mut self.owner.cx);
+        self.owner.cx.flush(|lane| is_beat || matches!(lane, Lane::Control | Lane::Bulk));
+    }
+
     pub fn poll_output(&mut self) -> Option<Output> {
-        None
+        self.owner.cx.outputs.pop_front()
     }
+
     pub fn deadline(&self) -> Time {
-        Time(u64::MAX)
+        let beat = self.needs_beat().then_some(self.next_beat);
+        let others = [beat, self.owner.deadline(), self.gateway.sessions.deadline()];
+        others.into_iter().flatten().fold(self.next_tick, Time::min)
     }
+
     pub fn status(&self) -> Status {
-        Status::default()
+        Status { sessions: self.gateway.sessions.len(), ..self.owner.status() }
     }
+
     pub fn store_mut(&mut self) -> &mut S {
-        &mut self.store
+        &mut self.owner.store
+    }
+
+    fn needs_beat(&self) -> bool {
+        !self.owner.cx.frames.is_empty() || self.owner.needs_beat() || self.gateway.uplinks.has_output()
+    }
+
+    /// The gateway and the owner in this process talk as remote ones do, but through queues.
+    fn exchange_locally(&mut self) {
+        let id = self.owner.cx.id;
+        loop {
+            if let Some(message) = self.owner.audiences.links.local.pop_front() {
+                self.gateway.handle_down(&mut self.owner.cx, id, message);
+            } else if let Some(message) = self.gateway.uplinks.local.pop_front() {
+                self.owner.handle_up(LinkNumber::LOCAL, message);
+            } else {
+                return;
+            }
+        }
     }
 }

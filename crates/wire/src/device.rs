@@ -5,6 +5,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::charter::{Charter, Edition};
 use crate::epoch::{EpochReply, EpochRequest};
 use crate::identity::{AdmissionToken, Credential};
 use crate::log::{Heads, Records, Run};
@@ -29,6 +30,8 @@ pub struct Hello {
     /// Over a [`crate::identity::SessionProof`].
     pub signature: Signature,
     pub token: Option<AdmissionToken>,
+    /// A relay that knows a newer federation sends a [`ToDevice::Charter`].
+    pub edition: Edition,
 }
 
 /// Goes through the gateway to the owner of the topic's shard.
@@ -138,6 +141,7 @@ pub enum ToDevice {
     /// A further receipt for a batch named by an earlier `Saved`. It rides along with other traffic.
     Receipt(Receipt),
     Witness(Witness),
+    Charter(Box<Charter>),
     Presence {
         group: GroupId,
         record: Bytes,

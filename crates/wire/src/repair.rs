@@ -65,7 +65,8 @@ pub struct Holding {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicPage {
     pub holding: Holding,
-    /// The signed notices that justify a run starting past the cursor.
+    /// Where the peer's logs begin, and the signed notices of the snapshots that justify it.
+    pub trimmed: Heads,
     pub snapshots: Records,
     pub runs: Vec<Run>,
 }

@@ -1,0 +1,68 @@
+//! What the gateway and the owner share: who this node is, the time, and the way out.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tessellate_wire::charter::Charter;
+use tessellate_wire::codec::encode_into;
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::{Clock, Federation, NodeId, RelaySigner, Rng, Shard, Time};
+
+use crate::peers::Peers;
+use crate::{Limits, Output, Status};
+
+/// A frame leaves early once it is this large.
+const FULL_FRAME_BYTES: usize = 64 * 1024;
+
+pub struct Context {
+    pub id: NodeId,
+    pub charter: Arc<Charter>,
+    /// The charter's, on its own for sharing with jobs.
+    pub federation: Arc<Federation>,
+    pub signer: RelaySigner,
+    pub limits: Limits,
+    pub clock: Clock,
+    pub rng: Rng,
+    pub peers: Peers,
+    pub outputs: VecDeque<Output>,
+    /// Only the counters are kept up to date here.
+    pub counters: Status,
+    pub frames: BTreeMap<(NodeId, Lane), Vec<u8>>,
+}
+
+impl Context {
+    pub fn now(&self) -> Time {
+        self.clock.now
+    }
+
+    pub fn random(&mut self) -> u64 {
+        rand::Rng::next_u64(&mut self.rng)
+    }
+
+    pub fn owns(&self, shard: Shard) -> bool {
+        self.federation.node(self.id).is_some_and(|node| node.shards.contains(&shard.0))
+    }
+
+    pub fn send(&mut self, to: NodeId, lane: Lane, message: &PeerMessage) {
+        self.send_with(to, lane, |frame| encode_into(message, frame));
+    }
+
+    pub fn send_encoded(&mut self, to: NodeId, lane: Lane, message: &[u8]) {
+        self.send_with(to, lane, |frame| frame.extend_from_slice(message));
+    }
+
+    /// Hands the driver the frames of the lanes that pass `is_due`.
+    pub fn flush(&mut self, is_due: impl Fn(Lane) -> bool) {
+        let due = self.frames.extract_if(.., |(_, lane), _| is_due(*lane));
+        self.outputs.extend(due.map(|((to, lane), frame)| Output::Peer { to, lane, frame: frame.into() }));
+    }
+
+    fn send_with(&mut self, to: NodeId, lane: Lane, write: impl FnOnce(&mut Vec<u8>)) {
+        let frame = self.frames.entry((to, lane)).or_default();
+        write(frame);
+        if frame.len() >= FULL_FRAME_BYTES {
+            let frame = self.frames.remove(&(to, lane)).unwrap_or_default().into();
+            self.outputs.push_back(Output::Peer { to, lane, frame });
+        }
+    }
+}

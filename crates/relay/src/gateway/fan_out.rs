@@ -1,0 +1,91 @@
+//! Passing owners' messages on to devices, without letting a slow one build a queue.
+
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::link::{Down, Pace, Up};
+use tessellate_wire::{NodeId, Topic, encode};
+
+use super::Gateway;
+use super::sessions::Stage;
+use crate::SessionId;
+use crate::context::Context;
+
+const PRESENCE_BACKLOG_BYTES: usize = 32 << 10;
+/// Past this, a reader loses its live subscription and reads from the log at its own pace.
+const LIVE_BACKLOG_BYTES: usize = 2 << 20;
+/// Past this, a device that asks without reading is disconnected.
+const MAX_BACKLOG_BYTES: usize = 32 << 20;
+
+impl Gateway {
+    pub fn handle_down(&mut self, cx: &mut Context, from: NodeId, message: Down) {
+        let session_named = |name: u64| self.sessions.named(name).filter(|(_, s)| s.owners.contains(&from));
+        match message {
+            Down::Reply { session, pace, message } => {
+                if let Some((id, _)) = session_named(session) {
+                    self.reply(cx, id, pace, &message);
+                }
+            }
+            Down::Join { session, topic } => {
+                if let Some((id, _)) = session_named(session).filter(|(_, s)| s.subscribed.contains(&topic)) {
+                    let audience = self.audiences.entry(topic).or_default();
+                    if !audience.contains(&id) {
+                        audience.push(id);
+                    }
+                }
+            }
+            Down::Leave { session, topic } => {
+                if let Some((id, _)) = session_named(session) {
+                    self.leave(id, &topic);
+                }
+            }
+            Down::FanOut { topic, pace, author, message } => {
+                let author = author.and_then(session_named).map(|(id, _)| id);
+                self.fan_out(cx, from, topic, pace, author, &message);
+            }
+        }
+    }
+
+    pub(super) fn answer(&mut self, cx: &mut Context, id: SessionId, message: &ToDevice) {
+        self.reply(cx, id, Pace::Now, &encode(message));
+    }
+
+    pub(super) fn leave(&mut self, id: SessionId, topic: &Topic) {
+        let Some(audience) = self.audiences.get_mut(topic) else { return };
+        audience.retain(|member| *member != id);
+        if audience.is_empty() {
+            self.audiences.remove(topic);
+        }
+    }
+
+    fn reply(&mut self, cx: &mut Context, id: SessionId, pace: Pace, message: &[u8]) {
+        if !self.sessions.push(cx, id, pace, message, MAX_BACKLOG_BYTES) {
+            self.close(cx, id);
+        }
+    }
+
+    fn fan_out(&mut self, cx: &mut Context, owner: NodeId, topic: Topic, pace: Pace, author: Option<SessionId>, message: &[u8]) {
+        let mut slow = Vec::new();
+        for &id in self.audiences.get(&topic).into_iter().flatten() {
+            let is_author = Some(id) == author;
+            if pace == Pace::Droppable {
+                if !is_author {
+                    self.sessions.push(cx, id, pace, message, PRESENCE_BACKLOG_BYTES);
+                }
+            } else if self.sessions.push(cx, id, if is_author { Pace::Lazy } else { pace }, message, LIVE_BACKLOG_BYTES) {
+                cx.counters.deliveries += 1;
+            } else {
+                slow.push(id);
+            }
+        }
+        slow.into_iter().for_each(|id| self.demote(cx, owner, id, topic));
+    }
+
+    fn demote(&mut self, cx: &mut Context, owner: NodeId, id: SessionId, topic: Topic) {
+        self.leave(id, &topic);
+        let Some(session) = self.sessions.get_mut(id) else { return };
+        let Stage::Ready { device, user, .. } = session.stage else { return };
+        session.subscribed.remove(&topic);
+        let request = Request::Unsubscribe { topic };
+        self.uplinks.send(cx, owner, Up::Request { session: session.name(id), device, user, request }, 0);
+        self.answer(cx, id, &ToDevice::Changed { topic });
+    }
+}

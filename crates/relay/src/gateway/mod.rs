@@ -1,0 +1,216 @@
+//! The side of a node that faces devices: it admits them, routes their requests to owners, and fans out.
+
+mod admission;
+mod fan_out;
+mod requests;
+mod sessions;
+mod uplinks;
+
+use std::time::Duration;
+
+pub use admission::{Admission, Verdict};
+use sessions::{Sessions, Stage};
+use tessellate_wire::crypto::random_bytes;
+use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_wire::limits::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
+use tessellate_wire::link::{Pace, Up};
+use tessellate_wire::{DeviceId, Map, Refusal, Topic, codec};
+use uplinks::Uplinks;
+
+use crate::context::Context;
+use crate::job::Work;
+use crate::{Job, Output, SessionId};
+
+const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
+/// Sent away at each tick while draining, so that they do not all reach the next node at once.
+const DRAINED_PER_TICK: usize = 1000;
+
+#[derive(Default)]
+pub struct Gateway {
+    pub sessions: Sessions,
+    pub uplinks: Uplinks,
+    pub is_draining: bool,
+    /// The sessions that get each topic's live records.
+    audiences: Map<Topic, Vec<SessionId>>,
+    sessions_of: Map<DeviceId, usize>,
+    last_session: u64,
+}
+
+impl Gateway {
+    pub fn handle_connected(&mut self, cx: &mut Context) -> SessionId {
+        self.last_session += 1;
+        let id = SessionId(self.last_session);
+        let challenge = u128::from_le_bytes(random_bytes(&mut cx.rng));
+        self.sessions.insert(id, Stage::Challenged(challenge), cx.now());
+        if self.is_draining {
+            self.dismiss(cx, id, Refusal::Draining);
+        } else if self.sessions.len() > cx.limits.sessions {
+            self.dismiss(cx, id, Refusal::Later { retry_ms: 5000 });
+        } else {
+            self.sessions.send(cx, id, &ToDevice::Challenge { version: PROTOCOL_VERSION, challenge });
+        }
+        id
+    }
+
+    pub fn handle_frame(&mut self, cx: &mut Context, id: SessionId, frame: &[u8]) {
+        let mut unread = frame;
+        while !unread.is_empty() {
+            let handled = codec::decode_first(unread).map_err(|error| Refusal::Malformed(error.0)).and_then(
+                |(message, rest)| {
+                    let bytes = unread.len() - rest.len();
+                    unread = rest;
+                    self.handle_message(cx, id, message, bytes)
+                },
+            );
+            if let Err(refusal) = handled {
+                return self.dismiss(cx, id, refusal);
+            }
+        }
+    }
+
+    pub fn handle_verdict(&mut self, cx: &mut Context, Verdict { session: id, identity }: Verdict) {
+        let Some(session) = self.sessions.get_mut(id) else { return };
+        let (device, user) = match identity {
+            Ok(identity) => identity,
+            Err(refusal) => return self.dismiss(cx, id, refusal),
+        };
+        let ready = Stage::Ready { device, user, is_restarting: false };
+        let Stage::Verifying(waiting, _) = std::mem::replace(&mut session.stage, ready) else { return };
+        let count = self.sessions_of.entry(device).or_default();
+        *count += 1;
+        if *count > cx.limits.sessions_per_device {
+            return self.dismiss(cx, id, Refusal::Quota("connections of one device".into()));
+        }
+        self.share_charter(cx, id);
+        for message in waiting {
+            let bytes = codec::encode(&message).len();
+            if let Err(refusal) = self.handle_message(cx, id, message, bytes) {
+                return self.dismiss(cx, id, refusal);
+            }
+        }
+    }
+
+    pub fn handle_closed(&mut self, cx: &mut Context, id: SessionId) {
+        self.leave_owners(cx, id);
+        if let Some(Stage::Ready { device, .. }) = self.sessions.remove(cx, id).map(|session| session.stage)
+            && let Some(count) = self.sessions_of.remove(&device).filter(|count| *count > 1)
+        {
+            self.sessions_of.insert(device, count - 1);
+        }
+    }
+
+    /// Restarts every session whose link to an owner has ended, since it may have missed something.
+    pub fn restart_unlinked(&mut self, cx: &mut Context) {
+        if self.uplinks.broken.is_empty() {
+            return;
+        }
+        let broken = std::mem::take(&mut self.uplinks.broken);
+        for id in self.sessions.matching(|session| session.owners.iter().any(|owner| broken.contains(owner))) {
+            let Some(session) = self.sessions.get_mut(id) else { continue };
+            session.owners.retain(|owner| !broken.contains(owner));
+            if let Stage::Ready { is_restarting, .. } = &mut session.stage {
+                *is_restarting = true;
+            }
+            self.leave_owners(cx, id);
+            self.sessions.send(cx, id, &ToDevice::Restart);
+        }
+    }
+
+    pub fn tick(&mut self, cx: &mut Context) {
+        self.uplinks.keep_alive(cx);
+        if self.is_draining {
+            for id in self.sessions.matching(|_| true).into_iter().take(DRAINED_PER_TICK) {
+                self.dismiss(cx, id, Refusal::Draining);
+            }
+        }
+    }
+
+    pub fn sweep(&mut self, cx: &mut Context) {
+        let now = cx.now();
+        let silent = self.sessions.matching(|session| {
+            let is_ready = matches!(session.stage, Stage::Ready { .. });
+            now - session.heard_at > if is_ready { IDLE_TIMEOUT } else { GREETING_TIMEOUT }
+        });
+        silent.into_iter().for_each(|id| self.close(cx, id));
+    }
+
+    pub fn share_charter_with_all(&mut self, cx: &mut Context) {
+        let ready = self.sessions.matching(|session| matches!(session.stage, Stage::Ready { .. }));
+        ready.into_iter().for_each(|id| self.share_charter(cx, id));
+    }
+
+    fn share_charter(&mut self, cx: &mut Context, id: SessionId) {
+        let edition = cx.federation.edition();
+        if let Some(session) = self.sessions.get_mut(id).filter(|session| edition.has_news_for(&session.edition)) {
+            session.edition = edition;
+            let charter = ToDevice::Charter(Box::new(cx.charter.as_ref().clone()));
+            self.sessions.push(cx, id, Pace::Lazy, &codec::encode(&charter), usize::MAX);
+        }
+    }
+
+    /// An error ends the connection.
+    fn handle_message(&mut self, cx: &mut Context, id: SessionId, message: ToRelay, bytes: usize) -> Result<(), Refusal> {
+        let Some(session) = self.sessions.get_mut(id) else { return Ok(()) };
+        session.heard_at = cx.now();
+        match (&mut session.stage, message) {
+            (Stage::Challenged(challenge), ToRelay::Hello(hello)) => {
+                session.edition = hello.edition;
+                let admission = Admission {
+                    session: id,
+                    hello,
+                    relay: cx.id.relay,
+                    challenge: *challenge,
+                    maker: cx.federation.admission_key,
+                    unix_s: cx.clock.unix_s,
+                };
+                cx.outputs.push_back(Output::Job(Job(Work::Admit(admission))));
+                session.stage = Stage::Verifying(Vec::new(), 0);
+            }
+            (Stage::Challenged(_), _) | (_, ToRelay::Hello(_)) => {
+                return Err(Refusal::Malformed("a connection begins with exactly one Hello".into()));
+            }
+            (Stage::Verifying(waiting, waiting_bytes), message) => {
+                *waiting_bytes += bytes + size_of::<ToRelay>();
+                if *waiting_bytes > 2 * MAX_FRAME_BYTES {
+                    return Err(Refusal::TooFast { retry_ms: 1000 });
+                }
+                waiting.push(message);
+            }
+            (Stage::Ready { .. }, ToRelay::Ping) => {
+                let pong = ToDevice::Pong { reachable: cx.peers.reachable(cx.id.relay) };
+                self.answer(cx, id, &pong);
+            }
+            (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => *is_restarting = false,
+            (Stage::Ready { is_restarting: true, .. }, ToRelay::Request(_)) => {}
+            (&mut Stage::Ready { device, user, .. }, ToRelay::Request(request)) => {
+                self.handle_request(cx, id, (device, user), request, bytes);
+            }
+        }
+        Ok(())
+    }
+
+    fn dismiss(&mut self, cx: &mut Context, id: SessionId, refusal: Refusal) {
+        cx.counters.refusals += 1;
+        self.sessions.send(cx, id, &ToDevice::Goodbye(refusal));
+        self.close(cx, id);
+    }
+
+    fn close(&mut self, cx: &mut Context, id: SessionId) {
+        self.handle_closed(cx, id);
+        cx.outputs.push_back(Output::Close { session: id });
+    }
+
+    fn leave_owners(&mut self, cx: &mut Context, id: SessionId) {
+        let Some(session) = self.sessions.get_mut(id) else { return };
+        let name = session.name(id);
+        session.restarts = session.restarts.wrapping_add(1);
+        session.blocked.clear();
+        for owner in std::mem::take(&mut session.owners) {
+            self.uplinks.send(cx, owner, Up::Closed { session: name }, 0);
+        }
+        for topic in std::mem::take(&mut session.subscribed) {
+            self.leave(id, &topic);
+        }
+    }
+}

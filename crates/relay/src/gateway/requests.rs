@@ -1,0 +1,77 @@
+//! Holding a device to its limits, and passing its requests to the right owner.
+
+use std::time::Duration;
+
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::link::Up;
+use tessellate_wire::{DeviceId, Refusal, UserId};
+
+use super::Gateway;
+use super::sessions::Session;
+use crate::SessionId;
+use crate::context::Context;
+
+/// Enough for a device that reconnects to subscribe to all its groups at once.
+const REQUEST_BURST: Duration = Duration::from_secs(10);
+const BYTES_BURST: Duration = Duration::from_secs(2);
+/// A device with this much still to read gets no further pages.
+const FETCH_BACKLOG_BYTES: usize = 4 << 20;
+
+impl Gateway {
+    pub(super) fn handle_request(
+        &mut self,
+        cx: &mut Context,
+        id: SessionId,
+        (device, user): (DeviceId, UserId),
+        request: Request,
+        bytes: usize,
+    ) {
+        let Some(session) = self.sessions.get_mut(id) else { return };
+        let topic = request.topic();
+        if let Request::Submit { resend, .. } = &request
+            && session.blocked.contains(&topic)
+        {
+            if !resend {
+                return;
+            }
+            session.blocked.remove(&topic);
+        }
+        if let Err(refusal) = admit(cx, session, &request, bytes) {
+            if matches!(request, Request::Submit { .. }) {
+                session.blocked.insert(topic);
+            }
+            if session.blocked.len() > cx.limits.subscriptions_per_session {
+                return self.dismiss(cx, id, refusal);
+            }
+            cx.counters.refusals += 1;
+            return self.answer(cx, id, &ToDevice::Refused { topic, operation: request.operation(), refusal });
+        }
+        let owner = self.uplinks.route(cx, topic.shard());
+        if !session.owners.contains(&owner) {
+            session.owners.push(owner);
+        }
+        let name = session.name(id);
+        if matches!(request, Request::Unsubscribe { .. }) {
+            session.subscribed.remove(&topic);
+            self.leave(id, &topic);
+        }
+        self.uplinks.send(cx, owner, Up::Request { session: name, device, user, request }, bytes);
+    }
+}
+
+fn admit(cx: &Context, session: &mut Session, request: &Request, bytes: usize) -> Result<(), Refusal> {
+    let limits = &cx.limits;
+    session.requests.try_spend(cx.now(), 1, limits.device_requests_per_s.into(), REQUEST_BURST)?;
+    session.bytes.try_spend(cx.now(), bytes as u64, limits.device_bytes_per_s.into(), BYTES_BURST)?;
+    match request {
+        Request::Fetch { .. } if session.backlog() > FETCH_BACKLOG_BYTES => Err(Refusal::Later { retry_ms: 200 }),
+        Request::Subscribe { topic, .. } => {
+            if session.subscribed.len() >= limits.subscriptions_per_session && !session.subscribed.contains(topic) {
+                return Err(Refusal::Quota("subscriptions of one connection".into()));
+            }
+            session.subscribed.insert(*topic);
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,161 @@
+//! Devices' connections, and when each is written to.
+//!
+//! A socket write costs more than everything else that a delivery needs, so messages share writes.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use tessellate_wire::charter::Edition;
+use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_wire::link::Pace;
+use tessellate_wire::{DeviceId, Map, NodeId, Set, Time, Topic, UserId, encode};
+
+use crate::budget::Budget;
+use crate::context::Context;
+use crate::{Output, SessionId};
+
+const LAZY_WAIT: Duration = Duration::from_secs(1);
+const FULL_FRAME_BYTES: usize = 64 * 1024;
+const RESTART_BITS: u32 = 8;
+
+#[derive(Default)]
+pub struct Sessions {
+    open: Map<SessionId, Session>,
+    /// May hold stale entries; a session's own `due` decides.
+    writes: BinaryHeap<Reverse<(Time, SessionId)>>,
+}
+
+pub struct Session {
+    pub stage: Stage,
+    pub heard_at: Time,
+    /// Of the newest federation that the device has.
+    pub edition: Edition,
+    /// Part of the name that owners know the session by, so that answers from before a restart go nowhere.
+    pub restarts: u8,
+    pub owners: SmallVec<[NodeId; 4]>,
+    pub subscribed: Set<Topic>,
+    /// Topics whose submissions were refused here and have not been resent yet.
+    pub blocked: Set<Topic>,
+    pub requests: Budget,
+    pub bytes: Budget,
+    /// Handed to the driver but not yet taken by the socket.
+    pub unwritten: usize,
+    buffer: Vec<u8>,
+    due: Option<Time>,
+    written_at: Time,
+}
+
+pub enum Stage {
+    Challenged(u128),
+    /// What the device sent after its greeting waits here, with its size.
+    Verifying(Vec<ToRelay>, usize),
+    Ready { device: DeviceId, user: UserId, is_restarting: bool },
+}
+
+impl Session {
+    pub fn backlog(&self) -> usize {
+        self.unwritten + self.buffer.len()
+    }
+
+    pub fn name(&self, id: SessionId) -> u64 {
+        id.0 << RESTART_BITS | u64::from(self.restarts)
+    }
+}
+
+impl Sessions {
+    pub fn insert(&mut self, id: SessionId, stage: Stage, now: Time) {
+        let session = Session {
+            stage,
+            heard_at: now,
+            edition: Edition::default(),
+            restarts: 0,
+            owners: SmallVec::new(),
+            subscribed: Set::default(),
+            blocked: Set::default(),
+            requests: Budget::default(),
+            bytes: Budget::default(),
+            unwritten: 0,
+            buffer: Vec::new(),
+            due: None,
+            written_at: Time(0),
+        };
+        self.open.insert(id, session);
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn get_mut(&mut self, id: SessionId) -> Option<&mut Session> {
+        self.open.get_mut(&id)
+    }
+
+    /// The session that an owner means by `name`.
+    pub fn named(&self, name: u64) -> Option<(SessionId, &Session)> {
+        let id = SessionId(name >> RESTART_BITS);
+        self.open.get(&id).filter(|session| session.name(id) == name).map(|session| (id, session))
+    }
+
+    pub fn matching(&self, is_wanted: impl Fn(&Session) -> bool) -> Vec<SessionId> {
+        self.open.iter().filter(|(_, session)| is_wanted(session)).map(|(id, _)| *id).collect()
+    }
+
+    /// Writes out what is buffered, then forgets the session.
+    pub fn remove(&mut self, cx: &mut Context, id: SessionId) -> Option<Session> {
+        let mut session = self.open.remove(&id)?;
+        write(cx, id, &mut session);
+        Some(session)
+    }
+
+    pub fn send(&mut self, cx: &mut Context, id: SessionId, message: &ToDevice) {
+        self.push(cx, id, Pace::Now, &encode(message), usize::MAX);
+    }
+
+    /// Queues an encoded message, unless the session's backlog is over `max_backlog`.
+    pub fn push(&mut self, cx: &mut Context, id: SessionId, pace: Pace, message: &[u8], max_backlog: usize) -> bool {
+        let Some(session) = self.open.get_mut(&id).filter(|session| session.backlog() <= max_backlog) else {
+            return false;
+        };
+        session.buffer.extend_from_slice(message);
+        let now = cx.now();
+        let due = match pace {
+            Pace::Now => now,
+            Pace::Soon | Pace::Droppable => now.max(session.written_at + cx.limits.write_spacing()),
+            Pace::Lazy => now + LAZY_WAIT,
+        };
+        if session.buffer.len() >= FULL_FRAME_BYTES {
+            write(cx, id, session);
+        } else if session.due.is_none_or(|earlier| due < earlier) {
+            session.due = Some(due);
+            self.writes.push(Reverse((due, id)));
+        }
+        true
+    }
+
+    pub fn write_due(&mut self, cx: &mut Context) {
+        while let Some(&Reverse((due, id))) = self.writes.peek() {
+            let session = self.open.get_mut(&id).filter(|session| session.due == Some(due));
+            match session {
+                Some(_) if due > cx.now() => break,
+                Some(session) => write(cx, id, session),
+                None => {}
+            }
+            self.writes.pop();
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.writes.peek().map(|Reverse((due, _))| *due)
+    }
+}
+
+fn write(cx: &mut Context, id: SessionId, session: &mut Session) {
+    session.due = None;
+    if !session.buffer.is_empty() {
+        session.written_at = cx.now();
+        session.unwritten += session.buffer.len();
+        cx.outputs.push_back(Output::Device { session: id, frame: std::mem::take(&mut session.buffer).into() });
+    }
+}

@@ -1,0 +1,62 @@
+//! One end of a numbered link between a gateway and an owner.
+
+use tessellate_wire::Time;
+use tessellate_wire::link::LinkFrame;
+
+/// A frame is cut here, well under the frame limit even with one large message on top.
+const FULL_BYTES: usize = 256 * 1024;
+
+pub struct LinkEnd<T> {
+    pub id: u64,
+    pub heard_at: Time,
+    /// Send a frame even if it has no messages.
+    pub owes_frame: bool,
+    next_in: u64,
+    next_out: u64,
+    /// Each message with its approximate size.
+    queue: Vec<(T, usize)>,
+}
+
+impl<T> LinkEnd<T> {
+    pub fn new(id: u64, now: Time) -> LinkEnd<T> {
+        LinkEnd { id, heard_at: now, owes_frame: true, next_in: 0, next_out: 0, queue: Vec::new() }
+    }
+
+    pub fn push(&mut self, message: T, bytes: usize) {
+        self.queue.push((message, bytes + 128));
+    }
+
+    /// False if a frame was lost, after which the link is useless.
+    #[must_use]
+    pub fn accept(&mut self, sequence: u64, now: Time) -> bool {
+        let is_next = sequence == self.next_in;
+        self.next_in += 1;
+        self.heard_at = now;
+        is_next
+    }
+
+    pub fn has_seen(&self, sequence: u64) -> bool {
+        sequence < self.next_in
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.owes_frame || !self.queue.is_empty()
+    }
+
+    pub fn poll_frame(&mut self) -> Option<LinkFrame<T>> {
+        if !self.has_output() {
+            return None;
+        }
+        let mut bytes = 0;
+        let fitting = self.queue.iter().take_while(|(_, size)| {
+            let has_room = bytes < FULL_BYTES;
+            bytes += size;
+            has_room
+        });
+        let count = fitting.count();
+        let messages = self.queue.drain(..count).map(|(message, _)| message).collect();
+        self.owes_frame = false;
+        self.next_out += 1;
+        Some(LinkFrame { link: self.id, sequence: self.next_out - 1, messages })
+    }
+}

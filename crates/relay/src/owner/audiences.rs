@@ -1,0 +1,175 @@
+//! Who listens to each topic, and telling them.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tessellate_wire::device::{Interest, ToDevice};
+use tessellate_wire::link::{Down, Pace};
+use tessellate_wire::log::Run;
+use tessellate_wire::{Map, Set, Topic, encode};
+
+use super::downlinks::{Downlinks, LinkNumber, name_of};
+use crate::epochs::Caller;
+
+#[derive(Default)]
+pub struct Audiences {
+    pub links: Downlinks,
+    by_topic: Map<Topic, Audience>,
+    by_session: Map<u64, SessionTopics>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Seat {
+    Live,
+    Hint { is_told: bool },
+    /// Not a member, so it gets no records.
+    Waiting,
+}
+
+#[derive(Default)]
+struct Audience {
+    listeners: Vec<(Caller, Seat)>,
+    /// Each gateway with live listeners, and how many.
+    live_links: SmallVec<[(LinkNumber, u32); 2]>,
+    has_untold: bool,
+}
+
+#[derive(Default)]
+struct SessionTopics {
+    subscribed: Set<Topic>,
+    /// Topics whose submissions were refused and have not been resent yet.
+    blocked: Set<Topic>,
+}
+
+impl Seat {
+    pub fn interest(self) -> Option<Interest> {
+        match self {
+            Seat::Live => Some(Interest::Live),
+            Seat::Hint { .. } => Some(Interest::Hint),
+            Seat::Waiting => None,
+        }
+    }
+}
+
+impl Audiences {
+    pub fn listeners(&self, topic: &Topic) -> &[(Caller, Seat)] {
+        self.by_topic.get(topic).map_or(&[], |audience| &audience.listeners)
+    }
+
+    /// Replaces the session's seat, if it had one.
+    pub fn seat(&mut self, topic: Topic, caller: Caller, seat: Seat) {
+        if !self.by_session.entry(caller.session).or_default().subscribed.insert(topic) {
+            self.vacate(topic, caller.session);
+        }
+        let audience = self.by_topic.entry(topic).or_default();
+        audience.listeners.reserve_exact(usize::from(audience.listeners.is_empty()));
+        audience.listeners.push((caller, seat));
+        audience.has_untold |= seat == Seat::Hint { is_told: false };
+        if seat == Seat::Live {
+            let link = LinkNumber::of(caller.session);
+            match audience.live_links.iter_mut().find(|(known, _)| *known == link) {
+                Some((_, count)) => *count += 1,
+                None => audience.live_links.push((link, 1)),
+            }
+            self.links.send(link, Down::Join { session: name_of(caller.session), topic });
+        }
+    }
+
+    pub fn unsubscribe(&mut self, topic: Topic, session: u64) {
+        if self.by_session.get_mut(&session).is_some_and(|topics| topics.subscribed.remove(&topic)) {
+            self.vacate(topic, session);
+        }
+    }
+
+    pub fn forget(&mut self, session: u64) {
+        for topic in self.by_session.remove(&session).unwrap_or_default().subscribed {
+            self.vacate(topic, session);
+        }
+    }
+
+    pub fn forget_ended_links(&mut self) {
+        if self.links.ended.is_empty() {
+            return;
+        }
+        let ended = std::mem::take(&mut self.links.ended);
+        let sessions = self.by_session.keys().filter(|session| ended.contains(&LinkNumber::of(**session)));
+        sessions.copied().collect::<Vec<u64>>().into_iter().for_each(|session| self.forget(session));
+    }
+
+    /// Returns how many topics the session now has blocked.
+    pub fn block(&mut self, topic: Topic, session: u64) -> usize {
+        let blocked = &mut self.by_session.entry(session).or_default().blocked;
+        blocked.insert(topic);
+        blocked.len()
+    }
+
+    /// Whether a submission must be ignored, because an earlier one was refused.
+    pub fn stays_blocked(&mut self, topic: &Topic, session: u64, is_resend: bool) -> bool {
+        let Some(topics) = self.by_session.get_mut(&session) else { return false };
+        if is_resend {
+            topics.blocked.remove(topic);
+        }
+        topics.blocked.contains(topic)
+    }
+
+    pub fn deliver(&mut self, topic: Topic, run: &Run, author: Option<u64>) {
+        let Some(audience) = self.by_topic.get_mut(&topic) else { return };
+        if std::mem::take(&mut audience.has_untold) {
+            let hint = Bytes::from(encode(&ToDevice::Changed { topic }));
+            for (caller, seat) in &mut audience.listeners {
+                if *seat == (Seat::Hint { is_told: false }) {
+                    *seat = Seat::Hint { is_told: true };
+                    self.links.reply_encoded(caller.session, Pace::Soon, hint.clone());
+                }
+            }
+        }
+        audience.fan_out(&mut self.links, topic, Pace::Soon, author, &ToDevice::Run { topic, run: run.clone() });
+    }
+
+    /// Sends a message once to each gateway that has live listeners.
+    pub fn fan_out(&mut self, topic: Topic, pace: Pace, author: Option<u64>, message: &ToDevice) {
+        if let Some(audience) = self.by_topic.get(&topic) {
+            audience.fan_out(&mut self.links, topic, pace, author, message);
+        }
+    }
+
+    pub fn tell_hint_listeners(&mut self, topic: Topic, message: &ToDevice) {
+        let Some(audience) = self.by_topic.get(&topic) else { return };
+        let message = Bytes::from(encode(message));
+        for (caller, _) in audience.listeners.iter().filter(|(_, seat)| matches!(seat, Seat::Hint { .. })) {
+            self.links.reply_encoded(caller.session, Pace::Soon, message.clone());
+        }
+    }
+
+    pub fn shrink(&mut self) {
+        self.by_topic.shrink_to(self.by_topic.len() * 2);
+    }
+
+    fn vacate(&mut self, topic: Topic, session: u64) {
+        let Some(audience) = self.by_topic.get_mut(&topic) else { return };
+        let Some(index) = audience.listeners.iter().position(|(caller, _)| caller.session == session) else { return };
+        if audience.listeners.swap_remove(index).1 == Seat::Live {
+            let link = LinkNumber::of(session);
+            audience.live_links.retain_mut(|(known, count)| {
+                *count -= u32::from(*known == link);
+                *count > 0
+            });
+            self.links.send(link, Down::Leave { session: name_of(session), topic });
+        }
+        if audience.listeners.is_empty() {
+            self.by_topic.remove(&topic);
+        }
+    }
+}
+
+impl Audience {
+    fn fan_out(&self, links: &mut Downlinks, topic: Topic, pace: Pace, author: Option<u64>, message: &ToDevice) {
+        if self.live_links.is_empty() {
+            return;
+        }
+        let message = Bytes::from(encode(message));
+        for (link, _) in &self.live_links {
+            let author = author.filter(|session| LinkNumber::of(*session) == *link).map(name_of);
+            links.send(*link, Down::FanOut { topic, pace, author, message: message.clone() });
+        }
+    }
+}

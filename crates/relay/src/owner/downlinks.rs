@@ -1,0 +1,127 @@
+//! An owner's links to gateways, through which it reaches sessions.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::link::{Down, LinkFrame, Pace, Up};
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::{NodeId, Time, encode};
+
+use crate::context::Context;
+use crate::link_end::LinkEnd;
+
+const SILENCE: Duration = Duration::from_secs(5);
+const NAME_BITS: u32 = 44;
+
+/// A link's number at this owner. The gateway in this process has number zero.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct LinkNumber(u32);
+
+impl LinkNumber {
+    pub const LOCAL: LinkNumber = LinkNumber(0);
+
+    /// What this owner calls the session that the link's gateway calls `name`.
+    pub fn session(self, name: u64) -> u64 {
+        u64::from(self.0) << NAME_BITS | name_of(name)
+    }
+
+    pub fn of(session: u64) -> LinkNumber {
+        LinkNumber((session >> NAME_BITS) as u32)
+    }
+}
+
+/// What a session's own gateway calls it.
+pub fn name_of(session: u64) -> u64 {
+    session & ((1 << NAME_BITS) - 1)
+}
+
+#[derive(Default)]
+pub struct Downlinks {
+    /// For the gateway in this process.
+    pub local: VecDeque<Down>,
+    /// Links that have ended, whose sessions the owner has yet to forget.
+    pub ended: Vec<LinkNumber>,
+    links: BTreeMap<LinkNumber, (NodeId, LinkEnd<Down>)>,
+    numbers: BTreeMap<NodeId, LinkNumber>,
+    last_number: u32,
+}
+
+impl Downlinks {
+    /// The link that the frame continues. `None` if a frame was lost, which the gateway is then told.
+    pub fn accept(&mut self, cx: &mut Context, from: NodeId, frame: &LinkFrame<Up>) -> Option<LinkNumber> {
+        let current = self.numbers.get(&from).copied().filter(|number| self.links[number].1.id == frame.link);
+        let number = current.or_else(|| (frame.sequence == 0).then(|| self.open(from, frame.link, cx.now())));
+        if let Some((number, (_, end))) = number.and_then(|number| Some((number, self.links.get_mut(&number)?))) {
+            if end.has_seen(frame.sequence) {
+                return None;
+            }
+            if end.accept(frame.sequence, cx.now()) {
+                return Some(number);
+            }
+            self.end(from);
+        }
+        cx.send(from, Lane::Sessions, &PeerMessage::Unlinked { link: frame.link });
+        None
+    }
+
+    pub fn send(&mut self, link: LinkNumber, message: Down) {
+        if link == LinkNumber::LOCAL {
+            self.local.push_back(message);
+        } else if let Some((_, end)) = self.links.get_mut(&link) {
+            let bytes = match &message {
+                Down::Reply { message, .. } | Down::FanOut { message, .. } => message.len(),
+                Down::Join { .. } | Down::Leave { .. } => 0,
+            };
+            end.push(message, bytes);
+        }
+    }
+
+    pub fn reply(&mut self, session: u64, pace: Pace, message: &ToDevice) {
+        self.reply_encoded(session, pace, encode(message).into());
+    }
+
+    pub fn reply_encoded(&mut self, session: u64, pace: Pace, message: Bytes) {
+        self.send(LinkNumber::of(session), Down::Reply { session: name_of(session), pace, message });
+    }
+
+    pub fn keep_alive(&mut self, now: Time) {
+        self.links.values_mut().for_each(|(_, end)| end.owes_frame = true);
+        let silent = self.links.values().filter(|(_, end)| now - end.heard_at > SILENCE);
+        let gateways: Vec<NodeId> = silent.map(|(gateway, _)| *gateway).collect();
+        gateways.into_iter().for_each(|gateway| self.end(gateway));
+    }
+
+    pub fn has_output(&self) -> bool {
+        self.links.values().any(|(_, end)| end.has_output())
+    }
+
+    pub fn flush(&mut self, cx: &mut Context) {
+        for (gateway, end) in self.links.values_mut() {
+            while let Some(frame) = end.poll_frame() {
+                cx.send(*gateway, Lane::Sessions, &PeerMessage::Down(frame));
+            }
+        }
+    }
+
+    fn open(&mut self, gateway: NodeId, id: u64, now: Time) -> LinkNumber {
+        self.end(gateway);
+        let number = loop {
+            self.last_number = self.last_number % ((1 << (64 - NAME_BITS)) - 1) + 1;
+            if !self.links.contains_key(&LinkNumber(self.last_number)) {
+                break LinkNumber(self.last_number);
+            }
+        };
+        self.links.insert(number, (gateway, LinkEnd::new(id, now)));
+        self.numbers.insert(gateway, number);
+        number
+    }
+
+    fn end(&mut self, gateway: NodeId) {
+        if let Some(number) = self.numbers.remove(&gateway) {
+            self.links.remove(&number);
+            self.ended.push(number);
+        }
+    }
+}

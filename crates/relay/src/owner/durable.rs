@@ -1,0 +1,43 @@
+//! Messages that vouch for the disk, held until the disk has caught up.
+
+use std::collections::VecDeque;
+
+use tessellate_storage::Ticket;
+use tessellate_wire::NodeId;
+use tessellate_wire::peer::{Lane, PeerMessage};
+
+type Held = (NodeId, Lane, PeerMessage);
+
+#[derive(Default)]
+pub struct WhenSynced {
+    uncommitted: Vec<Held>,
+    committed: VecDeque<(Ticket, Held)>,
+    synced: Ticket,
+}
+
+impl WhenSynced {
+    pub fn push(&mut self, to: NodeId, lane: Lane, message: PeerMessage) {
+        self.uncommitted.push((to, lane, message));
+    }
+
+    pub fn handle_committed(&mut self, ticket: Ticket) {
+        self.committed.extend(self.uncommitted.drain(..).map(|held| (ticket, held)));
+    }
+
+    pub fn handle_synced(&mut self, ticket: Ticket) {
+        self.synced = self.synced.max(ticket);
+    }
+
+    pub fn poll(&mut self) -> Option<Held> {
+        self.committed.pop_front_if(|(ticket, _)| *ticket <= self.synced).map(|(_, held)| held)
+    }
+
+    /// Whether the node's start is on disk, so that a crash cannot make it reuse a log.
+    pub fn has_synced(&self) -> bool {
+        self.synced > Ticket::default()
+    }
+
+    pub fn awaits_commit(&self) -> bool {
+        !self.uncommitted.is_empty()
+    }
+}

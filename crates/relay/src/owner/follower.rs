@@ -1,0 +1,134 @@
+//! Following each peer's feed of changes, and knowing when this node has caught up with it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use tessellate_storage::Store;
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::repair::{AskChanges, Changes, Holding, Mark, RepairMessage};
+use tessellate_wire::{NodeId, RelayId, Time, encode};
+
+use super::Owner;
+use super::pulls::Pulls;
+use super::rows::Table;
+
+const POLL_EVERY: Duration = Duration::from_secs(2);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// No further page is asked for while this many topics wait to be copied.
+const MAX_BACKLOG: usize = 4096;
+
+#[derive(Default)]
+pub struct Repair {
+    pub sources: BTreeMap<NodeId, Source>,
+    pub pulls: Pulls,
+    /// Set until the node has caught up after a start on a disk that may have lost something.
+    pub repairing_since: Option<Time>,
+}
+
+/// A peer, as a source of what this node lacks.
+#[derive(Default)]
+pub struct Source {
+    shards: Range<u16>,
+    /// Everything that the peer held at this time is here.
+    pub caught_up_at: Option<Time>,
+    /// Listed by the feed and not yet copied.
+    pub backlog: VecDeque<Holding>,
+    /// Listed by the feed, and held back until the group's epochs are here. With when they were last asked for.
+    pub awaiting_epochs: Vec<(Holding, Time)>,
+    stored: Option<Mark>,
+    listed: Option<Mark>,
+    /// What `caught_up_at` becomes once everything listed has been copied.
+    listed_at: Option<Time>,
+    question: Option<(u64, Time)>,
+    next_question: Time,
+    is_routine: bool,
+}
+
+impl Repair {
+    pub fn backlog(&self) -> usize {
+        self.sources.values().map(|source| source.backlog.len() + source.awaiting_epochs.len()).sum()
+    }
+
+    /// Whether three other relays had nothing at `time` that this node lacks.
+    pub fn has_caught_up_since(&self, time: Time) -> bool {
+        let is_caught_up = |relay: &RelayId| {
+            let mut sources = self.sources.iter().filter(|(node, _)| node.relay == *relay).peekable();
+            sources.peek().is_some() && sources.all(|(_, source)| source.caught_up_at >= Some(time))
+        };
+        self.sources.is_empty() || RelayId::ALL.into_iter().filter(is_caught_up).count() >= MAJORITY
+    }
+
+    /// Live copying has had a gap, so the next questions cannot leave the last seconds to it.
+    pub fn ask_up_to_now(&mut self) {
+        for source in self.sources.values_mut() {
+            (source.is_routine, source.next_question, source.question) = (false, Time(0), None);
+        }
+    }
+}
+
+impl<S: Store> Owner<S> {
+    pub(super) fn update_sources(&mut self) {
+        let mut earlier = std::mem::take(&mut self.repair.sources);
+        for (node, peer) in self.cx.peers.iter() {
+            let source = earlier.remove(&node).filter(|source| source.shards == peer.shards).unwrap_or_else(|| {
+                let stored: Option<Mark> = Table::Marks.get(&self.store, &encode(&(node, &peer.shards)));
+                Source { shards: peer.shards.clone(), listed: stored.clone(), stored, ..Source::default() }
+            });
+            self.repair.sources.insert(node, source);
+        }
+    }
+
+    pub(super) fn handle_changes(&mut self, from: NodeId, changes: Changes) {
+        let now = self.cx.now();
+        let Some(source) = self.repair.sources.get_mut(&from) else { return };
+        let Some((_, asked_at)) = source.question.take_if(|(id, _)| *id == changes.id) else { return };
+        let in_shards = changes.holdings.into_iter().filter(|holding| source.shards.contains(&holding.topic.shard().0));
+        source.backlog.extend(in_shards);
+        source.listed = Some(changes.next);
+        source.is_routine = true;
+        if let Some(age_us) = changes.complete_age_us {
+            source.listed_at = Some(Time(asked_at.0.saturating_sub(age_us)));
+            source.next_question = now + POLL_EVERY;
+        }
+        self.repair.pulls.has_work = true;
+        self.follow_feeds();
+    }
+
+    pub(super) fn follow_feeds(&mut self) {
+        let now = self.cx.now();
+        for (node, source) in &mut self.repair.sources {
+            let backlog = source.backlog.len() + source.awaiting_epochs.len();
+            if backlog == 0 && !self.repair.pulls.has_backlog_in_flight(*node) {
+                source.caught_up_at = source.caught_up_at.max(source.listed_at);
+                if source.stored != source.listed {
+                    source.stored.clone_from(&source.listed);
+                    let mark = source.stored.as_ref().expect("a listed mark is never withdrawn");
+                    Table::Marks.put(&mut self.store, &encode(&(node, &source.shards)), mark);
+                }
+            }
+            // A long repair lets its backlog run dry after the last page, so that it can be called complete.
+            let is_finishing = source.listed_at > source.caught_up_at && backlog > MAX_BACKLOG / 4;
+            let is_awaited = source.question.is_some_and(|(_, asked_at)| now - asked_at < ANSWER_TIMEOUT);
+            let has_room = backlog < MAX_BACKLOG && !is_finishing;
+            if has_room && !is_awaited && now >= source.next_question && self.cx.peers.round_trip(*node).is_some() {
+                let id = self.cx.random();
+                source.question = Some((id, now));
+                let ask = AskChanges {
+                    id,
+                    shards: source.shards.clone(),
+                    since: source.listed.clone(),
+                    stored: source.stored.clone(),
+                    up_to_now: !source.is_routine,
+                };
+                self.cx.send(*node, Lane::Bulk, &PeerMessage::Repair(RepairMessage::AskChanges(ask)));
+            }
+        }
+        if self.repair.repairing_since.is_some_and(|since| self.repair.has_caught_up_since(since)) {
+            self.repair.repairing_since = None;
+            Table::Repairing.delete(&mut self.store, &[]);
+            tracing::info!("caught up with a majority of the other relays");
+        }
+    }
+}

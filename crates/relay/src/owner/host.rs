@@ -1,0 +1,156 @@
+//! Joins the acceptor to the rest of the owner, and acts on the epochs that it learns.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessellate_storage::Store;
+use tessellate_wire::device::{Interest, Operation, ToDevice};
+use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
+use tessellate_wire::link::Pace;
+use tessellate_wire::log::Records;
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::record::{Fence, Record};
+use tessellate_wire::{Clock, Federation, GroupId, NodeId, Refusal, RelaySigner, Rng, Topic, encode};
+
+use super::Owner;
+use super::audiences::{Audiences, Seat};
+use super::durable::WhenSynced;
+use crate::context::Context;
+use crate::epochs::{self, Access, Caller, Epochs, Host, Learned};
+use crate::job::Work;
+use crate::{Job, Output};
+
+pub struct OwnerHost<'a, S> {
+    pub cx: &'a mut Context,
+    pub store: &'a mut S,
+    pub audiences: &'a mut Audiences,
+    pub when_synced: &'a mut WhenSynced,
+}
+
+impl<S: Store> Owner<S> {
+    /// For questions. Anything that can make the acceptor learn an epoch goes through [`Owner::run_epochs`].
+    pub(super) fn with_epochs<T>(&mut self, call: impl FnOnce(&mut Epochs, &mut OwnerHost<S>) -> T) -> T {
+        let Owner { cx, store, audiences, when_synced, epochs, .. } = self;
+        call(epochs, &mut OwnerHost { cx, store, audiences, when_synced })
+    }
+
+    /// Acts on new epochs before any other record is taken, so that a fence is exact.
+    pub fn run_epochs<T>(&mut self, call: impl FnOnce(&mut Epochs, &mut OwnerHost<S>) -> T) -> T {
+        let result = self.with_epochs(call);
+        while let Some(learned) = self.epochs.poll_learned() {
+            self.enter_epoch(&learned);
+        }
+        result
+    }
+
+    fn enter_epoch(&mut self, &Learned { group, standing }: &Learned) {
+        let board = Topic::Board(group);
+        if let Some(intents) = self.topics.get_mut(&Topic::Intents(group)) {
+            intents.standing = Some(standing);
+        }
+        self.topic(&board).standing = Some(standing);
+        self.note_change(board);
+        if standing.is_deleted || (standing.epoch > 0 && standing.last_revocation == standing.epoch) {
+            self.topic(&board).access.clear();
+            self.evict_removed(group, standing.epoch);
+            if standing.is_deleted {
+                self.erase_group(group);
+            } else {
+                self.raise_fence(group, standing.epoch);
+            }
+        } else {
+            self.topic(&board).access.retain(|_, access| *access == Access::Write);
+        }
+    }
+
+    fn evict_removed(&mut self, group: GroupId, epoch: u64) {
+        let topic = Topic::Board(group);
+        for (caller, seat) in self.audiences.listeners(&topic).to_vec() {
+            if seat != Seat::Waiting && self.access(group, caller.device) < Access::Read {
+                self.audiences.seat(topic, caller, Seat::Waiting);
+                self.refuse(caller.session, topic, Operation::Subscribe, Refusal::NotMember { epoch: Some(epoch) });
+            }
+        }
+    }
+
+    fn raise_fence(&mut self, group: GroupId, epoch: u64) {
+        let heads = self.topic(&Topic::Board(group)).heads();
+        if !heads.is_empty() {
+            let fence = Record::Fence(self.cx.signer.sign(Fence { group, epoch, heads }));
+            self.take(Topic::Board(group), Records::one(&encode(&fence)), None);
+        }
+    }
+}
+
+impl<S: Store> Host for OwnerHost<'_, S> {
+    fn id(&self) -> NodeId {
+        self.cx.id
+    }
+
+    fn clock(&self) -> Clock {
+        self.cx.clock
+    }
+
+    fn rng(&mut self) -> &mut Rng {
+        &mut self.cx.rng
+    }
+
+    fn federation(&self) -> &Arc<Federation> {
+        &self.cx.federation
+    }
+
+    fn signer(&self) -> &RelaySigner {
+        &self.cx.signer
+    }
+
+    fn store(&mut self) -> &mut dyn Store {
+        self.store
+    }
+
+    fn peers(&self) -> Vec<(NodeId, Range<u16>)> {
+        self.cx.peers.iter().map(|(node, peer)| (node, peer.shards.clone())).collect()
+    }
+
+    fn round_trip(&self, peer: NodeId) -> Option<Duration> {
+        self.cx.peers.round_trip(peer)
+    }
+
+    fn send(&mut self, to: NodeId, message: EpochPeerMessage) {
+        if to == self.cx.id {
+            self.send_when_synced(to, message);
+        } else {
+            self.cx.send(to, Lane::Control, &PeerMessage::Epoch(message));
+        }
+    }
+
+    fn send_when_synced(&mut self, to: NodeId, message: EpochPeerMessage) {
+        self.when_synced.push(to, Lane::Control, PeerMessage::Epoch(message));
+    }
+
+    fn reply(&mut self, session: u64, group: GroupId, reply: EpochReply) {
+        self.audiences.links.reply(session, Pace::Now, &ToDevice::Epoch { group, reply });
+    }
+
+    fn spawn(&mut self, job: epochs::Job) {
+        self.cx.outputs.push_back(Output::Job(Job(Work::Epoch(Box::new(job)))));
+    }
+
+    fn subscribers(&self, group: GroupId) -> Vec<(Caller, Interest)> {
+        let listeners = self.audiences.listeners(&Topic::Board(group)).iter();
+        listeners.filter_map(|(caller, seat)| Some((*caller, seat.interest()?))).collect()
+    }
+
+    fn waiting(&self, group: GroupId) -> Vec<Caller> {
+        let listeners = self.audiences.listeners(&Topic::Board(group)).iter();
+        listeners.filter(|(_, seat)| *seat == Seat::Waiting).map(|(caller, _)| *caller).collect()
+    }
+
+    fn broadcast(&mut self, group: GroupId, interest: Interest, reply: EpochReply) {
+        let (topic, message) = (Topic::Board(group), ToDevice::Epoch { group, reply });
+        match interest {
+            Interest::Live => self.audiences.fan_out(topic, Pace::Soon, None, &message),
+            Interest::Hint => self.audiences.tell_hint_listeners(topic, &message),
+        }
+    }
+}

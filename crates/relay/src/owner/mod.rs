@@ -1,0 +1,255 @@
+//! The side of a node that holds shards: their logs, their epochs and their listeners.
+
+mod absorb;
+mod audiences;
+mod backfill;
+mod copies;
+mod downlinks;
+mod durable;
+mod feed;
+mod follower;
+mod host;
+mod lookup;
+mod origin;
+mod presence;
+mod pulls;
+mod requests;
+mod rows;
+mod snapshots;
+mod topics;
+mod trims;
+mod usage;
+mod witness;
+
+use audiences::Audiences;
+use backfill::{Backfill, PeerRead};
+use copies::Copies;
+pub use downlinks::LinkNumber;
+use durable::WhenSynced;
+use feed::Feed;
+use follower::Repair;
+use host::OwnerHost;
+pub use lookup::{Found, Lookup};
+use origin::Origin;
+use presence::Presence;
+use rows::Table;
+use tessellate_storage::{Store, Ticket};
+use tessellate_wire::log::LogId;
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{Map, NodeId, Time, Topic};
+use topics::TopicState;
+use trims::Trims;
+
+use crate::context::Context;
+use crate::epochs::Epochs;
+use crate::{Boot, PeerStatus, Status};
+
+pub struct Owner<S> {
+    pub cx: Context,
+    pub store: S,
+    pub audiences: Audiences,
+    pub is_disk_nearly_full: bool,
+    pub is_disk_behind: bool,
+    epochs: Epochs,
+    when_synced: WhenSynced,
+    topics: Map<Topic, Box<TopicState>>,
+    origin: Origin,
+    copies: Copies,
+    feed: Feed,
+    repair: Repair,
+    backfill: Backfill,
+    presence: Presence,
+    trims: Trims,
+    running_lookups: usize,
+}
+
+impl<S: Store> Owner<S> {
+    pub fn new(mut cx: Context, mut store: S, boot: Boot) -> Owner<S> {
+        let now = cx.now();
+        if matches!(boot, Boot::Unproven | Boot::Lost) {
+            Table::Repairing.put(&mut store, &[], &());
+        }
+        let repairing_since = Table::Repairing.get(&store, &[]).map(|()| now);
+        let continued = Table::Log.get(&store, &[]).filter(|_| boot == Boot::Current);
+        Table::Log.delete(&mut store, &[]);
+        let log = continued.unwrap_or_else(|| LogId::fresh(cx.id.relay, &mut cx.rng));
+        let feed = Feed::open(&mut store, cx.random(), now);
+        let (mut audiences, mut when_synced) = (Audiences::default(), WhenSynced::default());
+        let host = &mut OwnerHost { cx: &mut cx, store: &mut store, audiences: &mut audiences, when_synced: &mut when_synced };
+        let mut owner = Owner {
+            epochs: Epochs::new(host, boot),
+            trims: Trims::open(&store, now),
+            cx,
+            store,
+            audiences,
+            when_synced,
+            feed,
+            is_disk_nearly_full: false,
+            is_disk_behind: false,
+            topics: Map::default(),
+            origin: Origin::new(log),
+            copies: Copies::default(),
+            repair: Repair { repairing_since, ..Repair::default() },
+            backfill: Backfill::default(),
+            presence: Presence::default(),
+            running_lookups: 0,
+        };
+        owner.update_sources();
+        owner
+    }
+
+    pub fn is_repaired(&self) -> bool {
+        self.repair.repairing_since.is_none()
+    }
+
+    pub fn handle_peer(&mut self, from: NodeId, message: PeerMessage) {
+        let shares_shards = from == self.cx.id || self.cx.peers.get(from).is_some();
+        match message {
+            PeerMessage::Ping { sent_us } => {
+                let pong = PeerMessage::Pong { sent_us, can_vote: self.epochs.can_vote(), is_repaired: self.is_repaired() };
+                self.cx.send(from, Lane::Control, &pong);
+            }
+            PeerMessage::Up(frame) => {
+                let link = self.audiences.links.accept(&mut self.cx, from, &frame);
+                self.audiences.forget_ended_links();
+                if let Some(link) = link {
+                    frame.messages.into_iter().for_each(|message| self.handle_up(link, message));
+                }
+            }
+            _ if !shares_shards => tracing::debug!(?from, "ignoring a node that shares no shard"),
+            PeerMessage::Pong { sent_us, can_vote, is_repaired } => {
+                let now = self.cx.now();
+                if self.cx.peers.handle_pong(from, now, Time(sent_us), can_vote, is_repaired) {
+                    self.repair.ask_up_to_now();
+                }
+            }
+            PeerMessage::Batch(batch) => self.handle_batch(from, batch),
+            PeerMessage::Receipt(receipt) => self.handle_receipt(from, receipt),
+            PeerMessage::Epoch(message) => self.run_epochs(|epochs, host| epochs.handle_peer(host, from, message)),
+            PeerMessage::AskWitness { session, topic, nonce } => self.bear_witness(from, session, topic, nonce),
+            PeerMessage::Witness { session, witness } => self.handle_witness(from, session, witness),
+            PeerMessage::Presence { group, record } => self.show_presence(group, record, None),
+            PeerMessage::Repair(message) => self.handle_repair(from, message),
+            PeerMessage::Down(_) | PeerMessage::Unlinked { .. } => {}
+        }
+    }
+
+    pub fn handle_synced(&mut self, ticket: Ticket) {
+        self.when_synced.handle_synced(ticket);
+        self.release_synced();
+    }
+
+    /// Work that is due in every turn.
+    pub fn work(&mut self) {
+        if self.epochs.deadline().is_some_and(|due| due <= self.cx.now()) {
+            self.run_epochs(|epochs, host| epochs.handle_timeout(host));
+        }
+        self.expire_copies();
+        self.start_pulls();
+        self.serve_reads();
+        self.spread_presence();
+    }
+
+    pub fn needs_beat(&self) -> bool {
+        self.origin.has_open_batch()
+            || self.copies.has_receipts()
+            || self.when_synced.awaits_commit()
+            || self.audiences.links.has_output()
+    }
+
+    /// Seals what has gathered since the last beat, and starts one sync for all of it.
+    pub fn beat(&mut self) {
+        self.seal_batches();
+        self.sign_improved_copies();
+        self.feed.write(&mut self.store);
+        self.when_synced.handle_committed(self.store.commit());
+        self.release_synced();
+        self.audiences.links.flush(&mut self.cx);
+    }
+
+    pub fn tick(&mut self) {
+        let now = self.cx.now();
+        let peers: Vec<NodeId> = self.cx.peers.iter().map(|(node, _)| node).collect();
+        peers.into_iter().for_each(|peer| self.cx.send(peer, Lane::Control, &PeerMessage::Ping { sent_us: now.0 }));
+        if self.cx.peers.expire(now) {
+            // It may have died with a batch half sent.
+            self.repair.ask_up_to_now();
+        }
+        self.audiences.links.keep_alive(now);
+        self.audiences.forget_ended_links();
+        self.resend_batches();
+        self.expire_pulls();
+        self.follow_feeds();
+        self.prune_feed();
+        self.trim_due();
+        if self.feed.is_era_over(now) {
+            self.feed.end_era(&mut self.store, now);
+        }
+    }
+
+    pub fn sweep(&mut self) {
+        self.evict_topics();
+        self.audiences.shrink();
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        let now = self.cx.now();
+        let pulls = (self.repair.pulls.has_work).then_some(now);
+        [self.epochs.deadline(), self.copies.deadline(), self.backfill.deadline(now), self.presence.deadline(), pulls]
+            .into_iter()
+            .flatten()
+            .min()
+    }
+
+    pub fn handle_federation_changed(&mut self) {
+        self.cx.peers.update(&self.cx.federation, self.cx.id);
+        self.update_sources();
+    }
+
+    /// Lets the next start continue this one's logs.
+    pub fn stop(&mut self) {
+        Table::Log.put(&mut self.store, &[], &self.origin.log);
+        self.beat();
+    }
+
+    pub fn status(&self) -> Status {
+        let peers = self.cx.peers.iter().map(|(node, peer)| PeerStatus {
+            node,
+            is_up: peer.is_up,
+            can_vote: peer.can_vote,
+            is_repaired: peer.is_repaired,
+            round_trip: peer.round_trip(),
+            lag: self.repair.sources.get(&node).and_then(|source| source.caught_up_at).map(|at| self.cx.now() - at),
+        });
+        Status {
+            can_vote: self.epochs.can_vote(),
+            is_repaired: self.is_repaired(),
+            cached_topics: self.topics.len(),
+            topics_to_repair: self.repair.backlog(),
+            peers: peers.collect(),
+            ..self.cx.counters.clone()
+        }
+    }
+
+    fn handle_repair(&mut self, from: NodeId, message: RepairMessage) {
+        match message {
+            RepairMessage::AskChanges(ask) => self.backfill.queue_peer_read(from, PeerRead::Changes(ask)),
+            RepairMessage::Pull { id, is_urgent, cursors } => {
+                self.backfill.queue_peer_read(from, PeerRead::Pull { id, is_urgent, cursors });
+            }
+            RepairMessage::Changes(changes) => self.handle_changes(from, changes),
+            RepairMessage::Pulled { id, pages } => self.handle_pulled(from, id, pages),
+        }
+    }
+
+    fn release_synced(&mut self) {
+        while let Some((to, lane, message)) = self.when_synced.poll() {
+            if to == self.cx.id {
+                self.handle_peer(to, message);
+            } else {
+                self.cx.send(to, lane, &message);
+            }
+        }
+    }
+}

@@ -1,0 +1,221 @@
+//! The relay as an origin: it numbers devices' records, sends them out in batches and collects receipts.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+use tessellate_storage::Store;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
+use tessellate_wire::link::Pace;
+use tessellate_wire::log::{LogId, Records, Run};
+use tessellate_wire::merkle::Tree;
+use tessellate_wire::peer::{Batch, BatchEntry, Lane, PeerMessage};
+use tessellate_wire::receipt::{Receipt, SavedProof, Stored};
+use tessellate_wire::record::Record;
+use tessellate_wire::{Hash, Map, NodeId, RelaySet, Time, Topic, encode};
+
+use super::Owner;
+use super::downlinks::Downlinks;
+
+const FULL_BATCH_BYTES: usize = 128 * 1024;
+/// After this a batch is left to repair, and its authors resend.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+const MAX_SENT_BYTES: usize = 256 << 20;
+
+pub struct Origin {
+    pub log: LogId,
+    /// One for each set of peers, since every peer must get a batch whole to compute its root.
+    open: Vec<OpenBatch>,
+    sent: Map<Hash, SentBatch>,
+    sent_order: VecDeque<(Time, Hash)>,
+    sent_bytes: usize,
+}
+
+#[derive(Default)]
+struct OpenBatch {
+    peers: SmallVec<[NodeId; 4]>,
+    entries: Vec<BatchEntry>,
+    digests: Vec<Hash>,
+    /// The session that submitted each leaf.
+    sessions: Vec<(u64, u16)>,
+    except: Vec<u16>,
+    stale: Vec<u16>,
+    bytes: usize,
+}
+
+struct SentBatch {
+    tree: Tree,
+    authors: Vec<Author>,
+    receipts: Vec<Receipt>,
+    message: Bytes,
+    /// Peers that have yet to answer, and when to send to each again.
+    unanswered: SmallVec<[(NodeId, Time); 4]>,
+}
+
+struct Author {
+    session: u64,
+    leaves: Vec<u16>,
+    is_told: bool,
+    /// The fewest relays that cover any of its leaves.
+    signers: usize,
+}
+
+impl Origin {
+    pub fn new(log: LogId) -> Origin {
+        Origin { log, open: Vec::new(), sent: Map::default(), sent_order: VecDeque::new(), sent_bytes: 0 }
+    }
+
+    pub fn has_open_batch(&self) -> bool {
+        !self.open.is_empty()
+    }
+
+    pub fn is_saturated(&self) -> bool {
+        self.sent_bytes > MAX_SENT_BYTES
+    }
+
+    fn forget(&mut self, root: &Hash) {
+        self.sent_bytes -= self.sent.remove(root).map_or(0, |batch| batch.message.len());
+    }
+}
+
+impl<S: Store> Owner<S> {
+    /// Appends at most a batch of records to this relay's log of the topic.
+    pub(super) fn take(&mut self, topic: Topic, records: Records, session: Option<u64>) {
+        let log = self.origin.log;
+        let digests: SmallVec<[Hash; 2]> = records.iter().map(|record| Record::digest(&topic, record)).collect();
+        let state = self.topic(&topic);
+        let run = Run { log, after: state.head(log), records };
+        let others = state.logs.iter().filter(|span| span.log != log && span.head.position > span.base.position);
+        let builds_on = others.map(|span| (span.log, span.head.position)).collect();
+        let head = digests.iter().fold(run.after, |head, digest| head.next(digest));
+
+        let index = self.batch_with_room(topic, digests.len());
+        let first_leaf = self.origin.open[index].digests.len() as u16;
+        let (except, stale) = self.doubts(topic, &run.records, first_leaf);
+        let batch = &mut self.origin.open[index];
+        batch.except.extend(except);
+        batch.stale.extend(stale);
+        let leaves = first_leaf..first_leaf + digests.len() as u16;
+        batch.sessions.extend(leaves.filter_map(|leaf| Some((session?, leaf))));
+        batch.digests.extend(digests);
+        batch.bytes += run.records.0.len();
+        batch.entries.push(BatchEntry { topic, run: run.clone(), builds_on });
+        self.cx.counters.records_taken += head.position - run.after.position;
+        self.append(topic, &run, head, session);
+    }
+
+    pub(super) fn seal_batches(&mut self) {
+        while let Some(batch) = self.origin.open.pop() {
+            self.seal(batch);
+        }
+    }
+
+    /// The origin checks no signature here. The author does, and waits for the next receipt if one is bad.
+    pub(super) fn handle_receipt(&mut self, from: NodeId, receipt: Receipt) {
+        let root = receipt.statement.root;
+        let Some(batch) = self.origin.sent.get_mut(&root).filter(|_| receipt.relay == from.relay) else { return };
+        batch.unanswered.retain(|(peer, _)| *peer != from);
+        let earlier = batch.receipts.iter().position(|earlier| earlier.relay == receipt.relay);
+        if earlier.is_none_or(|index| receipt.statement.except.len() < batch.receipts[index].statement.except.len()) {
+            batch.receipts.retain(|earlier| earlier.relay != receipt.relay);
+            batch.receipts.push(receipt);
+            batch.tell_authors(&mut self.audiences.links);
+        }
+        let is_awaited = |(peer, _): &(NodeId, Time)| self.cx.peers.round_trip(*peer).is_some();
+        if batch.authors.is_empty() && !batch.unanswered.iter().any(is_awaited) {
+            self.origin.forget(&root);
+        }
+    }
+
+    pub(super) fn resend_batches(&mut self) {
+        let now = self.cx.now();
+        while let Some((_, root)) = self.origin.sent_order.pop_front_if(|(sent, _)| now - *sent > GIVE_UP_AFTER) {
+            self.origin.forget(&root);
+        }
+        for batch in self.origin.sent.values_mut() {
+            for (peer, resend_at) in &mut batch.unanswered {
+                if *resend_at <= now && self.cx.peers.round_trip(*peer).is_some() {
+                    *resend_at = Time(u64::MAX);
+                    self.cx.send_encoded(*peer, Lane::Live, &batch.message);
+                }
+            }
+        }
+    }
+
+    fn batch_with_room(&mut self, topic: Topic, leaves: usize) -> usize {
+        let owners = self.cx.id.relay.others().map(|relay| self.cx.federation.owner(relay, topic.shard()));
+        let peers: SmallVec<[NodeId; 4]> = owners.collect();
+        if let Some(index) = self.origin.open.iter().position(|batch| batch.peers == peers) {
+            let batch = &self.origin.open[index];
+            if batch.digests.len() + leaves <= MAX_BATCH_RECORDS && batch.bytes < FULL_BATCH_BYTES {
+                return index;
+            }
+            let full = self.origin.open.swap_remove(index);
+            self.seal(full);
+        }
+        self.origin.open.push(OpenBatch { peers, ..OpenBatch::default() });
+        self.origin.open.len() - 1
+    }
+
+    fn seal(&mut self, mut batch: OpenBatch) {
+        let now = self.cx.now();
+        let tree = Tree::new(batch.digests);
+        let root = tree.root();
+        let message = Bytes::from(encode(&PeerMessage::Batch(Batch { entries: batch.entries })));
+        let mut unanswered = SmallVec::new();
+        for peer in batch.peers {
+            let round_trip = self.cx.peers.round_trip(peer);
+            if round_trip.is_some() {
+                self.cx.send_encoded(peer, Lane::Live, &message);
+            }
+            // A silent peer is sent the batch as soon as it answers.
+            unanswered.push((peer, round_trip.map_or(now, |wait| now + wait * 2 + Duration::from_millis(500))));
+        }
+        let receipt = self.cx.signer.sign(Stored { root, except: batch.except, stale: batch.stale });
+        self.when_synced.push(self.cx.id, Lane::Live, PeerMessage::Receipt(receipt));
+
+        batch.sessions.sort_unstable();
+        let by_session = batch.sessions.chunk_by(|a, b| a.0 == b.0).map(|leaves| Author {
+            session: leaves[0].0,
+            leaves: leaves.iter().map(|(_, leaf)| *leaf).collect(),
+            is_told: false,
+            signers: 0,
+        });
+        // A device that resends the very same records makes the same root. The newer batch takes over.
+        self.origin.forget(&root);
+        self.origin.sent_bytes += message.len();
+        self.origin.sent_order.push_back((now, root));
+        let authors = by_session.collect();
+        self.origin.sent.insert(root, SentBatch { tree, authors, receipts: Vec::new(), message, unanswered });
+    }
+}
+
+impl SentBatch {
+    /// Passes on the newest receipt, and drops the authors that need no more.
+    fn tell_authors(&mut self, links: &mut Downlinks) {
+        let SentBatch { tree, authors, receipts, .. } = self;
+        let Some(newest) = receipts.last() else { return };
+        let mut further: Option<Bytes> = None;
+        authors.retain_mut(|author| {
+            let signers_of = |leaf: &u16| {
+                let covering = receipts.iter().filter(|receipt| !receipt.statement.except.contains(leaf));
+                covering.map(|receipt| receipt.relay).collect::<RelaySet>().len()
+            };
+            let (fewest, most) = (author.leaves.iter().map(signers_of))
+                .fold((usize::MAX, 0), |(fewest, most), signers| (fewest.min(signers), most.max(signers)));
+            if author.is_told {
+                let pace = if author.signers < SAVED_RELAYS { Pace::Soon } else { Pace::Lazy };
+                let message = further.get_or_insert_with(|| encode(&ToDevice::Receipt(newest.clone())).into());
+                links.reply_encoded(author.session, pace, message.clone());
+            } else if most >= SAVED_RELAYS {
+                author.is_told = true;
+                let proof = SavedProof { records: tree.prove(&author.leaves), receipts: receipts.clone() };
+                links.reply(author.session, Pace::Soon, &ToDevice::Saved(proof));
+            }
+            author.signers = fewest;
+            fewest < SETTLED_RELAYS
+        });
+    }
+}

@@ -1,0 +1,60 @@
+//! Cursors and selections: never stored, and only the newest from each session is passed on.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessellate_storage::Store;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::limits::MAX_PRESENCE_BYTES;
+use tessellate_wire::link::Pace;
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::{GroupId, Refusal, Time, Topic};
+
+use super::Owner;
+
+const SPACING: Duration = Duration::from_millis(30);
+
+#[derive(Default)]
+pub struct Presence {
+    newest: BTreeMap<(GroupId, u64), Bytes>,
+    sent_at: Time,
+}
+
+impl Presence {
+    pub fn deadline(&self) -> Option<Time> {
+        (!self.newest.is_empty()).then_some(self.sent_at + SPACING)
+    }
+}
+
+impl<S: Store> Owner<S> {
+    pub(super) fn take_presence(&mut self, session: u64, group: GroupId, record: Bytes) -> Result<(), Refusal> {
+        if record.len() > MAX_PRESENCE_BYTES {
+            return Err(Refusal::TooLarge { what: "a presence record".into(), limit: MAX_PRESENCE_BYTES as u64 });
+        }
+        self.presence.newest.insert((group, session), record);
+        Ok(())
+    }
+
+    pub(super) fn spread_presence(&mut self) {
+        if self.presence.deadline().is_none_or(|due| due > self.cx.now()) {
+            return;
+        }
+        self.presence.sent_at = self.cx.now();
+        for ((group, session), record) in std::mem::take(&mut self.presence.newest) {
+            for relay in self.cx.id.relay.others() {
+                let owner = self.cx.federation.owner(relay, group.shard());
+                if self.cx.peers.round_trip(owner).is_some() {
+                    self.cx.send(owner, Lane::Live, &PeerMessage::Presence { group, record: record.clone() });
+                }
+            }
+            self.show_presence(group, record, Some(session));
+        }
+    }
+
+    pub(super) fn show_presence(&mut self, group: GroupId, record: Bytes, author: Option<u64>) {
+        if record.len() <= MAX_PRESENCE_BYTES {
+            self.audiences.fan_out(Topic::Board(group), Pace::Droppable, author, &ToDevice::Presence { group, record });
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! Devices' requests: who may ask what.
+
+use std::time::Duration;
+
+use tessellate_storage::Store;
+use tessellate_wire::device::{Interest, Operation, Request, ToDevice};
+use tessellate_wire::limits::{MAX_BATCH_RECORDS, MAX_RECORD_BYTES};
+use tessellate_wire::link::{Pace, Up};
+use tessellate_wire::log::Records;
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::receipt::SavedProof;
+use tessellate_wire::record::{Kind, Record};
+use tessellate_wire::{GroupId, Refusal, Topic};
+
+use super::Owner;
+use super::audiences::Seat;
+use super::downlinks::LinkNumber;
+use crate::epochs::{Access, Caller};
+
+const GROUP_BURST: Duration = Duration::from_secs(2);
+/// Past this many refused topics, the owner forgets a session and all its subscriptions.
+const MAX_BLOCKED_TOPICS: usize = 100_000;
+
+impl<S: Store> Owner<S> {
+    pub fn handle_up(&mut self, link: LinkNumber, message: Up) {
+        match message {
+            Up::Closed { session } => self.audiences.forget(link.session(session)),
+            Up::Request { session, device, user, request } => {
+                let caller = Caller { session: link.session(session), device, user };
+                let (topic, operation) = (request.topic(), request.operation());
+                if let Err(refusal) = self.handle_request(caller, request) {
+                    if operation == Operation::Submit && self.audiences.block(topic, caller.session) > MAX_BLOCKED_TOPICS {
+                        return self.audiences.forget(caller.session);
+                    }
+                    self.refuse(caller.session, topic, operation, refusal);
+                }
+            }
+        }
+    }
+
+    pub(super) fn refuse(&mut self, session: u64, topic: Topic, operation: Operation, refusal: Refusal) {
+        self.cx.counters.refusals += 1;
+        self.audiences.links.reply(session, Pace::Now, &ToDevice::Refused { topic, operation, refusal });
+    }
+
+    pub(super) fn check_reader(&mut self, caller: Caller, topic: Topic) -> Result<(), Refusal> {
+        match topic {
+            Topic::Board(group) | Topic::Intents(group) | Topic::Blob(group, _) => {
+                self.check_access(caller, group, Access::Read)
+            }
+            Topic::Inbox(user) if user != caller.user => Err(Refusal::NotMember { epoch: None }),
+            Topic::Inbox(_) | Topic::Keys(_) => Ok(()),
+        }
+    }
+
+    fn handle_request(&mut self, caller: Caller, request: Request) -> Result<(), Refusal> {
+        if !self.cx.owns(request.topic().shard()) {
+            return Err(Refusal::Later { retry_ms: 500 });
+        }
+        match request {
+            Request::Submit { topic, records, resend } => {
+                if !self.audiences.stays_blocked(&topic, caller.session, resend) {
+                    self.check_submission(caller, topic, &records)?;
+                    self.take_all(topic, records, caller.session);
+                }
+            }
+            Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
+            Request::Unsubscribe { topic } => self.audiences.unsubscribe(topic, caller.session),
+            Request::Fetch { topic, cursor, max_bytes } => {
+                self.check_reader(caller, topic)?;
+                self.queue_fetch(caller, topic, cursor, max_bytes)?;
+            }
+            Request::AskWitnesses { topic, nonce, relays } => {
+                self.check_reader(caller, topic)?;
+                self.ask_witnesses(caller.session, topic, nonce, relays);
+            }
+            Request::Presence { group, record } => {
+                self.check_access(caller, group, Access::Read)?;
+                self.take_presence(caller.session, group, record)?;
+            }
+            Request::Lookup { user } => self.look_up(caller.session, user)?,
+            Request::Epoch { group, request } => {
+                self.run_epochs(|epochs, host| epochs.handle_request(host, caller, group, request));
+            }
+        }
+        Ok(())
+    }
+
+    fn subscribe(&mut self, caller: Caller, topic: Topic, interest: Interest) -> Result<(), Refusal> {
+        let verdict = self.check_reader(caller, topic);
+        // Only a board's listeners are evicted on a removal, so a group's other topics give no more than hints.
+        let is_live = interest == Interest::Live && !matches!(topic, Topic::Intents(_) | Topic::Blob(..));
+        if verdict.is_ok() {
+            self.audiences.seat(topic, caller, if is_live { Seat::Live } else { Seat::Hint { is_told: false } });
+            let snapshots = self.snapshot_notices(&topic);
+            let state = self.topic(&topic);
+            let heads = ToDevice::Heads {
+                topic,
+                epoch: state.epoch(),
+                heads: state.heads(),
+                trimmed: state.trimmed(),
+                snapshots,
+            };
+            self.audiences.links.reply(caller.session, Pace::Now, &heads);
+        }
+        if let Topic::Board(group) = topic {
+            if let Err(refusal) = verdict {
+                self.audiences.seat(topic, caller, Seat::Waiting);
+                self.refuse(caller.session, topic, Operation::Subscribe, refusal);
+            }
+            self.run_epochs(|epochs, host| epochs.handle_subscribed(host, caller, group));
+            return Ok(());
+        }
+        verdict
+    }
+
+    fn check_access(&mut self, caller: Caller, group: GroupId, needed: Access) -> Result<(), Refusal> {
+        let access = self.access(group, caller.device);
+        if access >= needed {
+            return Ok(());
+        }
+        // The device may know an epoch that this relay has missed.
+        self.run_epochs(|epochs, host| epochs.catch_up(host, group, None));
+        Err(match self.topic(&Topic::Board(group)).epoch() {
+            Some(epoch) if access == Access::Read => Refusal::ReadOnly { epoch },
+            epoch => Refusal::NotMember { epoch },
+        })
+    }
+
+    fn check_submission(&mut self, caller: Caller, topic: Topic, records: &Records) -> Result<(), Refusal> {
+        if self.is_disk_nearly_full && !matches!(topic, Topic::Intents(_)) {
+            return Err(Refusal::DiskFull);
+        }
+        if self.origin.is_saturated() || self.is_disk_behind || !self.when_synced.has_synced() {
+            return Err(Refusal::Later { retry_ms: 50 });
+        }
+        if !records.is_well_formed() {
+            return Err(Refusal::Malformed("a record's length runs past the end".into()));
+        }
+        let (now, per_s) = (self.cx.now(), self.cx.limits.group_records_per_s.into());
+        let state = self.topic(&topic);
+        if state.is_released {
+            return Err(Refusal::Malformed("this blob has been freed".into()));
+        }
+        // Only what is taken counts against a group, or a stranger could use up its budget.
+        state.records.try_spend(now, 0, per_s, GROUP_BURST)?;
+        let mut count = 0;
+        for bytes in records.iter() {
+            self.check_record(caller, topic, bytes)?;
+            count += 1;
+        }
+        self.check_quota(topic)?;
+        self.topic(&topic).records.spend(now, count, per_s);
+        Ok(())
+    }
+
+    fn check_record(&mut self, caller: Caller, topic: Topic, bytes: &[u8]) -> Result<(), Refusal> {
+        if bytes.len() > MAX_RECORD_BYTES {
+            return Err(Refusal::TooLarge { what: "a record".into(), limit: MAX_RECORD_BYTES as u64 });
+        }
+        let misplaced = || Refusal::Malformed("this device cannot put this kind of record in this topic".into());
+        let record = match (Record::parse(bytes).map_err(|error| Refusal::Malformed(error.0))?, topic) {
+            (Record::Authored(record), _) => record,
+            (Record::Proof(proof), Topic::Board(group)) => return self.check_proof(group, &proof),
+            _ => return Err(misplaced()),
+        };
+        let is_own = record.header.author == caller.device;
+        match (topic, record.header.kind) {
+            (Topic::Board(group), Kind::Edit) => self.check_access(caller, group, Access::Write),
+            (Topic::Board(group), Kind::Snapshot) | (Topic::Blob(group, _), Kind::Chunk) if is_own => {
+                self.check_access(caller, group, Access::Write)
+            }
+            (Topic::Intents(group), Kind::Intent) => {
+                self.run_epochs(|epochs, host| epochs.admit_intent(host, caller, group, &record))
+            }
+            (Topic::Keys(user), Kind::Mail) if is_own && user == caller.user => Ok(()),
+            (Topic::Inbox(_), Kind::Mail) if is_own => Ok(()),
+            _ => Err(misplaced()),
+        }
+    }
+
+    /// Needs no membership, since its author has been removed.
+    fn check_proof(&mut self, group: GroupId, proof: &SavedProof) -> Result<(), Refusal> {
+        let had_removal = self.topic(&Topic::Board(group)).standing.is_some_and(|s| s.last_revocation > 0 && !s.is_deleted);
+        if !had_removal {
+            return Err(Refusal::Later { retry_ms: 1000 });
+        }
+        if proof.receipts.len() > 2 * RELAYS || proof.saved_digests(&self.cx.federation).is_empty() {
+            return Err(Refusal::Malformed("the proof shows no record as saved".into()));
+        }
+        Ok(())
+    }
+
+    fn take_all(&mut self, topic: Topic, mut records: Records, session: u64) {
+        while !records.0.is_empty() {
+            let (first, rest) = records.split_at(MAX_BATCH_RECORDS);
+            self.take(topic, first, Some(session));
+            records = rest;
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! The cache of busy topics. An idle topic is only rows on disk.
+
+use smallvec::SmallVec;
+use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::log::{Head, Heads, LogId, Run};
+use tessellate_wire::record::Record;
+use tessellate_wire::repair::Holding;
+use tessellate_wire::{DeviceId, GroupId, Hash, Map, RelayId, Topic};
+
+use super::Owner;
+use super::snapshots::SnapshotWatch;
+use crate::budget::Budget;
+use crate::epochs::{Access, Standing};
+
+const MAX_IDLE_SWEEPS: u8 = 4;
+
+#[derive(Default)]
+pub struct TopicState {
+    pub logs: SmallVec<[LogSpan; 2]>,
+    /// Of the topic's group, if this node knows it.
+    pub standing: Option<Standing>,
+    /// Members' rights, as far as they have been asked for since the last epoch.
+    pub access: Map<DeviceId, Access>,
+    pub records: Budget,
+    /// Batch entries that wait for more of this topic: the batch's root and the entry's index.
+    pub parked: Vec<(Hash, u16)>,
+    /// Stored bytes that the group's usage row does not count yet.
+    pub uncounted_bytes: u64,
+    pub is_over_quota: Option<bool>,
+    /// A blob that was freed, and must not come back from a peer.
+    pub is_released: bool,
+    pub snapshots: SnapshotWatch,
+    /// The feed's era when the topic was last listed in it.
+    pub noted_era: u64,
+    idle_sweeps: u8,
+}
+
+impl TopicState {
+    pub fn span(&self, log: LogId) -> Option<&LogSpan> {
+        self.logs.iter().find(|span| span.log == log)
+    }
+
+    pub fn head(&self, log: LogId) -> Head {
+        self.span(log).map_or(Head::START, |span| span.head)
+    }
+
+    pub fn heads(&self) -> Heads {
+        self.logs.iter().filter(|span| span.head.position > 0).map(|span| (span.log, span.head)).collect()
+    }
+
+    pub fn trimmed(&self) -> Heads {
+        self.logs.iter().filter(|span| span.base.position > 0).map(|span| (span.log, span.base)).collect()
+    }
+
+    pub fn epoch(&self) -> Option<u64> {
+        self.standing.map(|standing| standing.epoch)
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.is_released || self.standing.is_some_and(|standing| standing.is_deleted)
+    }
+
+    pub fn has_branches(&self) -> bool {
+        self.logs.iter().any(|span| span.log.is_branch())
+    }
+
+    /// Our name for the log that `teller` calls `log`.
+    pub fn resolve(&self, mut log: LogId, teller: RelayId) -> LogId {
+        while self.has_branches() && self.span(log.as_told_by(teller)).is_some() {
+            log = log.as_told_by(teller);
+        }
+        log
+    }
+
+    pub fn holding(&self, topic: Topic) -> Holding {
+        Holding { topic, epoch: self.epoch(), heads: self.heads() }
+    }
+}
+
+impl<S: Store> Owner<S> {
+    /// Loads the topic into the cache if need be.
+    pub(super) fn topic(&mut self, topic: &Topic) -> &mut TopicState {
+        if !self.topics.contains_key(topic) {
+            let state = self.load_topic(topic);
+            self.topics.insert(*topic, Box::new(state));
+        }
+        let state = self.topics.get_mut(topic).expect("just loaded");
+        state.idle_sweeps = 0;
+        state
+    }
+
+    /// Looks at a topic without caching it, so that listing every group leaves memory flat.
+    pub(super) fn peek<T>(&mut self, topic: &Topic, look: impl FnOnce(&TopicState, &S) -> T) -> T {
+        match self.topics.get(topic) {
+            Some(state) => look(state, &self.store),
+            None => look(&self.load_topic(topic), &self.store),
+        }
+    }
+
+    pub(super) fn access(&mut self, group: GroupId, device: DeviceId) -> Access {
+        let board = Topic::Board(group);
+        if let Some(access) = self.topic(&board).access.get(&device) {
+            return *access;
+        }
+        let access = self.with_epochs(|epochs, host| epochs.access(host, group, device));
+        if access >= Access::Read {
+            self.topic(&board).access.insert(device, access);
+        }
+        access
+    }
+
+    /// The one place where a log grows. `head` is the head after `run`.
+    pub(super) fn append(&mut self, topic: Topic, run: &Run, head: Head, author: Option<u64>) {
+        self.store.append(&topic, run, head);
+        let state = self.topic(&topic);
+        match state.logs.iter_mut().find(|span| span.log == run.log) {
+            Some(span) => span.head = head,
+            None => state.logs.push(LogSpan { log: run.log, base: Head::START, head }),
+        }
+        self.note_change(topic);
+        self.count_usage(topic, run.records.0.len());
+        for bytes in run.records.iter() {
+            if let Ok(Record::Authored(record)) = Record::parse(bytes) {
+                match topic {
+                    Topic::Board(group) => self.inspect_board_record(group, &record, bytes),
+                    Topic::Intents(group) => self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record)),
+                    _ => break,
+                }
+            }
+        }
+        self.audiences.deliver(topic, run, author);
+    }
+
+    pub(super) fn evict_topics(&mut self) {
+        let idle = self.topics.extract_if(|_, state| {
+            state.idle_sweeps += 1;
+            state.idle_sweeps > MAX_IDLE_SWEEPS
+        });
+        let uncounted: Vec<(Topic, u64)> = idle.map(|(topic, state)| (topic, state.uncounted_bytes)).collect();
+        uncounted.into_iter().for_each(|(topic, bytes)| self.settle_usage(topic, bytes));
+        self.topics.shrink_to(self.topics.len() * 2);
+    }
+
+    fn load_topic(&mut self, topic: &Topic) -> TopicState {
+        let standing = topic.group().and_then(|group| self.with_epochs(|epochs, host| epochs.standing(host, group)));
+        TopicState {
+            logs: self.store.logs(topic).into(),
+            standing,
+            is_released: self.is_released(topic),
+            ..TopicState::default()
+        }
+    }
+}
+
+/// The chain hash of a stored log at `position`. `None` if that lies outside what is stored.
+pub fn hash_at(store: &impl Store, topic: &Topic, span: &LogSpan, position: u64) -> Option<Hash> {
+    if position == span.head.position {
+        return Some(span.head.hash);
+    }
+    store.read(topic, span.log, position, 1).map(|run| run.after.hash)
+}

@@ -1,0 +1,133 @@
+//! Dropping the records under a confirmed snapshot, and skipping those that peers have dropped.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::log::{Head, LogId, head_of};
+use tessellate_wire::record::{Record, SnapshotNotice};
+use tessellate_wire::repair::TopicPage;
+use tessellate_wire::{BlobId, GroupId, RelayId, Time, Topic, decode};
+
+use super::Owner;
+use super::rows::Table;
+use super::snapshots::Snapshot;
+use super::topics::hash_at;
+
+const TRIMS_PER_TICK: usize = 16;
+const MAX_NOTICES_FROM_PEER: usize = 32;
+
+/// Confirmed snapshots, with when this node learned of each.
+#[derive(Default)]
+pub struct Trims(VecDeque<(Time, GroupId, BlobId)>);
+
+impl Trims {
+    /// Grace periods start again after a restart.
+    pub fn open(store: &impl Store, now: Time) -> Trims {
+        Trims(Table::Trims.values(store).into_iter().map(|(group, blob)| (now, group, blob)).collect())
+    }
+}
+
+impl<S: Store> Owner<S> {
+    pub(super) fn schedule_trim(&mut self, group: GroupId, blob: BlobId) {
+        Table::Trims.put(&mut self.store, &Topic::Blob(group, blob).key(), &(group, blob));
+        self.trims.0.push_back((self.cx.now(), group, blob));
+    }
+
+    /// Three relays had the blob before its notice was written. So once this node has caught up with three
+    /// others, it has the blob too.
+    pub(super) fn trim_due(&mut self) {
+        let grace = Duration::from_secs(self.cx.limits.trim_grace_s);
+        for _ in 0..TRIMS_PER_TICK {
+            let is_due = |(learned, ..): &mut (Time, GroupId, BlobId)| {
+                self.cx.now() - *learned >= grace && self.repair.has_caught_up_since(*learned)
+            };
+            let Some((_, group, blob)) = self.trims.0.pop_front_if(is_due) else { break };
+            Table::Trims.delete(&mut self.store, &Topic::Blob(group, blob).key());
+            self.apply_snapshot(group, blob);
+        }
+    }
+
+    /// Lets this node's logs begin where a peer's do, as far as confirmed snapshots cover the difference.
+    pub(super) fn adopt_snapshots(&mut self, topic: Topic, teller: RelayId, page: &TopicPage) {
+        let Topic::Board(group) = topic else { return };
+        for record in page.snapshots.iter().take(MAX_NOTICES_FROM_PEER) {
+            self.note_snapshot(group, record);
+            self.note_voucher(group, teller, record);
+        }
+        for (told_log, base) in &page.trimmed {
+            let state = self.topic(&topic);
+            let log = state.resolve(*told_log, teller);
+            if state.head(log).position < base.position && log != self.origin.log {
+                let covers = |snapshot: &Snapshot| head_of(&snapshot.notice.covers, *told_log).position >= base.position;
+                if self.snapshots_of(group).standing().any(covers) {
+                    self.trim(topic, log, *base);
+                    self.note_change(topic);
+                }
+            }
+        }
+    }
+
+    /// At most one relay lies, so a snapshot that two call confirmed is.
+    fn note_voucher(&mut self, group: GroupId, teller: RelayId, bytes: &[u8]) {
+        let Ok(Record::Authored(record)) = Record::parse(bytes) else { return };
+        let Ok(notice) = decode::<SnapshotNotice>(record.body) else { return };
+        let mut snapshots = self.snapshots_of(group);
+        let blob = notice.blob;
+        let snapshot = snapshots.entry(notice);
+        if snapshot.is_confirmed || self.is_released(&Topic::Blob(group, blob)) || !record.is_signed_for(&Topic::Board(group)) {
+            return;
+        }
+        snapshot.keep_record(bytes);
+        snapshot.vouchers.insert(teller);
+        if snapshot.vouchers.len() >= 2 {
+            snapshot.is_confirmed = true;
+            self.schedule_trim(group, blob);
+        }
+        self.save_snapshots(group, snapshots);
+    }
+
+    fn apply_snapshot(&mut self, group: GroupId, blob: BlobId) {
+        let board = Topic::Board(group);
+        let mut snapshots = self.snapshots_of(group);
+        let Some(index) = snapshots.0.iter().position(|snapshot| snapshot.notice.blob == blob && snapshot.is_confirmed) else {
+            return;
+        };
+        let applied = snapshots.0.remove(index);
+        let logs = self.topic(&board).logs.clone();
+        // A device may have seen records that no relay kept. That log is left as it is.
+        let stored = |(log, head): &(LogId, Head)| {
+            let span = logs.iter().find(|span| span.log == *log)?;
+            (span.base.position < head.position && head.position <= span.head.position).then_some((*span, *head))
+        };
+        let cuts: Vec<(LogSpan, Head)> = applied.notice.covers.iter().filter_map(stored).collect();
+        if cuts.iter().any(|(span, head)| hash_at(&self.store, &board, span, head.position) != Some(head.hash)) {
+            return tracing::warn!(?group, "not trimming: the snapshot follows another story of the board");
+        }
+        let before: u64 = logs.iter().map(|span| span.head.position - span.base.position).sum();
+        let dropped: u64 = cuts.iter().map(|(span, head)| head.position - span.base.position).sum();
+        cuts.into_iter().for_each(|(span, head)| self.trim(board, span.log, head));
+        self.change_usage(board, |bytes| bytes - bytes / before.max(1) * dropped.min(before));
+
+        let replaced: Vec<Snapshot> = snapshots.0.extract_if(.., |other| applied.replaces(other)).collect();
+        // A peer's word alone frees nothing.
+        let named = replaced.iter().flat_map(|old| {
+            let releases = old.notice.releases.iter().filter(|_| old.is_confirmed);
+            releases.chain(Some(&old.notice.blob).filter(|_| !old.signers.is_empty() || old.is_confirmed))
+        });
+        for freed in named.chain(&applied.notice.releases) {
+            let is_needed = *freed == blob || snapshots.0.iter().any(|kept| kept.notice.blob == *freed);
+            if !is_needed {
+                self.release_blob(group, *freed);
+            }
+        }
+        snapshots.0.push(applied);
+        self.save_snapshots(group, snapshots);
+    }
+
+    fn trim(&mut self, topic: Topic, log: LogId, base: Head) {
+        self.store.trim(&topic, log, base);
+        let logs = self.store.logs(&topic);
+        self.topic(&topic).logs = logs.into();
+    }
+}

@@ -1,0 +1,81 @@
+//! Which of the other relays' nodes share shards with this one, and whether they answer.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
+
+const SILENCE: Duration = Duration::from_millis(1200);
+
+#[derive(Default)]
+pub struct Peers(BTreeMap<NodeId, Peer>);
+
+#[derive(Debug, Clone, Default)]
+pub struct Peer {
+    pub shards: Range<u16>,
+    /// Pings come back, so the link works in both directions.
+    pub is_up: bool,
+    pub can_vote: bool,
+    pub is_repaired: bool,
+    answered_at: Time,
+    round_trip: Duration,
+}
+
+impl Peer {
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.is_up.then_some(self.round_trip)
+    }
+}
+
+impl Peers {
+    /// Keeps what is known of peers that remain.
+    pub fn update(&mut self, federation: &Federation, id: NodeId) {
+        let own = federation.node(id).map_or(0..0, |node| node.shards.clone());
+        let sharing = federation.nodes().filter(|(other, _)| other.relay != id.relay).filter_map(|(other, node)| {
+            let shards = own.start.max(node.shards.start)..own.end.min(node.shards.end);
+            let known = self.0.get(&other).cloned().unwrap_or_default();
+            (!shards.is_empty()).then_some((other, Peer { shards, ..known }))
+        });
+        self.0 = sharing.collect();
+    }
+
+    pub fn get(&self, node: NodeId) -> Option<&Peer> {
+        self.0.get(&node)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        self.0.iter().map(|(node, peer)| (*node, peer))
+    }
+
+    pub fn round_trip(&self, node: NodeId) -> Option<Duration> {
+        self.get(node)?.round_trip()
+    }
+
+    pub fn nearest_round_trip(&self, relay: RelayId) -> Option<Duration> {
+        self.iter().filter(|(node, _)| node.relay == relay).filter_map(|(_, peer)| peer.round_trip()).min()
+    }
+
+    /// A gateway that owns nothing has no peers to judge by, and assumes the best.
+    pub fn reachable(&self, own: RelayId) -> RelaySet {
+        let is_reachable = |relay: &RelayId| {
+            *relay == own || self.0.is_empty() || self.nearest_round_trip(*relay).is_some()
+        };
+        RelayId::ALL.into_iter().filter(is_reachable).collect()
+    }
+
+    /// Whether the peer had been silent.
+    pub fn handle_pong(&mut self, from: NodeId, now: Time, sent: Time, can_vote: bool, is_repaired: bool) -> bool {
+        let Some(peer) = self.0.get_mut(&from) else { return false };
+        let sample = (now - sent).min(SILENCE);
+        peer.round_trip = if peer.is_up { (peer.round_trip * 3 + sample) / 4 } else { sample };
+        (peer.answered_at, peer.can_vote, peer.is_repaired) = (now, can_vote, is_repaired);
+        !std::mem::replace(&mut peer.is_up, true)
+    }
+
+    /// Whether any peer has just fallen silent.
+    pub fn expire(&mut self, now: Time) -> bool {
+        let silent = self.0.values_mut().filter(|peer| peer.is_up && now - peer.answered_at > SILENCE);
+        silent.map(|peer| peer.is_up = false).count() > 0
+    }
+}

@@ -1,0 +1,34 @@
+//! What an operator can see of a node.
+
+use std::time::Duration;
+
+use tessellate_wire::NodeId;
+
+#[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
+pub struct Status {
+    pub can_vote: bool,
+    /// Has copied everything that its peers held when it started.
+    pub is_repaired: bool,
+    pub sessions: usize,
+    pub cached_topics: usize,
+    pub topics_to_repair: usize,
+    pub records_taken: u64,
+    pub records_copied: u64,
+    pub records_repaired: u64,
+    pub deliveries: u64,
+    pub backfill_bytes: u64,
+    pub refusals: u64,
+    pub peers: Vec<PeerStatus>,
+}
+
+#[derive(Debug, Clone, serde::Serialize, serde::Deserialize)]
+pub struct PeerStatus {
+    pub node: NodeId,
+    pub is_up: bool,
+    pub can_vote: bool,
+    pub is_repaired: bool,
+    pub round_trip: Option<Duration>,
+    /// How long ago this node last had everything that the peer held.
+    pub lag: Option<Duration>,
+}
+
