@@ -62,7 +62,7 @@ impl Driver {
         let (home, started) = (&parts.home, Instant::now());
         let config = NodeConfig {
             id: home.id,
-            federation: home.charter.federation.clone().into(),
+            charter: home.charter.clone().into(),
             signer: home.signer.clone(),
             boot,
             limits: home.config.limits.clone(),
@@ -209,7 +209,7 @@ impl Driver {
         }
         self.parts.trunks.set_charter(now, home.charter.clone());
         if !home.has_new_duties() {
-            self.core.set_federation(home.charter.federation.clone().into());
+            self.core.set_charter(home.charter.clone().into());
         } else if self.leaving.is_none() {
             let is_listed = home.charter.federation.node(home.id).is_some();
             self.leave(now, if is_listed { Exit::StartOver } else { Exit::Stop });

@@ -29,7 +29,7 @@ impl Admission {
     }
 
     fn check(&self) -> Result<(DeviceId, UserId), Refusal> {
-        let Hello { version, credential, signature, token } = &*self.hello;
+        let Hello { version, credential, signature, token, .. } = &*self.hello;
         if *version != PROTOCOL_VERSION {
             return Err(Refusal::Version { supported: PROTOCOL_VERSION });
         }

@@ -53,7 +53,13 @@ impl Snapshots {
         let index = self.0.iter().position(|snapshot| snapshot.notice == notice).unwrap_or(self.0.len());
         if index == self.0.len() {
             let vouchers = RelaySet::default();
-            self.0.push(Snapshot { notice, records: Vec::new(), signers: Vec::new(), is_confirmed: false, vouchers });
+            self.0.push(Snapshot {
+                notice,
+                records: Vec::new(),
+                signers: Vec::new(),
+                is_confirmed: false,
+                vouchers,
+            });
         }
         &mut self.0[index]
     }
@@ -75,7 +81,8 @@ impl Snapshot {
     /// Of two with the same contents, every relay keeps the same one.
     pub fn replaces(&self, other: &Snapshot) -> bool {
         let (mine, theirs) = (&self.notice, &other.notice);
-        includes(&mine.covers, &theirs.covers) && (!includes(&theirs.covers, &mine.covers) || mine.blob > theirs.blob)
+        includes(&mine.covers, &theirs.covers)
+            && (!includes(&theirs.covers, &mine.covers) || mine.blob > theirs.blob)
     }
 }
 
@@ -122,10 +129,11 @@ impl<S: Store> Owner<S> {
         let mut snapshots = self.snapshots_of(group);
         let blob = notice.blob;
         let snapshot = snapshots.entry(notice);
-        let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.writers == 1);
+        let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.epoch == u64::MAX);
         let digest = Record::digest(&board, bytes);
         // A board's only writer confirms its own snapshot, with a second record.
-        let is_repeat = |(signer, earlier): &(DeviceId, Hash)| *earlier == digest || (*signer == author && !is_alone);
+        let is_repeat =
+            |(signer, earlier): &(DeviceId, Hash)| *earlier == digest || (*signer == author && !is_alone);
         if snapshot.is_confirmed
             || snapshot.signers.iter().any(is_repeat)
             || record.header.kind != Kind::Snapshot
@@ -148,7 +156,8 @@ impl<S: Store> Owner<S> {
         let now = self.cx.now();
         let watch = &mut self.topic(&board).snapshots;
         watch.patience = 0;
-        watch.asked_at = watch.asked_at.max(Some(Time(now.0.saturating_sub(ASK_AGAIN_AFTER.as_micros() as u64 / 2))));
+        watch.asked_at =
+            watch.asked_at.max(Some(Time(now.0.saturating_sub(ASK_AGAIN_AFTER.as_micros() as u64 / 2))));
     }
 
     pub(super) fn save_snapshots(&mut self, group: GroupId, mut snapshots: Snapshots) {
@@ -178,20 +187,26 @@ impl<S: Store> Owner<S> {
         let remaining = |notice: &SnapshotNotice| {
             threshold(least.max(notice.bytes / TYPICAL_RECORD_BYTES)).saturating_sub(since(&notice.covers))
         };
-        let credible = snapshots.0.iter().filter(|snapshot| snapshot.is_confirmed || !snapshot.signers.is_empty());
-        let newest = credible.map(|snapshot| (remaining(&snapshot.notice), snapshot)).max_by_key(|(left, _)| *left);
+        let credible =
+            snapshots.0.iter().filter(|snapshot| snapshot.is_confirmed || !snapshot.signers.is_empty());
+        let newest =
+            credible.map(|snapshot| (remaining(&snapshot.notice), snapshot)).max_by_key(|(left, _)| *left);
         let left = newest.map_or(threshold(least).saturating_sub(total), |(left, _)| left);
-        let unconfirmed = newest.filter(|(left, snapshot)| *left > 0 && !snapshot.is_confirmed).map(|(_, snapshot)| snapshot);
+        let unconfirmed = newest
+            .filter(|(left, snapshot)| *left > 0 && !snapshot.is_confirmed)
+            .map(|(_, snapshot)| snapshot);
         let watch = &mut self.topic(&board).snapshots;
         watch.patience = if left == 0 || unconfirmed.is_some() { least / 16 } else { left };
-        if (left == 0 || unconfirmed.is_some()) && watch.asked_at.is_none_or(|asked| now - asked >= ASK_AGAIN_AFTER) {
+        if (left == 0 || unconfirmed.is_some())
+            && watch.asked_at.is_none_or(|asked| now - asked >= ASK_AGAIN_AFTER)
+        {
             self.ask_for_snapshot(group, unconfirmed);
         }
     }
 
     fn ask_for_snapshot(&mut self, group: GroupId, unconfirmed: Option<&Snapshot>) {
         let board = Topic::Board(group);
-        let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.writers == 1);
+        let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.epoch == u64::MAX);
         let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
         let live = self.audiences.listeners(&board).iter().filter(|(_, seat)| *seat == Seat::Live);
         let mut callers: Vec<_> = live.map(|(caller, _)| *caller).collect();
@@ -199,7 +214,11 @@ impl<S: Store> Owner<S> {
         callers.retain(|caller| self.access(group, caller.device) == Access::Write);
         if let Some(caller) = callers.choose(&mut self.cx.rng) {
             let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
-            self.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { group, confirm });
+            self.audiences.links.reply(
+                caller.session,
+                Pace::Soon,
+                &ToDevice::SnapshotWanted { group, confirm },
+            );
             self.topic(&board).snapshots.asked_at = Some(self.cx.now());
         }
     }
