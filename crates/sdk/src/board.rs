@@ -62,13 +62,6 @@ impl Board {
         self.shared().wait_for(|state| is_saved(&state.device)).await
     }
 
-    /// Waits until no edit that this device made to the board is unsaved, those of earlier runs included.
-    pub async fn flush(&self) -> Result<()> {
-        self.shared()
-            .wait_for(|state| Ok((state.device.board_status(self.id()).unsaved == 0).then_some(())))
-            .await
-    }
-
     /// Does [`Group::sync`], and waits until the device has all that a majority of relays held at this call.
     pub async fn sync(&self) -> Result<()> {
         self.group.start_sync()?;

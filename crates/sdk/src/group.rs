@@ -58,6 +58,12 @@ impl Group {
         self.client.shared.wait_for(|state| Ok(joined(&state.device))).await
     }
 
+    /// Waits until none of this device's edits to the board is unsaved, those of earlier runs included.
+    pub async fn flush(&self) -> Result<()> {
+        let is_flushed = |device: &Core| device.board_status(self.id).unsaved == 0;
+        self.client.shared.wait_for(|state| Ok(is_flushed(&state.device).then_some(()))).await
+    }
+
     /// `None` if the device has never heard of the group.
     pub fn info(&self) -> Result<Option<GroupInfo>> {
         self.client.shared.read(|state| Ok(state.device.membership().group(self.id).cloned()))

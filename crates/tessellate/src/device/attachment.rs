@@ -1,0 +1,87 @@
+//! A board's files. The document's map `attachments` holds each one's name under its id.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::Subcommand;
+use serde_json::json;
+use tessellate_sdk::yrs::{Map, WriteTxn};
+use tessellate_sdk::{BlobId, Board, GroupId};
+
+use super::board::{entries, save};
+use super::output::{self, Format};
+use super::session::{Session, print_unless_failed};
+
+const MAP: &str = "attachments";
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Encrypt and upload a file, and print its id
+    Add { group: GroupId, file: PathBuf },
+    /// Download an attachment
+    Get {
+        group: GroupId,
+        attachment: BlobId,
+        /// [default: standard output]
+        #[arg(long, value_name = "FILE")]
+        output: Option<PathBuf>,
+    },
+    /// Sync, then list the board's attachments
+    List {
+        group: GroupId,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Take an attachment off the board
+    Remove { group: GroupId, attachment: BlobId },
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        match self {
+            Command::Add { group, file } => add(session, group, &file).await,
+            Command::Get { group, attachment, output } => {
+                let board = session.prepare_board(group).await?;
+                let content = session.confirm(board.attachment(attachment)).await?;
+                match output {
+                    Some(path) => std::fs::write(&path, content)
+                        .with_context(|| format!("cannot write {}", path.display())),
+                    None => {
+                        Ok(std::io::stdout().write_all(&content).and_then(|()| std::io::stdout().flush())?)
+                    }
+                }
+            }
+            Command::List { group, format } => session.report(group, |board| list(board, format)).await,
+            Command::Remove { group, attachment } => remove(session, group, attachment).await,
+        }
+    }
+}
+
+async fn add(session: &Session, group: GroupId, file: &Path) -> anyhow::Result<()> {
+    let content = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let name = file.file_name().unwrap_or_default().to_string_lossy().into_owned();
+    let board = session.prepare_board(group).await?;
+    let (id, uploaded) = board.add_attachment(&content)?;
+    let saved = async {
+        save(session, &board, |edit| _ = edit.get_or_insert_map(MAP).insert(edit, id.to_string(), name))
+            .await?;
+        session.confirm(uploaded).await
+    };
+    print_unless_failed(saved.await, || output::line(id))
+}
+
+fn list(board: &Board, format: Format) -> anyhow::Result<()> {
+    let names = board.read(|document| entries(document, MAP))??;
+    let rows = names.into_iter().map(|(id, name)| json!({ "attachment": id, "name": name }));
+    format.table(&["attachment", "name"], rows)
+}
+
+async fn remove(session: &Session, group: GroupId, attachment: BlobId) -> anyhow::Result<()> {
+    let (board, id) = (session.prepare_board(group).await?, attachment.to_string());
+    ensure!(
+        board.read(|document| entries(document, MAP))??.contains_key(&id),
+        "the board has no such attachment"
+    );
+    save(session, &board, |edit| _ = edit.get_or_insert_map(MAP).remove(edit, &id)).await
+}

@@ -1,0 +1,123 @@
+//! Reading and editing the map called `board` in a group's document.
+
+use clap::Subcommand;
+use serde_json::Value;
+use tessellate_sdk::yrs::types::ToJson;
+use tessellate_sdk::yrs::updates::decoder::Decode;
+use tessellate_sdk::yrs::{Doc, Map, ReadTxn, StateVector, Transact, TransactionMut, Update, WriteTxn};
+use tessellate_sdk::{Board, Error, Event, GroupId, MembershipEvent};
+
+use super::output::{self, Format};
+use super::session::Session;
+
+const MAP: &str = "board";
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Set a key in the board's map, and wait until that is saved
+    Set {
+        group: GroupId,
+        #[arg(allow_hyphen_values = true)]
+        key: String,
+        #[arg(allow_hyphen_values = true)]
+        value: String,
+    },
+    /// Delete a key from the board's map, and wait until that is saved
+    Unset {
+        group: GroupId,
+        #[arg(allow_hyphen_values = true)]
+        key: String,
+    },
+    /// Sync, then print the map
+    Show {
+        group: GroupId,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Print the map as a line of JSON whenever it changes, until interrupted
+    Watch { group: GroupId },
+    /// Print this device's copy of the map as JSON, refused edits included. Works after a removal
+    Export { group: GroupId },
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        match self {
+            Command::Set { group, key, value } => {
+                let board = session.prepare_board(group).await?;
+                save(session, &board, |edit| _ = edit.get_or_insert_map(MAP).insert(edit, key, value)).await
+            }
+            Command::Unset { group, key } => {
+                let board = session.prepare_board(group).await?;
+                save(session, &board, |edit| _ = edit.get_or_insert_map(MAP).remove(edit, &key)).await
+            }
+            Command::Show { group, format } => session.report(group, |board| show(board, format)).await,
+            Command::Watch { group } => watch(session, group).await,
+            Command::Export { group } => export(&session.client.group(group).open_board()?),
+        }
+    }
+}
+
+/// Makes one edit, and waits until it and all earlier ones are saved.
+pub async fn save(
+    session: &Session,
+    board: &Board,
+    change: impl FnOnce(&mut TransactionMut),
+) -> anyhow::Result<()> {
+    if let Some(edit) = board.edit(change)? {
+        session.confirm(board.saved(edit)).await?;
+    }
+    session.confirm(board.group().flush()).await
+}
+
+/// The entries of one of the document's maps.
+pub fn entries(document: &impl ReadTxn, map: &str) -> serde_json::Result<serde_json::Map<String, Value>> {
+    let Some(map) = document.get_map(map) else { return Ok(serde_json::Map::new()) };
+    map.iter(document)
+        .map(|(key, value)| Ok((key.into(), serde_json::to_value(value.to_json(document))?)))
+        .collect()
+}
+
+fn show(board: &Board, format: Format) -> anyhow::Result<()> {
+    let entries = board.read(|document| entries(document, MAP))??;
+    if format.json {
+        return output::line(Value::Object(entries));
+    }
+    entries.iter().try_for_each(|(key, value)| {
+        output::line(format_args!("{}\t{}", output::printable(key), output::cell(value)))
+    })
+}
+
+async fn watch(session: &Session, group: GroupId) -> anyhow::Result<()> {
+    let mut events = session.client.events();
+    let board = session.prepare_board(group).await?;
+    let mut shown = None;
+    loop {
+        let current = Value::Object(board.read(|document| entries(document, MAP))??);
+        if shown.as_ref() != Some(&current) {
+            output::line(shown.insert(current))?;
+        }
+        let next = tokio::select! {
+            event = events.recv() => event.ok(),
+            interrupted = tokio::signal::ctrl_c() => return Ok(interrupted?),
+        };
+        // One line covers all the events that have piled up.
+        for event in next.into_iter().chain(std::iter::from_fn(|| events.try_recv().ok())) {
+            if matches!(event, Event::Membership(MembershipEvent::Removed { group: left, .. }) if left == group)
+            {
+                return Err(Error::NotMember.into());
+            }
+        }
+    }
+}
+
+fn export(board: &Board) -> anyhow::Result<()> {
+    let state = board.read(|document| document.encode_diff_v1(&StateVector::default()))?;
+    let copy = Doc::new();
+    let mut copy = copy.transact_mut();
+    copy.get_or_insert_map(MAP);
+    for update in [state].into_iter().chain(board.refused_edits()?.into_iter().map(|(_, update)| update)) {
+        copy.apply_update(Update::decode_v1(&update)?)?;
+    }
+    output::line(Value::Object(entries(&copy, MAP)?))
+}

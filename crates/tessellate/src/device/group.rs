@@ -1,0 +1,135 @@
+//! Creating groups and changing their members.
+
+use anyhow::bail;
+use clap::{Subcommand, ValueEnum};
+use serde_json::json;
+use tessellate_sdk::{Group, GroupId, Role, Status, UserId};
+
+use super::output::{self, Format};
+use super::session::{Session, print_unless_failed};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a group with this user as its admin, and print its id
+    Create {
+        /// Only members can read it
+        #[arg(long, default_value = "")]
+        title: String,
+    },
+    /// Add users, who need not be online
+    Add {
+        group: GroupId,
+        #[arg(required = true, value_name = "USER")]
+        users: Vec<UserId>,
+        #[arg(long, value_enum, default_value = "editor")]
+        role: RoleName,
+    },
+    /// Remove a user, with all their devices
+    Remove { group: GroupId, user: UserId },
+    /// Change a member's role
+    Role { group: GroupId, user: UserId, role: RoleName },
+    /// Change the title
+    Rename { group: GroupId, title: String },
+    /// Replace this device's keys in the group
+    Rotate { group: GroupId },
+    /// Take this user out of the group
+    Leave { group: GroupId },
+    /// End the group for every member
+    Delete { group: GroupId },
+    /// Sync, then print the epoch, its fingerprint and the members
+    Status {
+        group: GroupId,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Sync, then list this user's groups
+    List(Format),
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+pub enum RoleName {
+    /// Reads the board
+    Viewer,
+    /// Reads and edits the board
+    Editor,
+    /// Also manages the members
+    Admin,
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        match self {
+            Command::Create { title } => {
+                let (group, created) = session.client.create_group(&title)?;
+                print_unless_failed(session.confirm(created).await.map(drop), || output::line(group.id()))
+            }
+            Command::Add { group, users, role } => add(session, group, &users, role.into()).await,
+            Command::Remove { group, user } => session.commit(group, |group| group.remove(user)).await,
+            Command::Role { group, user, role } => {
+                session.commit(group, |group| group.set_role(user, role.into())).await
+            }
+            Command::Rename { group, title } => session.commit(group, |group| group.set_title(&title)).await,
+            Command::Rotate { group } => session.commit(group, Group::rotate).await,
+            Command::Leave { group } => session.commit(group, Group::leave).await,
+            Command::Delete { group } => session.commit(group, Group::delete).await,
+            Command::Status { group, format } => {
+                session.report(group, |board| print_status(board.group(), format)).await
+            }
+            Command::List(format) => {
+                print_unless_failed(session.sync_everything().await, || print_list(session, format))
+            }
+        }
+    }
+}
+
+impl From<RoleName> for Role {
+    fn from(name: RoleName) -> Role {
+        match name {
+            RoleName::Viewer => Role::Viewer,
+            RoleName::Editor => Role::Editor,
+            RoleName::Admin => Role::Admin,
+        }
+    }
+}
+
+async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) -> anyhow::Result<()> {
+    let committed = session.confirm(session.prepare(group).await?.add(users, role)?).await?;
+    for (user, reason) in &committed.left_out {
+        eprintln!("{user} was left out: {}", output::printable(reason));
+    }
+    if !committed.left_out.is_empty() {
+        bail!("{} of {} users were not added", committed.left_out.len(), users.len());
+    }
+    Ok(())
+}
+
+fn print_status(group: &Group, format: Format) -> anyhow::Result<()> {
+    let (info, members) = (group.info()?, group.members()?);
+    let info = info.as_ref().filter(|info| info.status != Status::Joining);
+    let roles = members.iter().map(|member| (member.user.to_string(), json!(output::name(member.role))));
+    let status = json!({
+        "title": info.map(|info| &info.title),
+        "epoch": info.map(|info| info.epoch),
+        "fingerprint": info.map(|info| info.fingerprint),
+        "members": members.iter().map(|member| member.user).collect::<Vec<_>>(),
+        "roles": roles.collect::<serde_json::Map<_, _>>(),
+        "devices": members.iter().map(|member| member.devices.len()).sum::<usize>(),
+    });
+    if format.json {
+        return output::line(status);
+    }
+    for field in ["title", "epoch", "fingerprint", "devices"] {
+        output::line(format_args!("{field}\t{}", output::cell(&status[field])))?;
+    }
+    members
+        .iter()
+        .try_for_each(|member| output::line(format_args!("{}\t{}", output::name(member.role), member.user)))
+}
+
+fn print_list(session: &Session, format: Format) -> anyhow::Result<()> {
+    let groups = session.client.groups()?.into_iter();
+    let rows = groups
+        .filter(|info| matches!(info.status, Status::Creating | Status::Member))
+        .map(|info| json!({ "group": info.group, "role": info.role.map(output::name), "title": info.title }));
+    format.table(&["group", "role", "title"], rows)
+}

@@ -1,0 +1,70 @@
+//! Invite links.
+
+use std::time::Duration;
+
+use clap::Subcommand;
+use serde_json::json;
+use tessellate_sdk::{DeviceId, GroupId, InviteLink};
+
+use super::account::read_secret;
+use super::group::RoleName;
+use super::output::{self, Format};
+use super::session::{Session, parse_seconds, print_unless_failed};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Print a secret link that lets its holders join the group
+    Create {
+        group: GroupId,
+        #[arg(long, value_enum, default_value = "editor")]
+        role: RoleName,
+        /// How long the link works. The default is a week
+        #[arg(long, value_name = "SECONDS", default_value = "604800", value_parser = parse_seconds)]
+        valid_for: Duration,
+    },
+    /// List a group's links
+    List {
+        group: GroupId,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Stop a link working. Those who have used it stay
+    Revoke {
+        group: GroupId,
+        /// The link's id, from `invite list`
+        invite: DeviceId,
+    },
+    /// Join a group by its link, and print the group's id
+    Join {
+        /// [default: read from standard input]
+        link: Option<String>,
+    },
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        match self {
+            Command::Create { group, role, valid_for } => {
+                let (link, created) = session.prepare(group).await?.create_invite(role.into(), valid_for)?;
+                print_unless_failed(session.confirm(created).await.map(drop), || output::line(link))
+            }
+            Command::List { group, format } => {
+                let row = |info: tessellate_sdk::InviteInfo| json!({ "invite": info.invite, "role": output::name(info.role), "expires": info.expires_unix_s });
+                let columns = ["invite", "role", "expires"];
+                session
+                    .report(group, |board| {
+                        format.table(&columns, board.group().invites()?.into_iter().map(row))
+                    })
+                    .await
+            }
+            Command::Revoke { group, invite } => {
+                session.commit(group, |group| group.revoke_invite(invite)).await
+            }
+            Command::Join { link } => {
+                let link: InviteLink = read_secret(link, "invite link")?;
+                let joined = session.confirm(session.client.join(&link)?).await;
+                print_unless_failed(joined.map(drop), || output::line(link.group))
+            }
+        }
+    }
+}

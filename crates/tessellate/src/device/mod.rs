@@ -1,0 +1,79 @@
+//! Commands that act as one device of a user.
+
+mod account;
+mod attachment;
+mod board;
+mod group;
+mod invite;
+mod output;
+mod session;
+
+use std::path::PathBuf;
+
+use clap::{Args, Subcommand};
+pub use session::NotConfirmed;
+use session::{Session, SessionArguments};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a user with one device, and print the user's id
+    Init(WithSession<account::Init>),
+    /// Make a new device for a user who has lost them all
+    Recover(WithSession<account::Recover>),
+    /// Print the user's id
+    Whoami(SessionArguments),
+    /// Join groups, and send every edit and change that is waiting
+    Sync(SessionArguments),
+    /// Link, list and revoke the user's devices
+    Device(Family<account::DeviceCommand>),
+    /// Create groups and change their members
+    Group(Family<group::Command>),
+    /// Make and use invite links
+    Invite(Family<invite::Command>),
+    /// Read and edit a group's board
+    Board(Family<board::Command>),
+    /// Store and fetch a board's files
+    Attachment(Family<attachment::Command>),
+}
+
+#[derive(Args)]
+pub struct WithSession<T: Args> {
+    #[command(flatten)]
+    command: T,
+    #[command(flatten)]
+    session: SessionArguments,
+}
+
+#[derive(Args)]
+pub struct Family<T: Subcommand> {
+    #[command(subcommand)]
+    command: T,
+    #[command(flatten)]
+    session: SessionArguments,
+}
+
+impl Command {
+    pub async fn run(self, home: PathBuf) -> anyhow::Result<()> {
+        match self {
+            Command::Init(init) => init.command.run(&home, init.session).await,
+            Command::Recover(recover) => recover.command.run(&home, recover.session).await,
+            Command::Whoami(session) => {
+                Session::resume(&home, session, async |session| output::line(session.client.user())).await
+            }
+            Command::Sync(session) => Session::resume(&home, session, Session::sync_everything).await,
+            Command::Device(Family { command, session }) => command.run(&home, session).await,
+            Command::Group(Family { command, session }) => {
+                Session::resume(&home, session, async |session| command.run(session).await).await
+            }
+            Command::Invite(Family { command, session }) => {
+                Session::resume(&home, session, async |session| command.run(session).await).await
+            }
+            Command::Board(Family { command, session }) => {
+                Session::resume(&home, session, async |session| command.run(session).await).await
+            }
+            Command::Attachment(Family { command, session }) => {
+                Session::resume(&home, session, async |session| command.run(session).await).await
+            }
+        }
+    }
+}

@@ -1,0 +1,56 @@
+//! Results, on standard output.
+
+use std::fmt::Display;
+use std::io::Write;
+
+use serde_json::Value;
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct Format {
+    /// Print JSON
+    #[arg(long)]
+    pub json: bool,
+}
+
+impl Format {
+    /// Prints an array of objects, or else one line of tab-separated `columns` for each.
+    pub fn table(self, columns: &[&str], rows: impl IntoIterator<Item = Value>) -> anyhow::Result<()> {
+        let mut rows = rows.into_iter();
+        if self.json {
+            return line(Value::from_iter(rows));
+        }
+        rows.try_for_each(|row| {
+            line(columns.iter().map(|column| cell(&row[column])).collect::<Vec<_>>().join("\t"))
+        })
+    }
+}
+
+/// Unlike `println!`, it survives a closed pipe.
+pub fn line(text: impl Display) -> anyhow::Result<()> {
+    Ok(writeln!(std::io::stdout(), "{text}")?)
+}
+
+pub fn cell(value: &Value) -> String {
+    match value {
+        Value::String(text) => printable(text),
+        other => printable(&other.to_string()),
+    }
+}
+
+/// Other users' text must not drive the terminal.
+pub fn printable(text: &str) -> String {
+    let mut printable = String::with_capacity(text.len());
+    for character in text.chars() {
+        if character.is_control() {
+            printable.extend(character.escape_default());
+        } else {
+            printable.push(character);
+        }
+    }
+    printable
+}
+
+/// The name of a role or a status.
+pub fn name(variant: impl std::fmt::Debug) -> String {
+    format!("{variant:?}").to_lowercase()
+}

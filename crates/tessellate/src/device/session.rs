@@ -1,0 +1,272 @@
+//! One run of a device: its home folder, its client and its deadline.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use futures_util::future::try_join_all;
+use tessellate_sdk::{Board, Client, Connectivity, Enrolment, Error, Event, FederationFile, Group, GroupId};
+use tessellate_sdk::{Options, Pending, RelayId, SqliteStorage, Status, Store};
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::{Refusal, RelaySet};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+const FEDERATION_FILE: &str = "federation.toml";
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(clap::Args)]
+pub struct SessionArguments {
+    /// How long to wait for the relays before exiting with 3
+    #[arg(long, global = true, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
+    timeout: Duration,
+    /// The relay to try first [default: the one that answers first]
+    #[arg(long, global = true, value_name = "NAME")]
+    relay: Option<String>,
+}
+
+/// The deadline passed. Whatever was asked for stays on the device and goes out later.
+#[derive(Debug, thiserror::Error)]
+#[error("not confirmed yet: {0}")]
+pub struct NotConfirmed(String);
+
+pub struct Session {
+    pub client: Client,
+    deadline: Instant,
+    refusals: watch::Receiver<Refusals>,
+}
+
+#[derive(Default)]
+struct Refusals {
+    /// Relays that will not have this device at all. One alone may be lying.
+    closed_doors: RelaySet,
+    latest: Option<Refusal>,
+}
+
+impl Session {
+    /// Runs `work` as the device in `home`.
+    pub async fn resume(
+        home: &Path,
+        arguments: SessionArguments,
+        work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let deadline = Instant::now() + arguments.timeout;
+        let path = home.join(FEDERATION_FILE);
+        if !path.exists() {
+            bail!("{} holds no device; run `tessellate init` first", home.display());
+        }
+        let (options, refusals) = options(FederationFile::load(&path)?, &arguments)?;
+        let client = Client::open(open_storage(home, deadline).await?, options)?;
+        Session { client, deadline, refusals }.run(work).await
+    }
+
+    /// Sets up a device in `home`, and runs `work` as that device.
+    pub async fn enrol(
+        home: &Path,
+        arguments: SessionArguments,
+        federation: FederationFile,
+        enrolment: Enrolment,
+        work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let deadline = Instant::now() + arguments.timeout;
+        let text = federation.to_toml();
+        let (options, refusals) = options(federation, &arguments)?;
+        let storage = open_storage(home, deadline).await?;
+        if !storage.scan(&[])?.is_empty() {
+            bail!("{} already holds a device", home.display());
+        }
+        let path = home.join(FEDERATION_FILE);
+        let written = std::fs::write(&path, text).and_then(|()| std::fs::File::open(&path)?.sync_all());
+        written.with_context(|| format!("cannot write {}", path.display()))?;
+        Session { client: Client::create(storage, options, enrolment)?, deadline, refusals }.run(work).await
+    }
+
+    /// Fails with [`NotConfirmed`] at the deadline.
+    pub async fn confirm<T>(&self, wait: impl Future<Output = Result<T, Error>>) -> anyhow::Result<T> {
+        match self.wait_until(self.deadline, wait).await? {
+            Some(value) => Ok(value),
+            None => Err(NotConfirmed(self.reason_for_delay()?).into()),
+        }
+    }
+
+    /// Joins the group if invited, sends what is waiting and commits waiting intents. It gives up on that
+    /// halfway to the deadline, so that the caller's own request still has a chance.
+    pub async fn prepare(&self, group: GroupId) -> anyhow::Result<Group> {
+        let group = self.client.group(group);
+        self.wait_until(self.halfway(), sync_and_flush(&group)).await?;
+        Ok(group)
+    }
+
+    /// Like [`Session::prepare`], and reads the board, so that an edit replaces what others wrote before it.
+    pub async fn prepare_board(&self, group: GroupId) -> anyhow::Result<Board> {
+        let board = self.client.group(group).open_board()?;
+        let caught_up = async {
+            tokio::select! {
+                biased;
+                synced = board.sync() => synced,
+                read = self.read_without_majority(&board) => read,
+            }
+        };
+        self.wait_until(self.halfway(), caught_up).await?;
+        Ok(board)
+    }
+
+    /// Prepares the group, asks for a change and waits until it commits.
+    pub async fn commit(
+        &self,
+        group: GroupId,
+        change: impl FnOnce(&Group) -> Result<Pending, Error>,
+    ) -> anyhow::Result<()> {
+        self.confirm(change(&self.prepare(group).await?)?).await.map(drop)
+    }
+
+    /// Syncs the board, then calls `print` with whatever the device has, even if the deadline has passed.
+    pub async fn report(
+        &self,
+        group: GroupId,
+        print: impl FnOnce(&Board) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let board = self.client.group(group).open_board()?;
+        let synced = self
+            .confirm(async {
+                board.sync().await?;
+                board.group().flush().await
+            })
+            .await;
+        print_unless_failed(synced, || print(&board))
+    }
+
+    /// [`Session::prepare`] for every group.
+    pub async fn prepare_everything(&self) -> anyhow::Result<()> {
+        self.wait_until(self.halfway(), sync_and_flush_all(&self.client)).await.map(drop)
+    }
+
+    pub async fn sync_everything(&self) -> anyhow::Result<()> {
+        self.confirm(sync_and_flush_all(&self.client)).await
+    }
+
+    async fn run(self, work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let result = work(&self).await;
+        // "Kept on the device" is only true once this has succeeded.
+        self.client.close().await?;
+        result
+    }
+
+    /// `None` at the deadline.
+    async fn wait_until<T>(
+        &self,
+        deadline: Instant,
+        wait: impl Future<Output = Result<T, Error>>,
+    ) -> anyhow::Result<Option<T>> {
+        let mut refusals = self.refusals.clone();
+        tokio::select! {
+            biased;
+            ended = timeout_at(deadline, wait) => Ok(ended.ok().transpose()?),
+            Ok(refusals) = refusals.wait_for(|refusals| refusals.closed_doors.len() >= MAJORITY) => {
+                bail!("the relays refuse this device: {}", refusals.latest.as_ref().expect("set together"))
+            }
+        }
+    }
+
+    /// Without a majority no sync can end, and the device's own relay has all that can be had.
+    async fn read_without_majority(&self, board: &Board) -> Result<(), Error> {
+        while !(matches!(self.client.connectivity()?, Connectivity::CutOff { .. })
+            && board.status()?.is_synced)
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    fn halfway(&self) -> Instant {
+        let now = Instant::now();
+        now + self.deadline.saturating_duration_since(now) / 2
+    }
+
+    fn reason_for_delay(&self) -> Result<String, Error> {
+        Ok(match (&self.refusals.borrow().latest, self.client.connectivity()?) {
+            (Some(refusal), _) => refusal.to_string(),
+            (None, Connectivity::Offline) => "no relay can be reached".into(),
+            (None, Connectivity::CutOff { reachable, .. }) => {
+                format!("only {} of the five relays can be reached", reachable.len())
+            }
+            (None, Connectivity::Online { .. }) => "the relays did not finish in time".into(),
+        })
+    }
+}
+
+/// What the device has is worth printing after [`NotConfirmed`], but not after a failure.
+pub fn print_unless_failed(
+    synced: anyhow::Result<()>,
+    print: impl FnOnce() -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    if synced.as_ref().err().is_none_or(|error| error.is::<NotConfirmed>()) {
+        print()?;
+    }
+    synced
+}
+
+async fn sync_and_flush(group: &Group) -> Result<(), Error> {
+    group.sync().await?;
+    group.flush().await
+}
+
+async fn sync_and_flush_all(client: &Client) -> Result<(), Error> {
+    client.sync().await?;
+    let is_live = |status| matches!(status, Status::Creating | Status::Joining | Status::Member);
+    let groups = client.groups()?.into_iter().filter(|info| is_live(info.status));
+    let syncs = groups.map(async |info| match sync_and_flush(&client.group(info.group)).await {
+        Err(Error::NotMember) => Ok(()),
+        synced => synced,
+    });
+    try_join_all(syncs).await.map(drop)
+}
+
+/// Commands on one home take turns.
+async fn open_storage(home: &Path, deadline: Instant) -> Result<SqliteStorage, Error> {
+    loop {
+        match SqliteStorage::open(home) {
+            Err(Error::InUse(_)) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            opened => return opened,
+        }
+    }
+}
+
+fn options(
+    file: FederationFile,
+    arguments: &SessionArguments,
+) -> anyhow::Result<(Options, watch::Receiver<Refusals>)> {
+    let mut options = Options::from(file);
+    options.config.watch_closed_boards = false;
+    if let Some(wanted) = &arguments.relay {
+        let names = options.config.federation.relays.each_ref().map(|operator| operator.name.as_str());
+        let relay = RelayId::ALL.into_iter().find(|relay| names[relay.index()] == wanted);
+        let relay =
+            relay.with_context(|| format!("no relay is called {wanted}; try {}", names.join(", ")))?;
+        options.config.preferred_relay = Some(relay);
+    }
+    let (sender, refusals) = watch::channel(Refusals::default());
+    Ok((options.on_event(move |event| note_refusal(&sender, event)), refusals))
+}
+
+fn note_refusal(refusals: &watch::Sender<Refusals>, event: &Event) {
+    let (Event::Dismissed { refusal, .. } | Event::Throttled { refusal, .. }) = event else { return };
+    refusals.send_modify(|refusals| {
+        let is_lasting =
+            matches!(refusal, Refusal::Version { .. } | Refusal::BadCredential | Refusal::NotAdmitted);
+        if let (Event::Dismissed { node, .. }, true) = (event, is_lasting) {
+            refusals.closed_doors.insert(node.relay);
+        }
+        if matches!(refusal, Refusal::Quota(_) | Refusal::DiskFull)
+            && refusals.latest.as_ref() != Some(refusal)
+        {
+            eprintln!("waiting: {}", super::output::printable(&refusal.to_string()));
+        }
+        refusals.latest = Some(refusal.clone());
+    });
+}
+
+pub fn parse_seconds(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().filter(|seconds| (0.0..=f64::from(u32::MAX)).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or("expected a number of seconds")
+}
