@@ -20,7 +20,9 @@ pub struct Audiences {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Seat {
     Live,
-    Hint { is_told: bool },
+    Hint {
+        is_told: bool,
+    },
     /// Not a member, so it gets no records.
     Waiting,
 }
@@ -53,6 +55,11 @@ impl Seat {
 impl Audiences {
     pub fn listeners(&self, topic: &Topic) -> &[(Caller, Seat)] {
         self.by_topic.get(topic).map_or(&[], |audience| &audience.listeners)
+    }
+
+    /// Whether the session has subscribed to anything here and has not ended.
+    pub fn is_known(&self, session: u64) -> bool {
+        self.by_session.contains_key(&session)
     }
 
     /// Replaces the session's seat, if it had one.
@@ -122,7 +129,13 @@ impl Audiences {
                 }
             }
         }
-        audience.fan_out(&mut self.links, topic, Pace::Soon, author, &ToDevice::Run { topic, run: run.clone() });
+        audience.fan_out(
+            &mut self.links,
+            topic,
+            Pace::Soon,
+            author,
+            &ToDevice::Run { topic, run: run.clone() },
+        );
     }
 
     /// Sends a message once to each gateway that has live listeners.
@@ -146,7 +159,9 @@ impl Audiences {
 
     fn vacate(&mut self, topic: Topic, session: u64) {
         let Some(audience) = self.by_topic.get_mut(&topic) else { return };
-        let Some(index) = audience.listeners.iter().position(|(caller, _)| caller.session == session) else { return };
+        let Some(index) = audience.listeners.iter().position(|(caller, _)| caller.session == session) else {
+            return;
+        };
         if audience.listeners.swap_remove(index).1 == Seat::Live {
             let link = LinkNumber::of(session);
             audience.live_links.retain_mut(|(known, count)| {
@@ -162,7 +177,14 @@ impl Audiences {
 }
 
 impl Audience {
-    fn fan_out(&self, links: &mut Downlinks, topic: Topic, pace: Pace, author: Option<u64>, message: &ToDevice) {
+    fn fan_out(
+        &self,
+        links: &mut Downlinks,
+        topic: Topic,
+        pace: Pace,
+        author: Option<u64>,
+        message: &ToDevice,
+    ) {
         if self.live_links.is_empty() {
             return;
         }
