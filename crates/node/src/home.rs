@@ -11,6 +11,7 @@ use tessellate_wire::{Charter, NodeId, RelaySigner};
 use crate::NodeFile;
 use crate::cluster::node_name;
 use crate::files::{self, KeyFile};
+use crate::trunk::TrunkConfig;
 
 #[derive(Clone)]
 pub struct Home {
@@ -49,6 +50,17 @@ impl Home {
 
     pub fn name(&self) -> String {
         node_name(&self.charter.federation, self.id)
+    }
+
+    pub fn trunk_config(&self) -> TrunkConfig {
+        TrunkConfig {
+            id: self.id,
+            secret: self.signer.secret.clone(),
+            charter: self.charter.clone(),
+            listen: self.config.listen.trunks,
+            routes: self.config.routes.clone(),
+            max_packet_bytes: self.config.tuning.max_packet_bytes,
+        }
     }
 
     /// Verifies what is new in `offered` and stores it, so that a restart never goes back to an older map.

@@ -15,7 +15,7 @@ use tracing_subscriber::EnvFilter;
 use crate::config::LogFormat;
 use crate::driver::{Driver, Exit, MAILBOX, Parts, TRUNKS};
 use crate::mailbox::{Input, Mailbox};
-use crate::trunk::{TrunkConfig, Trunks};
+use crate::trunk::Trunks;
 use crate::watcher::Watcher;
 use crate::{Home, boot, files, jobs, services};
 
@@ -39,7 +39,8 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
         }
         Err(failure) => stop_for(&failure),
     })?;
-    let trunks = bind_trunks(&home, &poll)?;
+    let trunks = Trunks::bind(home.trunk_config(), poll.registry(), TRUNKS)
+        .with_context(|| format!("cannot listen on UDP {}", home.config.listen.trunks))?;
     let services = services::start(&home, watcher.browser_tls(), &mailbox)?;
     let jobs = jobs::start(home.config.tuning.worker_threads.get(), &mailbox)?;
     watcher.start(mailbox)?;
@@ -56,19 +57,6 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     }
     tracing::info!(name, "stopped");
     files::remove(&pid_file)
-}
-
-fn bind_trunks(home: &Home, poll: &Poll) -> anyhow::Result<Trunks> {
-    let listen = home.config.listen.trunks;
-    let config = TrunkConfig {
-        id: home.id,
-        secret: home.signer.secret.clone(),
-        charter: home.charter.clone(),
-        listen,
-        routes: home.config.routes.clone(),
-        max_packet_bytes: home.config.tuning.max_packet_bytes,
-    };
-    Trunks::bind(config, poll.registry(), TRUNKS).with_context(|| format!("cannot listen on UDP {listen}"))
 }
 
 /// Runs on the store's threads. Nothing that was not synced has been acknowledged.

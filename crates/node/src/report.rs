@@ -50,6 +50,8 @@ pub struct TrunkReport {
     pub sent_bytes: u64,
     pub sent_packets: u64,
     pub lost_packets: u64,
+    /// Turns' worth of live frames that parity could not mend.
+    pub resent_parcels: u64,
     /// Frames dropped because their lane's queue was full.
     pub dropped_frames: u64,
 }

@@ -13,6 +13,7 @@ use tessellate_wire::charter::Edition;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, NodeId, PublicKey, decode, encode};
 
+use super::live::Live;
 use super::socket::Socket;
 use super::streams::{Channel, MAX_STREAMS, Reader, Writer};
 use crate::report::TrunkReport;
@@ -42,6 +43,7 @@ pub struct Link {
     peer: Option<NodeId>,
     writer: Writer,
     reader: Reader,
+    live: Live,
     dropped_frames: u64,
     deadline: Option<Instant>,
     has_input: bool,
@@ -57,6 +59,7 @@ impl Link {
             peer: None,
             writer: Writer::default(),
             reader: Reader::default(),
+            live: Live::default(),
             dropped_frames: 0,
             deadline: None,
             has_input: true,
@@ -89,7 +92,10 @@ impl Link {
     }
 
     pub fn send(&mut self, now: Instant, lane: Lane, frame: Bytes) {
-        self.push(now, Channel::Lane(lane), frame);
+        self.has_output = true;
+        if lane != Lane::Live || !self.live.push(&frame) {
+            self.push(now, Channel::Lane(lane), frame);
+        }
     }
 
     /// The peer logs a reason that is not empty.
@@ -128,7 +134,7 @@ impl Link {
             }
         }
         while let Some(event) = self.connection.poll() {
-            if let Err(reason) = self.handle_quic_event(event, deliver) {
+            if let Err(reason) = self.handle_quic_event(now, event, deliver) {
                 self.close(now, reason);
             }
         }
@@ -138,11 +144,13 @@ impl Link {
         if !std::mem::take(&mut self.has_output) {
             return;
         }
+        self.dropped_frames += self.live.flush(now, &mut self.connection, &mut self.writer);
         if let Err(reason) = self.writer.flush(&mut self.connection) {
             self.close(now, reason);
         }
         socket.send_all(now, &mut self.connection);
-        self.deadline = self.connection.poll_timeout();
+        self.deadline =
+            self.connection.poll_timeout().into_iter().chain(self.live.deadline(&self.connection)).min();
     }
 
     pub fn report(&self, node: NodeId, name: String) -> TrunkReport {
@@ -156,6 +164,7 @@ impl Link {
             sent_bytes: stats.udp_tx.bytes,
             sent_packets: stats.path.sent_packets,
             lost_packets: stats.path.lost_packets,
+            resent_parcels: self.live.resent_parcels,
             dropped_frames: self.dropped_frames,
         }
     }
@@ -173,6 +182,7 @@ impl Link {
 
     fn handle_quic_event(
         &mut self,
+        now: Instant,
         event: Event,
         deliver: &mut impl FnMut(Heard<'_>),
     ) -> Result<(), &'static str> {
@@ -186,6 +196,14 @@ impl Link {
             }
             Event::Stream(StreamEvent::Readable { id }) => self.read(id, deliver)?,
             Event::Stream(StreamEvent::Finished { id }) => self.writer.handle_acknowledged(id),
+            Event::DatagramReceived => {
+                while let Some(datagram) = self.connection.datagrams().recv() {
+                    // One that overtook the greeting is mended like a lost one.
+                    let Some(peer) = self.peer else { continue };
+                    self.live
+                        .receive(now, &datagram, |frame| deliver(Heard::Frame(peer, Lane::Live, frame)))?;
+                }
+            }
             _ => {}
         }
         Ok(())

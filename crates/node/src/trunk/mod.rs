@@ -6,6 +6,8 @@
 mod congestion;
 mod dial;
 mod link;
+mod live;
+mod parity;
 mod settings;
 mod socket;
 mod streams;

@@ -14,6 +14,7 @@ use tessellate_wire::{Hash, RelayId};
 
 use super::TrunkConfig;
 use super::congestion::QueueDelayFactory;
+use super::live::DATAGRAM_BUFFER_BYTES;
 
 const IDLE_TIMEOUT_MS: u32 = 3_000;
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
@@ -65,6 +66,7 @@ fn transport(config: &TrunkConfig) -> Arc<TransportConfig> {
     discovery.upper_bound(config.max_packet_bytes.max(MIN_PACKET_BYTES));
     let mut acks = AckFrequencyConfig::default();
     acks.ack_eliciting_threshold(16u32.into()).max_ack_delay(Some(Duration::from_millis(10)));
+    acks.reordering_threshold(0u32.into());
     let mut transport = TransportConfig::default();
     transport
         .max_idle_timeout(Some(quinn_proto::VarInt::from(IDLE_TIMEOUT_MS).into()))
@@ -77,6 +79,10 @@ fn transport(config: &TrunkConfig) -> Arc<TransportConfig> {
         .receive_window(CONNECTION_WINDOW_BYTES.into())
         .send_window(CONNECTION_WINDOW_BYTES.into())
         .send_fairness(false)
+        .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)
+        .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
+        // Only time declares a packet lost. Jitter reorders packets, and that would pass for heavy loss.
+        .packet_threshold(u32::MAX)
         .mtu_discovery_config(Some(discovery))
         .ack_frequency_config(Some(acks))
         .congestion_controller_factory(Arc::new(QueueDelayFactory));

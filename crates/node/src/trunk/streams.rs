@@ -83,6 +83,11 @@ impl Writer {
         has_room
     }
 
+    /// Queued or unacknowledged.
+    pub fn held_bytes(&self, channel: Channel) -> usize {
+        self.queues[channel.index()].bytes
+    }
+
     pub fn handle_acknowledged(&mut self, stream: StreamId) {
         if let Some((channel, bytes)) = self.unacknowledged.remove(&stream) {
             self.queues[channel.index()].bytes -= bytes;

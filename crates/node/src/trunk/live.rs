@@ -1,0 +1,99 @@
+//! Chooses, turn by turn, how a link's live frames travel.
+//!
+//! A stream is cheapest, and is used where a loss is rare or quickly mended. Otherwise frames go as
+//! datagrams with parity. Datagrams outrank every stream, so a congested link goes back to streams,
+//! where consensus comes first.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quinn_proto::Connection;
+use tessellate_wire::peer::Lane;
+use tessellate_wire::{decode, encode};
+
+use super::parity::{Datagram, LossMeter, MAX_PARCEL_BYTES, Receiver, Sender};
+use super::streams::{Channel, Writer, length_prefix, split_frames};
+
+pub const DATAGRAM_BUFFER_BYTES: usize = 32 << 20;
+/// Below this round trip, sending again is as quick as parity.
+const SHORT_ROUND_TRIP: Duration = Duration::from_millis(8);
+const CHANNEL: Channel = Channel::Lane(Lane::Live);
+
+#[derive(Default)]
+pub struct Live {
+    /// This turn's frames, if they go as datagrams.
+    parcel: Vec<u8>,
+    uses_parity: bool,
+    loss: LossMeter,
+    sender: Sender,
+    receiver: Receiver,
+    pub resent_parcels: u64,
+}
+
+impl Live {
+    /// Whether it took the frame. If not, the frame belongs on a stream.
+    #[must_use]
+    pub fn push(&mut self, frame: &[u8]) -> bool {
+        let length = length_prefix(frame);
+        let fits = self.uses_parity && self.parcel.len() + length.len() + frame.len() <= MAX_PARCEL_BYTES;
+        if fits {
+            self.parcel.extend_from_slice(&length);
+            self.parcel.extend_from_slice(frame);
+        }
+        fits
+    }
+
+    pub fn receive(
+        &mut self,
+        now: Instant,
+        datagram: &[u8],
+        mut deliver: impl FnMut(&[u8]),
+    ) -> Result<(), &'static str> {
+        let mut outcome = Ok(0);
+        let datagram = decode(datagram).map_err(|_| "malformed datagram")?;
+        let mut deliver = |parcel: &[u8]| outcome = outcome.and(split_frames(parcel, &mut deliver));
+        if let Some(have) = self.receiver.receive(now, datagram, &mut deliver)? {
+            self.sender.handle_have(have);
+        }
+        outcome.map(drop)
+    }
+
+    /// Hands the connection its datagrams, and the writer what has to be sent again.
+    /// Returns how many frames found no room.
+    pub fn flush(&mut self, now: Instant, connection: &mut Connection, writer: &mut Writer) -> u64 {
+        let Some(datagram_bytes) = connection.datagrams().max_size().filter(|bytes| *bytes >= 1_000) else {
+            return 0;
+        };
+        let path = connection.stats().path;
+        self.loss.update(path.sent_packets, path.lost_packets);
+        let backlog = DATAGRAM_BUFFER_BYTES - connection.datagrams().send_buffer_space();
+        let is_congested = backlog as u64 > path.cwnd / 4 || writer.held_bytes(CHANNEL) as u64 > path.cwnd;
+        self.uses_parity =
+            connection.min_rtt() > SHORT_ROUND_TRIP && !self.loss.is_negligible() && !is_congested;
+
+        let mut datagrams = Vec::new();
+        self.sender.close_due_block(now, self.loss.rate(), &mut datagrams);
+        if !self.parcel.is_empty() {
+            let parcel = std::mem::take(&mut self.parcel).into();
+            self.sender.send(now, parcel, datagram_bytes, self.loss.rate(), &mut datagrams);
+        }
+        datagrams
+            .extend(self.receiver.due_report(now).map(|have| Bytes::from(encode(&Datagram::Have(have)))));
+        for datagram in datagrams {
+            // One that no longer fits the path, or the buffer, is mended like any other loss.
+            let _ = connection.datagrams().send(datagram, false);
+        }
+
+        let mut dropped = 0;
+        while let Some(parcel) = self.sender.pop_overdue(now, connection.rtt()) {
+            self.resent_parcels += 1;
+            let resend = |frame: &[u8]| dropped += u64::from(!writer.push(CHANNEL, parcel.slice_ref(frame)));
+            split_frames(&parcel, resend).expect("the parcel was made here");
+        }
+        dropped
+    }
+
+    pub fn deadline(&self, connection: &Connection) -> Option<Instant> {
+        self.sender.deadline(connection.rtt()).into_iter().chain(self.receiver.deadline()).min()
+    }
+}
