@@ -38,3 +38,8 @@ pub use tessellate_device::{
 pub use tessellate_trust::FederationFile;
 pub use tessellate_wire::{BlobId, DeviceId, Federation, GroupId, NodeId, RelayId, UserId};
 pub use yrs;
+
+/// Compiles the manual's examples with the tests.
+#[cfg(doctest)]
+#[doc = include_str!("../../../docs/sdk.md")]
+struct Manual;

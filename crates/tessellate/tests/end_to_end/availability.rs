@@ -1,0 +1,169 @@
+//! Work goes on, or waits and says so, while relays are away.
+
+use std::time::Duration;
+
+use rustix::process::Signal;
+use serde_json::json;
+use tessellate_sdk::{Client, Connectivity, EditState, RelayId};
+
+use crate::harness::{Relays, contents, eventually, set, soon, team};
+
+fn node_of(relays: &Relays, client: &Client) -> usize {
+    let Ok(Connectivity::Online { node: id, .. }) = client.connectivity() else { panic!("not online") };
+    relays.cluster.nodes.iter().position(|node| node.id == id).unwrap()
+}
+
+#[test]
+fn any_three_relays_commit() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    for first in 0..5 {
+        let away = [first, (first + 1) % 5];
+        relays.kill(away);
+        alice.ok(&["group", "rotate", &group]);
+        bob.set(&group, &first.to_string(), "set");
+        assert_eq!(alice.status(&group), bob.status(&group));
+        relays.restart(away);
+    }
+    assert_eq!(alice.board(&group).as_object().unwrap().len(), 5);
+}
+
+#[test]
+fn without_a_majority_edits_are_saved_and_changes_wait() {
+    let mut relays = Relays::start();
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| relays.user(name));
+    let group = alice.group_with(&[&bob]);
+    let status = bob.status(&group);
+
+    relays.kill(0..3);
+    alice.unconfirmed(&["group", "add", &group, &carol.user]);
+    alice.set(&group, "a", "first");
+    bob.set(&group, "a", "second");
+    eventually(|| alice.unconfirmed(&["board", "show", &group, "--json"]) == r#"{"a":"second"}"#);
+    assert_eq!(bob.unconfirmed(&["group", "status", &group, "--json"]), status.to_string());
+
+    // One relay is not enough to call anything saved.
+    relays.kill([3]);
+    alice.unconfirmed(&["board", "set", &group, "b", "waiting"]);
+
+    relays.restart(0..4);
+    alice.assert_members(&group, &[&alice, &bob, &carol]);
+    assert_eq!(carol.board(&group), json!({ "a": "second", "b": "waiting" }));
+}
+
+#[test]
+fn another_member_commits_a_change_whose_author_has_gone() {
+    let mut relays = Relays::start();
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| relays.user(name));
+    let group = alice.group_with(&[&bob, &carol]);
+    relays.kill(0..3);
+    alice.unconfirmed(&["group", "remove", &group, &carol.user]);
+    alice.set(&group, "sent", "after the request");
+    relays.restart(0..3);
+    eventually(|| bob.status(&group)["members"].as_array().unwrap().len() == 2);
+    bob.assert_members(&group, &[&alice, &bob]);
+}
+
+async fn editors_outlast(nodes_per_relay: usize, fault: impl Fn(&mut Relays, usize)) {
+    let mut relays = Relays::start_with(nodes_per_relay, |_| {});
+    let [(alice, alices), (_, bobs), (_, carols)] = team([0, 0, 2].map(|relay| relays.options(relay))).await;
+    for key in 0..200 {
+        set(&alices, format!("alice {key}"), "set");
+        set(&carols, format!("carol {key}"), "set");
+        if key == 50 {
+            let node = node_of(&relays, &alice);
+            fault(&mut relays, node);
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    for board in [&alices, &bobs, &carols] {
+        soon(board.group().flush()).await.unwrap();
+        eventually(|| contents(board).len() == 400);
+    }
+    soon(alices.group().rotate().unwrap()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn editors_outlast_their_relay_being_killed() {
+    editors_outlast(1, |relays, node| relays.kill([node])).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn editors_outlast_their_relay_going_silent_with_the_socket_open() {
+    editors_outlast(1, |relays, node| relays.signal(node, Signal::STOP)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn editors_outlast_their_relay_shutting_down() {
+    editors_outlast(1, |relays, node| relays.signal(node, Signal::TERM)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn editors_outlast_their_gateway_among_several_nodes() {
+    editors_outlast(2, |relays, node| relays.kill([node])).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn editors_outlast_the_other_node_of_their_relay() {
+    editors_outlast(2, |relays, node| relays.kill([node ^ 1])).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_is_called_saved_while_four_relays_are_silent() {
+    let relays = Relays::start();
+    let [(alice, alices), (_, bobs)] = team([relays.options(0), relays.options(0)]).await;
+    (1..5).for_each(|node| relays.signal(node, Signal::STOP));
+    let edit = set(&alices, "a", "1");
+    eventually(|| matches!(alice.connectivity(), Ok(Connectivity::CutOff { .. })));
+    assert_eq!(alices.edit_state(edit), Ok(EditState::Local));
+
+    relays.signal(4, Signal::CONT);
+    soon(alices.saved(edit)).await.unwrap();
+    eventually(|| contents(&bobs).len() == 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_reader_that_keeps_changing_relay_gets_exactly_the_saved_edits() {
+    let relays = Relays::start();
+    let mut options = [0, 1, 2, 3, 4, 0].map(|relay| relays.options(relay));
+    options[5].config.page_bytes = 300;
+    let [writers @ .., (reader, readers)] = team(options).await;
+    let mut expected = std::collections::BTreeMap::new();
+    for round in 0..300 {
+        for (writer, (_, board)) in writers.iter().enumerate() {
+            set(board, format!("{writer} {round}"), "set");
+            expected.insert(format!("{writer} {round}"), "set".to_owned());
+        }
+        if round % 10 == 0 {
+            reader.prefer_relay(Some(RelayId::ALL[round / 10 % 5])).unwrap();
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    for (_, board) in &writers {
+        soon(board.group().flush()).await.unwrap();
+    }
+    soon(readers.sync()).await.unwrap();
+    assert_eq!(contents(&readers), expected);
+}
+
+#[test]
+fn full_disks_refuse_edits_clearly_and_still_serve_reads() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    alice.set(&group, "a", "1");
+    assert_eq!(bob.board(&group), json!({ "a": "1" }));
+    (0..5).for_each(|node| relays.set_disk_full(node, true));
+    eventually(|| {
+        let outcome = alice.run(&["board", "set", &group, "b", "2", "--timeout", "3"]);
+        assert_eq!(outcome.code, Some(3), "{outcome:?}");
+        outcome.stderr.contains("disk is full")
+    });
+    bob.ok(&["group", "rotate", &group]);
+    assert_eq!(bob.board(&group), json!({ "a": "1" }));
+
+    (0..5).for_each(|node| relays.set_disk_full(node, false));
+    alice.ok(&["sync"]);
+    assert_eq!(bob.board(&group), json!({ "a": "1", "b": "2" }));
+}

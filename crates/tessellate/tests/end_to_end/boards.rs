@@ -1,0 +1,175 @@
+//! Boards through the SDK: events, presence, large edits, attachments and snapshots.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures_util::FutureExt;
+use serde_json::json;
+use tessellate_sdk::{Dialer, EditState, Error, Event, Role, Socket};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::harness::{Relays, contents, eventually, new_user, noise, set, soon, team};
+
+/// Counts the bytes that come down, and cuts the connection once, when they pass `cut_at`.
+fn metered_dialer(received: Arc<AtomicUsize>, cut_at: usize) -> Dialer {
+    Arc::new(move |_, address| {
+        let received = received.clone();
+        let dial = async move {
+            let (mut from_relay, mut to_relay) = TcpStream::connect(address).await?.into_split();
+            let (socket, far_end) = tokio::io::duplex(1 << 16);
+            let (mut from_device, mut to_device) = tokio::io::split(far_end);
+            let down = async move {
+                let mut buffer = vec![0; 1 << 16];
+                while let Ok(length @ 1..) = from_relay.read(&mut buffer).await {
+                    let before = received.fetch_add(length, Ordering::Relaxed);
+                    let is_cut = (before..before + length).contains(&cut_at);
+                    if is_cut || to_device.write_all(&buffer[..length]).await.is_err() {
+                        break;
+                    }
+                }
+            };
+            tokio::spawn(async move {
+                tokio::select! { () = down => {}, _ = tokio::io::copy(&mut from_device, &mut to_relay) => {} }
+            });
+            Ok(Box::new(socket) as Box<dyn Socket>)
+        };
+        dial.boxed()
+    })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_app_follows_remote_edits_presence_and_its_own_edits_states() {
+    let relays = Relays::start();
+    let [(alice, alices), (bob, bobs)] = team([relays.options(0), relays.options(1)]).await;
+    let (mut hers, mut his) = (alice.events(), bob.events());
+    assert_eq!(alices.edit(|_| {}), Ok(None));
+    assert!(matches!(alices.apply_update(vec![0xff; 9]), Err(Error::BadUpdate(_))));
+
+    let edit = set(&alices, "a", "1");
+    while !matches!(soon(hers.recv()).await.unwrap(),
+        Event::Edits { edits, state: EditState::Saved, .. } if edits.contains(edit))
+    {}
+    while !matches!(soon(his.recv()).await.unwrap(), Event::Merged { edits, .. } if edits.contains(edit)) {}
+    assert_eq!(contents(&bobs)["a"], "1");
+    assert_eq!(bobs.group().user_of(edit.author), Ok(Some(alice.user())));
+
+    alices.set_presence(b"cursor".to_vec()).unwrap();
+    while !matches!(soon(his.recv()).await.unwrap(),
+        Event::Presence { device, state, .. } if device == alice.device() && state == "cursor")
+    {}
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn closing_or_a_panic_in_an_edit_ends_every_wait() {
+    let relays = Relays::start();
+    let [(alice, alices), (bob, bobs)] = team([relays.options(0), relays.options(1)]).await;
+    alice.set_online(false).unwrap();
+    let (edit, change) = (set(&alices, "a", "1"), alices.group().rotate().unwrap());
+    let (saved, closed) = soon(async { tokio::join!(alices.saved(edit), alice.close()) }).await;
+    assert_eq!((saved, closed, change.await), (Err(Error::Closed), Ok(()), Err(Error::Closed)));
+
+    let panicking = std::panic::AssertUnwindSafe(|| bobs.edit(|_| panic!("in the app")));
+    assert!(std::panic::catch_unwind(panicking).is_err());
+    assert_eq!(soon(bob.sync()).await, Err(Error::Panicked));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_edit_larger_than_any_frame_arrives() {
+    let relays = Relays::start();
+    let [(_, alices), (_, bobs)] = team([relays.options(0), relays.options(1)]).await;
+    let large = "0123456789".repeat(1_000_000);
+    set(&alices, "large", &large);
+    soon(alices.saved(set(&alices, "small", "after it"))).await.unwrap();
+    soon(bobs.sync()).await.unwrap();
+    assert!(contents(&bobs) == [("large".into(), large), ("small".into(), "after it".into())].into());
+}
+
+#[test]
+fn attachments_are_added_fetched_and_removed() {
+    let mut relays = Relays::start();
+    let [alice, bob, mallory] = ["alice", "bob", "mallory"].map(|name| relays.user(name));
+    let group = alice.group_with(&[]);
+    let (file, fetched) = (relays.path("photo.png"), relays.path("fetched"));
+    let ids = [0, 300_000].map(|length| {
+        std::fs::write(&file, noise(length)).unwrap();
+        (alice.ok(&["attachment", "add", &group, file.to_str().unwrap()]), length)
+    });
+    alice.ok(&["group", "add", &group, &bob.user]);
+    relays.kill(0..5);
+    relays.restart(0..5);
+
+    for (id, length) in &ids {
+        bob.ok(&["attachment", "get", &group, id, "--output", fetched.to_str().unwrap()]);
+        assert!(std::fs::read(&fetched).unwrap() == noise(*length));
+        mallory.refused(&["attachment", "get", &group, id], "not a member");
+    }
+    bob.ok(&["attachment", "remove", &group, &ids[0].0]);
+    assert_eq!(
+        alice.json(&["attachment", "list", &group]),
+        json!([{ "attachment": ids[1].0, "name": "photo.png" }])
+    );
+    bob.refused(&["attachment", "get", &group, &"5a".repeat(16)], "attachment");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_download_cut_at_nine_tenths_resumes_while_edits_flow() {
+    const SIZE: usize = 50_000_000;
+    let relays = Relays::start();
+    let received = Arc::new(AtomicUsize::new(0));
+    let metered = relays.options(1).dialer(metered_dialer(received.clone(), SIZE / 10 * 9));
+    let [(_, alices), (_, bobs)] = team([relays.options(0), metered]).await;
+    let (blob, uploaded) = alices.add_attachment(&noise(SIZE)).unwrap();
+    soon(uploaded).await.unwrap();
+
+    let edit_overtakes_download = async {
+        while received.load(Ordering::Relaxed) < SIZE / 50 {
+            tokio::task::yield_now().await;
+        }
+        bobs.saved(set(&bobs, "meanwhile", "1")).await.unwrap();
+        assert!(received.load(Ordering::Relaxed) < SIZE);
+    };
+    let (content, ()) = soon(async { tokio::join!(bobs.attachment(blob), edit_overtakes_download) }).await;
+    assert!(content.unwrap() == noise(SIZE));
+    assert!(received.load(Ordering::Relaxed) < SIZE / 10 * 12, "the download started again");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_newcomer_reads_a_long_history_with_every_author_gone() {
+    let relays = Relays::start();
+    let options = [0, 1].map(|relay| {
+        let mut options = relays.options(relay);
+        options.config.snapshot_after_records = Some(100);
+        options.config.merge_backlog = false;
+        options
+    });
+    let [(alice, alices), (bob, bobs)] = team(options).await;
+    for round in 0..40 {
+        for board in [&alices, &bobs] {
+            (0..25).for_each(|key| _ = set(board, key, &round.to_string()));
+            soon(board.saved(set(board, format!("round {round}"), "done"))).await.unwrap();
+        }
+    }
+    let newcomer = new_user(relays.options(4)).await;
+    soon(alices.group().add(&[newcomer.user()], Role::Viewer).unwrap()).await.unwrap();
+    eventually(|| contents(&alices) == contents(&bobs));
+    let expected = contents(&alices);
+    tokio::try_join!(alice.close(), bob.close()).unwrap();
+
+    let board = newcomer.group(alices.group().id()).open_board().unwrap();
+    soon(board.sync()).await.unwrap();
+    assert_eq!(contents(&board), expected);
+    assert_eq!(expected.len(), 65);
+}
+
+#[test]
+fn a_board_over_its_quota_gets_a_clear_answer_and_others_go_on() {
+    let relays = Relays::start_with(1, |node| node.limits.group_stored_bytes = 100_000);
+    let alice = relays.user("alice");
+    let (greedy, modest) = (alice.group_with(&[]), alice.group_with(&[]));
+    let value = "x".repeat(30_000);
+    eventually(|| {
+        alice.run(&["board", "set", &greedy, "a", &value, "--timeout", "3"]).stderr.contains("over the limit")
+    });
+    alice.set(&modest, "a", "1");
+}

@@ -1,0 +1,52 @@
+//! Relays to break, and devices to watch them with.
+
+mod home;
+mod relays;
+mod sdk;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+pub use home::{Home, Outcome, tessellate};
+pub use relays::Relays;
+pub use sdk::{contents, new_user, set, team};
+
+pub const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Awaits something that must end.
+#[track_caller]
+pub fn soon<T>(work: impl Future<Output = T>) -> impl Future<Output = T> {
+    let caller = std::panic::Location::caller();
+    async move { tokio::time::timeout(PATIENCE, work).await.unwrap_or_else(|_| panic!("{caller} never ended")) }
+}
+
+/// Blocks until `condition` holds.
+#[track_caller]
+pub fn eventually(mut condition: impl FnMut() -> bool) {
+    let start = Instant::now();
+    while !condition() {
+        assert!(start.elapsed() < PATIENCE, "the condition never held");
+        std::thread::sleep(Duration::from_millis(20));
+    }
+}
+
+pub fn files_under(folder: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// Replaces `to` with a copy of `from`.
+pub fn copy_folder(from: &Path, to: &Path) {
+    if to.exists() {
+        std::fs::remove_dir_all(to).unwrap();
+    }
+    assert!(std::process::Command::new("cp").arg("-Rp").args([from, to]).status().unwrap().success());
+}
+
+/// Bytes that do not compress, the same in every run.
+pub fn noise(length: usize) -> Vec<u8> {
+    use rand::{Rng, SeedableRng};
+    let mut bytes = vec![0; length];
+    tessellate_wire::Rng::seed_from_u64(length as u64).fill_bytes(&mut bytes);
+    bytes
+}

@@ -1,0 +1,150 @@
+//! Five relays, each node a child process.
+
+use std::fs::OpenOptions;
+use std::path::{Path, PathBuf};
+use std::process::Child;
+
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tessellate_node::cluster::{Cluster, ClusterNode, Layout};
+use tessellate_node::{NodeFile, Report};
+use tessellate_sdk::{Options, RelayId};
+
+use super::{Home, eventually, tessellate};
+
+/// Nodes are numbered relay by relay, so with one node each a node's number is its relay's.
+pub struct Relays {
+    pub cluster: Cluster,
+    processes: Vec<Option<Child>>,
+    folder: TempDir,
+}
+
+impl Relays {
+    pub fn start() -> Relays {
+        Relays::start_with(1, |_| {})
+    }
+
+    pub fn start_with(nodes_per_relay: usize, configure: impl Fn(&mut NodeFile)) -> Relays {
+        let folder = tempfile::tempdir().unwrap();
+        let mut cluster =
+            Layout::local(nodes_per_relay).unwrap().create(&folder.path().join("relays")).unwrap();
+        for node in &mut cluster.nodes {
+            node.config.disk.memory = node.dir.join("memory");
+            node.config.disk.faults_file = Some("faults.toml".into());
+            std::fs::create_dir(&node.config.disk.memory).unwrap();
+            configure(&mut node.config);
+            node.save().unwrap();
+        }
+        let mut relays = Relays { processes: cluster.nodes.iter().map(|_| None).collect(), cluster, folder };
+        relays.restart(0..relays.processes.len());
+        relays.wait_until_ready();
+        relays
+    }
+
+    pub fn node(&self, node: usize) -> &ClusterNode {
+        &self.cluster.nodes[node]
+    }
+
+    /// A place for a test's own files.
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    pub fn options(&self, relay: usize) -> Options {
+        let mut options = Options::from(self.cluster.federation.clone());
+        options.config.preferred_relay = Some(RelayId::ALL[relay]);
+        options
+    }
+
+    pub fn federation(&self) -> String {
+        self.cluster.federation_path().display().to_string()
+    }
+
+    /// A new user, made with `init`.
+    pub fn user(&self, name: &str) -> Home {
+        Home::init(self.path(name), &self.federation())
+    }
+
+    pub fn kill(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        let mut doomed: Vec<_> = nodes.into_iter().filter_map(|node| self.processes[node].take()).collect();
+        doomed.iter_mut().for_each(|process| process.kill().unwrap());
+        doomed.iter_mut().for_each(|process| _ = process.wait().unwrap());
+    }
+
+    pub fn restart(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        for node in nodes {
+            let log = OpenOptions::new().create(true).append(true).open(self.log(node)).unwrap();
+            let mut command = tessellate();
+            command.args(["node", "--config"]).arg(self.node(node).config_path());
+            let process = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
+            assert!(self.processes[node].replace(process).is_none(), "the node was running");
+        }
+    }
+
+    pub fn signal(&self, node: usize, signal: Signal) {
+        kill_process(Pid::from_child(self.processes[node].as_ref().unwrap()), signal).unwrap();
+    }
+
+    /// Until every running node can vote.
+    #[track_caller]
+    pub fn wait_until_ready(&mut self) {
+        self.wait_until(Report::is_ready);
+    }
+
+    /// Until every running node has also copied what its peers hold.
+    #[track_caller]
+    pub fn wait_until_repaired(&mut self) {
+        self.wait_until(|report| report.is_ready() && report.core.is_repaired);
+    }
+
+    #[track_caller]
+    fn wait_until(&mut self, condition: fn(&Report) -> bool) {
+        for (node, process) in self.cluster.nodes.iter().zip(&mut self.processes) {
+            let Some(process) = process else { continue };
+            eventually(|| {
+                assert_eq!(process.try_wait().unwrap(), None, "{} has exited", node.name);
+                node.report().is_ok_and(|report| condition(&report))
+            });
+        }
+    }
+
+    /// Empties a stopped node's disk.
+    pub fn wipe(&self, node: usize) {
+        empty(&self.node(node).data_dir());
+    }
+
+    /// Makes a stopped node forget what a machine forgets when it reboots.
+    pub fn forget_memory(&self, node: usize) {
+        empty(&self.node(node).config.disk.memory);
+    }
+
+    pub fn set_disk_full(&self, node: usize, is_full: bool) {
+        let node = self.node(node);
+        std::fs::write(node.dir.join("faults.toml"), format!("full = {is_full}")).unwrap();
+        eventually(|| node.report().unwrap().is_disk_nearly_full == is_full);
+    }
+
+    fn log(&self, node: usize) -> PathBuf {
+        self.node(node).dir.join("test.log")
+    }
+}
+
+impl Drop for Relays {
+    fn drop(&mut self) {
+        self.kill(0..self.processes.len());
+        for node in 0..self.processes.len() {
+            let log = std::fs::read_to_string(self.log(node)).unwrap_or_default();
+            if std::thread::panicking() || log.contains("panicked") {
+                let tail: Vec<_> = log.lines().rev().take(15).collect();
+                eprintln!("--- {}", self.node(node).name);
+                tail.iter().rev().for_each(|line| eprintln!("{line}"));
+                assert!(std::thread::panicking(), "a node panicked");
+            }
+        }
+    }
+}
+
+fn empty(folder: &Path) {
+    std::fs::remove_dir_all(folder).unwrap();
+    std::fs::create_dir(folder).unwrap();
+}

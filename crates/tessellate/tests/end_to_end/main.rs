@@ -1,0 +1,13 @@
+//! The command and the SDK against real relay processes on loopback.
+//!
+//! No test measures speed. Waits end on a condition, and fail only after [`harness::PATIENCE`].
+
+mod availability;
+mod bad_input;
+mod boards;
+mod commands;
+mod durability;
+mod harness;
+mod membership;
+mod secrecy;
+mod users;

@@ -1,0 +1,191 @@
+//! Changes to a group: many at once, in conflict, by role and by link.
+
+use futures_util::future::join_all;
+use serde_json::json;
+use tessellate_sdk::{Client, Error, Role, UserId};
+
+use crate::harness::{Home, Relays, contents, eventually, new_user, set, soon, team};
+
+#[test]
+fn roles_decide_who_edits_and_who_manages() {
+    let relays = Relays::start();
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| relays.user(name));
+    let group = alice.group_with(&[]);
+    alice.ok(&["group", "add", &group, &bob.user, "--role", "viewer"]);
+    alice.set(&group, "a", "1");
+    assert_eq!(bob.board(&group), json!({ "a": "1" }));
+    bob.refused(&["board", "set", &group, "b", "2"], "not write");
+    bob.ok(&["group", "rotate", &group]);
+
+    alice.ok(&["group", "role", &group, &bob.user, "editor"]);
+    bob.set(&group, "b", "2");
+    bob.refused(&["group", "remove", &group, &alice.user], "admin");
+    bob.refused(&["group", "role", &group, &bob.user, "admin"], "admin");
+    bob.refused(&["group", "delete", &group], "admin");
+
+    alice.ok(&["group", "role", &group, &bob.user, "admin"]);
+    bob.ok(&["group", "add", &group, &carol.user]);
+    bob.ok(&["group", "role", &group, &alice.user, "viewer"]);
+    alice.refused(&["board", "set", &group, "a", "3"], "not write");
+    assert_eq!(carol.board(&group), json!({ "a": "1", "b": "2" }));
+    assert_eq!(
+        carol.status(&group)["roles"],
+        json!({ alice.user: "viewer", bob.user: "admin", &carol.user: "editor" })
+    );
+}
+
+#[test]
+fn groups_are_listed_renamed_left_and_deleted() {
+    let relays = Relays::start();
+    let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| relays.user(name));
+    let group = alice.ok(&["group", "create", "--title", "Plans"]);
+    alice.ok(&["group", "add", &group, &bob.user, &carol.user]);
+    assert_eq!(bob.json(&["group", "list"]), json!([{ "group": group, "role": "editor", "title": "Plans" }]));
+    alice.ok(&["group", "rename", &group, "New <b>plans</b>"]);
+    assert_eq!(bob.ok(&["group", "list"]), format!("{group}\teditor\tNew <b>plans</b>"));
+
+    // A device cannot make the keys that shut it out, so leaving waits for another member.
+    eventually(|| {
+        let leaving = bob.run(&["group", "leave", &group, "--timeout", "2"]);
+        assert_eq!(leaving.code, Some(3), "{leaving:?}");
+        alice.status(&group)["members"].as_array().unwrap().len() == 2
+    });
+    assert_eq!(bob.json(&["group", "list"]), json!([]));
+    alice.assert_members(&group, &[&alice, &carol]);
+
+    alice.ok(&["group", "delete", &group]);
+    for home in [&alice, &carol] {
+        home.refused(&["board", "set", &group, "a", "1"], "not a member");
+        assert_eq!(home.json(&["group", "list"]), json!([]));
+    }
+}
+
+#[test]
+fn a_link_admits_its_holders_with_nobody_online_until_it_is_revoked() {
+    let relays = Relays::start();
+    let [alice, bob, carol, dave] = ["alice", "bob", "carol", "dave"].map(|name| relays.user(name));
+    let group = alice.group_with(&[]);
+    alice.set(&group, "a", "1");
+    let link = alice.ok(&["invite", "create", &group, "--role", "viewer"]);
+    alice.ok(&["group", "rotate", &group]);
+    for guest in [&bob, &carol] {
+        assert_eq!(guest.ok(&["invite", "join", &link]), group);
+        assert_eq!(guest.board(&group), json!({ "a": "1" }));
+        guest.refused(&["board", "set", &group, "b", "2"], "not write");
+    }
+
+    let invites = alice.json(&["invite", "list", &group]);
+    assert_eq!(invites[0]["role"], "viewer");
+    alice.ok(&["invite", "revoke", &group, invites[0]["invite"].as_str().unwrap()]);
+    dave.refused(&["invite", "join", &link], "revoked");
+    assert_eq!(alice.json(&["invite", "list", &group]), json!([]));
+    alice.assert_members(&group, &[&alice, &bob, &carol]);
+}
+
+#[test]
+fn a_link_expires_and_does_not_bring_back_a_removed_user() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[]);
+    let brief = alice.ok(&["invite", "create", &group, "--valid-for", "1"]);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    bob.refused(&["invite", "join", &brief], "expired");
+
+    let link = alice.ok(&["invite", "create", &group]);
+    bob.ok(&["invite", "join", &link]);
+    alice.ok(&["group", "remove", &group, &bob.user]);
+    bob.refused(&["invite", "join", &link], "revoked");
+    alice.assert_members(&group, &[&alice]);
+}
+
+#[test]
+fn a_user_added_to_twenty_groups_while_offline_ends_up_in_all() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let groups: Vec<_> = (0..20).map(|_| alice.group_with(&[&bob])).collect();
+    groups.iter().for_each(|group| alice.set(group, "id", group));
+    assert_eq!(bob.json(&["group", "list"]).as_array().unwrap().len(), 20);
+    groups.iter().for_each(|group| assert_eq!(bob.board(group), json!({ "id": group })));
+}
+
+#[test]
+fn a_user_with_no_key_package_is_named_and_joins_on_publishing_one() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[]);
+    relays.kill(0..5);
+    let mut late = Home::empty(relays.path("late"));
+    late.user = late.unconfirmed(&["init", "--federation", &relays.federation()]);
+    relays.restart(0..5);
+
+    alice.refused(&["group", "add", &group, &bob.user, &late.user], &format!("{} was left out", late.user));
+    alice.assert_members(&group, &[&alice, &bob]);
+    late.ok(&["sync"]);
+    eventually(|| alice.status(&group)["members"].as_array().unwrap().len() == 3);
+    late.set(&group, "here", "at last");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_add_a_removal_and_a_key_update_start_at_once_through_different_relays() {
+    let relays = Relays::start();
+    let [(_, a), (_, b), (_, c), (dave, d)] = team([0, 1, 2, 3].map(|relay| relays.options(relay))).await;
+    let newcomer = new_user(relays.options(4)).await;
+    soon(d.saved(set(&d, "before", "1"))).await.unwrap();
+    let changes =
+        [a.group().add(&[newcomer.user()], Role::Editor), b.group().remove(dave.user()), c.group().rotate()];
+    let during = set(&c, "during", "2");
+    soon(join_all(changes.map(Result::unwrap))).await.into_iter().for_each(|outcome| _ = outcome.unwrap());
+    soon(c.saved(during)).await.unwrap();
+    soon(b.saved(set(&b, "after", "3"))).await.unwrap();
+
+    let board = newcomer.group(a.group().id()).open_board().unwrap();
+    soon(board.sync()).await.unwrap();
+    assert_eq!(contents(&board).into_keys().collect::<Vec<_>>(), ["after", "before", "during"]);
+    assert_eq!(soon(d.sync()).await, Err(Error::NotMember));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn of_two_admins_who_remove_each_other_one_stays() {
+    let relays = Relays::start();
+    let [(alice, a), (bob, b), (_, c)] = team([0, 3, 4].map(|relay| relays.options(relay))).await;
+    let removals = [a.group().remove(bob.user()).unwrap(), b.group().remove(alice.user()).unwrap()];
+    let outcomes = soon(join_all(removals)).await;
+    assert_ne!(outcomes[0].is_ok(), outcomes[1].is_ok(), "{outcomes:?}");
+
+    soon(c.sync()).await.unwrap();
+    let members: Vec<_> = c.group().members().unwrap().into_iter().map(|member| member.user).collect();
+    assert_eq!(members.contains(&alice.user()), outcomes[0].is_ok());
+    assert_eq!(members.contains(&bob.user()), outcomes[1].is_ok());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn thirty_members_propose_at_once_and_share_commits() {
+    let relays = Relays::start();
+    let team: [_; 40] = team(std::array::from_fn(|index| relays.options(index % 5))).await;
+    let newcomers = join_all((0..10).map(|index| new_user(relays.options(index % 5)))).await;
+    let (proposers, leavers) = team.split_at(30);
+    let first_epoch = team[0].1.group().info().unwrap().unwrap().epoch;
+    let changes = proposers.iter().enumerate().map(|(index, (_, board))| match index % 3 {
+        0 => board.group().add(&[newcomers[index / 3].user()], Role::Editor).unwrap(),
+        1 => board.group().remove(leavers[index / 3].0.user()).unwrap(),
+        _ => board.group().rotate().unwrap(),
+    });
+    for outcome in soon(join_all(changes)).await {
+        assert_eq!(outcome.unwrap().left_out, []);
+    }
+
+    let stayers: Vec<&Client> = proposers.iter().map(|(client, _)| client).chain(&newcomers).collect();
+    let mut expected: Vec<UserId> = stayers.iter().map(|client| client.user()).collect();
+    expected.sort();
+    let mut views = Vec::new();
+    for client in stayers {
+        let board = client.group(team[0].1.group().id()).open_board().unwrap();
+        soon(board.sync()).await.unwrap();
+        let mut members: Vec<_> = board.group().members().unwrap().iter().map(|member| member.user).collect();
+        members.sort();
+        assert_eq!(members, expected);
+        views.push(board.group().info().unwrap().map(|info| (info.epoch, info.fingerprint)).unwrap());
+    }
+    assert!(views.iter().all(|view| *view == views[0]), "{views:?}");
+    assert!(views[0].0 - first_epoch < 30, "each change took an epoch of its own");
+}

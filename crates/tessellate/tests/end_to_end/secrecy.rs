@@ -1,0 +1,102 @@
+//! Who cannot read or write.
+
+use serde_json::json;
+use tessellate_wire::identity::{AdmissionToken, Grant};
+use tessellate_wire::{SecretKey, crypto::Seed};
+
+use crate::harness::{Home, Relays, copy_folder, files_under};
+
+#[test]
+fn relays_store_and_log_no_plaintext() {
+    const SECRET: &str = "wombat-acquisition";
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.ok(&["group", "create", "--title", SECRET]);
+    alice.ok(&["group", "add", &group, &bob.user]);
+    alice.set(&group, SECRET, SECRET);
+    let file = relays.path(SECRET);
+    std::fs::write(&file, SECRET.repeat(10_000)).unwrap();
+    alice.ok(&["attachment", "add", &group, file.to_str().unwrap()]);
+    assert_eq!(bob.board(&group), json!({ SECRET: SECRET }));
+    relays.kill(0..5);
+
+    let holds = |folder, needle: &[u8]| {
+        let mut files = files_under(folder).into_iter().map(|path| std::fs::read(path).unwrap());
+        files.any(|bytes| memchr::memmem::find(&bytes, needle).is_some())
+    };
+    assert!(!holds(&relays.cluster.dir, SECRET.as_bytes()));
+    // The search does find what is there.
+    assert!(holds(&alice.path, SECRET.as_bytes()));
+    assert!(holds(&relays.cluster.dir, &group.parse::<tessellate_sdk::GroupId>().unwrap().0));
+}
+
+#[test]
+fn strangers_and_removed_members_neither_read_nor_write() {
+    let relays = Relays::start();
+    let [alice, bob, mallory] = ["alice", "bob", "mallory"].map(|name| relays.user(name));
+    let group = alice.group_with(&[&bob]);
+    bob.set(&group, "before", "1");
+    let unaware = Home::empty(relays.path("unaware"));
+    copy_folder(&bob.path, &unaware.path);
+
+    alice.ok(&["group", "remove", &group, &bob.user]);
+    alice.set(&group, "after", "2");
+    for outsider in [&bob, &mallory, &unaware] {
+        outsider.refused(&["board", "set", &group, "forged", "3"], "not a member");
+        outsider.refused(&["board", "show", &group], "not a member");
+        outsider.refused(&["group", "add", &group, &mallory.user], "not a member");
+    }
+    assert_eq!(bob.ok(&["board", "export", &group]), r#"{"before":"1"}"#);
+    assert_eq!(alice.board(&group), json!({ "before": "1", "after": "2" }));
+    alice.assert_members(&group, &[&alice]);
+
+    alice.ok(&["group", "add", &group, &bob.user]);
+    bob.set(&group, "back", "4");
+    assert_eq!(bob.board(&group), json!({ "before": "1", "after": "2", "back": "4" }));
+}
+
+#[test]
+fn a_removed_member_can_export_edits_that_were_refused() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    bob.set(&group, "saved", "1");
+    relays.kill(0..5);
+    bob.unconfirmed(&["board", "set", &group, "late", "2"]);
+    relays.restart(0..5);
+
+    alice.ok(&["group", "remove", &group, &bob.user]);
+    bob.refused(&["board", "show", &group], "not a member");
+    assert_eq!(bob.ok(&["board", "export", &group]), r#"{"late":"2","saved":"1"}"#);
+    assert_eq!(alice.board(&group), json!({ "saved": "1" }));
+}
+
+#[test]
+fn a_device_talks_only_to_relays_that_hold_the_keys_in_its_file() {
+    let relays = Relays::start();
+    let mut file = relays.cluster.federation.clone();
+    let operators = &mut file.charter.federation.relays;
+    for (seat, operator) in operators.iter_mut().enumerate() {
+        operator.keys = vec![SecretKey::from(Seed([seat as u8; 32])).public()];
+    }
+    let path = relays.path("other-keys.toml");
+    std::fs::write(&path, file.to_toml()).unwrap();
+    let outcome = Home::empty(relays.path("alice")).run(&[
+        "init",
+        "--federation",
+        path.to_str().unwrap(),
+        "--timeout",
+        "2",
+    ]);
+    assert!(outcome.stderr.contains("no relay can be reached"), "{outcome:?}");
+    outcome.expect(3);
+}
+
+#[test]
+fn a_token_that_the_maker_did_not_sign_admits_nobody() {
+    let relays = Relays::start();
+    let forged = AdmissionToken::issue(&Seed([1; 32]).into(), Grant { user: None, expires_unix_s: None });
+    let arguments =
+        ["init", "--federation", &relays.federation(), "--token", &tessellate_trust::token_text(&forged)];
+    Home::empty(relays.path("mallory")).refused(&arguments, "admission token");
+}

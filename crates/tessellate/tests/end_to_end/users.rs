@@ -1,0 +1,97 @@
+//! Users with several devices: linking, revoking and recovering.
+
+use serde_json::json;
+
+use crate::harness::{Home, Relays};
+
+fn link(relays: &Relays, old: &Home, name: &str) -> Home {
+    let (code, mut new) = (old.ok(&["device", "link"]), Home::empty(relays.path(name)));
+    new.user = new.ok(&["device", "join", "--federation", &relays.federation(), &code]);
+    new
+}
+
+/// The ids of the user's devices that `device list` shows in this state.
+fn devices(home: &Home, state: &str) -> Vec<String> {
+    let list = home.ok(&["device", "list"]);
+    list.lines().filter_map(|line| Some(line.strip_suffix(state)?.trim().to_owned())).collect()
+}
+
+#[test]
+fn a_linked_device_joins_old_and_new_groups_with_nobody_else_online() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let (own, bobs) = (alice.group_with(&[]), bob.group_with(&[&alice]));
+    alice.set(&own, "a", "1");
+    alice.set(&bobs, "b", "2");
+
+    let phone = link(&relays, &alice, "phone");
+    assert_eq!(phone.user, alice.user);
+    assert_eq!(phone.board(&own), json!({ "a": "1" }));
+    assert_eq!(phone.board(&bobs), json!({ "b": "2" }));
+    assert_eq!(devices(&alice, "other"), devices(&phone, "this"));
+    assert_eq!(bob.status(&bobs)["devices"], 3);
+
+    let later = phone.group_with(&[&bob]);
+    phone.set(&later, "c", "3");
+    assert_eq!(alice.board(&later), json!({ "c": "3" }));
+}
+
+#[test]
+fn a_revoked_device_is_out_of_every_group() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let groups = [alice.group_with(&[]), bob.group_with(&[&alice]), bob.group_with(&[&alice])];
+    alice.ok(&["sync"]);
+    let phone = link(&relays, &alice, "phone");
+    groups.iter().for_each(|group| phone.set(group, "before", "1"));
+
+    let lost = devices(&phone, "this");
+    alice.ok(&["device", "revoke", &lost[0]]);
+    assert_eq!(devices(&alice, "revoked"), lost);
+    for group in &groups {
+        alice.set(group, "after", "2");
+        phone.refused(&["board", "show", group], "device");
+        assert_eq!(phone.ok(&["board", "export", group]), r#"{"before":"1"}"#);
+    }
+    assert_eq!(bob.status(&groups[1])["devices"], 2);
+    assert_eq!(bob.status(&bob.group_with(&[&alice]))["devices"], 2);
+    alice.refused(&["device", "revoke", &"5a".repeat(32)], "no such device");
+}
+
+#[test]
+fn the_recovery_key_brings_back_a_user_who_lost_every_device() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let (own, bobs) = (alice.group_with(&[]), bob.group_with(&[&alice]));
+    alice.set(&own, "a", "1");
+    bob.set(&bobs, "b", "2");
+
+    let new = Home::empty(relays.path("new"));
+    let mistyped = &alice.recovery_key[..alice.recovery_key.len() - 2];
+    new.refused(&["recover", "--federation", &relays.federation(), mistyped], "mistyped");
+    assert_eq!(new.ok(&["recover", "--federation", &relays.federation(), &alice.recovery_key]), alice.user);
+    assert_eq!(new.board(&own), json!({ "a": "1" }));
+    assert_eq!(new.board(&bobs), json!({ "b": "2" }));
+
+    new.ok(&["device", "revoke", &devices(&new, "other")[0]]);
+    alice.refused(&["board", "set", &own, "a", "stolen"], "device");
+    new.ok(&["group", "add", &own, &bob.user]);
+    assert_eq!(bob.board(&own), json!({ "a": "1" }));
+}
+
+#[test]
+fn removing_a_user_removes_a_device_that_is_being_linked() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    bob.set(&group, "a", "1");
+    let (code, phone) = (bob.ok(&["device", "link"]), Home::empty(relays.path("phone")));
+    std::thread::scope(|scope| {
+        scope.spawn(|| phone.ok(&["device", "join", "--federation", &relays.federation(), &code]));
+        alice.ok(&["group", "remove", &group, &bob.user]);
+    });
+    for home in [&bob, &phone] {
+        home.refused(&["board", "show", &group], "not a member");
+    }
+    assert_eq!(alice.status(&group)["devices"], 1);
+}
