@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::random_bytes;
+use tessellate_wire::epoch::LeafProof;
 use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::record::{Authored, Header, Kind, Record};
 use tessellate_wire::{DeviceId, GroupId, Hash, Rng, StreamId, Topic, UserId, byte_string, decode, encode};
 
 use crate::error::require;
-use crate::{Error, Identity, KeyLink, KeyPackage, Pass, Revocation};
+use crate::{Error, Identity, KeyLink, KeyPackage, Revocation};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
@@ -26,7 +27,7 @@ pub enum Action {
     /// so the author is that device itself, or any member.
     AddDevice(KeyPackage),
     /// Seats the author, and adds its user with the link's role.
-    Join { pass: Pass, package: KeyPackage },
+    Join { pass: LeafProof, package: KeyPackage },
     /// Admins.
     RemoveUser(UserId),
     /// Admins, or the device's user. The device can never return to this group.

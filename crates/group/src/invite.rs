@@ -8,7 +8,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::{Seed, random_bytes};
-use tessellate_wire::{DeviceId, GroupId, Malformed, Rng, SecretKey, Signable, Signature};
+use tessellate_wire::{DeviceId, GroupId, Malformed, Rng, SecretKey};
 
 use crate::{Action, Identity, Keyring, PackageKind, Role};
 
@@ -17,20 +17,6 @@ use crate::{Action, Identity, Keyring, PackageKind, Role};
 pub struct InviteLink {
     pub group: GroupId,
     secret: SecretKey,
-}
-
-/// Shows that a device holds the secret of an invite link or a recovery key. No other device can use it.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pass {
-    pub seat: DeviceId,
-    signature: Signature,
-}
-
-#[derive(Serialize)]
-struct Holds(GroupId, DeviceId);
-
-impl Signable for Holds {
-    const PURPOSE: &'static str = "tessellate pass";
 }
 
 impl InviteLink {
@@ -68,16 +54,5 @@ impl FromStr for InviteLink {
     fn from_str(text: &str) -> Result<InviteLink, Malformed> {
         let (group, secret) = text.split_once('.').ok_or_else(|| Malformed("not an invite link".into()))?;
         Ok(InviteLink { group: group.parse()?, secret: secret.parse::<Seed>()?.into() })
-    }
-}
-
-impl Pass {
-    pub fn new(seat: &Identity, group: GroupId, holder: DeviceId) -> Pass {
-        Pass { seat: seat.device(), signature: seat.key.sign(&Holds(group, holder)) }
-    }
-
-    #[must_use]
-    pub fn is_for(&self, group: GroupId, holder: DeviceId) -> bool {
-        self.seat.key().verifies(&Holds(group, holder), &self.signature)
     }
 }

@@ -7,26 +7,29 @@
 //!
 //! Nothing here does I/O or reads a clock, and all randomness, MLS's too, comes from the caller's
 //! generator. Certificates are the caller's to check.
-#![allow(unused)]
 
 mod content;
 mod error;
+mod history;
 mod identity;
 mod intent;
 mod invite;
 mod mailbox;
 mod member;
+mod mls;
 mod observer;
 mod package;
 mod revocation;
 mod roster;
+mod step;
+mod stored;
 mod value;
 
 pub use content::{ContentKey, KeyLink};
 pub use error::Error;
 pub use identity::Identity;
 pub use intent::{Action, Intent, IntentId, KeyUpdate, Outcome, Reason, Role};
-pub use invite::{InviteLink, Pass};
+pub use invite::InviteLink;
 pub use mailbox::{Directory, Mail};
 pub use member::{Member, Status};
 pub use observer::Observer;

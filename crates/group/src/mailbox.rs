@@ -1,16 +1,22 @@
 //! What a user's `Keys` and `Inbox` topics hold.
 
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::identity::Credential;
-use tessellate_wire::record::Authored;
-use tessellate_wire::{DeviceId, GroupId, Rng, UserId};
+use tessellate_wire::record::{Kind, Record};
+use tessellate_wire::{DeviceId, GroupId, Hash, Rng, Topic, UserId, decode};
 
-use crate::{Action, KeyPackage, Revocation, Role};
+use crate::revocation::{Revoked, chain};
+use crate::{Action, KeyPackage, PackageKind, Revocation, Role};
 
 /// The body of a record of kind `Mail`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mail {
     /// Keys: all current packages of one device or recovery key. The highest `generation` counts.
+    /// Signed by their owner, or for a recovery key by any device.
     Packages { generation: u64, packages: Vec<KeyPackage> },
     /// Keys.
     Revocation(Revocation),
@@ -20,40 +26,144 @@ pub enum Mail {
 
 /// The fold of a user's `Keys` topic. The order of the records does not matter.
 #[derive(Debug, Clone)]
-pub struct Directory {}
+pub struct Directory {
+    user: UserId,
+    lists: BTreeMap<DeviceId, List>,
+    /// With their records, by the hash of the revocation.
+    revocations: BTreeMap<Hash, (Revocation, Bytes)>,
+    revoked: Revoked,
+}
+
+#[derive(Debug, Clone)]
+struct List {
+    generation: u64,
+    /// Not empty, and all with one credential.
+    packages: Vec<KeyPackage>,
+    record: Bytes,
+}
 
 impl Directory {
     pub fn new(user: UserId) -> Directory {
-        todo!()
+        Directory { user, lists: BTreeMap::new(), revocations: BTreeMap::new(), revoked: Revoked::default() }
     }
+
     /// Takes an encoded record. Ignores, and returns false for, one that is forged or superseded.
     pub fn insert(&mut self, record: &[u8]) -> bool {
-        todo!()
+        let Ok(Record::Authored(authored)) = Record::parse(record) else { return false };
+        if authored.header.kind != Kind::Mail || !authored.is_signed_for(&Topic::Keys(self.user)) {
+            return false;
+        }
+        let record = Bytes::copy_from_slice(record);
+        match decode(authored.body) {
+            Ok(Mail::Packages { generation, packages }) => {
+                self.insert_list(authored.header.author, List { generation, packages, record })
+            }
+            Ok(Mail::Revocation(revocation)) => self.insert_revocation(revocation, record),
+            Ok(Mail::Invitation(_)) | Err(_) => false,
+        }
     }
+
     /// The records that still matter, to answer a lookup with.
-    pub fn records(&self) -> Vec<bytes::Bytes> {
-        todo!()
+    pub fn records(&self) -> Vec<Bytes> {
+        let lists = self.trusted_lists().map(|(_, list)| &list.record);
+        self.standing_revocations().map(|(_, record)| record).chain(lists).cloned().collect()
     }
+
     /// Those that have published packages and are not revoked. The recovery key is not among them.
     pub fn devices(&self) -> Vec<DeviceId> {
-        todo!()
+        self.device_lists().map(|(device, _)| device).collect()
     }
+
     /// Whether no revocation disowns the credential.
     pub fn trusts(&self, credential: &Credential) -> bool {
-        todo!()
+        credential.user == self.user && self.revoked.trusts(&chain(credential))
     }
+
     pub fn revocations(&self) -> Vec<Revocation> {
-        todo!()
+        self.standing_revocations().map(|(revocation, _)| revocation.clone()).collect()
     }
+
     pub fn recovery_package(&self) -> Option<KeyPackage> {
-        todo!()
+        self.packages_of_kind(PackageKind::Recovery).next()
     }
+
     /// For [`crate::Member::propose_reset`].
     pub fn last_resort_packages(&self) -> Vec<KeyPackage> {
-        todo!()
+        self.packages_of_kind(PackageKind::LastResort).collect()
     }
+
     /// Adds the user with a package for each device, and an admin with its recovery key too.
     pub fn add(&self, role: Role, unix_s: u64, rng: &mut Rng) -> Action {
-        todo!()
+        let mut packages: Vec<_> =
+            self.device_lists().map(|(_, list)| list.pick(unix_s, rng).clone()).collect();
+        packages.extend(self.recovery_package().filter(|_| role == Role::Admin));
+        Action::Add { user: self.user, role, packages, revocations: self.revocations() }
+    }
+
+    fn insert_list(&mut self, author: DeviceId, mut list: List) -> bool {
+        let Some(first) = list.packages.first() else { return false };
+        let Some(owner) = first.device().filter(|_| first.credential.user == self.user) else { return false };
+        let is_genuine = if first.kind == PackageKind::Recovery {
+            // The package vouches for itself, and never changes. Its generation could be anyone's.
+            list.generation = 0;
+            list.packages.len() == 1 && first.verify(0).is_ok()
+        } else {
+            list.packages.iter().all(|package| package.credential == first.credential)
+                && first.credential.verify() == Some(author)
+        };
+        let rank = |list: &List| (list.generation, list.record.clone());
+        let is_news = is_genuine && self.lists.get(&owner).is_none_or(|held| rank(held) < rank(&list));
+        if is_news {
+            self.lists.insert(owner, list);
+        }
+        is_news
+    }
+
+    fn insert_revocation(&mut self, revocation: Revocation, record: Bytes) -> bool {
+        let hash = Hash::of("tessellate revocation", &revocation);
+        if revocation.user() != self.user || self.revocations.contains_key(&hash) || !revocation.is_signed() {
+            return false;
+        }
+        self.revocations.insert(hash, (revocation, record));
+        self.revoked = self.standing_revocations().map(|(revocation, _)| revocation).collect();
+        true
+    }
+
+    /// Records have no order, so two devices that revoke each other both fall. The user's key settles it.
+    fn standing_revocations(&self) -> impl Iterator<Item = &(Revocation, Bytes)> {
+        let all = self.revocations.values().map(|(revocation, _)| revocation);
+        let by_user: Revoked = all.filter(|revocation| revocation.is_by_user()).collect();
+        self.revocations.values().filter(move |(revocation, _)| by_user.trusts(&chain(&revocation.signer)))
+    }
+
+    fn trusted_lists(&self) -> impl Iterator<Item = (DeviceId, &List)> {
+        let lists = self.lists.iter().map(|(device, list)| (*device, list));
+        lists.filter(|(_, list)| self.trusts(&list.packages[0].credential))
+    }
+
+    fn device_lists(&self) -> impl Iterator<Item = (DeviceId, &List)> {
+        self.trusted_lists().filter(|(_, list)| list.packages[0].kind != PackageKind::Recovery)
+    }
+
+    fn packages_of_kind(&self, kind: PackageKind) -> impl Iterator<Item = KeyPackage> {
+        let lists = self.trusted_lists();
+        lists.filter_map(move |(_, list)| list.packages.iter().find(|package| package.kind == kind).cloned())
+    }
+}
+
+impl List {
+    /// At random, since relays cannot agree on who took which. If none is usable, the outcome says why.
+    fn pick(&self, unix_s: u64, rng: &mut Rng) -> &KeyPackage {
+        const MARGIN_S: u64 = 24 * 60 * 60;
+        let is_fresh = |package: &&KeyPackage| {
+            package.kind == PackageKind::OneTime && unix_s.saturating_add(MARGIN_S) < package.expires_unix_s
+        };
+        let fresh: Vec<_> = self.packages.iter().filter(is_fresh).collect();
+        let last_resort = self.packages.iter().find(|package| package.kind == PackageKind::LastResort);
+        if fresh.is_empty() {
+            last_resort.unwrap_or(&self.packages[0])
+        } else {
+            fresh[rng.random_range(..fresh.len())]
+        }
     }
 }

@@ -2,11 +2,20 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::crypto::Seed;
+use tessellate_wire::crypto::{Seed, random_bytes};
 use tessellate_wire::identity::Credential;
 use tessellate_wire::{DeviceId, Rng};
 
-use crate::{Error, Identity, Reason};
+use crate::mls::{NewLeaf, PackageSecret};
+use crate::{Error, Identity, Mail, Reason, stored};
+
+const DAY_S: u64 = 24 * 60 * 60;
+const ONE_TIME_PACKAGES: usize = 4;
+const ONE_TIME_LIFE_S: u64 = 90 * DAY_S;
+const REPLACE_BEFORE_EXPIRY_S: u64 = 30 * DAY_S;
+/// Two adders can pick the same package, and a Welcome can be late, so a withdrawn secret is kept a while.
+const KEEP_WITHDRAWN_S: u64 = 30 * DAY_S;
+const MAX_WITHDRAWN: usize = 1024;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyPackage {
@@ -27,8 +36,14 @@ pub enum PackageKind {
 }
 
 /// The secrets behind a device's key packages. Store it after each change, before publishing.
-#[derive(Clone)]
-pub struct Keyring {}
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Keyring {
+    generation: u64,
+    last_resort: (PackageSecret, KeyPackage),
+    one_time: Vec<(PackageSecret, KeyPackage)>,
+    /// Oldest first, each with the time at which its replacement was published.
+    withdrawn: Vec<(PackageSecret, Option<u64>)>,
+}
 
 impl KeyPackage {
     /// The device that the credential claims.
@@ -38,33 +53,76 @@ impl KeyPackage {
 
     /// Checks the credential, the MLS package and the expiry.
     pub fn verify(&self, unix_s: u64) -> Result<DeviceId, Reason> {
-        todo!()
+        self.leaf(unix_s).map(|(device, _)| device)
+    }
+
+    pub(crate) fn leaf(&self, unix_s: u64) -> Result<(DeviceId, NewLeaf), Reason> {
+        let device = self.credential.verify().ok_or(Reason::BadKeyPackage)?;
+        let leaf = NewLeaf::from_package(self, device).ok_or(Reason::BadKeyPackage)?;
+        if unix_s > self.expires_unix_s { Err(Reason::ExpiredKeyPackage) } else { Ok((device, leaf)) }
     }
 }
 
 impl Keyring {
     /// Holds one last-resort package. Call [`Keyring::refill`] for the rest.
     pub fn new(identity: &Identity, rng: &mut Rng) -> Keyring {
-        todo!()
+        Keyring::derived(identity, PackageKind::LastResort, Seed(random_bytes(rng)))
     }
+
     /// Replaces one-time packages that are used or near expiry. Returns whether any is new.
     pub fn refill(&mut self, identity: &Identity, unix_s: u64, rng: &mut Rng) -> bool {
-        todo!()
+        self.withdraw(|_, package| package.expires_unix_s < unix_s.saturating_add(REPLACE_BEFORE_EXPIRY_S));
+        if self.one_time.len() == ONE_TIME_PACKAGES {
+            return false;
+        }
+        self.withdrawn
+            .retain_mut(|(_, since)| unix_s.saturating_sub(*since.get_or_insert(unix_s)) < KEEP_WITHDRAWN_S);
+        self.withdrawn.drain(..self.withdrawn.len().saturating_sub(MAX_WITHDRAWN));
+        let expires_unix_s = unix_s.saturating_add(ONE_TIME_LIFE_S);
+        self.one_time.resize_with(ONE_TIME_PACKAGES, || {
+            PackageSecret::generate(identity, PackageKind::OneTime, expires_unix_s, Seed(random_bytes(rng)))
+        });
+        self.generation += 1;
+        true
     }
+
     /// What to publish. It supersedes the device's earlier lists.
-    pub fn mail(&self) -> crate::Mail {
-        todo!()
+    pub fn mail(&self) -> Mail {
+        let packages = self.current().map(|(_, package)| package.clone()).collect();
+        Mail::Packages { generation: self.generation, packages }
     }
+
     pub fn last_resort(&self) -> &KeyPackage {
-        todo!()
+        &self.last_resort.1
     }
+
     pub fn to_bytes(&self) -> Vec<u8> {
-        todo!()
+        stored::write(self)
     }
+
     pub fn from_bytes(bytes: &[u8]) -> Result<Keyring, Error> {
-        todo!()
+        stored::read(bytes)
     }
+
     pub(crate) fn derived(identity: &Identity, kind: PackageKind, seed: Seed) -> Keyring {
-        todo!()
+        let last_resort = PackageSecret::generate(identity, kind, u64::MAX, seed);
+        Keyring { generation: 0, last_resort, one_time: Vec::new(), withdrawn: Vec::new() }
+    }
+
+    pub(crate) fn secrets(&self) -> impl Iterator<Item = &PackageSecret> {
+        self.current().map(|(secret, _)| secret).chain(self.withdrawn.iter().map(|(secret, _)| secret))
+    }
+
+    pub(crate) fn mark_used(&mut self, used: &PackageSecret) {
+        self.withdraw(|secret, _| secret.reference() == used.reference());
+    }
+
+    fn current(&self) -> impl Iterator<Item = &(PackageSecret, KeyPackage)> {
+        std::iter::once(&self.last_resort).chain(&self.one_time)
+    }
+
+    fn withdraw(&mut self, is_spent: impl Fn(&PackageSecret, &KeyPackage) -> bool) {
+        let spent = self.one_time.extract_if(.., |(secret, package)| is_spent(secret, package));
+        self.withdrawn.extend(spent.map(|(secret, _)| (secret, None)));
     }
 }

@@ -77,6 +77,14 @@ impl Revoked {
     }
 }
 
+impl<'a> FromIterator<&'a Revocation> for Revoked {
+    fn from_iter<I: IntoIterator<Item = &'a Revocation>>(revocations: I) -> Revoked {
+        let mut revoked = Revoked::default();
+        revocations.into_iter().for_each(|revocation| revoked.insert(revocation.device, &revocation.spared));
+        revoked
+    }
+}
+
 pub(crate) fn chain(credential: &Credential) -> Vec<DeviceId> {
     credential.links.iter().map(|(device, _)| *device).collect()
 }

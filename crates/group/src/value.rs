@@ -2,10 +2,13 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessellate_wire::epoch::Value;
+use tessellate_wire::identity::Credential;
 use tessellate_wire::{DeviceId, GroupId, Hash, Signable, Signature, decode, encode};
 
 use crate::error::require;
-use crate::{Error, KeyLink, RULES_VERSION};
+use crate::history::History;
+use crate::{Action, Error, KeyLink, KeyPackage, RULES_VERSION};
 
 /// Signed as a whole, since MLS's own signature leaves a commit's tags open to tampering.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,14 +41,44 @@ pub struct EpochHeader {
     pub(crate) link: Option<KeyLink>,
 }
 
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Body {
+    pub basis: Basis,
+    /// Records, in the order in which they are decided.
+    pub intents: Vec<Bytes>,
+    pub commit: Bytes,
+    /// The MLS Welcome, when it gives new leaves to seats that already exist.
+    pub secrets: Option<Bytes>,
+}
+
+/// The MLS group that the commit is made in. A new one is given as a GroupInfo with one leaf.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Basis {
+    Previous,
+    Founding { group_info: Bytes, founder: Credential, actions: Vec<Action> },
+    Reset { group_info: Bytes, packages: Vec<KeyPackage> },
+}
+
+/// All that a newcomer needs. Relays check every part but `secrets`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Welcome {
+    /// The MLS Welcome.
+    pub secrets: Bytes,
+    pub tree: Bytes,
+    /// Lets a newcomer follow the group even if `secrets` is of no use to it.
+    pub group_info: Bytes,
+    pub roster: Bytes,
+    pub history: History,
+}
+
 impl Signable for EpochHeader {
     const PURPOSE: &'static str = "tessellate epoch";
 }
 
 impl EpochValue {
-    /// What votes name. It covers the other parts only once [`EpochValue::check`] has passed.
+    /// What votes name. It covers the Welcome once [`EpochValue::check`] has passed.
     pub fn hash(&self) -> Hash {
-        Hash::of("tessellate epoch value", &(&self.header, &self.signature))
+        self.to_wire().hash()
     }
 
     pub fn group(&self) -> GroupId {
@@ -69,12 +102,24 @@ impl EpochValue {
         EpochValue { welcome: None, ..self.clone() }
     }
 
-    pub fn to_bytes(&self) -> Vec<u8> {
-        encode(self)
+    pub(crate) fn open_welcome(&self) -> Result<Welcome, Error> {
+        let welcome: Welcome = decode(self.welcome.as_ref().ok_or(Error::WelcomeMissing)?)?;
+        require(part_hash(&welcome.roster) == self.header.roster, "the Welcome holds another roster")?;
+        Ok(welcome)
     }
 
-    pub fn from_bytes(bytes: &[u8]) -> Result<EpochValue, Error> {
-        Ok(decode(bytes)?)
+    pub fn to_wire(&self) -> Value {
+        let body = encode(&(&self.header, &self.signature, &self.body)).into();
+        Value { body, welcome: self.welcome.clone().unwrap_or_default() }
+    }
+
+    /// Refuses any encoding but the shortest, so that a value has one hash.
+    pub fn from_wire(wire: &Value) -> Result<EpochValue, Error> {
+        let (header, signature, body): (_, _, &[u8]) = decode(&wire.body)?;
+        let welcome = Some(wire.welcome.clone()).filter(|welcome| !welcome.is_empty());
+        let value = EpochValue { header, signature, body: wire.body.slice_ref(body), welcome };
+        require(value.to_wire().body == wire.body, "the value's encoding is not the shortest")?;
+        Ok(value)
     }
 }
 

@@ -1,13 +1,33 @@
 //! A group as one of its seats holds it.
 
-use tessellate_wire::Rng;
+mod follow;
+mod propose;
 
-use crate::{
-    Action, ContentKey, EpochValue, Error, Identity, Intent, KeyPackage, Keyring, Roster, Transition,
-};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::crypto::{Seed, random_bytes};
+use tessellate_wire::{Hash, Rng};
+
+use crate::error::require;
+use crate::history::Keys;
+use crate::mls::{Keyed, Public};
+use crate::roster::Decision;
+use crate::{Action, ContentKey, Error, Identity, KeyUpdate, MAX_TITLE_BYTES, Roster, stored};
+
+/// Of each kind. If a forgotten one is chosen after all, the device is locked out and rejoins.
+const MAX_PENDING: usize = 64;
+const TITLE_CONTEXT: &[u8] = b"tessellate title";
 
 #[derive(Clone)]
-pub struct Member {}
+pub struct Member {
+    identity: Identity,
+    roster: Roster,
+    mls: Mls,
+    keys: Keys,
+    pending: Pending,
+    /// Saves making the latest proposal's commit again when it is chosen.
+    prepared: Option<Box<Prepared>>,
+}
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Status {
@@ -19,75 +39,123 @@ pub enum Status {
     Removed,
 }
 
+#[derive(Clone)]
+enum Mls {
+    Keyed(Box<Keyed>),
+    Public(Box<Public>),
+    Gone,
+}
+
+/// The seeds of secrets that this device has offered and the group has yet to decide on.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Pending {
+    /// By the hash of the value. All are for the next epoch.
+    commits: Vec<(Hash, CommitSeeds)>,
+    updates: Vec<(KeyUpdate, Seed)>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct CommitSeeds {
+    /// For the new MLS group of a founding or a reset.
+    basis: Seed,
+    commit: Seed,
+}
+
+#[derive(Clone)]
+struct Prepared {
+    value: Hash,
+    decision: Decision,
+    mls: Keyed,
+}
+
 impl Member {
-    /// A group with the creator as admin and `actions` already applied. Store the member, then propose
-    /// the value; use the member once the value is certified.
-    pub fn create(
-        identity: &Identity,
-        actions: Vec<Action>,
-        unix_s: u64,
-        rng: &mut Rng,
-    ) -> Result<(Member, EpochValue), Error> {
-        todo!()
-    }
-    /// From the certified value that seated this identity, with its Welcome. Holds every earlier key.
-    pub fn join(identity: &Identity, keyring: &mut Keyring, value: &EpochValue) -> Result<Member, Error> {
-        todo!()
-    }
-    /// A value for the next epoch that decides as many of `intents` as it can, in order. It skips those
-    /// that are not waiting or would remove this device. Store the member before sending the value.
-    /// The epoch does not move until the chosen value, this or another, is given to [`Member::process`].
-    pub fn propose(&mut self, intents: &[Intent], unix_s: u64, rng: &mut Rng) -> Result<EpochValue, Error> {
-        todo!()
-    }
-    /// Like [`Member::propose`], but keys the group afresh from the other seats' last-resort packages.
-    /// Works while locked out. A seat without a package stays a member, locked out until it rejoins.
-    pub fn propose_reset(
-        &mut self,
-        packages: &[KeyPackage],
-        intents: &[Intent],
-        unix_s: u64,
-        rng: &mut Rng,
-    ) -> Result<EpochValue, Error> {
-        todo!()
-    }
-    /// Enters the next epoch, given its certified value. The Welcome is never needed.
-    /// After an error nothing has changed.
-    pub fn process(&mut self, keyring: &Keyring, value: &EpochValue) -> Result<Transition, Error> {
-        todo!()
-    }
     /// Store the member before sending the intent. It stays good while epochs pass.
     pub fn update_key(&mut self, rng: &mut Rng) -> Result<Action, Error> {
-        todo!()
+        let seed = Seed(random_bytes(rng));
+        let update = self.keyed()?.update(seed)?;
+        remember(&mut self.pending.updates, (update.clone(), seed));
+        Ok(Action::UpdateKey(update))
     }
+
     pub fn set_title(&self, title: &str, rng: &mut Rng) -> Result<Action, Error> {
-        todo!()
+        require(title.len() <= MAX_TITLE_BYTES, "the title is too long")?;
+        let sealed = self.keyed()?.content_key()?.seal(TITLE_CONTEXT, title.as_bytes(), rng);
+        Ok(Action::SetTitle { epoch: self.epoch(), sealed: sealed.into() })
     }
+
     pub fn title(&self) -> Option<String> {
-        todo!()
+        let (epoch, sealed) = self.roster.title.as_ref()?;
+        String::from_utf8(self.key(*epoch)?.open(TITLE_CONTEXT, sealed)?).ok()
     }
+
     /// After a reset: shares the keys that this device holds and that newcomers could not reach.
     pub fn missing_links(&self) -> Option<Action> {
-        todo!()
+        let links = self.keys.missing_links();
+        (!links.is_empty()).then_some(Action::ShareKeys(links))
     }
+
     pub fn status(&self) -> Status {
-        todo!()
+        match self.mls {
+            Mls::Keyed(_) => Status::Active,
+            Mls::Public(_) => Status::LockedOut,
+            Mls::Gone => Status::Removed,
+        }
     }
+
     pub fn roster(&self) -> &Roster {
-        todo!()
+        &self.roster
     }
+
     pub fn epoch(&self) -> u64 {
-        todo!()
+        self.roster.epoch()
     }
+
     /// The content key of any epoch up to the newest.
     pub fn key(&self, epoch: u64) -> Option<ContentKey> {
-        todo!()
+        self.keys.get(epoch)
     }
+
     /// Holds secrets, and pending proposals and key updates.
     pub fn to_bytes(&self) -> Vec<u8> {
-        todo!()
+        let mls = match &self.mls {
+            Mls::Keyed(keyed) => StoredMls::Keyed(keyed.to_bytes().into()),
+            Mls::Public(public) => StoredMls::Public(public.to_bytes().into()),
+            Mls::Gone => StoredMls::Gone,
+        };
+        stored::write(&(&self.roster, mls, &self.keys, &self.pending))
     }
+
     pub fn from_bytes(identity: &Identity, bytes: &[u8]) -> Result<Member, Error> {
-        todo!()
+        let (roster, mls, keys, pending) = stored::read(bytes)?;
+        let mls = match mls {
+            StoredMls::Keyed(bytes) => Mls::Keyed(Box::new(Keyed::from_bytes(identity, &bytes)?)),
+            StoredMls::Public(bytes) => Mls::Public(Box::new(Public::from_bytes(&bytes)?)),
+            StoredMls::Gone => Mls::Gone,
+        };
+        Ok(Member { pending, ..Member::new(identity, roster, mls, keys) })
     }
+
+    fn new(identity: &Identity, roster: Roster, mls: Mls, keys: Keys) -> Member {
+        Member { identity: identity.clone(), roster, mls, keys, pending: Pending::default(), prepared: None }
+    }
+
+    fn keyed(&self) -> Result<&Keyed, Error> {
+        match &self.mls {
+            Mls::Keyed(keyed) => Ok(keyed),
+            Mls::Public(_) => Err(Error::LockedOut),
+            Mls::Gone => Err(Error::NotMember),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+enum StoredMls {
+    Keyed(Bytes),
+    Public(Bytes),
+    Gone,
+}
+
+fn remember<T>(pending: &mut Vec<T>, item: T) {
+    pending.push(item);
+    pending.drain(..pending.len().saturating_sub(MAX_PENDING));
 }

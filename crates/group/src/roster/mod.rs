@@ -1,13 +1,42 @@
-//! Who is in a group.
+//! Who is in a group, and who was.
 
+mod admission;
+mod draft;
+mod removal;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+pub(crate) use draft::{Decision, Draft};
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{DeviceId, GroupId, Hash, UserId};
 
-use crate::{Intent, IntentId, Outcome, Role};
+use crate::history::HistoryDigest;
+use crate::revocation::{Revoked, chain};
+use crate::{Action, EpochValue, INTENT_WINDOW_EPOCHS, Intent, IntentId, KeyPackage, Outcome, Reason, Role};
 
 /// The public state of a group at one epoch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roster {}
+pub struct Roster {
+    group: GroupId,
+    /// How many epochs there have been.
+    epochs: u64,
+    fingerprint: Hash,
+    last_committer: Option<DeviceId>,
+    last_revocation: u64,
+    is_deleted: bool,
+    users: BTreeMap<UserId, Role>,
+    seats: BTreeMap<DeviceId, Seat>,
+    invites: BTreeMap<DeviceId, Invite>,
+    /// The epoch of each user's latest removal, while an older intent or link could still undo it.
+    removed_in: BTreeMap<UserId, u64>,
+    revoked: BTreeMap<UserId, Revoked>,
+    past_writers: BTreeMap<DeviceId, Vec<WriteSpan>>,
+    /// Keyed by the epoch that the intent names, so that it is remembered until it expires.
+    decided: BTreeMap<(u64, IntentId), Outcome>,
+    pub(crate) title: Option<(u64, Bytes)>,
+    pub(crate) history: HistoryDigest,
+}
 
 /// A place in the group.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,10 +45,23 @@ pub struct Seat {
     pub kind: SeatKind,
     /// The epoch whose Welcome seated it.
     pub joined: u64,
-    /// The committer's clock when its key last changed.
+    /// The committer's clock when its key last changed. Zero after a reset, which reuses an old key.
     pub keyed_unix_s: u64,
     /// A reset followed one of its commits. Relays prefer any other committer.
     pub is_suspect: bool,
+    writes_since: Option<u64>,
+    /// The devices between the user's key and this one.
+    linked_by: Vec<DeviceId>,
+    invited_by: Option<DeviceId>,
+    /// Kept for links and recovery keys, which cannot come online to rejoin after a reset.
+    package: Option<Box<KeyPackage>>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct WriteSpan {
+    user: UserId,
+    since: u64,
+    lost_in: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -82,7 +124,7 @@ pub struct AccessChange {
     pub user: UserId,
     pub before: Access,
     pub after: Access,
-    /// For an invite link: relays stop honouring its passes at this time on their own clocks.
+    /// For an invite link: relays stop honouring its holders at this time on their own clocks.
     pub expires_unix_s: Option<u64>,
 }
 
@@ -95,57 +137,155 @@ impl Transition {
 
 impl Roster {
     pub fn group(&self) -> GroupId {
-        todo!()
+        self.group
     }
+
     pub fn epoch(&self) -> u64 {
-        todo!()
+        self.epochs.saturating_sub(1)
     }
+
     /// The hash of this epoch's value, which covers all epochs before it and the content key's hash.
     pub fn fingerprint(&self) -> Hash {
-        todo!()
+        self.fingerprint
     }
+
     pub fn is_deleted(&self) -> bool {
-        todo!()
+        self.is_deleted
     }
+
     /// The newest epoch that took the right to read or write from any device, or zero.
     pub fn last_revocation(&self) -> u64 {
-        todo!()
+        self.last_revocation
     }
+
     pub fn users(&self) -> impl Iterator<Item = (UserId, Role)> {
-        std::iter::empty()
+        self.users.iter().map(|(user, role)| (*user, *role))
     }
+
     pub fn role(&self, user: UserId) -> Option<Role> {
-        todo!()
+        self.users.get(&user).copied()
     }
+
     pub fn seats(&self) -> impl Iterator<Item = (DeviceId, &Seat)> {
-        std::iter::empty()
+        self.seats.iter().map(|(device, seat)| (*device, seat))
     }
+
     pub fn seat(&self, device: DeviceId) -> Option<&Seat> {
-        todo!()
+        self.seats.get(&device)
     }
+
     pub fn invites(&self) -> impl Iterator<Item = (DeviceId, &Invite)> {
-        std::iter::empty()
+        self.invites.iter().map(|(link, invite)| (*link, invite))
     }
+
     pub fn access(&self, device: DeviceId) -> Access {
-        todo!()
+        match self.seat(device) {
+            Some(seat) if !self.is_deleted => match (seat.kind, self.role(seat.user)) {
+                (SeatKind::Device, Some(Role::Editor | Role::Admin)) => Access::Write,
+                (SeatKind::Device, _) => Access::Read,
+                _ => Access::Epochs,
+            },
+            _ => Access::None,
+        }
     }
+
     /// Answers for every device that was ever a member. `epoch` must not be past this roster's.
     pub fn write_right(&self, device: DeviceId, epoch: u64) -> WriteRight {
-        todo!()
+        if self.seat(device).and_then(|seat| seat.writes_since).is_some_and(|since| since <= epoch) {
+            return WriteRight::Held;
+        }
+        let mut spans = self.past_writers.get(&device).into_iter().flatten();
+        let span = spans.find(|span| (span.since..span.lost_in).contains(&epoch));
+        span.map_or(WriteRight::Never, |span| WriteRight::LostIn(span.lost_in))
     }
+
     /// The user of a device that is a member or ever could write.
     pub fn user_of(&self, device: DeviceId) -> Option<UserId> {
-        todo!()
+        self.seat(device).map(|seat| seat.user).or_else(|| Some(self.past_writers.get(&device)?.last()?.user))
     }
+
     pub fn progress(&self, intent: &Intent) -> Progress {
-        todo!()
+        match self.decided.get(&(intent.epoch(), intent.id())) {
+            Some(outcome) => Progress::Decided(outcome.clone()),
+            None if intent.epoch() > self.epoch() => Progress::Early,
+            None if self.is_deleted || intent.epoch() < self.oldest_open_epoch() => Progress::Expired,
+            None => Progress::Waiting,
+        }
     }
+
     /// Whether a relay should store the intent: its author has a seat or shows a right to one.
     pub fn admits(&self, intent: &Intent) -> bool {
-        todo!()
+        let author = intent.author();
+        let is_entitled = || match intent.action() {
+            Action::AddDevice(package) => {
+                let credential = &package.credential;
+                self.users.contains_key(&credential.user)
+                    && self.trusts(credential.user, &chain(credential))
+                    && credential.verify() == Some(author)
+            }
+            Action::Join { pass, .. } => {
+                self.invites.contains_key(&pass.leaf) && pass.is_valid(self.group, author)
+            }
+            Action::Revoke(revocation) => self.removal_by_revocation(revocation).is_ok(),
+            _ => false,
+        };
+        !self.is_deleted && (self.access(author) >= Access::Read || is_entitled())
     }
+
     /// Whether committing the intent now would remove `device`, which therefore cannot commit it.
     pub fn would_unseat(&self, intent: &Intent, device: DeviceId) -> bool {
-        todo!()
+        matches!(self.removal(intent.author(), intent.action()), Some(Ok(removal)) if removal.seats.contains(&device))
+    }
+
+    /// What comes before epoch 0.
+    pub(crate) fn empty() -> Roster {
+        Roster {
+            group: GroupId([0; 32]),
+            epochs: 0,
+            fingerprint: Hash::ZERO,
+            last_committer: None,
+            last_revocation: 0,
+            is_deleted: false,
+            users: BTreeMap::new(),
+            seats: BTreeMap::new(),
+            invites: BTreeMap::new(),
+            removed_in: BTreeMap::new(),
+            revoked: BTreeMap::new(),
+            past_writers: BTreeMap::new(),
+            decided: BTreeMap::new(),
+            title: None,
+            history: HistoryDigest::EMPTY,
+        }
+    }
+
+    pub(crate) fn next_epoch(&self) -> u64 {
+        self.epochs
+    }
+
+    /// Fills in what depends on the value's hash. The value covers the roster as it was before this.
+    pub(crate) fn settle(&mut self, value: &EpochValue) {
+        self.group = value.group();
+        self.fingerprint = value.hash();
+    }
+
+    fn oldest_open_epoch(&self) -> u64 {
+        self.epoch().saturating_sub(INTENT_WINDOW_EPOCHS)
+    }
+
+    fn trusts(&self, user: UserId, chain: &[DeviceId]) -> bool {
+        self.revoked.get(&user).is_none_or(|revoked| revoked.trusts(chain))
+    }
+
+    /// The user of a device that asks for something, if its role is enough.
+    fn authorise(&self, author: DeviceId, needed: Role) -> Result<UserId, Reason> {
+        let seat = self.seat(author).filter(|seat| seat.kind == SeatKind::Device).ok_or(Reason::NotMember)?;
+        if self.role(seat.user) >= Some(needed) { Ok(seat.user) } else { Err(Reason::NotAllowed) }
+    }
+
+    /// An admin without a seat could not act, so it does not count.
+    fn keep_an_admin_besides(&self, user: UserId) -> Result<(), Reason> {
+        let is_admin = |user| self.role(user) == Some(Role::Admin);
+        let has_other = || self.seats.values().any(|seat| seat.user != user && is_admin(seat.user));
+        if !is_admin(user) || has_other() { Ok(()) } else { Err(Reason::LastAdmin) }
     }
 }

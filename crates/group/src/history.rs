@@ -1,0 +1,120 @@
+//! How the holder of one content key reaches all earlier ones.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::Hash;
+
+use crate::{ContentKey, KeyLink};
+
+pub const MAX_SHARED_LINKS: usize = 64;
+
+/// The public part: each epoch's key hash, and every link, sound or not.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct History {
+    hashes: Vec<Hash>,
+    links: Vec<KeyLink>,
+}
+
+/// Stands for a [`History`] in the roster, so that a relay's state does not grow with every epoch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryDigest {
+    hashes: Hash,
+    links: Hash,
+}
+
+/// The keys that one member has reached.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Keys {
+    history: History,
+    by_epoch: Vec<Option<ContentKey>>,
+    /// Epochs that no link known to be sound leads to.
+    unlinked: BTreeSet<u64>,
+}
+
+impl History {
+    pub fn digest(&self) -> HistoryDigest {
+        HistoryDigest::EMPTY.extended(&self.hashes, &self.links)
+    }
+
+    pub fn push(&mut self, key_hash: Hash, links: &[KeyLink]) {
+        self.hashes.push(key_hash);
+        self.links.extend(links);
+    }
+}
+
+impl HistoryDigest {
+    pub const EMPTY: HistoryDigest = HistoryDigest { hashes: Hash::ZERO, links: Hash::ZERO };
+
+    pub fn extended(self, hashes: &[Hash], links: &[KeyLink]) -> HistoryDigest {
+        HistoryDigest {
+            hashes: hashes.iter().fold(self.hashes, |digest, hash| Hash::of_parts(&[&digest.0, &hash.0])),
+            links: links
+                .iter()
+                .fold(self.links, |digest, link| Hash::of("tessellate links", &(digest, link))),
+        }
+    }
+}
+
+impl Keys {
+    /// `newest` is the key of the history's last epoch.
+    pub fn new(history: History, newest: Option<ContentKey>) -> Keys {
+        let mut by_epoch = vec![None; history.hashes.len().saturating_sub(1)];
+        by_epoch.push(newest);
+        let mut keys = Keys { unlinked: (0..by_epoch.len() as u64).collect(), history, by_epoch };
+        keys.follow_links(0);
+        keys
+    }
+
+    pub fn push(&mut self, key_hash: Hash, links: &[KeyLink], key: Option<ContentKey>) {
+        let first_new_link = self.history.links.len();
+        self.history.push(key_hash, links);
+        self.unlinked.insert(self.by_epoch.len() as u64);
+        self.by_epoch.push(key);
+        self.follow_links(first_new_link);
+    }
+
+    pub fn get(&self, epoch: u64) -> Option<ContentKey> {
+        *self.by_epoch.get(usize::try_from(epoch).ok()?)?
+    }
+
+    pub fn history(&self) -> &History {
+        &self.history
+    }
+
+    /// The link from the next epoch's key to the newest one held.
+    pub fn link_from(&self, next: &ContentKey) -> Option<KeyLink> {
+        let epochs = self.by_epoch.len() as u64;
+        (0..epochs).rev().find_map(|epoch| Some(KeyLink::new((epochs, next), (epoch, &self.get(epoch)?))))
+    }
+
+    /// Links from the newest epoch to the keys that are held here and unreachable for others.
+    pub fn missing_links(&self) -> Vec<KeyLink> {
+        let newest = (self.by_epoch.len() as u64).saturating_sub(1);
+        let link =
+            |epoch: &u64| Some(KeyLink::new((newest, &self.get(newest)?), (*epoch, &self.get(*epoch)?)));
+        self.unlinked.range(..newest).filter_map(link).take(MAX_SHARED_LINKS).collect()
+    }
+
+    /// Tries the links from `first` on, and all of them again whenever that turns up a key.
+    fn follow_links(&mut self, mut first: usize) {
+        loop {
+            let mut has_found_key = false;
+            for link in self.history.links[first..].iter().rev() {
+                if link.to >= link.from || !self.unlinked.contains(&link.to) {
+                    continue;
+                }
+                let opened = self.get(link.from).map(|newer| link.open(&newer));
+                let to = link.to as usize;
+                if let Some(key) = opened.filter(|key| self.history.hashes.get(to) == Some(&key.hash())) {
+                    self.unlinked.remove(&link.to);
+                    has_found_key |= self.by_epoch[to].replace(key).is_none();
+                }
+            }
+            if !has_found_key {
+                return;
+            }
+            first = 0;
+        }
+    }
+}

@@ -1,0 +1,126 @@
+//! Entering epochs that consensus has chosen.
+
+use tessellate_wire::decode;
+
+use super::{Member, Mls};
+use crate::error::require;
+use crate::history::Keys;
+use crate::mls::{Keyed, Public};
+use crate::roster::Decision;
+use crate::step::Step;
+use crate::{Access, EpochValue, Error, Identity, Keyring, Roster, Transition};
+
+impl Member {
+    /// From the certified value that seated this identity, with its Welcome. Holds every earlier key.
+    /// If the Welcome's secrets are of no use, the member starts out locked out.
+    pub fn join(identity: &Identity, keyring: &mut Keyring, value: &EpochValue) -> Result<Member, Error> {
+        value.check()?;
+        let welcome = value.open_welcome()?;
+        let mut roster: Roster = decode(&welcome.roster)?;
+        require(roster.epoch() == value.header.epoch, "the Welcome is for another epoch")?;
+        require(roster.history == welcome.history.digest(), "the Welcome holds other keys")?;
+        roster.settle(value);
+        if roster.access(identity.device()) == Access::None {
+            return Err(Error::NotMember);
+        }
+        let joined = Keyed::join(identity, keyring.secrets(), &welcome.secrets, &welcome.tree).ok();
+        let (mls, key) = match joined.filter(|(keyed, _)| has_key_of(keyed, value)) {
+            Some((keyed, used)) => {
+                let key = keyed.content_key()?;
+                keyring.mark_used(&used);
+                (Mls::Keyed(Box::new(keyed)), Some(key))
+            }
+            None => (Mls::Public(Box::new(Public::observe(&welcome.group_info, Some(&welcome.tree))?)), None),
+        };
+        Ok(Member::new(identity, roster, mls, Keys::new(welcome.history, key)))
+    }
+
+    /// Enters the next epoch, given its certified value. The Welcome is never needed.
+    /// After an error nothing has changed.
+    pub fn process(&mut self, keyring: &Keyring, value: &EpochValue) -> Result<Transition, Error> {
+        let hash = value.hash();
+        if let Some(prepared) = self.prepared.take_if(|prepared| prepared.value == hash) {
+            return self.enter(value, prepared.decision, Mls::Keyed(Box::new(prepared.mls)));
+        }
+        let leaves = match &self.mls {
+            Mls::Keyed(keyed) => keyed.leaves(),
+            Mls::Public(public) => public.leaves(),
+            Mls::Gone => return Err(Error::NotMember),
+        };
+        let step = Step::check(&self.roster, Some(leaves), value)?;
+        let mls = if step.decision.roster.access(self.identity.device()) == Access::None {
+            Mls::Gone
+        } else if let Some(keyed) =
+            self.follow_with_keys(&step, value).filter(|keyed| has_key_of(keyed, value))
+        {
+            Mls::Keyed(Box::new(keyed))
+        } else {
+            let public = self.follow_in_public(&step)?;
+            match self.take_new_leaf(keyring, &step, &public).filter(|keyed| has_key_of(keyed, value)) {
+                Some(keyed) => Mls::Keyed(Box::new(keyed)),
+                None => Mls::Public(Box::new(public)),
+            }
+        };
+        self.enter(value, step.decision, mls)
+    }
+
+    pub(super) fn enter(
+        &mut self,
+        value: &EpochValue,
+        decision: Decision,
+        mls: Mls,
+    ) -> Result<Transition, Error> {
+        let mls = if decision.roster.is_deleted() { Mls::Gone } else { mls };
+        let key = if let Mls::Keyed(keyed) = &mls { Some(keyed.content_key()?) } else { None };
+        self.keys.push(value.header.key, &decision.links, key);
+        self.roster = decision.roster;
+        self.mls = mls;
+        self.prepared = None;
+        self.pending.commits.clear();
+        // A leaf's secret must not outlast the leaf.
+        let applied = decision.updates.get(&self.identity.device());
+        self.pending.updates.retain(|(update, _)| Some(update) != applied);
+        Ok(decision.transition)
+    }
+
+    /// `None` if this device's present secrets do not lead into the epoch.
+    fn follow_with_keys(&self, step: &Step, value: &EpochValue) -> Option<Keyed> {
+        let (device, changes) = (self.identity.device(), &step.decision.changes);
+        if value.header.committer == device {
+            let hash = value.hash();
+            let (_, seeds) = self.pending.commits.iter().find(|(pending, _)| *pending == hash)?;
+            let commit = match step.fresh {
+                Some(_) => Keyed::start(&self.identity, seeds.basis).ok()?.commit(changes, seeds.commit),
+                None => self.keyed().ok()?.commit(changes, seeds.commit),
+            };
+            return Some(commit.ok()?.next);
+        }
+        if step.fresh.is_some() || step.decision.rekeyed.contains(&device) {
+            return None;
+        }
+        let own_update = step.decision.updates.get(&device);
+        let pending = self.pending.updates.iter().find(|(update, _)| Some(update) == own_update);
+        self.keyed().ok()?.after(&step.commit, changes, pending.map(|(_, seed)| *seed)).ok()
+    }
+
+    /// An error here means that no honest relay would have voted for the value.
+    fn follow_in_public(&self, step: &Step) -> Result<Public, Error> {
+        let after = |basis: &Public| basis.after(&step.commit, &step.decision.changes);
+        match (&step.fresh, &self.mls) {
+            (Some(fresh), _) => after(fresh),
+            (None, Mls::Public(public)) => after(public),
+            (None, _) => after(&self.keyed()?.to_public()?),
+        }
+    }
+
+    fn take_new_leaf(&self, keyring: &Keyring, step: &Step, public: &Public) -> Option<Keyed> {
+        let secrets = step.body.secrets.as_ref()?;
+        let (keyed, _) =
+            Keyed::join(&self.identity, keyring.secrets(), secrets, &public.tree().ok()?).ok()?;
+        Some(keyed)
+    }
+}
+
+fn has_key_of(keyed: &Keyed, value: &EpochValue) -> bool {
+    keyed.content_key().is_ok_and(|key| key.hash() == value.header.key)
+}

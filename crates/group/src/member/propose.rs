@@ -1,0 +1,138 @@
+//! Making an epoch's value.
+
+use bytes::Bytes;
+use tessellate_wire::crypto::{Seed, random_bytes};
+use tessellate_wire::{Rng, encode};
+
+use super::{CommitSeeds, Member, Mls, Prepared, Status, remember};
+use crate::history::Keys;
+use crate::mls::Keyed;
+use crate::roster::Draft;
+use crate::value::{Basis, Body, Welcome, part_hash};
+use crate::{Action, EpochHeader, EpochValue, Error, Identity, Intent, KeyPackage, RULES_VERSION, Roster};
+
+impl Member {
+    /// A group with the creator as admin and `actions` already applied. Store the member, then propose
+    /// the value; use the member once the value is certified.
+    pub fn create(
+        identity: &Identity,
+        actions: Vec<Action>,
+        unix_s: u64,
+        rng: &mut Rng,
+    ) -> Result<(Member, EpochValue), Error> {
+        let mut member = Member::new(identity, Roster::empty(), Mls::Gone, Keys::default());
+        let seeds = CommitSeeds::draw(rng);
+        let mls = Keyed::start(identity, seeds.basis)?;
+        let basis = Basis::Founding {
+            group_info: mls.group_info(true)?,
+            founder: identity.credential.clone(),
+            actions,
+        };
+        let (value, prepared) = member.build(&mls, basis, &[], unix_s, seeds)?;
+        member.enter(&value, prepared.decision, Mls::Keyed(Box::new(prepared.mls)))?;
+        Ok((member, value))
+    }
+
+    /// A value for the next epoch that decides as many of `intents` as it can, in order. It skips those
+    /// that are not waiting or would remove this device. Store the member before sending the value.
+    /// The epoch does not move until the chosen value, this or another, is given to [`Member::process`].
+    pub fn propose(&mut self, intents: &[Intent], unix_s: u64, rng: &mut Rng) -> Result<EpochValue, Error> {
+        let seeds = CommitSeeds::draw(rng);
+        let built = self.build(self.keyed()?, Basis::Previous, intents, unix_s, seeds)?;
+        Ok(self.offer(built, seeds))
+    }
+
+    /// Like [`Member::propose`], but keys the group afresh from the other seats' last-resort packages.
+    /// Works while locked out. A seat without a package stays a member, locked out until it rejoins.
+    pub fn propose_reset(
+        &mut self,
+        packages: &[KeyPackage],
+        intents: &[Intent],
+        unix_s: u64,
+        rng: &mut Rng,
+    ) -> Result<EpochValue, Error> {
+        if self.status() == Status::Removed {
+            return Err(Error::NotMember);
+        }
+        let seeds = CommitSeeds::draw(rng);
+        let mls = Keyed::start(&self.identity, seeds.basis)?;
+        let seated = packages.iter().filter_map(|package| {
+            package
+                .device()
+                .filter(|device| self.roster.seat(*device).is_some())
+                .map(|device| (device, package.clone()))
+        });
+        let packages = seated.collect::<std::collections::BTreeMap<_, _>>().into_values().collect();
+        let basis = Basis::Reset { group_info: mls.group_info(true)?, packages };
+        let built = self.build(&mls, basis, intents, unix_s, seeds)?;
+        Ok(self.offer(built, seeds))
+    }
+
+    fn offer(&mut self, (value, prepared): (EpochValue, Prepared), seeds: CommitSeeds) -> EpochValue {
+        remember(&mut self.pending.commits, (prepared.value, seeds));
+        self.prepared = Some(Box::new(prepared));
+        value
+    }
+
+    fn build(
+        &self,
+        mls: &Keyed,
+        basis: Basis,
+        intents: &[Intent],
+        unix_s: u64,
+        seeds: CommitSeeds,
+    ) -> Result<(EpochValue, Prepared), Error> {
+        let committer = self.identity.device();
+        let leaves = mls.leaves();
+        let mut draft = Draft::new(&self.roster, &leaves, &basis, committer, unix_s)?;
+        let decided = intents.iter().filter(|intent| draft.decide(intent).is_ok());
+        let intents: Vec<_> = decided.map(|intent| intent.record().clone()).collect();
+        if intents.is_empty() && matches!(basis, Basis::Previous) {
+            return Err(Error::NothingToCommit);
+        }
+        let mut decision = draft.finish()?;
+
+        let commit = mls.commit(&decision.changes, seeds.commit)?;
+        let key = commit.next.content_key()?;
+        let link = self.keys.link_from(&key);
+        let roster = decision.record_key(key.hash(), link);
+        let welcome = match &commit.secrets {
+            Some(secrets) if decision.has_newcomers => {
+                let mut history = self.keys.history().clone();
+                history.push(key.hash(), &decision.links);
+                let (tree, group_info) = (commit.next.tree()?.into(), commit.next.group_info(false)?);
+                let welcome =
+                    Welcome { secrets: secrets.clone(), tree, group_info, roster: roster.clone(), history };
+                Some(Bytes::from(encode(&welcome)))
+            }
+            _ => None,
+        };
+        let is_reset = matches!(basis, Basis::Reset { .. });
+        let secrets = commit.secrets.filter(|_| !decision.rekeyed.is_empty());
+        let body = Bytes::from(encode(&Body { basis, intents, commit: commit.message, secrets }));
+        let header = EpochHeader {
+            rules: RULES_VERSION,
+            group: self.roster.group(),
+            epoch: self.roster.next_epoch(),
+            previous: self.roster.fingerprint(),
+            committer,
+            unix_s,
+            is_reset,
+            body: part_hash(&body),
+            welcome: welcome.as_deref().map(part_hash),
+            roster: part_hash(&roster),
+            key: key.hash(),
+            link,
+        };
+        let value = EpochValue { signature: self.identity.key.sign(&header), header, body, welcome };
+        decision.roster.settle(&value);
+        let prepared = Prepared { value: value.hash(), decision, mls: commit.next };
+        Ok((value, prepared))
+    }
+}
+
+impl CommitSeeds {
+    fn draw(rng: &mut Rng) -> CommitSeeds {
+        CommitSeeds { basis: Seed(random_bytes(rng)), commit: Seed(random_bytes(rng)) }
+    }
+}

@@ -1,0 +1,251 @@
+//! The cipher suite: X25519, AES-128-GCM, SHA-256 and Ed25519, with randomness from the caller.
+//!
+//! mls-rs draws randomness through its provider and takes no generator, so the seed is lent to the
+//! thread for the length of one call. The same seed gives the same key package, update or commit,
+//! which lets a simulation replay, and lets a device store 32 bytes for each secret that is pending.
+
+use std::cell::RefCell;
+
+use mls_rs::{CipherSuite, CipherSuiteProvider, CryptoProvider};
+use mls_rs_core::crypto::{HpkeCiphertext, HpkePsk, HpkePublicKey, HpkeSecretKey};
+use mls_rs_core::crypto::{SignaturePublicKey, SignatureSecretKey};
+use mls_rs_core::error::IntoAnyError;
+#[cfg(not(target_arch = "wasm32"))]
+use mls_rs_crypto_awslc::{AwsLcAead as Aead, AwsLcCryptoProvider as Backend, AwsLcHkdf as Kdf, Ecdh};
+use mls_rs_crypto_hpke::{dhkem::DhKem, hpke::Hpke};
+#[cfg(target_arch = "wasm32")]
+use mls_rs_crypto_rustcrypto::{RustCryptoProvider as Backend, aead::Aead, ecdh::Ecdh, kdf::Kdf};
+use mls_rs_crypto_traits::{DhType, KemId, SamplingMethod};
+use rand::{Rng as _, SeedableRng};
+use tessellate_wire::crypto::Seed;
+use tessellate_wire::{Hash, Rng, Set};
+use zeroize::Zeroizing;
+
+pub const CIPHER_SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
+const MAX_REMEMBERED_SIGNATURES: usize = 4 * crate::MAX_SEATS;
+
+type BackendSuite = <Backend as CryptoProvider>::CipherSuiteProvider;
+type Result<T> = std::result::Result<T, CryptoError>;
+
+thread_local! {
+    static RANDOMNESS: RefCell<Option<Rng>> = const { RefCell::new(None) };
+    /// New leaves are checked one by one so that a bad one fails alone, then again by mls-rs.
+    static VERIFIED: RefCell<Set<Hash>> = RefCell::default();
+}
+
+/// Every MLS call that makes a key must run inside this.
+pub fn with_seed<T>(seed: Seed, call: impl FnOnce() -> T) -> T {
+    RANDOMNESS.set(Some(Rng::from_seed(seed.0)));
+    let result = call();
+    RANDOMNESS.set(None);
+    result
+}
+
+pub fn forget_signatures() {
+    VERIFIED.take();
+}
+
+/// One verifier on every platform, since Ed25519 libraries disagree about crafted signatures.
+#[must_use]
+pub fn verifies(key: &[u8], signature: &[u8], data: &[u8]) -> bool {
+    let (Ok(key), Ok(signature)) = (<&[u8; 32]>::try_from(key), <&[u8; 64]>::try_from(signature)) else {
+        return false;
+    };
+    let claim = Hash::of_parts(&[key, signature, data]);
+    VERIFIED.with_borrow_mut(|verified| {
+        if verified.len() >= MAX_REMEMBERED_SIGNATURES {
+            verified.clear();
+        }
+        let holds = verified.contains(&claim)
+            || ed25519_dalek::VerifyingKey::from_bytes(key)
+                .is_ok_and(|key| key.verify_strict(data, &signature.into()).is_ok());
+        if holds {
+            verified.insert(claim);
+        }
+        holds
+    })
+}
+
+#[derive(Clone)]
+pub struct Crypto;
+
+#[derive(Clone)]
+pub struct Suite {
+    backend: BackendSuite,
+    hpke: Hpke<DhKem<SeededDh, Kdf>, Kdf, Aead>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct CryptoError(String);
+
+impl IntoAnyError for CryptoError {}
+
+fn failed(error: impl std::fmt::Debug) -> CryptoError {
+    CryptoError(format!("{error:?}"))
+}
+
+fn unused<T>() -> Result<T> {
+    Err(CryptoError("groups do not use this operation".into()))
+}
+
+fn fill(bytes: &mut [u8]) {
+    RANDOMNESS.with_borrow_mut(|rng| rng.as_mut().expect("called inside with_seed").fill_bytes(bytes));
+}
+
+impl CryptoProvider for Crypto {
+    type CipherSuiteProvider = Suite;
+
+    fn supported_cipher_suites(&self) -> Vec<CipherSuite> {
+        vec![CIPHER_SUITE]
+    }
+
+    fn cipher_suite_provider(&self, suite: CipherSuite) -> Option<Suite> {
+        if suite != CIPHER_SUITE {
+            return None;
+        }
+        let kem_id = KemId::new(suite)?;
+        let kem = DhKem::new(SeededDh(Ecdh::new(suite)?), Kdf::new(suite)?, kem_id as u16, kem_id.n_secret());
+        let hpke = Hpke::new(kem, Kdf::new(suite)?, Some(Aead::new(suite)?));
+        Some(Suite { backend: Backend::new().cipher_suite_provider(suite)?, hpke })
+    }
+}
+
+/// Forwards methods to the backend.
+macro_rules! forward {
+    ($(fn $name:ident($($argument:ident: $type:ty),*) -> $output:ty;)*) => {$(
+        fn $name(&self, $($argument: $type),*) -> Result<$output> {
+            self.backend.$name($($argument),*).map_err(failed)
+        }
+    )*};
+}
+
+impl CipherSuiteProvider for Suite {
+    type Error = CryptoError;
+    type HpkeContextS = <BackendSuite as CipherSuiteProvider>::HpkeContextS;
+    type HpkeContextR = <BackendSuite as CipherSuiteProvider>::HpkeContextR;
+
+    forward! {
+        fn hash(data: &[u8]) -> Vec<u8>;
+        fn mac(key: &[u8], data: &[u8]) -> Vec<u8>;
+        fn aead_seal(key: &[u8], data: &[u8], aad: Option<&[u8]>, nonce: &[u8]) -> Vec<u8>;
+        fn aead_open(key: &[u8], data: &[u8], aad: Option<&[u8]>, nonce: &[u8]) -> Zeroizing<Vec<u8>>;
+        fn kdf_extract(salt: &[u8], ikm: &[u8]) -> Zeroizing<Vec<u8>>;
+        fn kdf_expand(prk: &[u8], info: &[u8], len: usize) -> Zeroizing<Vec<u8>>;
+        fn hpke_open(
+            sealed: &HpkeCiphertext, secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8], aad: Option<&[u8]>
+        ) -> Zeroizing<Vec<u8>>;
+        fn hpke_open_psk(
+            sealed: &HpkeCiphertext, secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8], aad: Option<&[u8]>,
+            psk: HpkePsk<'_>
+        ) -> Zeroizing<Vec<u8>>;
+        fn hpke_setup_r(kem: &[u8], secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8]) -> Self::HpkeContextR;
+        fn kem_derive(ikm: &[u8]) -> (HpkeSecretKey, HpkePublicKey);
+        fn signature_key_derive_public(secret: &SignatureSecretKey) -> SignaturePublicKey;
+        fn sign(secret: &SignatureSecretKey, data: &[u8]) -> Vec<u8>;
+    }
+
+    fn cipher_suite(&self) -> CipherSuite {
+        CIPHER_SUITE
+    }
+
+    fn aead_key_size(&self) -> usize {
+        self.backend.aead_key_size()
+    }
+
+    fn aead_nonce_size(&self) -> usize {
+        self.backend.aead_nonce_size()
+    }
+
+    fn kdf_extract_size(&self) -> usize {
+        self.backend.kdf_extract_size()
+    }
+
+    /// A member who plants an unusable public key in the tree must not stop everyone else from
+    /// committing, so that key's share goes to a key that nobody holds.
+    fn hpke_seal(
+        &self,
+        to: &HpkePublicKey,
+        info: &[u8],
+        aad: Option<&[u8]>,
+        data: &[u8],
+    ) -> Result<HpkeCiphertext> {
+        let seal = |to: &HpkePublicKey| self.hpke.seal(to, info, None, aad, data).map_err(failed);
+        seal(to).or_else(|_| seal(&self.kem_generate()?.1))
+    }
+
+    fn kem_generate(&self) -> Result<(HpkeSecretKey, HpkePublicKey)> {
+        self.hpke.generate().map_err(failed)
+    }
+
+    /// The backends differ on malformed keys, and validity must not. See `hpke_seal`.
+    fn kem_public_key_validate(&self, key: &HpkePublicKey) -> Result<()> {
+        if key.len() == 32 { Ok(()) } else { Err(CryptoError("an X25519 key has 32 bytes".into())) }
+    }
+
+    fn random_bytes(&self, bytes: &mut [u8]) -> Result<()> {
+        fill(bytes);
+        Ok(())
+    }
+
+    fn verify(&self, key: &SignaturePublicKey, signature: &[u8], data: &[u8]) -> Result<()> {
+        if verifies(key, signature, data) { Ok(()) } else { Err(CryptoError("wrong signature".into())) }
+    }
+
+    fn hpke_seal_psk(
+        &self,
+        _: &HpkePublicKey,
+        _: &[u8],
+        _: Option<&[u8]>,
+        _: &[u8],
+        _: HpkePsk<'_>,
+    ) -> Result<HpkeCiphertext> {
+        unused()
+    }
+
+    fn hpke_setup_s(&self, _: &HpkePublicKey, _: &[u8]) -> Result<(Vec<u8>, Self::HpkeContextS)> {
+        unused()
+    }
+
+    fn signature_key_generate(&self) -> Result<(SignatureSecretKey, SignaturePublicKey)> {
+        unused()
+    }
+}
+
+#[derive(Clone)]
+struct SeededDh(Ecdh);
+
+impl DhType for SeededDh {
+    type Error = CryptoError;
+
+    fn generate(&self) -> Result<(HpkeSecretKey, HpkePublicKey)> {
+        let mut secret = vec![0; self.secret_key_size()];
+        fill(&mut secret);
+        let secret = HpkeSecretKey::from(secret);
+        self.to_public(&secret).map(|public| (secret, public))
+    }
+
+    fn dh(&self, secret: &HpkeSecretKey, public: &HpkePublicKey) -> Result<Vec<u8>> {
+        self.0.dh(secret, public).map_err(failed)
+    }
+
+    fn to_public(&self, secret: &HpkeSecretKey) -> Result<HpkePublicKey> {
+        self.0.to_public(secret).map_err(failed)
+    }
+
+    fn public_key_validate(&self, key: &HpkePublicKey) -> Result<()> {
+        self.0.public_key_validate(key).map_err(failed)
+    }
+
+    fn bitmask_for_rejection_sampling(&self) -> SamplingMethod {
+        self.0.bitmask_for_rejection_sampling()
+    }
+
+    fn secret_key_size(&self) -> usize {
+        self.0.secret_key_size()
+    }
+
+    fn public_key_size(&self) -> usize {
+        self.0.public_key_size()
+    }
+}

@@ -1,0 +1,206 @@
+//! An MLS group with one leaf's secrets. Every step works on a copy, since mls-rs can damage a group
+//! while refusing a commit.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use mls_rs::client_builder::{BaseConfig, WithCryptoProvider, WithIdentityProvider, WithMlsRules};
+use mls_rs::group::ExportedTree;
+use mls_rs::group::proposal::Proposal;
+use mls_rs::mls_rs_codec::MlsEncode;
+use mls_rs::storage_provider::in_memory::InMemoryGroupStateStorage;
+use mls_rs::{Client, CryptoProvider, ExtensionList, Group, GroupStateStorage, MlsMessage};
+use mls_rs_core::group::GroupState;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::crypto::Seed;
+use tessellate_wire::{Hash, decode, encode};
+
+use super::crypto::{CIPHER_SUITE, Crypto, with_seed};
+use super::leaf::{Leaves, kind_extension};
+use super::policy::{Policy, TreeChanges, with_changes};
+use super::{Public, no_time, signing_identity};
+use crate::{ContentKey, Error, Identity, KeyPackage, KeyUpdate, PackageKind};
+
+type Config = WithMlsRules<Policy, WithIdentityProvider<Policy, WithCryptoProvider<Crypto, BaseConfig>>>;
+
+#[derive(Clone)]
+pub struct Keyed {
+    group: Group<Config>,
+    /// Where mls-rs writes the group when asked to. Empty between calls.
+    storage: InMemoryGroupStateStorage,
+}
+
+pub struct Commit {
+    pub message: Bytes,
+    /// The MLS Welcome, if the commit adds leaves.
+    pub secrets: Option<Bytes>,
+    pub next: Keyed,
+}
+
+/// All that it takes to make a key package and its private keys again.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct PackageSecret {
+    seed: Seed,
+    kind: PackageKind,
+    expires_unix_s: u64,
+    /// What a Welcome calls the package.
+    reference: Hash,
+}
+
+fn client(identity: &Identity, package_expires_unix_s: u64) -> Client<Config> {
+    let signer = [identity.key.seed().0, identity.device().0].concat();
+    Client::builder()
+        .crypto_provider(Crypto)
+        .identity_provider(Policy)
+        .mls_rules(Policy)
+        .key_package_lifetime(Duration::from_secs(package_expires_unix_s))
+        .signing_identity(signing_identity(identity.user(), identity.device()), signer.into(), CIPHER_SUITE)
+        .build()
+}
+
+impl PackageSecret {
+    pub fn generate(
+        identity: &Identity,
+        kind: PackageKind,
+        expires_unix_s: u64,
+        seed: Seed,
+    ) -> (PackageSecret, KeyPackage) {
+        let mut secret = PackageSecret { seed, kind, expires_unix_s, reference: Hash::ZERO };
+        let (_, message) = secret.expand(identity);
+        let suite = Crypto.cipher_suite_provider(CIPHER_SUITE).expect("the suite is built in");
+        let reference = message.key_package_reference(&suite).ok().flatten().expect("it is a key package");
+        secret.reference.0.copy_from_slice(&reference);
+        let mls = message.to_bytes().expect("a key package is small").into();
+        (secret, KeyPackage { credential: identity.credential.clone(), kind, expires_unix_s, mls })
+    }
+
+    pub fn reference(&self) -> Hash {
+        self.reference
+    }
+
+    /// The client holds the package's private keys.
+    fn expand(&self, identity: &Identity) -> (Client<Config>, MlsMessage) {
+        let client = client(identity, self.expires_unix_s);
+        let generate = || {
+            client.generate_key_package_message(
+                kind_extension(self.kind),
+                ExtensionList::new(),
+                Some(no_time()),
+            )
+        };
+        let message = with_seed(self.seed, generate).expect("no input can make key generation fail");
+        (client, message)
+    }
+}
+
+impl Keyed {
+    pub fn start(identity: &Identity, seed: Seed) -> Result<Keyed, Error> {
+        let client = client(identity, u64::MAX);
+        let create = || client.create_group(ExtensionList::new(), ExtensionList::new(), Some(no_time()));
+        Ok(Keyed { group: with_seed(seed, create)?, storage: client.group_state_storage() })
+    }
+
+    /// Also returns the secret, among `candidates`, that opened the Welcome.
+    pub fn join<'a>(
+        identity: &Identity,
+        mut candidates: impl Iterator<Item = &'a PackageSecret>,
+        secrets: &[u8],
+        tree: &[u8],
+    ) -> Result<(Keyed, PackageSecret), Error> {
+        let welcome = MlsMessage::from_bytes(secrets)?;
+        let references = welcome.welcome_key_package_references();
+        let secret = candidates
+            .find(|secret| references.iter().any(|reference| reference[..] == secret.reference.0))
+            .ok_or(Error::LockedOut)?;
+        let (client, _) = secret.expand(identity);
+        let (group, _) = client.join_group(Some(ExportedTree::from_bytes(tree)?), &welcome, None)?;
+        Ok((Keyed { group, storage: client.group_state_storage() }, *secret))
+    }
+
+    pub fn commit(&self, changes: &TreeChanges, seed: Seed) -> Result<Commit, Error> {
+        let mut next = self.clone();
+        let build = || next.group.commit_builder().commit_time(no_time()).build();
+        let output = with_seed(seed, || with_changes(changes, build))?;
+        next.group.apply_pending_commit()?;
+        let secrets = output.welcome_messages.first().map(MlsMessage::to_bytes).transpose()?;
+        Ok(Commit {
+            message: output.commit_message.to_bytes()?.into(),
+            secrets: secrets.map(Bytes::from),
+            next,
+        })
+    }
+
+    /// `own_update` is the seed of this leaf's update, if the commit applies one.
+    pub fn after(
+        &self,
+        commit: &MlsMessage,
+        changes: &TreeChanges,
+        own_update: Option<Seed>,
+    ) -> Result<Keyed, Error> {
+        let mut next = self.clone();
+        if let Some(seed) = own_update {
+            next.propose_update(seed)?;
+        }
+        with_changes(changes, || next.group.process_incoming_message_with_time(commit.clone(), no_time()))?;
+        Ok(next)
+    }
+
+    pub fn update(&self, seed: Seed) -> Result<KeyUpdate, Error> {
+        self.clone().propose_update(seed)
+    }
+
+    /// mls-rs keeps the new private key until the epoch ends. Proposing again from the same seed gives it back.
+    fn propose_update(&mut self, seed: Seed) -> Result<KeyUpdate, Error> {
+        with_seed(seed, || self.group.propose_update(Vec::new()))?;
+        let cached = self.group.get_cached_proposals();
+        self.group.clear_proposal_cache();
+        let Some(Proposal::Update(update)) = cached.first().map(|cached| cached.proposal()) else {
+            unreachable!("the cache holds only the update just proposed");
+        };
+        Ok(KeyUpdate(update.mls_encode_to_vec()?.into()))
+    }
+
+    pub fn content_key(&self) -> Result<ContentKey, Error> {
+        let mut key = Seed([0; 32]);
+        key.0.copy_from_slice(&self.group.export_secret(b"tessellate content", &[], 32)?);
+        Ok(ContentKey(key))
+    }
+
+    pub fn leaves(&self) -> Leaves<'_> {
+        Leaves::new(self.group.export_tree(), self.group.context())
+    }
+
+    pub fn tree(&self) -> Result<Vec<u8>, Error> {
+        Ok(self.group.export_tree().to_bytes()?)
+    }
+
+    pub fn group_info(&self, with_tree: bool) -> Result<Bytes, Error> {
+        Ok(self.group.group_info_message(with_tree)?.to_bytes()?.into())
+    }
+
+    pub fn to_public(&self) -> Result<Public, Error> {
+        Public::observe(&self.group_info(true)?, None)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let id = self.group.group_id();
+        self.group.clone().write_to_storage().expect("writing to memory cannot fail");
+        let Ok(Some(state)) = self.storage.state(id) else { unreachable!("it was just written") };
+        self.storage.delete_group(id);
+        encode(&(Bytes::copy_from_slice(id), Bytes::copy_from_slice(&state)))
+    }
+
+    pub fn from_bytes(identity: &Identity, bytes: &[u8]) -> Result<Keyed, Error> {
+        let (id, state): (&[u8], &[u8]) = decode(bytes)?;
+        let client = client(identity, u64::MAX);
+        let mut storage = client.group_state_storage();
+        let Ok(()) = storage.write(
+            GroupState { id: id.to_vec(), data: state.to_vec().into() },
+            Vec::new(),
+            Vec::new(),
+        );
+        let group = client.load_group(id)?;
+        storage.delete_group(id);
+        Ok(Keyed { group, storage })
+    }
+}

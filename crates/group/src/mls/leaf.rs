@@ -1,0 +1,133 @@
+//! Checks on single leaves. mls-rs would refuse a whole commit for one bad leaf, so each is checked first.
+
+use std::cell::OnceCell;
+
+use mls_rs::group::proposal::{Proposal, RemoveProposal, UpdateProposal};
+use mls_rs::group::{Capabilities, ExportedTree, GroupContext, LeafNode, LeafNodeSource, Node};
+use mls_rs::identity::CredentialType;
+use mls_rs::mls_rs_codec::{MlsDecode, MlsEncode};
+use mls_rs::{CipherSuite, Extension, ExtensionList, MlsMessage, ProtocolVersion};
+use mls_rs_core::crypto::HpkePublicKey;
+use tessellate_wire::{DeviceId, Map, UserId, encode};
+
+use super::crypto::{self, CIPHER_SUITE};
+use super::{no_time, public, signing_identity};
+use crate::{KeyPackage, KeyUpdate, PackageKind};
+
+/// From the range that RFC 9420 leaves for private use.
+const KIND_EXTENSION: u16 = 0xF7E5;
+/// An Ed25519 signature with its length.
+const SIGNATURE_FIELD_BYTES: usize = 66;
+
+/// A checked leaf that is about to enter the tree.
+#[derive(Clone)]
+pub struct NewLeaf {
+    pub encryption_key: [u8; 32],
+    pub proposal: Proposal,
+}
+
+/// The leaves of one epoch's tree.
+pub struct Leaves<'a> {
+    tree: ExportedTree<'a>,
+    context: &'a GroupContext,
+    indexes: OnceCell<Map<DeviceId, u32>>,
+    owners: OnceCell<Map<[u8; 32], DeviceId>>,
+}
+
+impl NewLeaf {
+    pub fn from_package(package: &KeyPackage, device: DeviceId) -> Option<NewLeaf> {
+        let message = MlsMessage::from_bytes(&package.mls).ok()?;
+        let checked = public::client().validate_key_package(message, Some(no_time())).ok()?;
+        // mls-rs keeps a key package's leaf private, so it is read from the encoding.
+        let encoded = checked.mls_encode_to_vec().ok()?;
+        let (((version, _), _), leaf) =
+            <(((ProtocolVersion, CipherSuite), HpkePublicKey), LeafNode)>::mls_decode(&mut &encoded[..])
+                .ok()?;
+        let is_as_labelled = version == ProtocolVersion::MLS_10
+            && checked.extensions == kind_extension(package.kind)
+            && checked.expiration().ok()?.seconds_since_epoch() == package.expires_unix_s
+            && is_plain(&leaf, package.credential.user, device);
+        let encryption_key = encryption_key(&leaf).filter(|_| is_as_labelled)?;
+        Some(NewLeaf { encryption_key, proposal: Proposal::Add(Box::new(checked.into())) })
+    }
+}
+
+impl<'a> Leaves<'a> {
+    pub(super) fn new(tree: ExportedTree<'a>, context: &'a GroupContext) -> Leaves<'a> {
+        Leaves { tree, context, indexes: OnceCell::new(), owners: OnceCell::new() }
+    }
+
+    pub fn index(&self, device: DeviceId) -> Option<u32> {
+        let indexes =
+            self.indexes.get_or_init(|| self.iter().map(|(index, device, _)| (device, index)).collect());
+        indexes.get(&device).copied()
+    }
+
+    pub fn owner(&self, key: &[u8; 32]) -> Option<DeviceId> {
+        let owners =
+            || self.iter().filter_map(|(_, device, leaf)| Some((encryption_key(leaf)?, device))).collect();
+        self.owners.get_or_init(owners).get(key).copied()
+    }
+
+    pub fn removal(&self, device: DeviceId) -> Option<Proposal> {
+        Some(Proposal::Remove(RemoveProposal::try_from(self.index(device)?).ok()?))
+    }
+
+    /// An Update's leaf is signed for a group and a place in the tree, but not for an epoch. That is
+    /// what lets it outlive the proposal that it was made for.
+    pub fn update(&self, update: &KeyUpdate, user: UserId, device: DeviceId) -> Option<NewLeaf> {
+        let leaf = LeafNode::mls_decode(&mut &update.0[..]).ok()?;
+        let encoded = leaf.mls_encode_to_vec().ok()?;
+        let place = (&self.context.group_id, self.index(device)?).mls_encode_to_vec().ok()?;
+        let is_valid = leaf.leaf_node_source == LeafNodeSource::Update
+            && is_plain(&leaf, user, device)
+            && is_signed("LeafNodeTBS", &encoded, &place, device);
+        let proposal = Proposal::Update(UpdateProposal::mls_decode(&mut &encoded[..]).ok()?);
+        Some(NewLeaf { encryption_key: encryption_key(&leaf).filter(|_| is_valid)?, proposal })
+    }
+
+    /// Whether the tree is just this device's leaf.
+    pub fn is_only(&self, user: UserId, device: DeviceId) -> bool {
+        matches!(self.tree.nodes(), [Some(Node::Leaf(leaf))] if is_plain(leaf, user, device))
+    }
+
+    pub(super) fn iter(&self) -> impl Iterator<Item = (u32, DeviceId, &LeafNode)> {
+        (0..).zip(self.tree.nodes().iter().step_by(2)).filter_map(|(index, node)| {
+            let Some(Node::Leaf(leaf)) = node else { return None };
+            Some((index, DeviceId(leaf.signing_identity.signature_key[..].try_into().ok()?), leaf))
+        })
+    }
+}
+
+pub fn kind_extension(kind: PackageKind) -> ExtensionList {
+    vec![Extension::new(KIND_EXTENSION.into(), encode(&kind))].into()
+}
+
+/// Whether the leaf is the device's and has nothing unusual. Odd capabilities could make later adds fail.
+pub fn is_plain(leaf: &LeafNode, user: UserId, device: DeviceId) -> bool {
+    let capabilities = Capabilities {
+        protocol_versions: vec![ProtocolVersion::MLS_10],
+        cipher_suites: vec![CIPHER_SUITE],
+        extensions: Vec::new(),
+        proposals: Vec::new(),
+        credentials: vec![CredentialType::BASIC],
+    };
+    leaf.signing_identity == signing_identity(user, device)
+        && leaf.capabilities == capabilities
+        && leaf.extensions.is_empty()
+        && encryption_key(leaf).is_some()
+}
+
+/// RFC 9420's VerifyWithLabel, for a structure whose last field is its signature.
+pub fn is_signed(label: &str, encoded: &[u8], context: &[u8], signer: DeviceId) -> bool {
+    let Some((fields, [0x40, 64, signature @ ..])) = encoded.split_last_chunk::<SIGNATURE_FIELD_BYTES>()
+    else {
+        return false;
+    };
+    let signed = (format!("MLS 1.0 {label}").into_bytes(), [fields, context].concat());
+    signed.mls_encode_to_vec().is_ok_and(|signed| crypto::verifies(&signer.0, signature, &signed))
+}
+
+fn encryption_key(leaf: &LeafNode) -> Option<[u8; 32]> {
+    leaf.public_key[..].try_into().ok()
+}

@@ -1,0 +1,30 @@
+//! The bridge to mls-rs.
+
+mod commit;
+mod crypto;
+mod keyed;
+mod leaf;
+mod policy;
+mod public;
+
+pub use keyed::{Keyed, PackageSecret};
+pub use leaf::{Leaves, NewLeaf};
+use mls_rs::identity::SigningIdentity;
+use mls_rs::identity::basic::BasicCredential;
+use mls_rs::time::MlsTime;
+pub use policy::TreeChanges;
+pub use public::Public;
+use tessellate_wire::{DeviceId, UserId};
+
+/// The version and wire format in front of every MLS message.
+const MESSAGE_PREFIX_BYTES: usize = 4;
+
+/// The only time that mls-rs is given. Expiry is the roster's rule.
+fn no_time() -> MlsTime {
+    MlsTime::from(0)
+}
+
+/// A leaf names its user, so nobody can pass off another's device as their own.
+fn signing_identity(user: UserId, device: DeviceId) -> SigningIdentity {
+    SigningIdentity::new(BasicCredential::new(user.0.to_vec()).into_credential(), device.0.to_vec().into())
+}

@@ -1,0 +1,82 @@
+//! An MLS group without its secrets.
+
+use mls_rs::MlsMessage;
+use mls_rs::external_client::builder::{
+    ExternalBaseConfig, WithCryptoProvider, WithIdentityProvider, WithMlsRules,
+};
+use mls_rs::external_client::{ExternalClient, ExternalGroup, ExternalSnapshot};
+use mls_rs::group::ExportedTree;
+use mls_rs::mls_rs_codec::MlsEncode;
+use tessellate_wire::{DeviceId, UserId};
+
+use super::crypto::Crypto;
+use super::leaf::{self, Leaves};
+use super::policy::{Policy, TreeChanges, with_changes};
+use super::{MESSAGE_PREFIX_BYTES, no_time};
+use crate::Error;
+use crate::error::require;
+
+type Config =
+    WithMlsRules<Policy, WithIdentityProvider<Policy, WithCryptoProvider<Crypto, ExternalBaseConfig>>>;
+
+/// A SHA-256 MAC with its length. A commit ends with its confirmation tag and its membership tag.
+const TAG_FIELD_BYTES: usize = 33;
+
+#[derive(Clone)]
+pub struct Public(ExternalGroup<Config>);
+
+pub(super) fn client() -> ExternalClient<Config> {
+    ExternalClient::builder().crypto_provider(Crypto).identity_provider(Policy).mls_rules(Policy).build()
+}
+
+impl Public {
+    /// A new group whose only leaf is the device's.
+    pub fn start(group_info: &[u8], user: UserId, device: DeviceId) -> Result<Public, Error> {
+        let group = Public::observe(group_info, None)?;
+        let context = group.0.group_context();
+        let is_new = context.epoch == 0 && context.group_id.len() == 32 && context.extensions.is_empty();
+        require(is_new && group.leaves().is_only(user, device), "a new MLS group must hold its maker alone")?;
+        Ok(group)
+    }
+
+    pub fn observe(group_info: &[u8], tree: Option<&[u8]>) -> Result<Public, Error> {
+        let tree = tree.map(ExportedTree::from_bytes).transpose()?;
+        Ok(Public(client().observe_group(MlsMessage::from_bytes(group_info)?, tree, None)?))
+    }
+
+    pub fn after(&self, commit: &MlsMessage, changes: &TreeChanges) -> Result<Public, Error> {
+        let mut next = self.0.clone();
+        with_changes(changes, || next.process_incoming_message_with_time(commit.clone(), no_time()))?;
+        Ok(Public(next))
+    }
+
+    pub fn leaves(&self) -> Leaves<'_> {
+        Leaves::new(self.0.exported_tree(), self.0.group_context())
+    }
+
+    pub fn tree(&self) -> Result<Vec<u8>, Error> {
+        Ok(self.0.export_tree()?)
+    }
+
+    /// Whether [`Public::observe`] would reach this state from `group_info`, without checking every leaf again.
+    pub fn is_described_by(&self, group_info: &[u8], commit: &[u8], signer: DeviceId) -> bool {
+        let expected = || {
+            let tags = commit.last_chunk::<{ 2 * TAG_FIELD_BYTES }>()?;
+            let mut fields = (self.0.group_context(), Vec::<u8>::new()).mls_encode_to_vec().ok()?;
+            fields.extend(&tags[..TAG_FIELD_BYTES]);
+            fields.extend(self.leaves().index(signer)?.to_be_bytes());
+            Some(fields)
+        };
+        MlsMessage::from_bytes(group_info).is_ok_and(|message| message.as_group_info().is_some())
+            && expected().is_some_and(|fields| group_info[MESSAGE_PREFIX_BYTES..].starts_with(&fields))
+            && leaf::is_signed("GroupInfoTBS", &group_info[MESSAGE_PREFIX_BYTES..], &[], signer)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        self.0.snapshot().to_bytes().expect("a group is far below the encoding's limit of 1 GiB")
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Public, Error> {
+        Ok(Public(client().load_group(ExternalSnapshot::from_bytes(bytes)?)?))
+    }
+}

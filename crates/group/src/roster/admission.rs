@@ -1,0 +1,169 @@
+//! The rules for getting a seat.
+
+use tessellate_wire::epoch::LeafProof;
+use tessellate_wire::identity::Credential;
+use tessellate_wire::{DeviceId, UserId};
+
+use super::{Draft, Invite, Seat, SeatKind};
+use crate::revocation::chain;
+use crate::{KeyPackage, MAX_SEATS, PackageKind, Reason, Revocation, Role};
+
+impl Draft<'_> {
+    pub(super) fn seat_founder(&mut self, device: DeviceId, credential: &Credential) {
+        self.roster.users.insert(credential.user, Role::Admin);
+        self.roster.seats.insert(device, self.new_seat(credential, SeatKind::Device));
+    }
+
+    pub(super) fn add_user(
+        &mut self,
+        user: UserId,
+        role: Role,
+        packages: &[KeyPackage],
+        revocations: &[Revocation],
+        known_epoch: u64,
+    ) -> Result<Vec<(DeviceId, Reason)>, Reason> {
+        let is_new = self.roster.role(user).is_none();
+        if is_new {
+            self.check_newcomer(user, known_epoch)?;
+            self.roster.users.insert(user, role);
+            // Devices lost before the user joined must not be able to seat themselves later.
+            let is_sound =
+                |revocation: &&Revocation| revocation.user() == user && self.roster.honours(revocation);
+            for revocation in revocations.iter().filter(is_sound).collect::<Vec<_>>() {
+                self.roster.revoked.entry(user).or_default().insert(revocation.device, &revocation.spared);
+            }
+        }
+        let (mut has_seated, mut left_out) = (false, Vec::new());
+        for package in packages {
+            let seated = if package.credential.user == user {
+                self.seat_member(package)
+            } else {
+                Err(Reason::BadKeyPackage)
+            };
+            match seated {
+                Ok(_) => has_seated = true,
+                Err(Reason::AlreadyMember) => {}
+                Err(reason) => left_out.extend(package.device().map(|device| (device, reason))),
+            }
+        }
+        if is_new || has_seated {
+            Ok(left_out)
+        } else {
+            Err(left_out.first().map_or(Reason::AlreadyMember, |(_, reason)| *reason))
+        }
+    }
+
+    pub(super) fn add_device(&mut self, author: DeviceId, package: &KeyPackage) -> Result<(), Reason> {
+        if package.device() != Some(author) {
+            self.roster.authorise(author, Role::Viewer)?;
+        }
+        self.roster.role(package.credential.user).ok_or(Reason::NotMember)?;
+        self.seat_member(package).map(drop)
+    }
+
+    pub(super) fn join(
+        &mut self,
+        author: DeviceId,
+        pass: &LeafProof,
+        package: &KeyPackage,
+    ) -> Result<(), Reason> {
+        let link = self.before.invites.get(&pass.leaf).zip(self.before.seat(pass.leaf));
+        let (invite, link) =
+            link.filter(|_| pass.is_valid(self.before.group, author)).ok_or(Reason::BadInvite)?;
+        if invite.has_expired(self.unix_s) {
+            return Err(Reason::ExpiredInvite);
+        }
+        self.roster.invites.get(&pass.leaf).ok_or(Reason::BadInvite)?;
+        if package.device() != Some(author) {
+            return Err(Reason::BadKeyPackage);
+        }
+        let user = package.credential.user;
+        if self.roster.role(user).is_none() {
+            // The link's maker knew the epoch before the one that created it, at best.
+            self.check_newcomer(user, link.joined.saturating_sub(1))?;
+        }
+        self.seat_member(package)?.invited_by = Some(pass.leaf);
+        self.roster.users.entry(user).or_insert(invite.role);
+        Ok(())
+    }
+
+    pub(super) fn create_invite(
+        &mut self,
+        author: DeviceId,
+        package: &KeyPackage,
+        role: Role,
+        expires_unix_s: Option<u64>,
+    ) -> Result<(), Reason> {
+        self.roster.authorise(author, Role::Admin)?;
+        let invite = Invite { role, expires_unix_s, created_by: author };
+        if invite.has_expired(self.unix_s) {
+            return Err(Reason::ExpiredInvite);
+        }
+        let link =
+            package.device().filter(|_| package.kind == PackageKind::Invite).ok_or(Reason::BadKeyPackage)?;
+        self.seat(package, SeatKind::Invite)?;
+        self.roster.invites.insert(link, invite);
+        Ok(())
+    }
+
+    /// Whoever did not know of a user's removal cannot undo it.
+    fn check_newcomer(&self, user: UserId, known_epoch: u64) -> Result<(), Reason> {
+        if self.roster.removed_in.get(&user).is_some_and(|removed_in| known_epoch < *removed_in) {
+            return Err(Reason::Superseded);
+        }
+        if self.roster.users.len() < MAX_SEATS { Ok(()) } else { Err(Reason::TooLarge) }
+    }
+
+    fn seat_member(&mut self, package: &KeyPackage) -> Result<&mut Seat, Reason> {
+        match package.kind {
+            PackageKind::OneTime | PackageKind::LastResort => self.seat(package, SeatKind::Device),
+            PackageKind::Recovery if package.credential.links.len() == 1 => {
+                self.seat(package, SeatKind::Recovery)
+            }
+            PackageKind::Recovery | PackageKind::Invite => Err(Reason::BadKeyPackage),
+        }
+    }
+
+    fn seat(&mut self, package: &KeyPackage, kind: SeatKind) -> Result<&mut Seat, Reason> {
+        let claimed = package.device().ok_or(Reason::BadKeyPackage)?;
+        if self.roster.seats.contains_key(&claimed) {
+            return Err(Reason::AlreadyMember);
+        }
+        if !self.roster.trusts(package.credential.user, &chain(&package.credential)) {
+            return Err(Reason::Revoked);
+        }
+        if self.before.seats.contains_key(&claimed) {
+            return Err(Reason::Superseded);
+        }
+        if self.roster.seats.len() >= MAX_SEATS {
+            return Err(Reason::TooLarge);
+        }
+        let (device, leaf) = package.leaf(self.unix_s)?;
+        self.claim_key(device, &leaf)?;
+        self.added.insert(device, leaf);
+        let package_to_keep = (kind != SeatKind::Device).then(|| Box::new(package.clone()));
+        let seat = Seat { package: package_to_keep, ..self.new_seat(&package.credential, kind) };
+        Ok(self.roster.seats.entry(device).or_insert(seat))
+    }
+
+    fn new_seat(&self, credential: &Credential, kind: SeatKind) -> Seat {
+        let linkers = &credential.links[..credential.links.len().saturating_sub(1)];
+        Seat {
+            user: credential.user,
+            kind,
+            joined: self.before.epochs,
+            keyed_unix_s: self.unix_s,
+            is_suspect: false,
+            writes_since: None,
+            linked_by: linkers.iter().map(|(device, _)| *device).collect(),
+            invited_by: None,
+            package: None,
+        }
+    }
+}
+
+impl Invite {
+    pub fn has_expired(&self, unix_s: u64) -> bool {
+        self.expires_unix_s.is_some_and(|expiry| unix_s >= expiry)
+    }
+}

@@ -1,0 +1,351 @@
+//! The one rule: decides intents in order, each against the roster as the ones before it left it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessellate_wire::{DeviceId, Map, UserId};
+
+use super::{Access, AccessChange, Progress, Roster, SeatKind, Transition, WriteSpan};
+use crate::error::require;
+use crate::history::MAX_SHARED_LINKS;
+use crate::mls::{Leaves, NewLeaf, TreeChanges};
+use crate::value::Basis;
+use crate::{
+    Action, ContentKey, Error, Intent, IntentId, KeyLink, KeyPackage, KeyUpdate, Outcome, Reason, Role,
+};
+use crate::{MAX_INTENT_BYTES_PER_EPOCH, MAX_INTENTS_PER_EPOCH, MAX_TITLE_BYTES};
+
+/// The next epoch, part way through its intents.
+pub struct Draft<'a> {
+    pub(super) before: &'a Roster,
+    pub(super) roster: Roster,
+    pub(super) leaves: &'a Leaves<'a>,
+    pub(super) unix_s: u64,
+    committer: DeviceId,
+    is_committer_a_device: bool,
+    is_reset: bool,
+    /// Seats whose present leaf goes.
+    pub(super) dropped: BTreeSet<DeviceId>,
+    pub(super) added: BTreeMap<DeviceId, NewLeaf>,
+    pub(super) updated: BTreeMap<DeviceId, (NewLeaf, KeyUpdate)>,
+    new_keys: Map<[u8; 32], DeviceId>,
+    is_committer_updating: bool,
+    links: Vec<KeyLink>,
+    outcomes: Vec<(IntentId, Outcome)>,
+    intent_bytes: usize,
+}
+
+/// A finished draft.
+#[derive(Clone)]
+pub struct Decision {
+    pub roster: Roster,
+    pub transition: Transition,
+    pub changes: TreeChanges,
+    /// Shared by intents. The header's own link is not among them.
+    pub links: Vec<KeyLink>,
+    pub updates: BTreeMap<DeviceId, KeyUpdate>,
+    /// Seats that already existed and get a new leaf.
+    pub rekeyed: BTreeSet<DeviceId>,
+    pub has_newcomers: bool,
+}
+
+impl<'a> Draft<'a> {
+    /// `leaves` are those of the MLS group that `basis` names.
+    pub fn new(
+        before: &'a Roster,
+        leaves: &'a Leaves<'a>,
+        basis: &Basis,
+        committer: DeviceId,
+        unix_s: u64,
+    ) -> Result<Draft<'a>, Error> {
+        require(!before.is_deleted, "the group is deleted")?;
+        require(
+            matches!(basis, Basis::Founding { .. }) == (before.epochs == 0),
+            "only epoch 0 founds a group",
+        )?;
+        let mut draft = Draft {
+            before,
+            roster: before.clone(),
+            leaves,
+            unix_s,
+            committer,
+            is_committer_a_device: before.seat(committer).is_none_or(|seat| seat.kind == SeatKind::Device),
+            is_reset: matches!(basis, Basis::Reset { .. }),
+            dropped: BTreeSet::new(),
+            added: BTreeMap::new(),
+            updated: BTreeMap::new(),
+            new_keys: Map::default(),
+            is_committer_updating: false,
+            links: Vec::new(),
+            outcomes: Vec::new(),
+            intent_bytes: 0,
+        };
+        match basis {
+            Basis::Previous => {}
+            Basis::Founding { founder, actions, .. } => {
+                require(founder.verify() == Some(committer), "the founder's credential is wrong")?;
+                draft.seat_founder(committer, founder);
+                for action in actions {
+                    // There is no intent to report a refusal for: the founder reads the roster.
+                    let _ = draft.apply(committer, 0, action);
+                }
+            }
+            Basis::Reset { packages, .. } => draft.rekey_all(packages)?,
+        }
+        require(draft.roster.seat(committer).is_some(), "the committer is not a member")?;
+        if draft.is_committer_a_device {
+            draft.evict_expired_invites();
+        }
+        Ok(draft)
+    }
+
+    /// After an error the draft is unchanged, and the intent cannot be part of this epoch.
+    pub fn decide(&mut self, intent: &Intent) -> Result<(), Error> {
+        let is_waiting =
+            intent.group() == self.before.group && self.before.progress(intent) == Progress::Waiting;
+        let key = (intent.epoch(), intent.id());
+        require(is_waiting && !self.roster.decided.contains_key(&key), "the intent is not waiting")?;
+        let intent_bytes = self.intent_bytes + intent.record().len();
+        require(
+            self.outcomes.len() < MAX_INTENTS_PER_EPOCH && intent_bytes <= MAX_INTENT_BYTES_PER_EPOCH,
+            "too many intents",
+        )?;
+        // A path would replace keys that every holder of the link must be able to derive.
+        let only_seats = matches!(intent.action(), Action::Join { .. } | Action::AddDevice(_));
+        require(self.is_committer_a_device || only_seats, "a link or recovery key commits only joins")?;
+        require(!self.roster.would_unseat(intent, self.committer), "a device cannot commit its own removal")?;
+
+        let outcome = match self.apply(intent.author(), intent.epoch(), intent.action()) {
+            Ok(left_out) => Outcome::Committed { left_out },
+            Err(reason) => Outcome::Refused(reason),
+        };
+        self.intent_bytes = intent_bytes;
+        self.roster.decided.insert(key, outcome.clone());
+        self.outcomes.push((intent.id(), outcome));
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<Decision, Error> {
+        let committer_index = self.leaves.index(self.committer).ok_or(Error::LockedOut)?;
+        let removals = self.dropped.iter().filter_map(|device| self.leaves.removal(*device));
+        let mut proposals: Vec<_> = removals.map(|proposal| (proposal, committer_index)).collect();
+        let mut updates = BTreeMap::new();
+        for (device, (leaf, update)) in std::mem::take(&mut self.updated) {
+            proposals.extend(self.leaves.index(device).map(|index| (leaf.proposal, index)));
+            updates.insert(device, update);
+        }
+        // A seat that lost its leaf in a reset needs no path: it knows no key of the new MLS group.
+        let needs_path = !proposals.is_empty() || self.is_committer_updating;
+        if needs_path {
+            self.mark_keyed(self.committer, self.unix_s);
+        }
+        let (rekeyed, newcomers): (BTreeSet<_>, BTreeSet<_>) =
+            self.added.keys().partition(|device| self.before.seats.contains_key(device));
+        proposals.extend(
+            std::mem::take(&mut self.added).into_values().map(|leaf| (leaf.proposal, committer_index)),
+        );
+
+        let access = self.record_access();
+        let transition = Transition { epoch: self.before.epochs, outcomes: self.outcomes, access };
+        let mut roster = self.roster;
+        roster.epochs += 1;
+        roster.last_committer = Some(self.committer);
+        if transition.revokes() {
+            roster.last_revocation = transition.epoch;
+        }
+        roster.forget_expired();
+        Ok(Decision {
+            roster,
+            transition,
+            changes: TreeChanges { proposals, needs_path },
+            links: self.links,
+            updates,
+            rekeyed,
+            has_newcomers: !newcomers.is_empty(),
+        })
+    }
+
+    /// A refusal changes nothing. Returns the devices left out.
+    fn apply(
+        &mut self,
+        author: DeviceId,
+        known_epoch: u64,
+        action: &Action,
+    ) -> Result<Vec<(DeviceId, Reason)>, Reason> {
+        if self.roster.is_deleted {
+            return Err(Reason::Deleted);
+        }
+        match action {
+            Action::Add { user, role, packages, revocations } => {
+                self.roster.authorise(author, Role::Admin)?;
+                return self.add_user(*user, *role, packages, revocations, known_epoch);
+            }
+            Action::AddDevice(package) => self.add_device(author, package)?,
+            Action::Join { pass, package } => self.join(author, pass, package)?,
+            Action::CreateInvite { package, role, expires_unix_s } => {
+                self.create_invite(author, package, *role, *expires_unix_s)?
+            }
+            Action::RemoveUser(_)
+            | Action::RemoveDevice(_)
+            | Action::Revoke(_)
+            | Action::Leave
+            | Action::RevokeInvite(_) => {
+                let removal = self.roster.removal(author, action).expect("these are the removals")?;
+                self.remove(removal);
+            }
+            Action::SetRole { user, role } => self.set_role(author, *user, *role)?,
+            Action::UpdateKey(update) => self.update_key(author, update)?,
+            Action::Rejoin(package) => self.rejoin(author, package)?,
+            Action::ShareKeys(links) => self.share_keys(author, links)?,
+            Action::SetTitle { epoch, sealed } => {
+                self.roster.authorise(author, Role::Editor)?;
+                if sealed.len() > MAX_TITLE_BYTES + ContentKey::OVERHEAD_BYTES {
+                    return Err(Reason::TooLarge);
+                }
+                self.roster.title = Some((*epoch, sealed.clone()));
+            }
+            Action::Delete => {
+                self.roster.authorise(author, Role::Admin)?;
+                self.roster.is_deleted = true;
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    fn set_role(&mut self, author: DeviceId, user: UserId, role: Role) -> Result<(), Reason> {
+        self.roster.authorise(author, Role::Admin)?;
+        self.roster.role(user).ok_or(Reason::UnknownTarget)?;
+        if role < Role::Admin {
+            self.roster.keep_an_admin_besides(user)?;
+            // Otherwise a demoted admin could go on letting people in.
+            let is_theirs = |device| self.roster.seat(device).is_some_and(|seat| seat.user == user);
+            let links = self.roster.invites().filter(|(_, invite)| is_theirs(invite.created_by));
+            self.unseat(links.map(|(link, _)| link).collect());
+        }
+        self.roster.users.insert(user, role);
+        Ok(())
+    }
+
+    fn update_key(&mut self, author: DeviceId, update: &KeyUpdate) -> Result<(), Reason> {
+        let user = self.roster.authorise(author, Role::Viewer)?;
+        if author == self.committer {
+            // The commit's path replaces its leaf.
+            self.is_committer_updating = true;
+            return Ok(());
+        }
+        let has_new_leaf = self.is_reset || self.added.contains_key(&author);
+        let leaf =
+            self.leaves.update(update, user, author).filter(|_| !has_new_leaf).ok_or(Reason::BadKeyUpdate)?;
+        self.claim_key(author, &leaf).map_err(|_| Reason::BadKeyUpdate)?;
+        self.updated.insert(author, (leaf, update.clone()));
+        self.mark_keyed(author, self.unix_s);
+        Ok(())
+    }
+
+    fn rejoin(&mut self, author: DeviceId, package: &KeyPackage) -> Result<(), Reason> {
+        self.roster.authorise(author, Role::Viewer)?;
+        if author != self.committer {
+            self.rekey(author, package)?;
+            self.mark_keyed(author, self.unix_s);
+        }
+        Ok(())
+    }
+
+    fn rekey_all(&mut self, packages: &[KeyPackage]) -> Result<(), Error> {
+        require(self.is_committer_a_device, "only a device resets a group")?;
+        require(packages.len() <= self.before.seats.len(), "more key packages than seats")?;
+        let kept = self.before.seats.values().filter_map(|seat| seat.package.as_deref());
+        for package in kept.chain(packages) {
+            let Some(device) = package.device() else { continue };
+            if device != self.committer
+                && !self.added.contains_key(&device)
+                && self.rekey(device, package).is_ok()
+            {
+                self.mark_keyed(device, 0);
+            }
+        }
+        let blamed = self.before.last_committer.filter(|blamed| *blamed != self.committer);
+        if let Some(seat) = blamed.and_then(|blamed| self.roster.seats.get_mut(&blamed)) {
+            seat.is_suspect = true;
+        }
+        Ok(())
+    }
+
+    fn rekey(&mut self, device: DeviceId, package: &KeyPackage) -> Result<(), Reason> {
+        let (owner, leaf) = package.leaf(self.unix_s)?;
+        if owner != device || self.roster.seat(device).map(|seat| seat.user) != Some(package.credential.user)
+        {
+            return Err(Reason::BadKeyPackage);
+        }
+        self.claim_key(device, &leaf)?;
+        self.updated.remove(&device);
+        self.dropped.insert(device);
+        self.added.insert(device, leaf);
+        Ok(())
+    }
+
+    fn share_keys(&mut self, author: DeviceId, links: &[KeyLink]) -> Result<(), Reason> {
+        self.roster.authorise(author, Role::Viewer)?;
+        // Many members share the same links at once.
+        let new: Vec<_> = links.iter().filter(|link| !self.links.contains(link)).collect();
+        if self.links.len() + new.len() > 4 * MAX_SHARED_LINKS {
+            return Err(Reason::TooLarge);
+        }
+        self.links.extend(new);
+        Ok(())
+    }
+
+    /// MLS refuses a tree in which two leaves have one encryption key.
+    pub(super) fn claim_key(&mut self, device: DeviceId, leaf: &NewLeaf) -> Result<(), Reason> {
+        let key = leaf.encryption_key;
+        let owner = self.leaves.owner(&key).unwrap_or_else(|| *self.new_keys.entry(key).or_insert(device));
+        if owner == device { Ok(()) } else { Err(Reason::BadKeyPackage) }
+    }
+
+    fn mark_keyed(&mut self, device: DeviceId, unix_s: u64) {
+        if let Some(seat) = self.roster.seats.get_mut(&device) {
+            seat.keyed_unix_s = unix_s;
+        }
+    }
+
+    /// Lists whose access has changed, and opens and closes spans of writing to match.
+    fn record_access(&mut self) -> Vec<AccessChange> {
+        let (old, epoch) = (self.before, self.before.epochs);
+        let new = &self.roster;
+        let seats = old.seats().chain(new.seats().filter(|(device, _)| old.seat(*device).is_none()));
+        let changes = seats.filter_map(|(device, seat)| {
+            let (before, after) = (old.access(device), new.access(device));
+            let expires_unix_s = new.invites.get(&device).and_then(|invite| invite.expires_unix_s);
+            (before != after).then_some(AccessChange {
+                device,
+                user: seat.user,
+                before,
+                after,
+                expires_unix_s,
+            })
+        });
+        let changes: Vec<_> = changes.collect();
+        for &AccessChange { device, user, after, .. } in &changes {
+            if let Some(since) = old.seat(device).and_then(|seat| seat.writes_since) {
+                self.roster.past_writers.entry(device).or_default().push(WriteSpan {
+                    user,
+                    since,
+                    lost_in: epoch,
+                });
+            }
+            if let Some(seat) = self.roster.seats.get_mut(&device) {
+                seat.writes_since = (after == Access::Write).then_some(epoch);
+            }
+        }
+        changes
+    }
+}
+
+impl Roster {
+    fn forget_expired(&mut self) {
+        let oldest_open = self.oldest_open_epoch();
+        self.decided = self.decided.split_off(&(oldest_open, IntentId([0; 16])));
+        let links = self.invites.keys().filter_map(|link| self.seats.get(link));
+        let oldest_threat = links.map(|seat| seat.joined).fold(oldest_open, u64::min);
+        self.removed_in.retain(|_, removed_in| *removed_in >= oldest_threat);
+    }
+}

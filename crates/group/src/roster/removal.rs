@@ -1,0 +1,124 @@
+//! The rules for losing a seat.
+
+use tessellate_wire::{DeviceId, UserId};
+
+use super::{Draft, Roster, Seat, SeatKind};
+use crate::revocation::{Revoked, chain};
+use crate::{Action, Reason, Revocation, Role};
+
+/// Revocations stay in the roster for good, so a user cannot pile them up without end.
+const MAX_REVOKED_PER_USER: usize = 256;
+const MAX_SPARED: usize = 128;
+
+/// What an intent would take away. Worked out before it is applied, since the committer must not be in it.
+#[derive(Default)]
+pub(super) struct Removal {
+    pub seats: Vec<DeviceId>,
+    user: Option<UserId>,
+    revoked: Option<(UserId, Revoked)>,
+}
+
+impl Roster {
+    /// `None` for an action of another kind.
+    pub(super) fn removal(&self, author: DeviceId, action: &Action) -> Option<Result<Removal, Reason>> {
+        Some(match action {
+            Action::RemoveUser(user) => {
+                self.authorise(author, Role::Admin).and_then(|_| self.removal_of_user(*user))
+            }
+            Action::Leave => self.authorise(author, Role::Viewer).and_then(|user| self.removal_of_user(user)),
+            Action::RemoveDevice(device) => self.removal_of_device(author, *device),
+            Action::Revoke(revocation) => self.removal_by_revocation(revocation),
+            Action::RevokeInvite(link) => self.authorise(author, Role::Admin).and_then(|_| {
+                self.invites.get(link).ok_or(Reason::UnknownTarget)?;
+                Ok(Removal { seats: vec![*link], ..Removal::default() })
+            }),
+            _ => return None,
+        })
+    }
+
+    pub(super) fn removal_by_revocation(&self, revocation: &Revocation) -> Result<Removal, Reason> {
+        self.role(revocation.user()).ok_or(Reason::UnknownTarget)?;
+        if !self.honours(revocation) {
+            return Err(Reason::BadRevocation);
+        }
+        self.removal_of_chain(revocation.user(), revocation.device, &revocation.spared)
+    }
+
+    pub(super) fn honours(&self, revocation: &Revocation) -> bool {
+        revocation.spared.len() <= MAX_SPARED
+            && self.trusts(revocation.user(), &chain(&revocation.signer))
+            && revocation.is_signed()
+    }
+
+    fn removal_of_user(&self, user: UserId) -> Result<Removal, Reason> {
+        self.role(user).ok_or(Reason::UnknownTarget)?;
+        self.keep_an_admin_besides(user)?;
+        let seats = self.seats_of(user).map(|(device, _)| device).collect();
+        Ok(Removal { seats, user: Some(user), revoked: None })
+    }
+
+    fn removal_of_device(&self, author: DeviceId, device: DeviceId) -> Result<Removal, Reason> {
+        let asker = self.authorise(author, Role::Viewer)?;
+        let user =
+            self.seat(device).filter(|seat| seat.kind != SeatKind::Invite).ok_or(Reason::UnknownTarget)?.user;
+        if asker != user {
+            self.authorise(author, Role::Admin)?;
+        }
+        let linked = self.seats_of(user).filter(|(_, seat)| seat.linked_by.contains(&device));
+        self.removal_of_chain(user, device, &linked.map(|(linked, _)| linked).collect::<Vec<_>>())
+    }
+
+    fn removal_of_chain(
+        &self,
+        user: UserId,
+        device: DeviceId,
+        spared: &[DeviceId],
+    ) -> Result<Removal, Reason> {
+        let mut revoked = self.revoked.get(&user).cloned().unwrap_or_default();
+        revoked.insert(device, spared);
+        let disowned = self
+            .seats_of(user)
+            .filter(|(device, seat)| !revoked.trusts(&[&seat.linked_by[..], &[*device]].concat()));
+        let seats: Vec<_> = disowned.map(|(device, _)| device).collect();
+        // A thief who fills the list must not be safe from it.
+        if seats.is_empty() && revoked.len() > MAX_REVOKED_PER_USER {
+            return Err(Reason::TooLarge);
+        }
+        Ok(Removal { seats, user: None, revoked: Some((user, revoked)) })
+    }
+
+    fn seats_of(&self, user: UserId) -> impl Iterator<Item = (DeviceId, &Seat)> {
+        self.seats().filter(move |(_, seat)| seat.user == user)
+    }
+}
+
+impl Draft<'_> {
+    pub(super) fn remove(&mut self, removal: Removal) {
+        if let Some(user) = removal.user {
+            self.roster.users.remove(&user);
+            self.roster.removed_in.insert(user, self.before.epochs);
+        }
+        self.roster.revoked.extend(removal.revoked);
+        self.unseat(removal.seats);
+    }
+
+    pub(super) fn evict_expired_invites(&mut self) {
+        let expired = self.roster.invites().filter(|(_, invite)| invite.has_expired(self.unix_s));
+        self.unseat(expired.map(|(link, _)| link).collect());
+    }
+
+    /// Also revokes the links that these devices made or used: a link's secret opens every epoch.
+    pub(super) fn unseat(&mut self, mut devices: Vec<DeviceId>) {
+        while let Some(device) = devices.pop() {
+            let Some(seat) = self.roster.seats.remove(&device) else { continue };
+            self.roster.invites.remove(&device);
+            self.added.remove(&device);
+            self.updated.remove(&device);
+            self.dropped.insert(device);
+            devices.extend(seat.invited_by);
+            devices.extend(
+                self.roster.invites().filter(|(_, invite)| invite.created_by == device).map(|(link, _)| link),
+            );
+        }
+    }
+}

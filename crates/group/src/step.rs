@@ -1,0 +1,83 @@
+//! The checks on an epoch's value that members and relays share.
+
+use bytes::Bytes;
+use mls_rs::MlsMessage;
+use tessellate_wire::{DeviceId, Hash, decode, encode};
+
+use crate::error::require;
+use crate::mls::{Leaves, Public};
+use crate::roster::{Decision, Draft};
+use crate::value::{Basis, Body, part_hash};
+use crate::{EpochValue, Error, Intent, KeyLink, Roster};
+
+/// A value that keeps the roster's rules. Its commit has yet to pass MLS's.
+pub struct Step {
+    pub decision: Decision,
+    pub body: Body,
+    pub commit: MlsMessage,
+    /// The MLS group that the commit is made in, unless that is the previous epoch's.
+    pub fresh: Option<Public>,
+}
+
+impl Step {
+    /// `leaves` are those of the previous epoch, if there is one.
+    pub fn check(before: &Roster, leaves: Option<Leaves>, value: &EpochValue) -> Result<Step, Error> {
+        let header = &value.header;
+        if header.epoch != before.next_epoch() {
+            return Err(Error::WrongEpoch { expected: before.next_epoch(), got: header.epoch });
+        }
+        value.check()?;
+        let follows = header.group == before.group() && header.previous == before.fingerprint();
+        require(follows, "the value follows another epoch")?;
+        let body: Body = decode(&value.body)?;
+        require(header.is_reset == matches!(body.basis, Basis::Reset { .. }), "the header misnames a reset")?;
+
+        let user = match &body.basis {
+            Basis::Founding { founder, .. } => founder.user,
+            _ => before.seat(header.committer).ok_or(Error::Invalid("the committer is not a member"))?.user,
+        };
+        let fresh = match &body.basis {
+            Basis::Previous => None,
+            Basis::Founding { group_info, .. } | Basis::Reset { group_info, .. } => {
+                Some(Public::start(group_info, user, header.committer)?)
+            }
+        };
+        require(fresh.is_some() || !body.intents.is_empty(), "the epoch decides nothing")?;
+        let (mut decision, commit) = {
+            let leaves = fresh.as_ref().map(Public::leaves).or(leaves);
+            let leaves = leaves.ok_or(Error::Invalid("epoch 0 must found a group"))?;
+            let decision = decide(before, &leaves, &body, header.committer, header.unix_s)?;
+            let commit = leaves.parse_commit(&body.commit, user, header.committer, &decision.changes)?;
+            (decision, commit)
+        };
+        require(header.welcome.is_some() == decision.has_newcomers, "a Welcome goes with newcomers")?;
+        require(body.secrets.is_some() != decision.rekeyed.is_empty(), "secrets go with new leaves")?;
+        let roster = decision.record_key(header.key, header.link);
+        require(part_hash(&roster) == header.roster, "the committer reached another roster")?;
+        decision.roster.settle(value);
+        Ok(Step { decision, body, commit, fresh })
+    }
+}
+
+impl Decision {
+    /// Adds the epoch's key to the history, and returns the roster as the value covers it.
+    pub fn record_key(&mut self, key_hash: Hash, link: Option<KeyLink>) -> Bytes {
+        self.links.extend(link);
+        self.roster.history = self.roster.history.extended(&[key_hash], &self.links);
+        encode(&self.roster).into()
+    }
+}
+
+fn decide(
+    before: &Roster,
+    leaves: &Leaves,
+    body: &Body,
+    committer: DeviceId,
+    unix_s: u64,
+) -> Result<Decision, Error> {
+    let mut draft = Draft::new(before, leaves, &body.basis, committer, unix_s)?;
+    for record in &body.intents {
+        draft.decide(&Intent::parse(before.group(), record)?)?;
+    }
+    draft.finish()
+}

@@ -1,0 +1,4 @@
+//! The membership rules, through the public API.
+
+mod epochs;
+mod world;
