@@ -84,10 +84,12 @@ impl<S: Store> Owner<S> {
     /// Appends at most a batch of records to this relay's log of the topic.
     pub(super) fn take(&mut self, topic: Topic, records: Records, session: Option<u64>) {
         let log = self.origin.log;
-        let digests: SmallVec<[Hash; 2]> = records.iter().map(|record| Record::digest(&topic, record)).collect();
+        let digests: SmallVec<[Hash; 2]> =
+            records.iter().map(|record| Record::digest(&topic, record)).collect();
         let state = self.topic(&topic);
         let run = Run { log, after: state.head(log), records };
-        let others = state.logs.iter().filter(|span| span.log != log && span.head.position > span.base.position);
+        let others =
+            state.logs.iter().filter(|span| span.log != log && span.head.position > span.base.position);
         let builds_on = others.map(|span| (span.log, span.head.position)).collect();
         let head = digests.iter().fold(run.after, |head, digest| head.next(digest));
 
@@ -115,10 +117,14 @@ impl<S: Store> Owner<S> {
     /// The origin checks no signature here. The author does, and waits for the next receipt if one is bad.
     pub(super) fn handle_receipt(&mut self, from: NodeId, receipt: Receipt) {
         let root = receipt.statement.root;
-        let Some(batch) = self.origin.sent.get_mut(&root).filter(|_| receipt.relay == from.relay) else { return };
+        let Some(batch) = self.origin.sent.get_mut(&root).filter(|_| receipt.relay == from.relay) else {
+            return;
+        };
         batch.unanswered.retain(|(peer, _)| *peer != from);
         let earlier = batch.receipts.iter().position(|earlier| earlier.relay == receipt.relay);
-        if earlier.is_none_or(|index| receipt.statement.except.len() < batch.receipts[index].statement.except.len()) {
+        if earlier
+            .is_none_or(|index| receipt.statement.except.len() < batch.receipts[index].statement.except.len())
+        {
             batch.receipts.retain(|earlier| earlier.relay != receipt.relay);
             batch.receipts.push(receipt);
             batch.tell_authors(&mut self.audiences.links);
@@ -131,12 +137,16 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn resend_batches(&mut self) {
         let now = self.cx.now();
-        while let Some((_, root)) = self.origin.sent_order.pop_front_if(|(sent, _)| now - *sent > GIVE_UP_AFTER) {
+        while let Some((_, root)) =
+            self.origin.sent_order.pop_front_if(|(sent, _)| now - *sent > GIVE_UP_AFTER)
+        {
             self.origin.forget(&root);
         }
         for batch in self.origin.sent.values_mut() {
             for (peer, resend_at) in &mut batch.unanswered {
-                if *resend_at <= now && self.cx.peers.round_trip(*peer).is_some() {
+                if self.cx.peers.round_trip(*peer).is_none() {
+                    *resend_at = now;
+                } else if *resend_at <= now {
                     *resend_at = Time(u64::MAX);
                     self.cx.send_encoded(*peer, Lane::Live, &batch.message);
                 }
@@ -171,7 +181,8 @@ impl<S: Store> Owner<S> {
                 self.cx.send_encoded(peer, Lane::Live, &message);
             }
             // A silent peer is sent the batch as soon as it answers.
-            unanswered.push((peer, round_trip.map_or(now, |wait| now + wait * 2 + Duration::from_millis(500))));
+            unanswered
+                .push((peer, round_trip.map_or(now, |wait| now + wait * 2 + Duration::from_millis(500))));
         }
         let receipt = self.cx.signer.sign(Stored { root, except: batch.except, stale: batch.stale });
         self.when_synced.push(self.cx.id, Lane::Live, PeerMessage::Receipt(receipt));
@@ -207,7 +218,8 @@ impl SentBatch {
                 .fold((usize::MAX, 0), |(fewest, most), signers| (fewest.min(signers), most.max(signers)));
             if author.is_told {
                 let pace = if author.signers < SAVED_RELAYS { Pace::Soon } else { Pace::Lazy };
-                let message = further.get_or_insert_with(|| encode(&ToDevice::Receipt(newest.clone())).into());
+                let message =
+                    further.get_or_insert_with(|| encode(&ToDevice::Receipt(newest.clone())).into());
                 links.reply_encoded(author.session, pace, message.clone());
             } else if most >= SAVED_RELAYS {
                 author.is_told = true;

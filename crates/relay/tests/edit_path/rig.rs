@@ -1,0 +1,240 @@
+//! Relay cores on a virtual network, with hand-driven sessions. An inbox stands in for a board,
+//! since it takes the same path and needs no group.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use tessellate_relay::{Boot, Limits, Node, NodeConfig, Output, SessionId};
+use tessellate_storage::{MemoryStore, Store};
+use tessellate_wire::charter::Charter;
+use tessellate_wire::device::{Hello, Request, ToDevice, ToRelay};
+use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_wire::identity::{AdmissionToken, Credential, Grant, SessionProof};
+use tessellate_wire::log::Records;
+use tessellate_wire::peer::Lane;
+use tessellate_wire::record::{Header, Kind, Record};
+use tessellate_wire::*;
+
+pub struct Rig {
+    pub rng: Rng,
+    pub now: Time,
+    pub loss: f64,
+    pub cut: Vec<(NodeId, NodeId)>,
+    pub limits: Limits,
+    pub nodes: BTreeMap<NodeId, Node<MemoryStore>>,
+    pub charter: Arc<Charter>,
+    pub clients: Vec<Client>,
+    keys: Vec<SecretKey>,
+    maker: SecretKey,
+    in_flight: BTreeMap<(Time, u64), (NodeId, NodeId, Bytes)>,
+    sent: u64,
+}
+
+pub struct Client {
+    pub node: NodeId,
+    pub session: SessionId,
+    pub got: Vec<ToDevice>,
+    pub is_reading: bool,
+    pub is_closed: bool,
+    key: SecretKey,
+}
+
+pub fn node(relay: usize, number: u16) -> NodeId {
+    NodeId { relay: RelayId::ALL[relay], number }
+}
+
+pub fn user_key(user: u8) -> SecretKey {
+    crypto::Seed([user; 32]).into()
+}
+
+pub fn inbox(user: u8) -> Topic {
+    Topic::Inbox(UserId(user_key(user).public().0))
+}
+
+impl Rig {
+    pub fn new(seed: u64, nodes: [usize; 5], limits: Limits) -> Rig {
+        let mut rng = Rng::seed_from_u64(seed);
+        let keys: Vec<_> = (0..5).map(|_| SecretKey::generate(&mut rng)).collect();
+        let maker = SecretKey::generate(&mut rng);
+        let relays = std::array::from_fn(|relay| Operator {
+            name: format!("relay-{relay}"),
+            keys: vec![keys[relay].public()],
+            map_version: 1,
+            nodes: (0..nodes[relay])
+                .map(|number| NodeInfo {
+                    number: number as u16,
+                    device_address: None,
+                    browser_url: None,
+                    gained_at: Default::default(),
+                    trunk_address: "localhost:1".into(),
+                    shards: Federation::even_shards(number, nodes[relay]),
+                })
+                .collect(),
+        });
+        let federation = Federation { generation: 0, admission_key: maker.public(), relays };
+        let charter =
+            Arc::new(Charter { federation, map_signatures: [Signature([0; 64]); 5], amendments: vec![] });
+        let mut rig = Rig {
+            rng,
+            now: Time(1_000_000),
+            loss: 0.0,
+            cut: vec![],
+            limits,
+            nodes: BTreeMap::new(),
+            charter,
+            clients: vec![],
+            keys,
+            maker,
+            in_flight: BTreeMap::new(),
+            sent: 0,
+        };
+        for (id, _) in rig.charter.clone().federation.nodes() {
+            rig.start(id, MemoryStore::default(), Boot::First);
+        }
+        rig.run_ms(600);
+        rig
+    }
+
+    pub fn start(&mut self, id: NodeId, store: MemoryStore, boot: Boot) {
+        let config = NodeConfig {
+            id,
+            charter: self.charter.clone(),
+            signer: RelaySigner { relay: id.relay, key: 0, secret: self.keys[id.relay.index()].clone() },
+            boot,
+            limits: self.limits.clone(),
+            seed: self.rng.random(),
+        };
+        self.nodes.insert(id, Node::new(config, store, Clock { now: self.now, unix_s: 0 }));
+    }
+
+    pub fn kill(&mut self, id: NodeId) -> MemoryStore {
+        self.clients.iter_mut().filter(|client| client.node == id).for_each(|client| client.is_closed = true);
+        self.nodes.remove(&id).unwrap().store_mut().clone()
+    }
+
+    pub fn connect(&mut self, id: NodeId, user: u8) -> usize {
+        let key = SecretKey::generate(&mut self.rng);
+        let session = self.nodes.get_mut(&id).unwrap().handle_device_connected();
+        self.clients.push(Client {
+            node: id,
+            session,
+            got: vec![],
+            is_reading: true,
+            is_closed: false,
+            key: key.clone(),
+        });
+        let client = self.clients.len() - 1;
+        self.run_ms(1);
+        let Some(ToDevice::Challenge { version, challenge }) = self.clients[client].got.pop() else {
+            panic!()
+        };
+        let hello = Hello {
+            version,
+            credential: Credential::issue(&user_key(user), DeviceId(key.public().0)),
+            signature: key.sign(&SessionProof { relay: id.relay, challenge }),
+            token: Some(AdmissionToken::issue(&self.maker, Grant { user: None, expires_unix_s: None })),
+            edition: self.charter.federation.edition(),
+        };
+        self.send_frame(client, &encode(&ToRelay::Hello(Box::new(hello))));
+        client
+    }
+
+    pub fn send_frame(&mut self, client: usize, frame: &[u8]) {
+        let Client { node, session, .. } = self.clients[client];
+        self.nodes.get_mut(&node).unwrap().handle_device_frame(session, frame);
+    }
+
+    pub fn request(&mut self, client: usize, request: Request) {
+        self.send_frame(client, &encode(&ToRelay::Request(request)));
+    }
+
+    pub fn submit(&mut self, client: usize, topic: Topic, body_bytes: usize, resend: bool) -> Hash {
+        let key = &self.clients[client].key;
+        let (author, stream) = (DeviceId(key.public().0), StreamId(self.rng.random()));
+        let header = Header { kind: Kind::Mail, epoch: 0, author, stream, sequence: 0 };
+        let record = Record::author(&topic, header, &vec![7; body_bytes], key);
+        self.request(client, Request::Submit { topic, records: Records::one(&record), resend });
+        Record::digest(&topic, &record)
+    }
+
+    /// The digests that the client can prove to be on `relays` relays.
+    pub fn saved(&self, client: usize, relays: usize) -> BTreeSet<Hash> {
+        let got = &self.clients[client].got;
+        let further =
+            got.iter().filter_map(|m| if let ToDevice::Receipt(r) = m { Some(r.clone()) } else { None });
+        let further: Vec<_> = further.collect();
+        let proofs =
+            got.iter().filter_map(|m| if let ToDevice::Saved(p) = m { Some(p.clone()) } else { None });
+        let signed = proofs.flat_map(|mut proof| {
+            proof.receipts.extend(further.iter().cloned());
+            proof.signers(|receipt| receipt.is_current(&self.charter.federation))
+        });
+        signed.filter(|(_, by)| by.len() >= relays).map(|(digest, _)| digest).collect()
+    }
+
+    pub fn delivered(&self, client: usize) -> BTreeSet<Hash> {
+        let runs = self.clients[client].got.iter().flat_map(|message| match message {
+            ToDevice::Run { topic, run } => vec![(*topic, run.clone())],
+            ToDevice::Page { topic, runs, .. } => runs.iter().map(|run| (*topic, run.clone())).collect(),
+            _ => vec![],
+        });
+        runs.flat_map(|(topic, run)| {
+            run.records.iter().map(|r| Record::digest(&topic, r)).collect::<Vec<_>>()
+        })
+        .collect()
+    }
+
+    pub fn stored(&mut self, relay: usize, topic: Topic) -> BTreeSet<Hash> {
+        let owner = self.charter.federation.owner(RelayId::ALL[relay], topic.shard());
+        let store = self.nodes.get_mut(&owner).unwrap().store_mut();
+        let runs =
+            store.logs(&topic).into_iter().filter_map(|span| store.read(&topic, span.log, 0, usize::MAX));
+        runs.flat_map(|run| run.records.iter().map(|r| Record::digest(&topic, r)).collect::<Vec<_>>())
+            .collect()
+    }
+
+    pub fn run_ms(&mut self, ms: u64) {
+        for _ in 0..ms {
+            self.now.0 += 1000;
+            self.nodes.values_mut().for_each(|node| node.set_clock(Clock { now: self.now, unix_s: 0 }));
+            while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now) {
+                let (from, to, frame) = entry.remove();
+                self.nodes.get_mut(&to).into_iter().for_each(|node| node.handle_peer_frame(from, &frame));
+            }
+            self.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.turn(id));
+        }
+    }
+
+    fn turn(&mut self, id: NodeId) {
+        let node = self.nodes.get_mut(&id).unwrap();
+        node.end_turn();
+        let ticket = node.store_mut().commit();
+        node.handle_synced(ticket);
+        while let Some(output) = node.poll_output() {
+            let mut clients = self.clients.iter_mut().filter(|client| client.node == id && !client.is_closed);
+            match output {
+                Output::Job(job) => node.handle_job_done(job.run()),
+                Output::Close { session } => {
+                    clients.filter(|c| c.session == session).for_each(|c| c.is_closed = true)
+                }
+                Output::Device { session, frame } => {
+                    if let Some(client) = clients.find(|client| client.session == session) {
+                        client.got.extend(codec::messages(&frame).map(Result::unwrap));
+                        node.handle_device_written(session, if client.is_reading { frame.len() } else { 0 });
+                    }
+                }
+                Output::Peer { to, lane, frame } => {
+                    let is_lost = lane == Lane::Live && self.rng.random_bool(self.loss);
+                    let jitter_us = if lane == Lane::Sessions { 0 } else { self.rng.random_range(0..15_000) };
+                    self.sent += 1;
+                    if !is_lost && !self.cut.contains(&(id, to)) && !self.cut.contains(&(to, id)) {
+                        self.in_flight
+                            .insert((Time(self.now.0 + 20_000 + jitter_us), self.sent), (id, to, frame));
+                    }
+                }
+            }
+        }
+    }
+}
