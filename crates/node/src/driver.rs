@@ -22,9 +22,9 @@ pub const TRUNKS: Token = Token(usize::MAX - 2);
 
 const EVENTS_PER_TURN: usize = 2_048;
 const INPUTS_PER_TURN: usize = 256;
-/// The store starts its flushes from commits, so even an idle node takes turns.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_DRAIN: Duration = Duration::from_secs(5);
+/// Peers must fetch a node's new key over trunks made with the old one.
+const ANNOUNCEMENT: Duration = Duration::from_secs(2);
 /// A disk that stays behind for this long also stops taking other relays' records. Repair fetches them later.
 const LONG_BACKLOG: Duration = Duration::from_secs(2);
 
@@ -51,10 +51,17 @@ pub struct Driver {
     space: DiskSpace,
     backlogged_since: Option<Instant>,
     has_unread_inputs: bool,
-    /// How to end, and by when.
-    leaving: Option<(Exit, Instant)>,
+    leaving: Option<Leaving>,
     turns: u64,
     busy: Duration,
+}
+
+#[derive(Clone, Copy)]
+struct Leaving {
+    exit: Exit,
+    /// From then on the node leaves as soon as its devices have.
+    earliest: Instant,
+    latest: Instant,
 }
 
 impl Driver {
@@ -62,7 +69,7 @@ impl Driver {
         let (home, started) = (&parts.home, Instant::now());
         let config = NodeConfig {
             id: home.id,
-            charter: home.charter.clone().into(),
+            charter: home.charter.clone(),
             signer: home.signer.clone(),
             boot,
             limits: home.config.limits.clone(),
@@ -96,8 +103,12 @@ impl Driver {
             let worked = now.elapsed();
             self.turns += 1;
             self.busy += worked;
-            if let Some((exit, _)) = self.leaving.filter(|(_, by)| self.devices.is_empty() || now >= *by) {
+            if let Some(Leaving { exit, earliest, latest }) = self.leaving
+                && now >= if self.devices.is_empty() { earliest } else { latest }
+            {
                 self.parts.trunks.close(now);
+                // Dropping the store waits for its last sync.
+                drop(self.core.stop());
                 return Ok(exit);
             }
             // Asleep here the thread cannot be woken, so arrivals gather. A quiet node skips the nap,
@@ -114,10 +125,9 @@ impl Driver {
             return Duration::ZERO;
         }
         let now = Instant::now();
-        let devices = self.devices.deadline().filter(|_| self.backlogged_since.is_none());
-        let sockets = [devices, self.parts.trunks.deadline(), self.leaving.map(|(_, by)| by)];
+        let sockets = [self.devices.deadline(), self.parts.trunks.deadline()];
         let waits = sockets.into_iter().flatten().map(|deadline| deadline.saturating_duration_since(now));
-        waits.fold(LONGEST_WAIT, Duration::min).min(self.core.deadline() - clock(self.started, now).now)
+        waits.fold(self.core.deadline() - clock(self.started, now).now, Duration::min)
     }
 
     fn take_turn(&mut self, now: Instant, events: &Events) {
@@ -133,13 +143,11 @@ impl Driver {
         self.has_unread_inputs = inputs.len() == INPUTS_PER_TURN;
         inputs.into_iter().for_each(|input| self.handle_input(now, input));
 
-        // Unread devices wait in their TCP windows, which slows them to the disk's pace.
         let is_backlogged = self.core.store_mut().is_backlogged();
         self.backlogged_since = is_backlogged.then(|| self.backlogged_since.unwrap_or(now));
+        self.core.set_disk_behind(is_backlogged);
         self.read_trunks(now);
-        if !is_backlogged {
-            self.devices.read(&mut self.core, now);
-        }
+        self.devices.read(&mut self.core, now);
         self.core.end_turn();
         self.carry_out(now);
     }
@@ -191,10 +199,10 @@ impl Driver {
             }
             Input::Charter(charter) => self.learn(now, &charter),
             Input::Report(reply) => drop(reply.send(self.report(now))),
-            Input::Stop if matches!(self.leaving, Some((Exit::Stop, _))) => {
-                self.leaving = Some((Exit::Stop, now))
+            Input::Stop => {
+                let is_repeated = self.leaving.is_some_and(|leaving| leaving.exit == Exit::Stop);
+                self.leave(Exit::Stop, now, if is_repeated { now } else { now + LONGEST_DRAIN });
             }
-            Input::Stop => self.leave(now, Exit::Stop),
         }
     }
 
@@ -208,18 +216,25 @@ impl Driver {
             Err(error) => return tracing::warn!("refused a federation: {error:#}"),
         }
         self.parts.trunks.set_charter(now, home.charter.clone());
-        if !home.has_new_duties() {
-            self.core.set_charter(home.charter.clone().into());
-        } else if self.leaving.is_none() {
-            let is_listed = home.charter.federation.node(home.id).is_some();
-            self.leave(now, if is_listed { Exit::StartOver } else { Exit::Stop });
+        let is_listed = home.charter.federation.node(home.id).is_some();
+        let exit =
+            self.leaving.map_or(if is_listed { Exit::StartOver } else { Exit::Stop }, |leaving| leaving.exit);
+        if home.has_new_key() {
+            self.leave(exit, now + ANNOUNCEMENT, now + LONGEST_DRAIN);
+        } else if home.has_new_shards() {
+            // No draining: the node must not go on voting for shards that are now another's.
+            self.leave(exit, now, now);
+        } else if !is_listed {
+            self.leave(exit, now, now + LONGEST_DRAIN);
+        } else {
+            self.core.set_charter(home.charter.clone());
         }
     }
 
-    fn leave(&mut self, now: Instant, exit: Exit) {
+    fn leave(&mut self, exit: Exit, earliest: Instant, latest: Instant) {
         tracing::info!(then = ?exit, "sending devices elsewhere");
         self.core.drain();
-        self.leaving = Some((exit, now + LONGEST_DRAIN));
+        self.leaving = Some(Leaving { exit, earliest, latest });
     }
 
     fn report(&mut self, now: Instant) -> Report {

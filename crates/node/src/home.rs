@@ -73,12 +73,16 @@ impl Home {
         Ok(true)
     }
 
-    /// Whether the federation now gives this node other shards or another key than it started with.
-    pub fn has_new_duties(&self) -> bool {
-        let federation = &self.charter.federation;
-        let has_same_shards =
-            |now: &NodeInfo| now.shards == self.info.shards && now.gained_at == self.info.gained_at;
-        federation.operator(self.id.relay).current_key() != self.signer.secret.public()
-            || !federation.node(self.id).is_some_and(has_same_shards)
+    /// Whether the key that the node started with has been retired.
+    pub fn has_new_key(&self) -> bool {
+        self.charter.federation.operator(self.id.relay).current_key() != self.signer.secret.public()
+    }
+
+    /// Whether the node is now to own other shards than it started with.
+    pub fn has_new_shards(&self) -> bool {
+        match self.charter.federation.node(self.id) {
+            Some(now) => now.shards != self.info.shards || now.gained_at != self.info.gained_at,
+            None => !self.info.shards.is_empty(),
+        }
     }
 }
