@@ -3,22 +3,19 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::crypto::Seed;
-use tessellate_wire::{DeviceId, GroupId, Hash, UserId};
+use tessellate_wire::{DeviceId, GroupId, Hash, RelaySet, UserId};
 
-use super::{Role, text};
+use super::Role;
 
 #[derive(Debug, Clone)]
 pub struct Settings {
-    /// One-time key packages published at once, besides the last-resort one.
-    pub key_packages: usize,
     /// How old the device's keys in a group may grow. `None` rotates them only on request.
     pub rotate_after: Option<Duration>,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { key_packages: 8, rotate_after: Some(Duration::from_secs(7 * 24 * 3600)) }
+        Settings { rotate_after: Some(Duration::from_secs(7 * 24 * 3600)) }
     }
 }
 
@@ -32,6 +29,7 @@ pub enum Change {
     /// Replaces this device's keys in the group.
     Rotate,
     RevokeInvite { invite: DeviceId },
+    /// No device can commit its own removal, so this waits until another member is online.
     Leave,
     Delete,
 }
@@ -40,15 +38,6 @@ pub enum Change {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ChangeId(pub u64);
 
-/// Lets whoever holds it join one group.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct InviteLink {
-    pub group: GroupId,
-    pub(super) secret: Seed,
-}
-
-text::secret_text!(InviteLink, "invite");
-
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Event {
     /// Each change ends with one of these. `group` is `None` for a change to the user's devices.
@@ -56,9 +45,9 @@ pub enum Event {
     /// The device is a member, and relays will take its records. Also sent once a created group is confirmed.
     Joined { group: GroupId },
     /// `revokes` says that some device lost the right to write in this epoch.
-    Epoch { group: GroupId, epoch: u64, revokes: bool },
-    /// Keys of earlier epochs have arrived, so records that could not be opened may open now.
-    History { group: GroupId },
+    Epoch { group: GroupId, epoch: u64, fingerprint: Hash, revokes: bool },
+    /// These relays are known to hold the epoch, and so to enforce its removals.
+    Enforced { group: GroupId, epoch: u64, by: RelaySet },
     /// The device was removed or left, or the group was deleted, in this epoch.
     Removed { group: GroupId, epoch: u64 },
     /// Relays certified two values for this epoch. The device does nothing more in the group.
@@ -153,4 +142,10 @@ pub enum Authority {
     Never,
     /// This device has not entered that epoch yet.
     Unknown,
+}
+
+impl From<tessellate_group::Reason> for Refused {
+    fn from(reason: tessellate_group::Reason) -> Refused {
+        Refused(reason.to_string())
+    }
 }

@@ -37,7 +37,7 @@ pub trait Host {
     fn withdraw(&mut self, topic: Topic, digest: Hash);
 
     /// Keeps reading a `Keys` or `Inbox` topic, from a stored cursor, until the device closes.
-    /// Records go to [`super::Membership::handle_mail`].
+    /// Records go to [`super::Membership::handle_mail`], and reaching the end to `handle_mail_read`.
     fn follow(&mut self, topic: Topic);
     /// Keeps a subscription to the board until `unwatch`, across sessions: live if it is open, else for
     /// hints. A refusal does not end it. Calling this again subscribes again.

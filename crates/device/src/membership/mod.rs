@@ -1,159 +1,119 @@
 //! The membership half of a device: its account, its groups' epochs, and the changes that it asks for.
-#![allow(unused_variables, dead_code)]
+//!
+//! Calls and input only note what has happened. [`Membership::end_turn`] then works out what each group
+//! that was touched should do next, so a burst of input costs one commit and one write.
 
+mod account;
 mod api;
+mod changes;
+mod enrolment;
+mod group;
+mod groups;
 mod host;
-mod identity;
+mod input;
+mod lookups;
+mod operations;
+mod questions;
+mod retry;
+mod rows;
 mod text;
 
+use std::collections::VecDeque;
+
+use account::Account;
 pub use api::*;
+use changes::Changes;
+pub use enrolment::{Enrolment, LinkCode, RecoveryKey};
+use group::Context;
+use groups::Groups;
 pub use host::Host;
-pub use identity::{Enrolment, Identity, LinkCode, RecoveryKey};
-pub use tessellate_group::{ContentKey, Role};
-use tessellate_wire::device::Operation;
-use tessellate_wire::epoch::EpochReply;
-use tessellate_wire::log::Records;
-use tessellate_wire::{DeviceId, GroupId, Hash, Refusal, Time, Topic, UserId};
+use lookups::Lookups;
+pub use tessellate_group::{ContentKey, Identity, InviteLink, Role};
+use tessellate_wire::{Time, Topic};
 
 pub struct Membership {
-    identity: Identity,
+    shared: Shared,
+    groups: Groups,
+    /// The user's topics that have not been read to the end since the store was opened.
+    unread: Vec<Topic>,
+    upkeep_at: Time,
+    is_connected: bool,
+}
+
+/// What all groups use.
+struct Shared {
+    settings: Settings,
+    account: Account,
+    changes: Changes,
+    lookups: Lookups,
+    events: VecDeque<Event>,
 }
 
 impl Membership {
-    /// Sets up a new store. Publishing the device's key packages is part of [`Membership::is_account_settled`].
+    /// Sets up a new store. Publishing the device's key packages is part of [`Self::is_account_settled`].
     pub fn enrol(host: &mut impl Host, settings: Settings, enrolment: Enrolment) -> Membership {
-        Membership { identity: Identity::enrol(&enrolment, host.rng()) }
+        let mut changes = Changes::default();
+        let account = Account::enrol(host, &mut changes, &enrolment);
+        Membership::start(host, settings, account, changes, Groups::default())
     }
+
     pub fn open(host: &mut impl Host, settings: Settings) -> Result<Membership, Error> {
-        Err(Error::Damaged("no identity".into()))
+        let (account, changes, groups) = (Account::open(host)?, Changes::open(host)?, Groups::open(host)?);
+        Ok(Membership::start(host, settings, account, changes, groups))
     }
+
     pub fn identity(&self) -> &Identity {
-        &self.identity
+        self.shared.account.identity()
     }
 
-    // Operations.
-
-    pub fn create_group(&mut self, host: &mut impl Host, title: &str) -> Result<(GroupId, ChangeId), Error> {
-        Err(Error::NotMember)
+    /// Call after each round of input and at [`Self::deadline`], before writing rows and sending.
+    pub fn end_turn(&mut self, host: &mut impl Host) {
+        self.is_connected = host.relay().is_some();
+        if self.is_connected && host.clock().now >= self.next_upkeep() {
+            self.upkeep(host);
+        }
+        self.groups.advance(&mut self.shared.with(host));
+        self.shared.lookups.advance(host);
     }
-    pub fn change(
-        &mut self,
-        host: &mut impl Host,
-        group: GroupId,
-        change: Change,
-    ) -> Result<ChangeId, Error> {
-        Err(Error::NotMember)
-    }
-    /// The link works once the change has committed.
-    pub fn create_invite(
-        &mut self,
-        host: &mut impl Host,
-        group: GroupId,
-        role: Role,
-        expires_unix_s: u64,
-    ) -> Result<(InviteLink, ChangeId), Error> {
-        Err(Error::NotMember)
-    }
-    pub fn accept_invite(&mut self, host: &mut impl Host, link: &InviteLink) -> Result<ChangeId, Error> {
-        Err(Error::NotMember)
-    }
-    pub fn link_device(&mut self, host: &mut impl Host) -> Result<LinkCode, Error> {
-        self.identity.link(host.rng())
-    }
-    /// Ends once the device is out of every group that this one is in.
-    pub fn revoke_device(&mut self, host: &mut impl Host, device: DeviceId) -> Result<ChangeId, Error> {
-        Err(Error::UnknownDevice)
-    }
-
-    // Questions. Those without a host are answered from memory.
-
-    pub fn groups(&self) -> impl Iterator<Item = &GroupInfo> {
-        std::iter::empty()
-    }
-    pub fn group(&self, group: GroupId) -> Option<&GroupInfo> {
-        None
-    }
-    pub fn members(&mut self, host: &mut impl Host, group: GroupId) -> Vec<MemberInfo> {
-        Vec::new()
-    }
-    pub fn invites(&mut self, host: &mut impl Host, group: GroupId) -> Vec<InviteInfo> {
-        Vec::new()
-    }
-    pub fn devices(&self) -> Vec<DeviceInfo> {
-        Vec::new()
-    }
-    /// The user of a device that is in the group now.
-    pub fn user_of(&mut self, host: &mut impl Host, group: GroupId, device: DeviceId) -> Option<UserId> {
-        None
-    }
-    /// If the key is missing, starts fetching it: try again after [`Event::Epoch`] or [`Event::History`].
-    pub fn content_key(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) -> Option<ContentKey> {
-        None
-    }
-    pub fn authority(
-        &mut self,
-        host: &mut impl Host,
-        group: GroupId,
-        author: DeviceId,
-        epoch: u64,
-    ) -> Authority {
-        Authority::Unknown
-    }
-    /// Whether the device has entered the newest epoch that it has heard of. Seal nothing until it has.
-    pub fn is_current(&self, group: GroupId) -> bool {
-        true
-    }
-    /// Starts joining the group if the device has been invited, and commits intents that are waiting.
-    pub fn sync(&mut self, host: &mut impl Host, group: GroupId) {}
-    /// Whether nothing is waiting: no Welcome, no epoch, no change of this device's, no known intent.
-    pub fn is_settled(&self, group: GroupId) -> bool {
-        true
-    }
-    /// Whether the device's key packages and revocations are saved.
-    pub fn is_account_settled(&self) -> bool {
-        true
-    }
-
-    // Input.
-
-    /// A session has started or restarted, and the host has sent its subscriptions.
-    pub fn handle_connected(&mut self, host: &mut impl Host) {}
-    pub fn handle_reply(&mut self, host: &mut impl Host, group: GroupId, reply: EpochReply) {}
-    pub fn handle_directory(&mut self, host: &mut impl Host, user: UserId, records: Records) {}
-    /// An encoded record of a followed topic, unchecked. Repeats are fine.
-    pub fn handle_mail(&mut self, host: &mut impl Host, topic: Topic, record: &[u8]) {}
-    /// A posted record is saved, or was refused and dropped. The host retries refusals that pass with time.
-    pub fn handle_posted(
-        &mut self,
-        host: &mut impl Host,
-        topic: Topic,
-        digest: Hash,
-        result: Result<(), Refusal>,
-    ) {
-    }
-    /// Every refusal of an `Epoch`, a `Lookup`, or a `Subscribe` to a board.
-    pub fn handle_refused(
-        &mut self,
-        host: &mut impl Host,
-        topic: Topic,
-        operation: Operation,
-        refusal: Refusal,
-    ) {
-    }
-    /// The device's own relay holds this epoch and no newer, by its `Heads` or a refusal.
-    pub fn handle_relay_epoch(&mut self, host: &mut impl Host, group: GroupId, epoch: Option<u64>) {}
-    /// A witness, a stale receipt or a record says that at least this epoch exists. Cheap if it is not news.
-    pub fn handle_epoch_heard(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) {}
-    pub fn handle_timeout(&mut self, host: &mut impl Host) {}
-    /// Call after each round of input, before writing rows and sending. Work is batched until then.
-    pub fn end_turn(&mut self, host: &mut impl Host) {}
-
-    // Output.
 
     pub fn deadline(&self) -> Option<Time> {
-        None
+        let deadlines = [self.groups.deadline(), self.shared.lookups.deadline(), Some(self.next_upkeep())];
+        deadlines.into_iter().flatten().min().filter(|_| self.is_connected)
     }
+
     pub fn poll_event(&mut self) -> Option<Event> {
-        None
+        self.shared.events.pop_front()
+    }
+
+    fn start(host: &mut dyn Host, settings: Settings, account: Account, changes: Changes, groups: Groups) -> Membership {
+        let unread = vec![account.keys_topic(), Topic::Inbox(account.identity().user())];
+        unread.iter().for_each(|topic| host.follow(*topic));
+        let shared = Shared { settings, account, changes, lookups: Lookups::default(), events: VecDeque::new() };
+        Membership { shared, groups, unread, upkeep_at: Time::default(), is_connected: false }
+    }
+
+    fn next_upkeep(&self) -> Time {
+        self.shared.account.refill_at().map_or(self.upkeep_at, |at| at.min(self.upkeep_at))
+    }
+
+    /// Refills key packages and rotates keys that have grown old, a few groups at a time.
+    fn upkeep(&mut self, host: &mut dyn Host) {
+        const PERIOD: std::time::Duration = std::time::Duration::from_secs(600);
+        const ROTATIONS: usize = 16;
+        let clock = host.clock();
+        self.upkeep_at = clock.now + PERIOD;
+        self.shared.account.upkeep(host, &mut self.shared.changes);
+        let Some(age) = self.shared.settings.rotate_after else { return };
+        let cutoff_unix_s = clock.unix_s.saturating_sub(age.as_secs());
+        for group in self.groups.touch_where(|group| group.was_keyed_before(cutoff_unix_s)).take(ROTATIONS) {
+            group.rotate_on_schedule(&mut self.shared.with(host));
+        }
+    }
+}
+
+impl Shared {
+    fn with<'a>(&'a mut self, host: &'a mut dyn Host) -> Context<'a> {
+        let Shared { account, changes, lookups, events, .. } = self;
+        Context { host, account, changes, lookups, events }
     }
 }

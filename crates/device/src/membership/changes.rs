@@ -1,0 +1,138 @@
+//! The changes that the app has asked for. Each has parts, and gets one outcome when the last part ends.
+//!
+//! A part is an intent or a piece of mail. Its row is deleted in the turn that ends it, so a crash neither
+//! loses a change nor ends it twice.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, Hash, Refusal, Topic, UserId};
+
+use super::rows::Table;
+use super::{ChangeId, Committed, Error, Event, Host, Refused};
+
+#[derive(Default)]
+pub(super) struct Changes {
+    open: BTreeMap<ChangeId, Progress>,
+    posts: BTreeMap<Hash, (Topic, Option<ChangeId>)>,
+    next_id: u64,
+}
+
+/// How one part ended.
+pub(super) enum Part {
+    /// Mail is saved, or there was nothing to do.
+    Done,
+    Committed { epoch: u64 },
+    /// The user is a member, but some of its devices have no seat yet.
+    AddedInPart { epoch: u64, user: UserId, why: Refused },
+    /// Refuses the change only if no other user is added.
+    NotAdded { user: UserId, why: Refused },
+    Refused(Refused),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Progress {
+    group: Option<GroupId>,
+    parts: u32,
+    epoch: Option<u64>,
+    left_out: Vec<(UserId, String)>,
+    refusal: Option<Refused>,
+}
+
+impl Changes {
+    pub fn open(host: &dyn Host) -> Result<Changes, Error> {
+        Ok(Changes {
+            open: Table::Changes.all(host)?.into_iter().collect(),
+            posts: Table::Posts.all(host)?.into_iter().collect(),
+            next_id: Table::NextId.all(host)?.pop().map_or(0, |((), id)| id),
+        })
+    }
+
+    pub fn next_id(&mut self, host: &mut dyn Host) -> u64 {
+        self.next_id += 1;
+        Table::NextId.put(host, &(), &self.next_id);
+        self.next_id
+    }
+
+    /// The caller adds at least one part in the same turn.
+    pub fn start(&mut self, host: &mut dyn Host, group: Option<GroupId>) -> ChangeId {
+        let change = ChangeId(self.next_id(host));
+        self.open.insert(change, Progress { group, ..Progress::default() });
+        change
+    }
+
+    pub fn add_part(&mut self, host: &mut dyn Host, change: ChangeId) {
+        if let Some(progress) = self.open.get_mut(&change) {
+            progress.parts += 1;
+            Table::Changes.put(host, &change, progress);
+        }
+    }
+
+    pub fn end_part(&mut self, host: &mut dyn Host, change: ChangeId, part: Part) -> Option<Event> {
+        let progress = self.open.get_mut(&change)?;
+        progress.note(part);
+        if progress.parts > 0 {
+            Table::Changes.put(host, &change, progress);
+            return None;
+        }
+        Table::Changes.delete(host, &change);
+        let progress = self.open.remove(&change)?;
+        Some(Event::Outcome { change, group: progress.group, result: progress.result() })
+    }
+
+    /// Sends mail, as a part of `change` if there is one.
+    pub fn post(&mut self, host: &mut dyn Host, topic: Topic, record: Bytes, change: Option<ChangeId>) {
+        let digest = Record::digest(&topic, &record);
+        if let Some(change) = change {
+            self.add_part(host, change);
+        }
+        Table::Posts.put(host, &digest, &(topic, change));
+        self.posts.insert(digest, (topic, change));
+        host.post(topic, record);
+    }
+
+    pub fn handle_posted(&mut self, host: &mut dyn Host, digest: Hash, result: Result<(), Refusal>) -> Option<Event> {
+        let (topic, change) = self.posts.remove(&digest)?;
+        Table::Posts.delete(host, &digest);
+        let part = match (topic, result) {
+            (Topic::Keys(_), Err(refusal)) => Part::Refused(Refused(refusal.to_string())),
+            // The add stands without its invitation: the user can still open the group by its id.
+            _ => Part::Done,
+        };
+        self.end_part(host, change?, part)
+    }
+
+    pub fn is_posting_to(&self, topic: Topic) -> bool {
+        self.posts.values().any(|(posted, _)| *posted == topic)
+    }
+
+    pub fn any_in(&self, group: GroupId) -> bool {
+        self.open.values().any(|progress| progress.group == Some(group))
+    }
+}
+
+impl Progress {
+    fn note(&mut self, part: Part) {
+        self.parts = self.parts.saturating_sub(1);
+        match part {
+            Part::Done => {}
+            Part::Committed { epoch } => self.epoch = self.epoch.max(Some(epoch)),
+            Part::AddedInPart { epoch, user, why } => {
+                self.epoch = self.epoch.max(Some(epoch));
+                self.left_out.push((user, why.0));
+            }
+            Part::NotAdded { user, why } => self.left_out.push((user, why.0)),
+            Part::Refused(why) => self.refusal = self.refusal.take().or(Some(why)),
+        }
+    }
+
+    fn result(self) -> Result<Committed, Refused> {
+        match (self.refusal, self.epoch, self.left_out.first()) {
+            (Some(why), ..) => Err(why),
+            (None, None, Some((_, why))) => Err(Refused(why.clone())),
+            (None, epoch, _) => Ok(Committed { epoch: epoch.unwrap_or(0), left_out: self.left_out }),
+        }
+    }
+}

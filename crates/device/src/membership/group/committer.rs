@@ -1,0 +1,191 @@
+//! The device's turns at folding a group's waiting intents into commits.
+//!
+//! A relay gives the turn to one member at a time. That only keeps proposers from duelling: what is
+//! chosen is safe under Paxos whoever proposes.
+
+use tessellate_consensus::{Proposer, Step};
+use tessellate_group::{Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress};
+use tessellate_wire::crypto::random_bytes;
+use tessellate_wire::device::Request;
+use tessellate_wire::epoch::{Accept, Claim, EpochRequest, Promise, RoundMark, Value};
+use tessellate_wire::log::Records;
+use tessellate_wire::{DeviceId, Federation, GroupId, SecretKey, Set, StreamId, Time};
+
+use super::replica::Replica;
+use super::{Context, Group, ask};
+use crate::membership::{Host, Status};
+
+/// The relay prompts again with any that are dropped here.
+const MAX_PROMPTED_INTENTS: usize = 4 * MAX_INTENTS_PER_EPOCH;
+
+pub(super) struct Committer {
+    group: GroupId,
+    key: SecretKey,
+    /// Outlives a turn, so that the next one can skip phase 1.
+    proposer: Option<Box<Proposer>>,
+    turn: Option<Turn>,
+    /// The device's own value for a slot. It is offered again whenever that slot is found free, because
+    /// the member can enter only the last commit that it made, and an earlier offer may yet be chosen.
+    offered: Option<(u64, Value)>,
+}
+
+#[derive(Default)]
+struct Turn {
+    /// The relay's epoch, which the member must reach first.
+    epoch: u64,
+    intents: Vec<Intent>,
+    known: Set<IntentId>,
+}
+
+impl Committer {
+    pub fn new(group: GroupId, key: SecretKey) -> Committer {
+        Committer { group, key, proposer: None, turn: None, offered: None }
+    }
+
+    pub fn seat(&self) -> DeviceId {
+        DeviceId(self.key.public().0)
+    }
+
+    pub fn has_turn(&self) -> bool {
+        self.turn.is_some()
+    }
+
+    pub fn stop(&mut self) {
+        self.turn = None;
+        self.proposer.iter_mut().for_each(|proposer| proposer.stop());
+    }
+
+    /// Hands the turn back, so that the relay asks another member.
+    pub fn decline(&mut self, host: &mut dyn Host) {
+        self.stop();
+        ask(host, self.group, EpochRequest::Decline);
+    }
+
+    pub fn handle_promise(&mut self, federation: &Federation, promise: Promise, mark: RoundMark) {
+        if let Some(proposer) = &mut self.proposer {
+            proposer.handle_promise(federation, promise, mark);
+        }
+    }
+
+    fn handle_prompt(&mut self, host: &mut dyn Host, epoch: u64, claim: Option<Claim>, intents: &Records) {
+        if let Some(claim) = claim {
+            // A stream of its own keeps this proposer's ballots apart from those of any copy of the device.
+            let stream = StreamId(random_bytes(host.rng()));
+            let fresh = || Box::new(Proposer::new(self.group, self.key.clone(), stream));
+            self.proposer.get_or_insert_with(fresh).begin(host.federation(), claim);
+            self.turn = Some(Turn::default());
+        }
+        // Without the start of the turn, the device lacks the intents that came with it.
+        let Some(turn) = &mut self.turn else { return self.decline(host) };
+        turn.epoch = turn.epoch.max(epoch);
+        let room = MAX_PROMPTED_INTENTS.saturating_sub(turn.intents.len());
+        let parsed = intents.iter().take(room).filter_map(|record| Intent::parse(self.group, record).ok());
+        turn.intents.extend(parsed.filter(|intent| turn.known.insert(intent.id())));
+    }
+
+    /// Takes the proposer as far as it can go. Returns whether the member now holds a new pending commit.
+    fn advance(&mut self, host: &mut dyn Host, member: &mut Member, reset: Option<&[KeyPackage]>) -> bool {
+        let (now, slot) = (host.clock().now, member.epoch() + 1);
+        self.offered.take_if(|(offered_slot, _)| *offered_slot != slot);
+        let had_offer = self.offered.is_some();
+        while let (Some(proposer), Some(turn)) = (&mut self.proposer, &self.turn) {
+            match proposer.poll(now, slot, |device| member.roster().seat(*device).is_some()) {
+                None => break,
+                Some(Step::Prepare(prepare)) => ask(host, self.group, EpochRequest::Prepare(prepare)),
+                Some(Step::Accept(accept)) => self.send_accept(host, accept),
+                Some(Step::Choose) => {
+                    if self.offered.is_none() {
+                        self.offered = build(host, member, &turn.intents, reset).map(|value| (slot, value));
+                    }
+                    match self.offered.as_ref().map(|(_, value)| proposer.propose(now, slot, value.hash())) {
+                        Some(accept) => accept.into_iter().for_each(|accept| self.send_accept(host, accept)),
+                        None => self.decline(host),
+                    }
+                }
+            }
+        }
+        !had_offer && self.offered.is_some()
+    }
+
+    /// Waits for the disk, since a device that loses its pending commit cannot enter that epoch.
+    fn send_accept(&self, host: &mut dyn Host, accept: Accept) {
+        let own = self.offered.as_ref().map(|(_, value)| value);
+        let value = own.filter(|value| value.hash() == accept.proposal.choice.value).cloned();
+        host.send_when_durable(Request::Epoch { group: self.group, request: EpochRequest::Accept { accept, value } });
+    }
+}
+
+impl Replica {
+    /// Commits the prompted intents, as a reset if `reset` holds the other seats' last-resort packages.
+    pub fn commit(&mut self, host: &mut dyn Host, reset: Option<&[KeyPackage]>) -> Option<Time> {
+        let (roster, seat) = (self.member.roster(), self.committer.seat());
+        let turn = self.committer.turn.as_mut().filter(|turn| turn.epoch <= roster.epoch())?;
+        turn.intents.retain(|intent| {
+            let is_open = matches!(roster.progress(intent), Progress::Waiting | Progress::Early);
+            if !is_open {
+                turn.known.remove(&intent.id());
+            }
+            is_open
+        });
+        let mut waiting = turn.intents.iter().filter(|intent| intent.epoch() <= roster.epoch()).peekable();
+        if reset.is_none() {
+            waiting.peek()?;
+            // Declining any sooner would leave two admins who remove each other with no committer.
+            let is_powerless = waiting.all(|intent| roster.would_unseat(intent, seat));
+            if is_powerless || self.member.key(roster.epoch()).is_none() {
+                self.committer.decline(host);
+                return None;
+            }
+        }
+        if self.committer.advance(host, &mut self.member, reset) {
+            self.note_new_secrets();
+        }
+        self.committer.proposer.as_ref()?.deadline()
+    }
+}
+
+impl Group {
+    pub(super) fn is_committing(&self) -> bool {
+        let turn = self.replica.as_ref().and_then(|replica| replica.committer.turn.as_ref());
+        turn.is_some_and(|turn| !turn.intents.is_empty())
+    }
+
+    pub(super) fn handle_prompt(&mut self, context: &mut Context, epoch: u64, claim: Option<Claim>, intents: &Records) {
+        let is_member = self.info().status == Status::Member;
+        if is_member {
+            self.hear_of(epoch);
+            self.load(context.host, context.account);
+        }
+        let may_commit = is_member || self.seeking.is_some();
+        match self.acting_replica().filter(|_| may_commit) {
+            Some(replica) => replica.committer.handle_prompt(context.host, epoch, claim, intents),
+            None => ask(context.host, self.id(), EpochRequest::Decline),
+        }
+        if let Some(nudge) = &mut self.nudge {
+            nudge.handle_pool(0);
+        }
+    }
+
+    pub(super) fn handle_dismissed(&mut self, intents_waiting: u32) {
+        if let Some(replica) = self.acting_replica() {
+            replica.committer.stop();
+        }
+        if let Some(nudge) = &mut self.nudge {
+            nudge.handle_pool(intents_waiting);
+        }
+    }
+
+    pub(super) fn advance_commit(&mut self, context: &mut Context) -> Option<Time> {
+        self.replica.as_mut()?.commit(context.host, self.upkeep.reset_packages())
+    }
+}
+
+fn build(host: &mut dyn Host, member: &mut Member, intents: &[Intent], reset: Option<&[KeyPackage]>) -> Option<Value> {
+    let unix_s = host.clock().unix_s;
+    let built = match reset {
+        Some(packages) => member.propose_reset(packages, intents, unix_s, host.rng()),
+        None => member.propose(intents, unix_s, host.rng()),
+    };
+    let group = member.roster().group();
+    built.inspect_err(|error| tracing::warn!(?group, %error, "cannot build a commit")).ok().map(|value| value.to_wire())
+}

@@ -1,0 +1,229 @@
+//! Following a group's certified epochs, from the first.
+
+use std::time::Duration;
+
+use tessellate_consensus::{is_certified, is_fork};
+use tessellate_group::{Member, Role, Transition};
+use tessellate_wire::device::Request;
+use tessellate_wire::epoch::{Certificate, Epoch, EpochRequest};
+use tessellate_wire::{Hash, Time};
+
+use super::replica::{Rejected, Replica, keep_epoch, kept_epoch};
+use super::{Context, Group, ask};
+use crate::membership::retry::Retry;
+use crate::membership::rows::Table;
+use crate::membership::{Error, Event, Status};
+
+const FIRST_RETRY: Duration = Duration::from_millis(250);
+const LONGEST_RETRY: Duration = Duration::from_secs(1);
+const LONGEST_CREATE_RETRY: Duration = Duration::from_secs(4);
+/// Fetches that bring nothing before the device tries another relay, and before it stops believing.
+const FETCHES_PER_RELAY: u32 = 4;
+const FETCHES_PER_RUMOUR: u32 = 3 * FETCHES_PER_RELAY;
+
+/// Word of a newer epoch carries no proof, so it stops the device sealing only for a few seconds.
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// The newest epoch heard of, while that is beyond the device's.
+    rumour: Option<u64>,
+    /// A rumour about the next epoch came to nothing. Further ones are followed up but stop nothing.
+    is_sceptical: bool,
+    retry: Retry,
+    /// The newest epoch carried to the relay in this session.
+    carried: Option<u64>,
+}
+
+impl CatchUp {
+    pub fn is_behind(&self) -> bool {
+        self.rumour.is_some() && !self.is_sceptical
+    }
+
+    pub fn handle_connected(&mut self) {
+        self.retry.hasten();
+        self.carried = None;
+    }
+}
+
+impl Group {
+    /// Seats all of the user's devices, and its recovery key.
+    pub fn create(context: &mut Context, title: &str) -> Result<Group, Error> {
+        let (identity, unix_s) = (context.account.identity(), context.host.clock().unix_s);
+        let own_seats = context.account.directory.add(Role::Admin, unix_s, context.host.rng());
+        let (member, value) = Member::create(identity, vec![own_seats], unix_s, context.host.rng())
+            .map_err(|error| Error::Invalid(error.to_string()))?;
+        let mut group = Group::unknown(value.group());
+        Table::Genesis.put(context.host, &group.id(), &value.to_wire());
+        group.replica = Some(Box::new(Replica::new(member, identity)));
+        group.summary.info.title = title.into();
+        group.summarise(context, Status::Creating);
+        Ok(group)
+    }
+
+    pub fn hear_of(&mut self, epoch: u64) {
+        if self.info().status == Status::Member && epoch > self.info().epoch {
+            self.catch_up.rumour = self.catch_up.rumour.max(Some(epoch));
+        }
+    }
+
+    /// Fetches what the relay has and the device lacks, or the other way round.
+    pub fn handle_relay_epoch(&mut self, context: &mut Context, epoch: Option<u64>) {
+        epoch.into_iter().for_each(|epoch| self.hear_of(epoch));
+        let next = epoch.map_or(0, |epoch| epoch.saturating_add(1));
+        if next <= self.info().epoch
+            && self.catch_up.carried < Some(next)
+            && let Some(kept) = kept_epoch(context.host, self.id(), next)
+        {
+            self.catch_up.carried = Some(next);
+            ask(context.host, self.id(), EpochRequest::Carry(Box::new(kept)));
+        }
+    }
+
+    pub(super) fn handle_epochs(&mut self, context: &mut Context, epochs: &[Epoch], newest: u64) {
+        if self.seeking.is_some() {
+            return self.handle_guest_epochs(context, epochs, newest);
+        }
+        for epoch in epochs {
+            match (self.info().status, epoch.number().checked_sub(self.info().epoch)) {
+                (Status::Creating, Some(0)) => self.confirm_creation(context, epoch),
+                (Status::Member, Some(1)) => self.enter(context, epoch),
+                (Status::Member, None | Some(0)) => self.compare(context, epoch),
+                _ => break,
+            }
+        }
+        self.hear_of(newest);
+        if let Some(nudge) = &mut self.nudge {
+            nudge.handle_epochs();
+        }
+    }
+
+    pub(super) fn handle_fork(&mut self, context: &mut Context, certificates: &[Certificate; 2]) {
+        let choice = certificates[0].choice;
+        if choice.group == self.id() && is_fork(context.host.federation(), certificates) {
+            self.stop_at_fork(context, choice.slot);
+        }
+    }
+
+    pub(super) fn advance_creation(&mut self, context: &mut Context) -> Option<Time> {
+        let group = self.id();
+        if self.catch_up.retry.fire(context.host, LONGEST_RETRY, LONGEST_CREATE_RETRY) {
+            let request = EpochRequest::Create(Table::Genesis.get(context.host, &group).ok()?);
+            context.host.send_when_durable(Request::Epoch { group, request });
+        }
+        Some(self.catch_up.retry.at())
+    }
+
+    pub(super) fn advance_catch_up(&mut self, context: &mut Context) -> Option<Time> {
+        let (group, from) = (self.id(), self.info().epoch + 1);
+        let catch_up = &mut self.catch_up;
+        catch_up.rumour?;
+        if catch_up.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
+            let fruitless = catch_up.retry.attempts() - 1;
+            if fruitless > 0 && fruitless.is_multiple_of(FETCHES_PER_RELAY) && fruitless < FETCHES_PER_RUMOUR {
+                context.host.change_relay();
+            }
+            ask(context.host, group, EpochRequest::Fetch { from, leaf: None });
+            if fruitless >= FETCHES_PER_RUMOUR {
+                (catch_up.rumour, catch_up.is_sceptical) = (None, true);
+                return None;
+            }
+        }
+        Some(catch_up.retry.at())
+    }
+
+    /// Brings the summary up to date with the loaded state.
+    pub(super) fn summarise(&mut self, context: &Context, status: Status) {
+        let (Some(replica), identity) = (&self.replica, context.account.identity()) else { return };
+        let (member, summary) = (&replica.member, &mut self.summary);
+        let (roster, seat) = (member.roster(), member.roster().seat(identity.device()));
+        summary.info.status = status;
+        summary.info.epoch = roster.epoch();
+        summary.info.fingerprint = roster.fingerprint();
+        summary.info.role = roster.role(identity.user()).filter(|_| seat.is_some() && !roster.is_deleted());
+        summary.info.title = member.title().unwrap_or(std::mem::take(&mut summary.info.title));
+        summary.key = member.key(roster.epoch());
+        summary.keyed_unix_s = seat.map_or(0, |seat| seat.keyed_unix_s);
+        self.is_summary_stored = false;
+    }
+
+    /// The device is a member from this epoch on.
+    pub(super) fn take_seat(&mut self, context: &mut Context, epoch: &Epoch) {
+        let group = self.id();
+        keep_epoch(context.host, group, epoch);
+        self.summarise(context, Status::Member);
+        (self.summary.invited_unix_s, self.summary.removed_unix_s) = (None, None);
+        self.catch_up = CatchUp::default();
+        // The subscription so far was refused, or was to a group that the relay did not know.
+        self.is_watched = false;
+        context.events.push_back(Event::Joined { group });
+        self.announce(context, false);
+        self.handle_seated(context);
+        self.review();
+    }
+
+    fn confirm_creation(&mut self, context: &mut Context, epoch: &Epoch) {
+        if is_certified(context.host.federation(), self.id(), epoch) && self.load(context.host, context.account).is_some() {
+            Table::Genesis.delete(context.host, &self.id());
+            self.take_seat(context, epoch);
+        }
+    }
+
+    fn enter(&mut self, context: &mut Context, epoch: &Epoch) {
+        let group = self.id();
+        let Some(replica) = self.load(context.host, context.account) else { return };
+        match replica.enter(context.host.federation(), &context.account.keyring, epoch) {
+            Ok(transition) => {
+                keep_epoch(context.host, group, epoch);
+                self.handle_transition(context, &transition);
+            }
+            Err(Rejected::Forked) => self.stop_at_fork(context, epoch.number() - 1),
+            Err(error) => tracing::warn!(?group, epoch = epoch.number(), %error, "cannot enter an epoch"),
+        }
+    }
+
+    fn handle_transition(&mut self, context: &mut Context, transition: &Transition) {
+        let Some(roster) = self.replica.as_ref().map(|replica| replica.member.roster()) else { return };
+        let status = match roster.seat(context.account.identity().device()) {
+            _ if roster.is_deleted() => Status::Deleted,
+            Some(_) => Status::Member,
+            None => Status::Removed,
+        };
+        self.summarise(context, status);
+        let rumour = self.catch_up.rumour.filter(|heard| *heard > transition.epoch && status == Status::Member);
+        self.catch_up = CatchUp { rumour, carried: self.catch_up.carried, ..CatchUp::default() };
+        self.announce(context, transition.revokes());
+        self.settle_wishes(context);
+        self.review();
+        if status != Status::Member {
+            self.summary.removed_unix_s = Some(context.host.clock().unix_s);
+            self.abandon_wishes(context);
+            context.events.push_back(Event::Removed { group: self.id(), epoch: transition.epoch });
+        }
+    }
+
+    fn announce(&self, context: &mut Context, revokes: bool) {
+        let (group, epoch, fingerprint) = (self.id(), self.info().epoch, self.info().fingerprint);
+        context.events.push_back(Event::Epoch { group, epoch, fingerprint, revokes });
+    }
+
+    /// Checks an epoch that the device has already entered against the value that it entered.
+    pub(super) fn compare(&mut self, context: &mut Context, epoch: &Epoch) {
+        let (group, number) = (self.id(), epoch.number());
+        let entered: Option<Hash> = match number == self.info().epoch {
+            true => Some(self.info().fingerprint),
+            false => kept_epoch(context.host, group, number).map(|kept| kept.certificate.choice.value),
+        };
+        if entered.is_some_and(|value| value != epoch.certificate.choice.value)
+            && is_certified(context.host.federation(), group, epoch)
+        {
+            self.stop_at_fork(context, number);
+        }
+    }
+
+    fn stop_at_fork(&mut self, context: &mut Context, epoch: u64) {
+        tracing::error!(group = ?self.id(), epoch, "relays certified two values for one epoch");
+        let summary = self.summary_mut();
+        (summary.info.status, summary.key) = (Status::Forked, None);
+        self.seeking = None;
+        context.events.push_back(Event::Forked { group: self.id(), epoch });
+    }
+}

@@ -1,0 +1,207 @@
+//! Getting a seat: from a Welcome that is waiting, or by asking for one.
+
+use std::time::Duration;
+
+use tessellate_group::{Action, Identity, Intent, InviteLink, Member, Reason};
+use tessellate_wire::epoch::{Epoch, EpochRequest};
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, Hash, Time, Topic};
+
+use super::guest::{Guest, Verdict};
+use super::replica::{Replica, certified_value};
+use super::{Context, Goal, Group, ask};
+use crate::membership::changes::Part;
+use crate::membership::retry::Retry;
+use crate::membership::{Host, Status};
+
+const FIRST_RETRY: Duration = Duration::from_millis(200);
+const LONGEST_RETRY: Duration = Duration::from_secs(600);
+/// While the app is waiting for the answer.
+const LONGEST_URGENT_RETRY: Duration = Duration::from_secs(2);
+/// An invitation is followed up for this long. A sync finds the Welcome at any later time too.
+const INVITATION_KEPT_S: u64 = 30 * 24 * 3600;
+/// An invitation can overtake the removal before it, so a removed device keeps listening for a while.
+const REMOVAL_KEPT_S: u64 = 24 * 3600;
+/// A relay may be a moment behind, so its "not a member" is believed only at this attempt.
+const ATTEMPTS_BELIEVED: u32 = 4;
+/// A request for a seat may be refused where its author cannot see, so it is made anew at this interval.
+const KNOCK_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Seeking {
+    retry: Retry,
+    /// A sync is waiting for the answer.
+    is_urgent: bool,
+    /// The last attempt at which the relay said that the device has no seat.
+    denied_at_attempt: u32,
+    knock: Option<Knock>,
+    pub guest: Option<Guest>,
+}
+
+/// The device's request to be seated because its user is a member.
+struct Knock {
+    digest: Hash,
+    made: Time,
+    /// Whether the relay took it, which it does only for a member's device. `None` until it answers.
+    is_admitted: Option<bool>,
+}
+
+impl Seeking {
+    pub fn sync(&mut self) {
+        *self = Seeking { is_urgent: true, guest: self.guest.take(), ..Seeking::default() };
+    }
+
+    pub fn is_settled(&self) -> bool {
+        !self.is_urgent
+    }
+
+    pub fn handle_connected(&mut self) {
+        self.retry.hasten();
+    }
+
+    pub fn handle_posted(&mut self, digest: Hash, is_admitted: bool) {
+        if let Some(knock) = self.knock.as_mut().filter(|knock| knock.digest == digest) {
+            knock.is_admitted = Some(is_admitted);
+        }
+    }
+
+    fn is_admitted(&self) -> bool {
+        self.knock.as_ref().is_some_and(|knock| knock.is_admitted == Some(true))
+    }
+
+    fn is_turned_away(&self) -> bool {
+        self.denied_at_attempt >= ATTEMPTS_BELIEVED
+            && self.knock.as_ref().is_none_or(|knock| knock.is_admitted == Some(false))
+    }
+
+    fn knock(&mut self, context: &mut Context, group: GroupId, epoch: u64) {
+        let now = context.host.clock().now;
+        let is_open = |knock: &Knock| knock.is_admitted != Some(false) && now - knock.made < KNOCK_INTERVAL;
+        if self.knock.as_ref().is_some_and(is_open) {
+            return;
+        }
+        self.withdraw_knock(context.host, group);
+        let action = Action::AddDevice(context.account.keyring.last_resort().clone());
+        let intent = Intent::sign(context.account.identity(), group, epoch, action, context.host.rng());
+        let topic = Topic::Intents(group);
+        self.knock = Some(Knock { digest: Record::digest(&topic, intent.record()), made: now, is_admitted: None });
+        context.host.post(topic, intent.record().clone());
+    }
+
+    fn withdraw_knock(&mut self, host: &mut dyn Host, group: GroupId) {
+        if let Some(knock) = self.knock.take() {
+            host.withdraw(Topic::Intents(group), knock.digest);
+        }
+    }
+}
+
+impl Group {
+    pub fn handle_invitation(&mut self, unix_s: u64) {
+        self.summary_mut().invited_unix_s = Some(unix_s);
+        if let Some(seeking) = &mut self.seeking {
+            (seeking.retry, seeking.denied_at_attempt) = (Retry::default(), 0);
+        }
+    }
+
+    pub(super) fn handle_welcome(&mut self, context: &mut Context, epoch: &Epoch, newest: u64) {
+        let (group, status) = (self.id(), self.info().status);
+        let is_new = status == Status::Joining || status == Status::Removed && epoch.number() > self.info().epoch;
+        if !is_new {
+            self.compare(context, epoch);
+            self.hear_of(newest);
+            // The Welcome to a seat that the device has since lost.
+            return self.handle_no_seat(context, Some(newest));
+        }
+        let Ok(value) = certified_value(context.host.federation(), group, epoch) else { return };
+        let identity = context.account.identity().clone();
+        match Member::join(&identity, &mut context.account.keyring, &value) {
+            Ok(member) => {
+                context.account.handle_joined(context.host);
+                self.replica = Some(Box::new(Replica::new(member, &identity)));
+                let was_syncing = self.seeking.as_ref().is_some_and(|seeking| seeking.is_urgent);
+                self.stop_seeking(context.host);
+                self.take_seat(context, epoch);
+                self.hear_of(newest);
+                if was_syncing {
+                    self.sync();
+                }
+            }
+            Err(error) => match self.seeking.as_mut().and_then(|seeking| seeking.guest.as_mut()) {
+                Some(guest) => guest.handle_welcome(&value, newest),
+                None => tracing::warn!(?group, %error, "cannot use a Welcome"),
+            },
+        }
+    }
+
+    /// The relay has no Welcome for the device. `epoch` is its newest, if it knows the group.
+    pub(super) fn handle_no_seat(&mut self, context: &mut Context, epoch: Option<u64>) {
+        let (group, is_invited) = (self.id(), self.summary.invited_unix_s.is_some());
+        let has_link = self.invite_link().is_some();
+        let Some(seeking) = &mut self.seeking else { return };
+        let attempts = seeking.retry.attempts();
+        let is_first_answer = std::mem::replace(&mut seeking.denied_at_attempt, attempts) < attempts;
+        // An invitation usually runs just ahead of its add, which will seat a user's only device anyway.
+        let is_only_device = context.account.directory.devices().len() <= 1;
+        let is_time = seeking.is_urgent || is_invited && (!is_only_device || attempts >= ATTEMPTS_BELIEVED);
+        if let Some(epoch) = epoch.filter(|_| is_first_answer && is_time && !has_link) {
+            seeking.knock(context, group, epoch);
+        }
+    }
+
+    pub(super) fn handle_guest_epochs(&mut self, context: &mut Context, epochs: &[Epoch], newest: u64) {
+        if let Some(guest) = self.seeking.as_mut().and_then(|seeking| seeking.guest.as_mut()) {
+            guest.handle_epochs(context.host, epochs, newest);
+        }
+    }
+
+    pub(super) fn advance_joining(&mut self, context: &mut Context) -> Option<Time> {
+        let (group, link, unix_s) = (self.id(), self.invite_link(), context.host.clock().unix_s);
+        let is_within = |since: Option<u64>, limit| since.is_some_and(|since| unix_s.saturating_sub(since) < limit);
+        let is_invited = is_within(self.summary.invited_unix_s, INVITATION_KEPT_S);
+        let seeking = self.seeking.get_or_insert_default();
+        seeking.is_urgent &= !seeking.is_turned_away();
+        if let Some(link) = link.as_ref().filter(|_| seeking.guest.is_none()) {
+            **seeking = Seeking { guest: Some(Guest::invited(link, context.account.identity())), ..Seeking::default() };
+        }
+        if let Some(user_key) = context.account.user_key().filter(|_| seeking.is_admitted()) {
+            let holder = context.account.identity();
+            seeking.guest.get_or_insert_with(|| Guest::new(group, Identity::recovery(user_key), holder));
+        }
+        let is_keen = seeking.is_urgent || link.is_some() || seeking.guest.as_ref().is_some_and(Guest::is_seated);
+        if !is_keen && !is_invited && !is_within(self.summary.removed_unix_s, REMOVAL_KEPT_S) {
+            self.stop_seeking(context.host);
+            return None;
+        }
+        let longest = if is_keen { LONGEST_URGENT_RETRY } else { LONGEST_RETRY };
+        if seeking.retry.fire(context.host, FIRST_RETRY, longest) {
+            ask(context.host, group, EpochRequest::FetchWelcome { leaf: None });
+            seeking.guest.iter_mut().for_each(|guest| guest.ask_again(context.host));
+        }
+        let retry_at = (is_keen || is_invited).then(|| seeking.retry.at());
+        let is_turned_away = seeking.is_turned_away();
+        let Some(guest) = &mut seeking.guest else { return retry_at };
+        let reason = match guest.advance(context, link.is_some()) {
+            Verdict::Waiting(_) if link.is_some() && is_turned_away && !guest.is_seated() => Reason::BadInvite,
+            Verdict::Waiting(deadline) => return deadline.into_iter().chain(retry_at).min(),
+            Verdict::Refused(reason) => reason,
+        };
+        (seeking.guest, seeking.knock, seeking.is_urgent) = (None, None, false);
+        if let Some(id) = self.wish_ids(|wish| matches!(wish.goal, Goal::Join(_))).first() {
+            self.end_wish(context, *id, Part::Refused(reason.into()));
+        }
+        self.advance_joining(context)
+    }
+
+    fn invite_link(&self) -> Option<InviteLink> {
+        self.wishes.values().find_map(|wish| match &wish.goal {
+            Goal::Join(link) => Some(link.clone()),
+            _ => None,
+        })
+    }
+
+    fn stop_seeking(&mut self, host: &mut dyn Host) {
+        let Some(mut seeking) = self.seeking.take() else { return };
+        seeking.withdraw_knock(host, self.id());
+        seeking.guest.into_iter().for_each(|guest| guest.leave(host));
+    }
+}

@@ -1,0 +1,274 @@
+//! One group as this device takes part in it.
+
+mod committer;
+mod epochs;
+mod guest;
+mod joining;
+mod replica;
+mod upkeep;
+mod wishes;
+
+use std::collections::{BTreeMap, VecDeque};
+
+use epochs::CatchUp;
+use joining::Seeking;
+use replica::Replica;
+use serde::{Deserialize, Serialize};
+use tessellate_group::{ContentKey, Directory, Mail, Member};
+use tessellate_wire::device::Request;
+use tessellate_wire::epoch::{Denial, EpochReply, EpochRequest};
+use tessellate_wire::{GroupId, Hash, Refusal, Time, Topic, UserId};
+use upkeep::Upkeep;
+pub(super) use wishes::Goal;
+use wishes::{Nudge, Wish};
+
+use super::account::{Account, sign_mail};
+use super::changes::Changes;
+use super::lookups::Lookups;
+use super::rows::Table;
+use super::{ChangeId, Event, GroupInfo, Host, Status};
+
+pub(super) struct Group {
+    summary: Summary,
+    is_summary_stored: bool,
+    is_watched: bool,
+    replica: Option<Box<Replica>>,
+    catch_up: CatchUp,
+    /// While the device has no seat and may be given one.
+    seeking: Option<Box<Seeking>>,
+    wishes: BTreeMap<u64, Wish>,
+    nudge: Option<Nudge>,
+    /// Answers to lookups, kept only until the adds or the reset that wanted them have been made.
+    directories: BTreeMap<UserId, Directory>,
+    upkeep: Upkeep,
+}
+
+/// All that an idle group keeps in memory.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Summary {
+    info: GroupInfo,
+    /// Of the newest epoch. `None` while the device is locked out of it.
+    key: Option<ContentKey>,
+    keyed_unix_s: u64,
+    /// When an invitation last came that has not led to a seat.
+    invited_unix_s: Option<u64>,
+    removed_unix_s: Option<u64>,
+}
+
+/// The rest of the device, as a group sees it.
+pub(super) struct Context<'a> {
+    pub host: &'a mut dyn Host,
+    pub account: &'a mut Account,
+    pub changes: &'a mut Changes,
+    pub lookups: &'a mut Lookups,
+    pub events: &'a mut VecDeque<Event>,
+}
+
+impl Group {
+    pub fn new(summary: Summary) -> Group {
+        Group {
+            summary,
+            is_summary_stored: true,
+            is_watched: false,
+            replica: None,
+            catch_up: CatchUp::default(),
+            seeking: None,
+            wishes: BTreeMap::new(),
+            nudge: None,
+            directories: BTreeMap::new(),
+            upkeep: Upkeep::default(),
+        }
+    }
+
+    /// A group of which the device knows only the id.
+    pub fn unknown(group: GroupId) -> Group {
+        let (status, title) = (Status::Joining, String::new());
+        let info = GroupInfo { group, status, epoch: 0, fingerprint: Hash::ZERO, title, role: None };
+        let summary = Summary { info, key: None, keyed_unix_s: 0, invited_unix_s: None, removed_unix_s: None };
+        Group { is_summary_stored: false, ..Group::new(summary) }
+    }
+
+    pub fn id(&self) -> GroupId {
+        self.summary.info.group
+    }
+
+    pub fn info(&self) -> &GroupInfo {
+        &self.summary.info
+    }
+
+    pub fn is_seated(&self) -> bool {
+        matches!(self.info().status, Status::Creating | Status::Member)
+    }
+
+    pub fn newest_key(&self, epoch: u64) -> Option<ContentKey> {
+        self.summary.key.filter(|_| epoch == self.info().epoch)
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.summary.key.is_some() && !self.catch_up.is_behind()
+    }
+
+    pub fn is_settled(&self) -> bool {
+        match self.info().status {
+            Status::Creating => false,
+            Status::Member => self.is_current() && self.nudge.is_none() && !self.is_committing(),
+            Status::Joining | Status::Removed => self.seeking.as_ref().is_none_or(|seeking| seeking.is_settled()),
+            Status::Deleted | Status::Forked => true,
+        }
+    }
+
+    /// Whether the device has given up on a group that it never joined.
+    pub fn is_forgotten(&self) -> bool {
+        self.info().status == Status::Joining && self.seeking.is_none()
+    }
+
+    /// Roughly the kilobytes that the loaded state takes, or zero.
+    pub fn weight(&self) -> usize {
+        self.replica.as_ref().map_or(0, |replica| replica.weight())
+    }
+
+    pub fn unload(&mut self) {
+        self.replica = None;
+    }
+
+    /// Loads the MLS state if need be. `None` if the device has never had a seat.
+    pub fn member(&mut self, host: &dyn Host, account: &Account) -> Option<&Member> {
+        self.load(host, account).map(|replica| &replica.member)
+    }
+
+    pub fn sync(&mut self) {
+        match self.info().status {
+            Status::Member => self.nudge = Some(Nudge::for_sync()),
+            Status::Joining | Status::Removed => self.seeking.get_or_insert_default().sync(),
+            Status::Creating | Status::Deleted | Status::Forked => {}
+        }
+    }
+
+    pub fn handle_connected(&mut self) {
+        self.catch_up.handle_connected();
+        if let Some(replica) = self.acting_replica() {
+            replica.committer.stop();
+        }
+        if let Some(seeking) = &mut self.seeking {
+            seeking.handle_connected();
+        }
+        if let Some(nudge) = &mut self.nudge {
+            nudge.handle_connected();
+        }
+    }
+
+    pub fn handle_reply(&mut self, context: &mut Context, reply: EpochReply) {
+        let group = self.id();
+        match reply {
+            _ if self.info().status == Status::Forked => {}
+            EpochReply::Epochs { epochs, newest } => self.handle_epochs(context, &epochs, newest),
+            EpochReply::Newest(epoch) => self.handle_relay_epoch(context, Some(epoch)),
+            EpochReply::Welcome { epoch, newest } => self.handle_welcome(context, &epoch, newest),
+            EpochReply::Prompt { epoch, claim, intents } => self.handle_prompt(context, epoch, claim, &intents),
+            EpochReply::Dismissed { intents_waiting } => self.handle_dismissed(intents_waiting),
+            EpochReply::Promise { promise, mark } => {
+                if let Some(replica) = self.acting_replica() {
+                    replica.committer.handle_promise(context.host.federation(), promise, mark);
+                }
+            }
+            EpochReply::Enforced { epoch, by } => context.events.push_back(Event::Enforced { group, epoch, by }),
+            EpochReply::Fork(certificates) => self.handle_fork(context, &certificates),
+            EpochReply::Denied(Denial::NotMember { epoch }) => {
+                self.handle_relay_epoch(context, epoch);
+                self.handle_no_seat(context, epoch);
+            }
+            EpochReply::Denied(Denial::Invalid { slot, reason }) => {
+                tracing::warn!(?group, slot, reason, "the relay refused a commit");
+                if let Some(replica) = self.acting_replica() {
+                    replica.committer.decline(context.host);
+                }
+            }
+            EpochReply::Denied(Denial::CatchingUp) => {}
+        }
+    }
+
+    pub fn handle_directory(&mut self, user: UserId, directory: Directory) {
+        self.directories.insert(user, directory);
+    }
+
+    pub fn handle_posted(&mut self, context: &mut Context, digest: Hash, result: Result<(), Refusal>) {
+        if let Some(seeking) = &mut self.seeking {
+            seeking.handle_posted(digest, result.is_ok());
+        }
+        if let Err(refusal) = result {
+            self.handle_intent_refused(context, digest, refusal);
+        }
+    }
+
+    /// Does whatever can be done now, and returns when to be called again without further input.
+    pub fn advance(&mut self, context: &mut Context) -> Option<Time> {
+        let deadlines = match self.info().status {
+            Status::Creating => vec![self.advance_creation(context)],
+            Status::Member => {
+                self.advance_upkeep(context);
+                let (catch_up, wishes) = (self.advance_catch_up(context), self.advance_wishes(context));
+                vec![catch_up, wishes, self.advance_reset(context), self.advance_commit(context)]
+            }
+            Status::Joining | Status::Removed => vec![self.advance_joining(context)],
+            Status::Deleted | Status::Forked => {
+                self.abandon_wishes(context);
+                Vec::new()
+            }
+        };
+        self.store(context.host);
+        deadlines.into_iter().flatten().min()
+    }
+
+    fn store(&mut self, host: &mut dyn Host) {
+        let (group, wants_watch) = (self.id(), self.is_seated() || self.seeking.is_some());
+        match (std::mem::replace(&mut self.is_watched, wants_watch), wants_watch) {
+            (false, true) => host.watch(group),
+            (true, false) => host.unwatch(group),
+            _ => {}
+        }
+        if let Some(replica) = &mut self.replica {
+            replica.store(host);
+        }
+        if self.is_forgotten() {
+            Table::Groups.delete(host, &group);
+        } else if !std::mem::replace(&mut self.is_summary_stored, true) {
+            Table::Groups.put(host, &group, &self.summary);
+        }
+    }
+
+    fn summary_mut(&mut self) -> &mut Summary {
+        self.is_summary_stored = false;
+        &mut self.summary
+    }
+
+    fn load(&mut self, host: &dyn Host, account: &Account) -> Option<&mut Replica> {
+        if self.replica.is_none() && self.info().status != Status::Joining {
+            self.replica = Replica::load(host, account, self.id(), self.info().epoch)
+                .inspect_err(|error| tracing::error!(group = ?self.id(), %error, "cannot load a group"))
+                .ok()
+                .map(Box::new);
+        }
+        self.replica.as_deref_mut()
+    }
+
+    /// The state through which the device follows and commits epochs now, if it is loaded.
+    fn acting_replica(&mut self) -> Option<&mut Replica> {
+        match &mut self.seeking {
+            Some(seeking) => seeking.guest.as_mut()?.replica.as_mut(),
+            None => self.replica.as_deref_mut(),
+        }
+    }
+}
+
+impl Context<'_> {
+    /// Tells the user's devices to look at the group.
+    pub fn invite(&mut self, user: UserId, group: GroupId, change: Option<ChangeId>) {
+        let topic = Topic::Inbox(user);
+        let record = sign_mail(self.host, self.account.identity(), topic, &Mail::Invitation(group));
+        self.changes.post(self.host, topic, record, change);
+    }
+}
+
+fn ask(host: &mut dyn Host, group: GroupId, request: EpochRequest) {
+    host.send(Request::Epoch { group, request });
+}

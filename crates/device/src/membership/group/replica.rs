@@ -1,0 +1,110 @@
+//! A group's MLS state in memory, and the rows that it is rebuilt from.
+
+use tessellate_consensus::is_certified;
+use tessellate_group::{EpochValue, Identity, Keyring, Member, Transition};
+use tessellate_wire::epoch::Epoch;
+use tessellate_wire::{Federation, GroupId};
+
+use super::committer::Committer;
+use crate::membership::account::Account;
+use crate::membership::rows::Table;
+use crate::membership::{Error, Host};
+
+/// A large group's state is megabytes and most epochs are kilobytes, so the state is written only this often.
+const CHECKPOINT_EPOCHS: u64 = 8;
+/// Certified epochs kept to replay after a checkpoint, to carry to a relay, and to compare with later ones.
+const KEPT_EPOCHS: u64 = 2 * CHECKPOINT_EPOCHS;
+
+pub(super) struct Replica {
+    pub member: Member,
+    pub committer: Committer,
+    /// The epoch of the stored state. `None` if the state has secrets that replaying epochs would not give.
+    checkpoint: Option<u64>,
+    seats: usize,
+}
+
+/// Why an epoch was not entered.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Rejected {
+    #[error("its certificate is invalid")]
+    Uncertified,
+    #[error("it follows another history")]
+    Forked,
+    #[error(transparent)]
+    Unusable(#[from] tessellate_group::Error),
+}
+
+impl Replica {
+    pub fn new(member: Member, seat: &Identity) -> Replica {
+        let committer = Committer::new(member.roster().group(), seat.key.clone());
+        Replica { seats: member.roster().seats().count(), member, committer, checkpoint: None }
+    }
+
+    pub fn load(host: &dyn Host, account: &Account, group: GroupId, epoch: u64) -> Result<Replica, Error> {
+        let damaged = |error| Table::Members.damaged(error);
+        let bytes = Table::Members.get_bytes(host, &group)?;
+        let mut member = Member::from_bytes(account.identity(), &bytes).map_err(damaged)?;
+        let checkpoint = member.epoch();
+        for number in checkpoint + 1..=epoch {
+            let stored: Epoch = Table::Epochs.get(host, &(group, number))?;
+            let value = EpochValue::from_wire(&stored.value).map_err(damaged)?;
+            member.process(&account.keyring, &value).map_err(damaged)?;
+        }
+        Ok(Replica { checkpoint: Some(checkpoint), ..Replica::new(member, account.identity()) })
+    }
+
+    pub fn weight(&self) -> usize {
+        const FIXED_COST: usize = 8;
+        self.seats + FIXED_COST
+    }
+
+    /// Enters the next epoch. After an error nothing has changed.
+    pub fn enter(&mut self, federation: &Federation, keyring: &Keyring, epoch: &Epoch) -> Result<Transition, Rejected> {
+        let value = certified_value(federation, self.member.roster().group(), epoch)?;
+        if value.header.previous != self.member.roster().fingerprint() {
+            return Err(Rejected::Forked);
+        }
+        let transition = self.member.process(keyring, &value)?;
+        if !transition.access.is_empty() {
+            self.seats = self.member.roster().seats().count();
+        }
+        // The state before holds keys that this epoch may have been made to retire.
+        let own_seat = self.member.roster().seat(self.committer.seat());
+        if own_seat.is_none_or(|seat| seat.keyed_unix_s == value.header.unix_s) {
+            self.note_new_secrets();
+        }
+        Ok(transition)
+    }
+
+    /// The state must be written in this turn.
+    pub fn note_new_secrets(&mut self) {
+        self.checkpoint = None;
+    }
+
+    pub fn store(&mut self, host: &mut dyn Host) {
+        let epoch = self.member.epoch();
+        if self.checkpoint.is_none_or(|stored| epoch >= stored + CHECKPOINT_EPOCHS) {
+            Table::Members.put_bytes(host, &self.member.roster().group(), self.member.to_bytes());
+            self.checkpoint = Some(epoch);
+        }
+    }
+}
+
+pub(super) fn certified_value(federation: &Federation, group: GroupId, epoch: &Epoch) -> Result<EpochValue, Rejected> {
+    if !is_certified(federation, group, epoch) {
+        return Err(Rejected::Uncertified);
+    }
+    Ok(EpochValue::from_wire(&epoch.value)?)
+}
+
+pub(super) fn keep_epoch(host: &mut dyn Host, group: GroupId, epoch: &Epoch) {
+    let kept = Epoch { certificate: epoch.certificate.clone(), value: epoch.value.without_welcome() };
+    Table::Epochs.put(host, &(group, epoch.number()), &kept);
+    if let Some(oldest) = epoch.number().checked_sub(KEPT_EPOCHS) {
+        Table::Epochs.delete(host, &(group, oldest));
+    }
+}
+
+pub(super) fn kept_epoch(host: &dyn Host, group: GroupId, number: u64) -> Option<Epoch> {
+    Table::Epochs.get(host, &(group, number)).ok()
+}

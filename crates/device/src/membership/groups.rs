@@ -1,0 +1,132 @@
+//! All of a device's groups. An idle one is a summary in memory; its MLS state is loaded when needed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tessellate_wire::{GroupId, Time};
+
+use super::group::{Context, Group};
+use super::rows::Table;
+use super::{Error, Host};
+
+/// Loaded groups may weigh this much in all. See [`Group::weight`].
+const MAX_LOADED_WEIGHT: usize = 40_000;
+
+#[derive(Default)]
+pub(super) struct Groups {
+    all: BTreeMap<GroupId, Entry>,
+    /// Those that have had input in this turn.
+    touched: BTreeSet<GroupId>,
+    alarms: BTreeSet<(Time, GroupId)>,
+    loaded_weight: usize,
+    turn: u64,
+}
+
+struct Entry {
+    group: Group,
+    alarm: Option<Time>,
+    weight: usize,
+    last_turn: u64,
+}
+
+impl Groups {
+    pub fn open(host: &mut dyn Host) -> Result<Groups, Error> {
+        let mut groups = Groups::default();
+        for (_, summary) in Table::Groups.all::<GroupId, _>(host)? {
+            groups.insert(Group::new(summary));
+        }
+        for ((group, id), wish) in Table::Wishes.all(host)? {
+            let owner = groups.touch(group).ok_or_else(|| Table::Wishes.damaged("a wish has no group"))?;
+            owner.restore_wish(id, wish);
+        }
+        Ok(groups)
+    }
+
+    pub fn get(&self, group: GroupId) -> Option<&Group> {
+        self.all.get(&group).map(|entry| &entry.group)
+    }
+
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Group> {
+        self.all.values().map(|entry| &entry.group)
+    }
+
+    /// The group will be advanced at the end of the turn.
+    pub fn touch(&mut self, group: GroupId) -> Option<&mut Group> {
+        let entry = self.all.get_mut(&group)?;
+        self.touched.insert(group);
+        Some(&mut entry.group)
+    }
+
+    pub fn touch_or_add(&mut self, group: GroupId) -> &mut Group {
+        if !self.all.contains_key(&group) {
+            self.insert(Group::unknown(group));
+        }
+        self.touch(group).expect("just inserted")
+    }
+
+    pub fn touch_where(&mut self, wanted: impl Fn(&Group) -> bool) -> impl Iterator<Item = &mut Group> {
+        self.all.values_mut().map(|entry| &mut entry.group).filter(move |group| wanted(group)).inspect(|group| {
+            self.touched.insert(group.id());
+        })
+    }
+
+    /// For questions, which change nothing but may load the group.
+    pub fn consult(&mut self, group: GroupId) -> Option<&mut Group> {
+        let entry = self.all.get_mut(&group)?;
+        entry.last_turn = self.turn;
+        if entry.weight == 0 {
+            self.touched.insert(group);
+        }
+        Some(&mut entry.group)
+    }
+
+    pub fn insert(&mut self, group: Group) {
+        self.touched.insert(group.id());
+        self.all.insert(group.id(), Entry { group, alarm: None, weight: 0, last_turn: self.turn });
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.alarms.first().map(|(at, _)| *at)
+    }
+
+    /// Advances each group that has had input or whose alarm has gone off.
+    pub fn advance(&mut self, context: &mut Context) {
+        let now = context.host.clock().now;
+        self.turn += 1;
+        self.touched.extend(self.alarms.iter().take_while(|(at, _)| *at <= now).map(|(_, group)| *group));
+        while let Some(id) = self.touched.pop_first() {
+            let Some(entry) = self.all.get_mut(&id) else { continue };
+            // Alarms only repeat requests, and a new session touches every group.
+            let alarm = entry.group.advance(context).filter(|_| context.host.relay().is_some());
+            if let Some(old) = std::mem::replace(&mut entry.alarm, alarm) {
+                self.alarms.remove(&(old, id));
+            }
+            self.alarms.extend(alarm.map(|at| (at, id)));
+            self.loaded_weight = self.loaded_weight + entry.group.weight() - entry.weight;
+            (entry.weight, entry.last_turn) = (entry.group.weight(), self.turn);
+            if entry.group.is_forgotten() {
+                self.all.remove(&id);
+            }
+        }
+        if self.loaded_weight > MAX_LOADED_WEIGHT {
+            self.unload_oldest();
+        }
+    }
+
+    /// Frees a quarter of the budget at once, so that the sort is rare.
+    fn unload_oldest(&mut self) {
+        let mut idle: Vec<&mut Entry> =
+            self.all.values_mut().filter(|entry| entry.weight > 0 && entry.alarm.is_none()).collect();
+        idle.sort_by_key(|entry| entry.last_turn);
+        for entry in idle {
+            if self.loaded_weight <= MAX_LOADED_WEIGHT / 4 * 3 {
+                break;
+            }
+            entry.group.unload();
+            self.loaded_weight -= std::mem::take(&mut entry.weight);
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! What the device passes on from its relay.
+
+use tessellate_group::Mail;
+use tessellate_wire::device::Operation;
+use tessellate_wire::epoch::EpochReply;
+use tessellate_wire::log::Records;
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, Hash, Refusal, Topic, UserId, decode};
+
+use super::group::Group;
+use super::{Event, Host, Membership, Status};
+
+/// Anyone can send an invitation, so the ones that have led nowhere yet are limited.
+const MAX_GROUPS_JOINING: usize = 20_000;
+
+impl Membership {
+    /// A session has started or restarted, and the host has sent its subscriptions.
+    pub fn handle_connected(&mut self, _host: &mut impl Host) {
+        self.groups.touch_where(|_| true).for_each(Group::handle_connected);
+        self.shared.lookups.handle_connected();
+    }
+
+    pub fn handle_reply(&mut self, host: &mut impl Host, group: GroupId, reply: EpochReply) {
+        if let Some(group) = self.groups.touch(group) {
+            group.handle_reply(&mut self.shared.with(host), reply);
+        }
+    }
+
+    pub fn handle_directory(&mut self, host: &mut impl Host, user: UserId, records: Records) {
+        let Some((groups, directory)) = self.shared.lookups.handle_answer(host, user, &records) else { return };
+        for group in groups {
+            if let Some(group) = self.groups.touch(group) {
+                group.handle_directory(user, directory.clone());
+            }
+        }
+    }
+
+    /// An encoded record of a followed topic, unchecked. Repeats are fine.
+    pub fn handle_mail(&mut self, host: &mut impl Host, topic: Topic, record: &[u8]) {
+        if topic == self.shared.account.keys_topic() {
+            self.handle_keys(host, record);
+        } else if let Ok(Record::Authored(authored)) = Record::parse(record)
+            // An invitation only says where to look, so it does not matter who wrote it.
+            && let Ok(Mail::Invitation(group)) = decode(authored.body)
+            && (self.groups.get(group).is_some() || self.has_room_to_join())
+        {
+            self.groups.touch_or_add(group).handle_invitation(host.clock().unix_s);
+        }
+    }
+
+    /// A followed topic has been read to its end.
+    pub fn handle_mail_read(&mut self, topic: Topic) {
+        self.unread.retain(|unread| *unread != topic);
+    }
+
+    /// A posted record is saved, or was refused and dropped. The host retries refusals that pass with time.
+    pub fn handle_posted(&mut self, host: &mut impl Host, topic: Topic, digest: Hash, result: Result<(), Refusal>) {
+        let Topic::Intents(group) = topic else {
+            return self.shared.events.extend(self.shared.changes.handle_posted(host, digest, result));
+        };
+        if let Some(group) = self.groups.touch(group) {
+            group.handle_posted(&mut self.shared.with(host), digest, result);
+        }
+    }
+
+    /// Every refusal of an `Epoch`, a `Lookup`, or a `Subscribe` to a board.
+    pub fn handle_refused(&mut self, host: &mut impl Host, topic: Topic, operation: Operation, refusal: Refusal) {
+        // Whatever else was refused is asked again when its answer is late.
+        if let (Topic::Board(group), Operation::Subscribe, Refusal::NotMember { epoch }) = (topic, operation, refusal) {
+            self.handle_relay_epoch(host, group, epoch);
+        }
+    }
+
+    /// The device's own relay holds this epoch and no newer, by its `Heads` or a refusal.
+    pub fn handle_relay_epoch(&mut self, host: &mut impl Host, group: GroupId, epoch: Option<u64>) {
+        if let Some(group) = self.groups.touch(group) {
+            group.handle_relay_epoch(&mut self.shared.with(host), epoch);
+        }
+    }
+
+    /// A witness, a stale receipt or a record says that at least this epoch exists. Cheap if it is not news.
+    pub fn handle_epoch_heard(&mut self, _host: &mut impl Host, group: GroupId, epoch: u64) {
+        if self.group(group).is_some_and(|info| info.epoch < epoch)
+            && let Some(group) = self.groups.touch(group)
+        {
+            group.hear_of(epoch);
+        }
+    }
+
+    fn handle_keys(&mut self, host: &mut dyn Host, record: &[u8]) {
+        let account = &mut self.shared.account;
+        let (devices, revocations) = (account.directory.devices(), account.directory.revocations());
+        if !account.learn(host, record) {
+            return;
+        }
+        let has_revoked = account.directory.revocations() != revocations;
+        if has_revoked || account.directory.devices() != devices {
+            self.shared.events.push_back(Event::Devices);
+        }
+        if has_revoked {
+            self.groups.touch_where(Group::is_seated).for_each(Group::review);
+        }
+    }
+
+    fn has_room_to_join(&self) -> bool {
+        self.groups.len() < MAX_GROUPS_JOINING
+            || self.groups().filter(|info| info.status == Status::Joining).count() < MAX_GROUPS_JOINING
+    }
+}

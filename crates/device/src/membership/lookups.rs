@@ -1,0 +1,86 @@
+//! Fetches other users' key packages, many at a time.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tessellate_group::Directory;
+use tessellate_wire::device::Request;
+use tessellate_wire::log::Records;
+use tessellate_wire::{GroupId, Map, RelayId, Time, Topic, UserId};
+
+use super::Host;
+use super::retry::Retry;
+
+const MAX_IN_FLIGHT: usize = 512;
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const LONGEST_RETRY: Duration = Duration::from_secs(8);
+/// A new user's keys take a moment to reach every relay, so one empty answer proves nothing.
+const EMPTY_ANSWERS_BELIEVED: u32 = 5;
+const EMPTY_ANSWER_WAIT: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub(super) struct Lookups {
+    wanted_by: Map<UserId, Vec<GroupId>>,
+    queued: VecDeque<UserId>,
+    in_flight: BTreeMap<UserId, InFlight>,
+}
+
+#[derive(Default)]
+struct InFlight {
+    retry: Retry,
+    empty_answers: u32,
+}
+
+impl Lookups {
+    pub fn want(&mut self, user: UserId, group: GroupId) {
+        let groups = self.wanted_by.entry(user).or_default();
+        if groups.is_empty() {
+            self.queued.push_back(user);
+        }
+        if !groups.contains(&group) {
+            groups.push(group);
+        }
+    }
+
+    /// The groups that wanted the user, with its directory. That is empty for a user who does not exist.
+    pub fn handle_answer(
+        &mut self,
+        host: &mut dyn Host,
+        user: UserId,
+        records: &Records,
+    ) -> Option<(Vec<GroupId>, Directory)> {
+        let lookup = self.in_flight.get_mut(&user)?;
+        let mut directory = Directory::new(user);
+        for record in records.iter() {
+            directory.insert(record);
+        }
+        if directory.devices().is_empty() && lookup.empty_answers + 1 < EMPTY_ANSWERS_BELIEVED {
+            lookup.empty_answers += 1;
+            lookup.retry = Retry::after(host, EMPTY_ANSWER_WAIT);
+            // Asking for witnesses makes the relay fetch what its peers hold.
+            let relays = RelayId::ALL.into_iter().collect();
+            host.send(Request::AskWitnesses { topic: Topic::Keys(user), nonce: 0, relays });
+            return None;
+        }
+        self.in_flight.remove(&user);
+        Some((self.wanted_by.remove(&user)?, directory))
+    }
+
+    pub fn handle_connected(&mut self) {
+        self.in_flight.values_mut().for_each(|lookup| lookup.retry = Retry::default());
+    }
+
+    pub fn advance(&mut self, host: &mut dyn Host) {
+        let room = MAX_IN_FLIGHT.saturating_sub(self.in_flight.len()).min(self.queued.len());
+        self.in_flight.extend(self.queued.drain(..room).map(|user| (user, InFlight::default())));
+        for (user, lookup) in &mut self.in_flight {
+            if lookup.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
+                host.send(Request::Lookup { user: *user });
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.in_flight.values().map(|lookup| lookup.retry.at()).min()
+    }
+}

@@ -1,0 +1,133 @@
+//! What the app can ask for. A change is kept until it has an outcome, across restarts and while offline.
+
+use std::collections::BTreeSet;
+
+use tessellate_group::{Action, MAX_SEATS, MAX_TITLE_BYTES, Mail};
+use tessellate_wire::device::Request;
+use tessellate_wire::epoch::EpochRequest;
+use tessellate_wire::{DeviceId, GroupId};
+
+use super::account::sign_mail;
+use super::group::{Context, Goal, Group};
+use super::{Change, ChangeId, Error, Host, InviteLink, LinkCode, Membership, Role, Status};
+
+impl Membership {
+    /// The board can be edited at once. The change ends when the relays have certified the group.
+    pub fn create_group(&mut self, host: &mut impl Host, title: &str) -> Result<(GroupId, ChangeId), Error> {
+        check_title(title)?;
+        let context = &mut self.shared.with(host);
+        let mut group = Group::create(context, title)?;
+        let (id, user) = (group.id(), context.account.identity().user());
+        let change = context.changes.start(context.host, Some(id));
+        group.wish(context, Goal::Create, Some(change));
+        if !title.is_empty() {
+            group.wish(context, Goal::SetTitle(title.into()), Some(change));
+        }
+        context.invite(user, id, Some(change));
+        self.groups.insert(group);
+        Ok((id, change))
+    }
+
+    /// Changes that concern the same user take effect in the order of the calls.
+    pub fn change(&mut self, host: &mut impl Host, group: GroupId, change: Change) -> Result<ChangeId, Error> {
+        let goal = match change {
+            Change::Add { users, role } => {
+                let users: BTreeSet<_> = users.into_iter().collect();
+                if !(1..=MAX_SEATS).contains(&users.len()) {
+                    return Err(Error::Invalid(format!("an add must name 1 to {MAX_SEATS} users")));
+                }
+                return self.pursue(host, group, users.into_iter().map(|user| Goal::Add { user, role }));
+            }
+            Change::Remove { user } if user == self.identity().user() => Goal::Act(Action::Leave),
+            Change::Remove { user } => Goal::Act(Action::RemoveUser(user)),
+            Change::SetRole { user, role } => Goal::Act(Action::SetRole { user, role }),
+            Change::SetTitle { title } => check_title(&title).map(|()| Goal::SetTitle(title))?,
+            Change::Rotate => Goal::Rotate,
+            Change::RevokeInvite { invite } => Goal::Act(Action::RevokeInvite(invite)),
+            Change::Leave => Goal::Act(Action::Leave),
+            Change::Delete => Goal::Act(Action::Delete),
+        };
+        self.pursue(host, group, [goal])
+    }
+
+    /// The link works once the change has committed.
+    pub fn create_invite(
+        &mut self,
+        host: &mut impl Host,
+        group: GroupId,
+        role: Role,
+        expires_unix_s: u64,
+    ) -> Result<(InviteLink, ChangeId), Error> {
+        let (link, action) = InviteLink::create(group, role, Some(expires_unix_s), host.rng());
+        Ok((link, self.pursue(host, group, [Goal::Act(action)])?))
+    }
+
+    /// Needs no member to be online.
+    pub fn accept_invite(&mut self, host: &mut impl Host, link: &InviteLink) -> Result<ChangeId, Error> {
+        let group = self.groups.touch_or_add(link.group);
+        if group.info().status == Status::Forked {
+            return Err(Error::Forked);
+        }
+        let context = &mut self.shared.with(host);
+        let change = context.changes.start(context.host, Some(link.group));
+        group.wish(context, Goal::Join(link.clone()), Some(change));
+        Ok(change)
+    }
+
+    pub fn link_device(&mut self, host: &mut impl Host) -> Result<LinkCode, Error> {
+        self.shared.account.link_device(host)
+    }
+
+    /// Ends once the device is out of every group that this one is in.
+    /// The user's other devices carry the revocation to any other groups.
+    pub fn revoke_device(&mut self, host: &mut impl Host, device: DeviceId) -> Result<ChangeId, Error> {
+        if device == self.identity().device() {
+            return Err(Error::Invalid("a device cannot revoke itself; use another of the user's devices".into()));
+        }
+        let context = &mut self.shared.with(host);
+        let revocation = context.account.revocation_of(device)?;
+        let change = context.changes.start(context.host, None);
+        for group in self.groups.touch_where(|group| group.is_seated()) {
+            group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
+        }
+        let Context { host, account, changes, events, .. } = context;
+        let record = sign_mail(*host, account.identity(), account.keys_topic(), &Mail::Revocation(revocation));
+        account.publish(*host, changes, record, Some(change));
+        events.push_back(super::Event::Devices);
+        Ok(change)
+    }
+
+    /// Joins the group if the device has been added to it, and commits the intents that are waiting.
+    /// [`Self::is_settled`] says when that is done.
+    pub fn sync(&mut self, _host: &mut impl Host, group: GroupId) {
+        self.groups.touch_or_add(group).sync();
+    }
+
+    /// Answered by [`super::Event::Enforced`], if the relay can be reached.
+    pub fn ask_enforced(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) {
+        host.send(Request::Epoch { group, request: EpochRequest::AskEnforced { epoch } });
+    }
+
+    fn pursue(
+        &mut self,
+        host: &mut dyn Host,
+        id: GroupId,
+        goals: impl IntoIterator<Item = Goal>,
+    ) -> Result<ChangeId, Error> {
+        let group = self.groups.touch(id).ok_or(Error::NotMember)?;
+        if !group.is_seated() {
+            return Err(if group.info().status == Status::Forked { Error::Forked } else { Error::NotMember });
+        }
+        let context = &mut self.shared.with(host);
+        let change = context.changes.start(context.host, Some(id));
+        goals.into_iter().for_each(|goal| group.wish(context, goal, Some(change)));
+        Ok(change)
+    }
+}
+
+fn check_title(title: &str) -> Result<(), Error> {
+    if title.len() > MAX_TITLE_BYTES {
+        return Err(Error::Invalid(format!("a title may be {MAX_TITLE_BYTES} bytes long at most")));
+    }
+    Ok(())
+}

@@ -1,0 +1,86 @@
+//! What the app and the boards can ask. Questions that take no host are answered from memory.
+
+use std::collections::BTreeMap;
+
+use tessellate_group::{Roster, SeatKind, WriteRight};
+use tessellate_wire::{DeviceId, GroupId, UserId};
+
+use super::group::Group;
+use super::{Authority, ContentKey, DeviceInfo, GroupInfo, Host, InviteInfo, MemberInfo, Membership};
+
+impl Membership {
+    pub fn groups(&self) -> impl Iterator<Item = &GroupInfo> {
+        self.groups.iter().map(Group::info)
+    }
+
+    pub fn group(&self, group: GroupId) -> Option<&GroupInfo> {
+        self.groups.get(group).map(Group::info)
+    }
+
+    pub fn members(&mut self, host: &mut impl Host, group: GroupId) -> Vec<MemberInfo> {
+        let Some(roster) = self.roster(host, group) else { return Vec::new() };
+        let mut members: BTreeMap<UserId, MemberInfo> =
+            roster.users().map(|(user, role)| (user, MemberInfo { user, role, devices: Vec::new() })).collect();
+        for (device, seat) in roster.seats().filter(|(_, seat)| seat.kind == SeatKind::Device) {
+            members.entry(seat.user).and_modify(|member| member.devices.push(device));
+        }
+        members.into_values().collect()
+    }
+
+    pub fn invites(&mut self, host: &mut impl Host, group: GroupId) -> Vec<InviteInfo> {
+        let invites = self.roster(host, group).into_iter().flat_map(Roster::invites);
+        let described = invites.map(|(invite, terms)| InviteInfo {
+            invite,
+            role: terms.role,
+            expires_unix_s: terms.expires_unix_s.unwrap_or(u64::MAX),
+        });
+        described.collect()
+    }
+
+    pub fn devices(&self) -> Vec<DeviceInfo> {
+        self.shared.account.devices()
+    }
+
+    /// The user of a device that is in the group, or ever could write to it.
+    pub fn user_of(&mut self, host: &mut impl Host, group: GroupId, device: DeviceId) -> Option<UserId> {
+        self.roster(host, group)?.user_of(device)
+    }
+
+    /// If the key is missing, try again after the next [`super::Event::Epoch`].
+    pub fn content_key(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) -> Option<ContentKey> {
+        if let Some(key) = self.groups.get(group)?.newest_key(epoch) {
+            return Some(key);
+        }
+        self.handle_epoch_heard(host, group, epoch);
+        self.groups.consult(group)?.member(host, &self.shared.account)?.key(epoch)
+    }
+
+    pub fn authority(&mut self, host: &mut impl Host, group: GroupId, author: DeviceId, epoch: u64) -> Authority {
+        let roster = self.roster(host, group).filter(|roster| epoch <= roster.epoch());
+        match roster.map(|roster| roster.write_right(author, epoch)) {
+            None => Authority::Unknown,
+            Some(WriteRight::Held) => Authority::Holds,
+            Some(WriteRight::LostIn(epoch)) => Authority::LostIn(epoch),
+            Some(WriteRight::Never) => Authority::Never,
+        }
+    }
+
+    /// Whether the device holds the key of the newest epoch that it has heard of. Seal nothing until it does.
+    pub fn is_current(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_some_and(Group::is_current)
+    }
+
+    /// Whether nothing is waiting: no Welcome, no epoch, no change of this device's, no known intent.
+    pub fn is_settled(&self, group: GroupId) -> bool {
+        self.groups.get(group).is_none_or(Group::is_settled) && !self.shared.changes.any_in(group)
+    }
+
+    /// Whether the device has read its user's mail, and its key packages and revocations are saved.
+    pub fn is_account_settled(&self) -> bool {
+        self.unread.is_empty() && !self.shared.changes.is_posting_to(self.shared.account.keys_topic())
+    }
+
+    fn roster(&mut self, host: &dyn Host, group: GroupId) -> Option<&Roster> {
+        Some(self.groups.consult(group)?.member(host, &self.shared.account)?.roster())
+    }
+}

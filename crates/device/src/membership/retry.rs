@@ -1,0 +1,45 @@
+//! When to repeat a request.
+
+use std::time::Duration;
+
+use tessellate_wire::Time;
+
+use super::Host;
+
+/// Due at once, then after waits that double up to a limit. Nothing is due without a session.
+#[derive(Debug, Clone, Copy, Default)]
+pub(super) struct Retry {
+    at: Time,
+    attempts: u32,
+}
+
+impl Retry {
+    /// As if an attempt had just been made.
+    pub fn after(host: &dyn Host, wait: Duration) -> Retry {
+        Retry { at: host.clock().now + wait, attempts: 1 }
+    }
+
+    /// Whether to make an attempt now. If so, it is counted.
+    pub fn fire(&mut self, host: &dyn Host, first: Duration, longest: Duration) -> bool {
+        let now = host.clock().now;
+        let is_due = now >= self.at && host.relay().is_some();
+        if is_due {
+            self.at = now + longest.min(first * (1 << self.attempts.min(16)));
+            self.attempts = self.attempts.saturating_add(1);
+        }
+        is_due
+    }
+
+    /// Makes the next attempt due now.
+    pub fn hasten(&mut self) {
+        self.at = Time::default();
+    }
+
+    pub fn at(&self) -> Time {
+        self.at
+    }
+
+    pub fn attempts(&self) -> u32 {
+        self.attempts
+    }
+}
