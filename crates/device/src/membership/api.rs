@@ -106,6 +106,8 @@ pub struct GroupInfo {
     pub epoch: u64,
     /// Equal on two devices exactly when they agree on every epoch so far.
     pub fingerprint: Hash,
+    /// The seat that committed the newest epoch. `None` until the device has joined.
+    pub committer: Option<DeviceId>,
     pub title: String,
     /// This user's role. `None` unless it is a member.
     pub role: Option<Role>,

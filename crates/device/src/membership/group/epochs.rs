@@ -6,7 +6,7 @@ use tessellate_consensus::{is_certified, is_fork};
 use tessellate_group::{Member, Role, Transition};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Certificate, Epoch, EpochRequest};
-use tessellate_wire::{Hash, Time};
+use tessellate_wire::{DeviceId, Hash, Time};
 
 use super::replica::{Rejected, Replica, keep_epoch, kept_epoch};
 use super::{Context, Group, ask};
@@ -146,10 +146,11 @@ impl Group {
     }
 
     /// The device is a member from this epoch on.
-    pub(super) fn take_seat(&mut self, context: &mut Context, epoch: &Epoch) {
+    pub(super) fn take_seat(&mut self, context: &mut Context, epoch: &Epoch, committer: DeviceId) {
         let group = self.id();
         keep_epoch(context.host, group, epoch);
         self.summarise(context, Status::Member);
+        self.summary.info.committer = Some(committer);
         (self.summary.invited_unix_s, self.summary.removed_unix_s) = (None, None);
         self.catch_up = CatchUp::default();
         // The subscription so far was refused, or was to a group that the relay did not know.
@@ -163,7 +164,7 @@ impl Group {
     fn confirm_creation(&mut self, context: &mut Context, epoch: &Epoch) {
         if is_certified(context.host.federation(), self.id(), epoch) && self.load(context.host, context.account).is_some() {
             Table::Genesis.delete(context.host, &self.id());
-            self.take_seat(context, epoch);
+            self.take_seat(context, epoch, context.account.identity().device());
         }
     }
 
@@ -171,7 +172,8 @@ impl Group {
         let group = self.id();
         let Some(replica) = self.load(context.host, context.account) else { return };
         match replica.enter(context.host.federation(), &context.account.keyring, epoch) {
-            Ok(transition) => {
+            Ok((committer, transition)) => {
+                self.summary.info.committer = Some(committer);
                 keep_epoch(context.host, group, epoch);
                 self.handle_transition(context, &transition);
             }

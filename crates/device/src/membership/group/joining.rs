@@ -120,7 +120,7 @@ impl Group {
                 self.replica = Some(Box::new(Replica::new(member, &identity)));
                 let was_syncing = self.seeking.as_ref().is_some_and(|seeking| seeking.is_urgent);
                 self.stop_seeking(context.host);
-                self.take_seat(context, epoch);
+                self.take_seat(context, epoch, value.header.committer);
                 self.hear_of(newest);
                 if was_syncing {
                     self.sync();

@@ -83,7 +83,7 @@ impl Group {
     /// A group of which the device knows only the id.
     pub fn unknown(group: GroupId) -> Group {
         let (status, title) = (Status::Joining, String::new());
-        let info = GroupInfo { group, status, epoch: 0, fingerprint: Hash::ZERO, title, role: None };
+        let info = GroupInfo { group, status, epoch: 0, fingerprint: Hash::ZERO, committer: None, title, role: None };
         let summary = Summary { info, key: None, keyed_unix_s: 0, invited_unix_s: None, removed_unix_s: None };
         Group { is_summary_stored: false, ..Group::new(summary) }
     }

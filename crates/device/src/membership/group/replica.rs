@@ -3,7 +3,7 @@
 use tessellate_consensus::is_certified;
 use tessellate_group::{EpochValue, Identity, Keyring, Member, Transition};
 use tessellate_wire::epoch::Epoch;
-use tessellate_wire::{Federation, GroupId};
+use tessellate_wire::{DeviceId, Federation, GroupId};
 
 use super::committer::Committer;
 use crate::membership::account::Account;
@@ -58,8 +58,8 @@ impl Replica {
         self.seats + FIXED_COST
     }
 
-    /// Enters the next epoch. After an error nothing has changed.
-    pub fn enter(&mut self, federation: &Federation, keyring: &Keyring, epoch: &Epoch) -> Result<Transition, Rejected> {
+    /// Enters the next epoch, and says who committed it. After an error nothing has changed.
+    pub fn enter(&mut self, federation: &Federation, keyring: &Keyring, epoch: &Epoch) -> Result<(DeviceId, Transition), Rejected> {
         let value = certified_value(federation, self.member.roster().group(), epoch)?;
         if value.header.previous != self.member.roster().fingerprint() {
             return Err(Rejected::Forked);
@@ -73,7 +73,7 @@ impl Replica {
         if own_seat.is_none_or(|seat| seat.keyed_unix_s == value.header.unix_s) {
             self.note_new_secrets();
         }
-        Ok(transition)
+        Ok((value.header.committer, transition))
     }
 
     /// The state must be written in this turn.
