@@ -24,11 +24,20 @@ pub(super) struct Changes {
 pub(super) enum Part {
     /// Mail is saved, or there was nothing to do.
     Done,
-    Committed { epoch: u64 },
+    Committed {
+        epoch: u64,
+    },
     /// The user is a member, but some of its devices have no seat yet.
-    AddedInPart { epoch: u64, user: UserId, why: Refused },
+    PartlyAdded {
+        epoch: u64,
+        user: UserId,
+        why: Refused,
+    },
     /// Refuses the change only if no other user is added.
-    NotAdded { user: UserId, why: Refused },
+    NotAdded {
+        user: UserId,
+        why: Refused,
+    },
     Refused(Refused),
 }
 
@@ -93,7 +102,12 @@ impl Changes {
         host.post(topic, record);
     }
 
-    pub fn handle_posted(&mut self, host: &mut dyn Host, digest: Hash, result: Result<(), Refusal>) -> Option<Event> {
+    pub fn handle_posted(
+        &mut self,
+        host: &mut dyn Host,
+        digest: Hash,
+        result: Result<(), Refusal>,
+    ) -> Option<Event> {
         let (topic, change) = self.posts.remove(&digest)?;
         Table::Posts.delete(host, &digest);
         let part = match (topic, result) {
@@ -119,7 +133,7 @@ impl Progress {
         match part {
             Part::Done => {}
             Part::Committed { epoch } => self.epoch = self.epoch.max(Some(epoch)),
-            Part::AddedInPart { epoch, user, why } => {
+            Part::PartlyAdded { epoch, user, why } => {
                 self.epoch = self.epoch.max(Some(epoch));
                 self.left_out.push((user, why.0));
             }

@@ -24,8 +24,7 @@ pub(super) struct Committer {
     /// Outlives a turn, so that the next one can skip phase 1.
     proposer: Option<Box<Proposer>>,
     turn: Option<Turn>,
-    /// The device's own value for a slot. It is offered again whenever that slot is found free, because
-    /// the member can enter only the last commit that it made, and an earlier offer may yet be chosen.
+    /// The device's latest value, with its slot.
     offered: Option<(u64, Value)>,
 }
 
@@ -87,16 +86,15 @@ impl Committer {
     fn advance(&mut self, host: &mut dyn Host, member: &mut Member, reset: Option<&[KeyPackage]>) -> bool {
         let (now, slot) = (host.clock().now, member.epoch() + 1);
         self.offered.take_if(|(offered_slot, _)| *offered_slot != slot);
-        let had_offer = self.offered.is_some();
+        let mut has_built = false;
         while let (Some(proposer), Some(turn)) = (&mut self.proposer, &self.turn) {
             match proposer.poll(now, slot, |device| member.roster().seat(*device).is_some()) {
                 None => break,
                 Some(Step::Prepare(prepare)) => ask(host, self.group, EpochRequest::Prepare(prepare)),
                 Some(Step::Accept(accept)) => self.send_accept(host, accept),
                 Some(Step::Choose) => {
-                    if self.offered.is_none() {
-                        self.offered = build(host, member, &turn.intents, reset).map(|value| (slot, value));
-                    }
+                    self.offered = build(host, member, &turn.intents, reset).map(|value| (slot, value));
+                    has_built |= self.offered.is_some();
                     match self.offered.as_ref().map(|(_, value)| proposer.propose(now, slot, value.hash())) {
                         Some(accept) => accept.into_iter().for_each(|accept| self.send_accept(host, accept)),
                         None => self.decline(host),
@@ -104,14 +102,17 @@ impl Committer {
                 }
             }
         }
-        !had_offer && self.offered.is_some()
+        has_built
     }
 
     /// Waits for the disk, since a device that loses its pending commit cannot enter that epoch.
     fn send_accept(&self, host: &mut dyn Host, accept: Accept) {
         let own = self.offered.as_ref().map(|(_, value)| value);
         let value = own.filter(|value| value.hash() == accept.proposal.choice.value).cloned();
-        host.send_when_durable(Request::Epoch { group: self.group, request: EpochRequest::Accept { accept, value } });
+        host.send_when_durable(Request::Epoch {
+            group: self.group,
+            request: EpochRequest::Accept { accept, value },
+        });
     }
 }
 
@@ -150,7 +151,13 @@ impl Group {
         turn.is_some_and(|turn| !turn.intents.is_empty())
     }
 
-    pub(super) fn handle_prompt(&mut self, context: &mut Context, epoch: u64, claim: Option<Claim>, intents: &Records) {
+    pub(super) fn handle_prompt(
+        &mut self,
+        context: &mut Context,
+        epoch: u64,
+        claim: Option<Claim>,
+        intents: &Records,
+    ) {
         let is_member = self.info().status == Status::Member;
         if is_member {
             self.hear_of(epoch);
@@ -180,12 +187,20 @@ impl Group {
     }
 }
 
-fn build(host: &mut dyn Host, member: &mut Member, intents: &[Intent], reset: Option<&[KeyPackage]>) -> Option<Value> {
+fn build(
+    host: &mut dyn Host,
+    member: &mut Member,
+    intents: &[Intent],
+    reset: Option<&[KeyPackage]>,
+) -> Option<Value> {
     let unix_s = host.clock().unix_s;
     let built = match reset {
         Some(packages) => member.propose_reset(packages, intents, unix_s, host.rng()),
         None => member.propose(intents, unix_s, host.rng()),
     };
     let group = member.roster().group();
-    built.inspect_err(|error| tracing::warn!(?group, %error, "cannot build a commit")).ok().map(|value| value.to_wire())
+    built
+        .inspect_err(|error| tracing::warn!(?group, %error, "cannot build a commit"))
+        .ok()
+        .map(|value| value.to_wire())
 }

@@ -4,7 +4,7 @@
 //! holder follows the epochs in that seat and commits its own device's add. Nothing here is stored: after
 //! a restart the device either finds its Welcome or starts again.
 
-use tessellate_group::{Action, EpochValue, Identity, Intent, InviteLink, Keyring, Member, Outcome, Pass};
+use tessellate_group::{Action, EpochValue, Identity, Intent, InviteLink, Keyring, Member, Outcome};
 use tessellate_group::{Progress, Reason};
 use tessellate_wire::epoch::{Epoch, EpochRequest, LeafProof};
 use tessellate_wire::record::Record;
@@ -53,6 +53,11 @@ impl Guest {
         }
     }
 
+    /// The relay holds the intent now, so it has a reason to give the turn.
+    pub fn handle_posted(&mut self) {
+        self.asked = None;
+    }
+
     pub fn handle_welcome(&mut self, value: &EpochValue, newest: u64) {
         if self.replica.is_none() {
             let member = Member::join(&self.seat, &mut self.keyring, value).ok();
@@ -86,7 +91,9 @@ impl Guest {
         }
         match self.intent.as_ref().map(|intent| roster.progress(intent)) {
             Some(Progress::Decided(Outcome::Refused(reason))) => return Verdict::Refused(reason),
-            Some(Progress::Decided(Outcome::Committed { .. })) => return Verdict::Refused(Reason::Superseded),
+            Some(Progress::Decided(Outcome::Committed { .. })) => {
+                return Verdict::Refused(Reason::Superseded);
+            }
             _ if roster.is_deleted() => return Verdict::Refused(Reason::Deleted),
             _ if roster.seat(self.seat.device()).is_none() => return Verdict::Refused(Reason::BadInvite),
             None | Some(Progress::Expired) => self.post_intent(context, roster.epoch(), is_invite),
@@ -110,7 +117,7 @@ impl Guest {
     fn post_intent(&mut self, context: &mut Context, epoch: u64, is_invite: bool) {
         let (identity, package) = (context.account.identity(), context.account.keyring.last_resort().clone());
         let action = match is_invite {
-            true => Action::Join { pass: Pass::new(&self.seat, self.group, identity.device()), package },
+            true => Action::Join { pass: self.proof.clone(), package },
             false => Action::AddDevice(package),
         };
         let intent = Intent::sign(identity, self.group, epoch, action, context.host.rng());

@@ -63,6 +63,7 @@ impl Seeking {
         if let Some(knock) = self.knock.as_mut().filter(|knock| knock.digest == digest) {
             knock.is_admitted = Some(is_admitted);
         }
+        self.guest.iter_mut().for_each(Guest::handle_posted);
     }
 
     fn is_admitted(&self) -> bool {
@@ -84,7 +85,8 @@ impl Seeking {
         let action = Action::AddDevice(context.account.keyring.last_resort().clone());
         let intent = Intent::sign(context.account.identity(), group, epoch, action, context.host.rng());
         let topic = Topic::Intents(group);
-        self.knock = Some(Knock { digest: Record::digest(&topic, intent.record()), made: now, is_admitted: None });
+        self.knock =
+            Some(Knock { digest: Record::digest(&topic, intent.record()), made: now, is_admitted: None });
         context.host.post(topic, intent.record().clone());
     }
 
@@ -105,7 +107,8 @@ impl Group {
 
     pub(super) fn handle_welcome(&mut self, context: &mut Context, epoch: &Epoch, newest: u64) {
         let (group, status) = (self.id(), self.info().status);
-        let is_new = status == Status::Joining || status == Status::Removed && epoch.number() > self.info().epoch;
+        let is_new =
+            status == Status::Joining || status == Status::Removed && epoch.number() > self.info().epoch;
         if !is_new {
             self.compare(context, epoch);
             self.hear_of(newest);
@@ -156,18 +159,23 @@ impl Group {
 
     pub(super) fn advance_joining(&mut self, context: &mut Context) -> Option<Time> {
         let (group, link, unix_s) = (self.id(), self.invite_link(), context.host.clock().unix_s);
-        let is_within = |since: Option<u64>, limit| since.is_some_and(|since| unix_s.saturating_sub(since) < limit);
+        let is_within =
+            |since: Option<u64>, limit| since.is_some_and(|since| unix_s.saturating_sub(since) < limit);
         let is_invited = is_within(self.summary.invited_unix_s, INVITATION_KEPT_S);
         let seeking = self.seeking.get_or_insert_default();
         seeking.is_urgent &= !seeking.is_turned_away();
         if let Some(link) = link.as_ref().filter(|_| seeking.guest.is_none()) {
-            **seeking = Seeking { guest: Some(Guest::invited(link, context.account.identity())), ..Seeking::default() };
+            **seeking = Seeking {
+                guest: Some(Guest::invited(link, context.account.identity())),
+                ..Seeking::default()
+            };
         }
         if let Some(user_key) = context.account.user_key().filter(|_| seeking.is_admitted()) {
             let holder = context.account.identity();
             seeking.guest.get_or_insert_with(|| Guest::new(group, Identity::recovery(user_key), holder));
         }
-        let is_keen = seeking.is_urgent || link.is_some() || seeking.guest.as_ref().is_some_and(Guest::is_seated);
+        let is_keen =
+            seeking.is_urgent || link.is_some() || seeking.guest.as_ref().is_some_and(Guest::is_seated);
         if !is_keen && !is_invited && !is_within(self.summary.removed_unix_s, REMOVAL_KEPT_S) {
             self.stop_seeking(context.host);
             return None;
@@ -181,7 +189,9 @@ impl Group {
         let is_turned_away = seeking.is_turned_away();
         let Some(guest) = &mut seeking.guest else { return retry_at };
         let reason = match guest.advance(context, link.is_some()) {
-            Verdict::Waiting(_) if link.is_some() && is_turned_away && !guest.is_seated() => Reason::BadInvite,
+            Verdict::Waiting(_) if link.is_some() && is_turned_away && !guest.is_seated() => {
+                Reason::BadInvite
+            }
             Verdict::Waiting(deadline) => return deadline.into_iter().chain(retry_at).min(),
             Verdict::Refused(reason) => reason,
         };

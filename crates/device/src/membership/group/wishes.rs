@@ -33,7 +33,10 @@ pub(in crate::membership) enum Goal {
     Create,
     /// Met when the device has a seat.
     Join(InviteLink),
-    Add { user: UserId, role: Role },
+    Add {
+        user: UserId,
+        role: Role,
+    },
     Rotate,
     SetTitle(String),
     Act(Action),
@@ -76,7 +79,11 @@ impl Goal {
     fn subject(&self, own_user: UserId) -> Option<Subject> {
         Some(match self {
             Goal::Add { user, .. } | Goal::Act(Action::RemoveUser(user) | Action::SetRole { user, .. }) => {
-                if *user == own_user { Subject::Everything } else { Subject::User(*user) }
+                if *user == own_user {
+                    Subject::Everything
+                } else {
+                    Subject::User(*user)
+                }
             }
             Goal::Act(Action::Leave | Action::Delete) => Subject::Everything,
             Goal::Act(Action::CreateInvite { .. } | Action::RevokeInvite(_)) => Subject::Invites,
@@ -108,7 +115,8 @@ impl Nudge {
     }
 
     pub fn handle_pool(&mut self, intents_waiting: u32) {
-        self.pool_answers_left = if intents_waiting == 0 { 0 } else { self.pool_answers_left.saturating_sub(1) };
+        self.pool_answers_left =
+            if intents_waiting == 0 { 0 } else { self.pool_answers_left.saturating_sub(1) };
     }
 }
 
@@ -161,22 +169,29 @@ impl Group {
                     wish.unsign(context.host, group, id);
                     continue;
                 }
-                (Some(Progress::Decided(Outcome::Refused(Reason::BadKeyUpdate))), _) if wish.remakes < MAX_REMAKES => {
+                (Some(Progress::Decided(Outcome::Refused(Reason::BadKeyUpdate))), _)
+                    if wish.remakes < MAX_REMAKES =>
+                {
                     wish.remakes += 1;
                     wish.unsign(context.host, group, id);
                     continue;
                 }
                 (Some(Progress::Decided(_)), Goal::Act(Action::Revoke(revocation)))
-                    if roster.seat(revocation.device).is_none() => Part::Done,
+                    if roster.seat(revocation.device).is_none() =>
+                {
+                    Part::Done
+                }
                 (Some(Progress::Decided(Outcome::Refused(reason))), goal) => goal.refused(reason.into()),
-                (Some(Progress::Decided(Outcome::Committed { left_out })), goal) => match (left_out.first(), goal) {
-                    (Some((_, reason)), Goal::Add { user, .. }) => {
-                        // No Welcome will wake these devices, and they can now seat themselves.
-                        context.invite(*user, group, None);
-                        Part::AddedInPart { epoch, user: *user, why: (*reason).into() }
+                (Some(Progress::Decided(Outcome::Committed { left_out })), goal) => {
+                    match (left_out.first(), goal) {
+                        (Some((_, reason)), Goal::Add { user, .. }) => {
+                            // No Welcome will wake these devices, and they can now seat themselves.
+                            context.invite(*user, group, None);
+                            Part::PartlyAdded { epoch, user: *user, why: (*reason).into() }
+                        }
+                        _ => Part::Committed { epoch },
                     }
-                    _ => Part::Committed { epoch },
-                },
+                }
             };
             self.end_wish(context, id, part);
         }
@@ -190,7 +205,8 @@ impl Group {
         let status = self.info().status;
         for id in self.wish_ids(|_| true) {
             let own_user = context.account.identity().user();
-            let is_user_gone = self.replica.as_ref().is_some_and(|held| held.member.roster().role(own_user).is_none());
+            let is_user_gone =
+                self.replica.as_ref().is_some_and(|held| held.member.roster().role(own_user).is_none());
             let part = match (&self.wishes[&id].goal, status) {
                 (goal, Status::Forked) => goal.refused(Refused(Error::Forked.to_string())),
                 (Goal::Act(Action::Revoke(_)), _) if is_user_gone || status == Status::Deleted => Part::Done,
@@ -208,7 +224,9 @@ impl Group {
     pub(super) fn handle_intent_refused(&mut self, context: &mut Context, digest: Hash, refusal: Refusal) {
         let topic = Topic::Intents(self.id());
         let names = |record: &Bytes| Record::digest(&topic, record) == digest;
-        let Some((&id, wish)) = self.wishes.iter_mut().find(|(_, wish)| wish.record.as_ref().is_some_and(names)) else {
+        let Some((&id, wish)) =
+            self.wishes.iter_mut().find(|(_, wish)| wish.record.as_ref().is_some_and(names))
+        else {
             return;
         };
         match refusal {
@@ -230,7 +248,9 @@ impl Group {
         let Some(wish) = self.wishes.remove(&id) else { return };
         wish.withdraw(context.host, self.id());
         Table::Wishes.delete(context.host, &(self.id(), id));
-        context.events.extend(wish.change.and_then(|change| context.changes.end_part(context.host, change, part)));
+        context
+            .events
+            .extend(wish.change.and_then(|change| context.changes.end_part(context.host, change, part)));
     }
 
     /// Signs each wish that has what it needs and follows no other. Returns whether one ended instead.
@@ -240,7 +260,8 @@ impl Group {
         let mut ready = Vec::new();
         for (id, wish) in &self.wishes {
             let is_held_back = wish.goal.subject(own_user).is_some_and(|subject| {
-                let follows = earlier.contains(&Subject::Everything) || subject == Subject::Everything && !earlier.is_empty();
+                let follows = earlier.contains(&Subject::Everything)
+                    || subject == Subject::Everything && !earlier.is_empty();
                 !earlier.insert(subject) || follows
             });
             if wish.intent.is_none() && !is_held_back {
@@ -260,7 +281,9 @@ impl Group {
 
     /// A device that is locked out can sign nothing else.
     fn sign_rejoin(&mut self, context: &mut Context) {
-        for id in self.wish_ids(|wish| wish.intent.is_none() && matches!(wish.goal, Goal::Act(Action::Rejoin(_)))) {
+        for id in
+            self.wish_ids(|wish| wish.intent.is_none() && matches!(wish.goal, Goal::Act(Action::Rejoin(_))))
+        {
             self.sign(context, id, Action::Rejoin(context.account.keyring.last_resort().clone()));
         }
     }
@@ -303,7 +326,8 @@ impl Group {
         (wish.record, wish.intent) = (Some(intent.record().clone()), Some(intent));
         Table::Wishes.put(context.host, &(group, id), wish);
         wish.post(context.host, group);
-        self.nudge.get_or_insert(Nudge { retry: Retry::after(context.host, 2 * FIRST_NUDGE), ..Nudge::default() });
+        self.nudge
+            .get_or_insert(Nudge { retry: Retry::after(context.host, 2 * FIRST_NUDGE), ..Nudge::default() });
     }
 
     fn advance_nudge(&mut self, context: &mut Context) -> Option<Time> {
@@ -320,7 +344,10 @@ impl Group {
                 // The relay that took them may be the only one that holds them.
                 self.wishes.values_mut().for_each(|wish| wish.is_posted = false);
             }
-            self.wishes.values_mut().filter(|wish| !wish.is_posted).for_each(|wish| wish.post(context.host, group));
+            self.wishes
+                .values_mut()
+                .filter(|wish| !wish.is_posted)
+                .for_each(|wish| wish.post(context.host, group));
             ask(context.host, group, EpochRequest::Fetch { from, leaf: None });
             if is_committing {
                 nudge.handle_pool(0);
