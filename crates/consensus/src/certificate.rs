@@ -1,7 +1,7 @@
 //! Assembling and checking the proof that a value was chosen.
 
 use tessellate_wire::epoch::{Certificate, Choice, Epoch, Vote, Voted};
-use tessellate_wire::{Federation, GroupId, RelaySigned};
+use tessellate_wire::{Federation, GroupId, RelayId, RelaySigned};
 
 use crate::quorum::{is_quorum, quorums};
 
@@ -59,6 +59,14 @@ impl Tally {
     pub fn certificate(&self, slot: u64) -> Option<Certificate> {
         let choices = self.votes.iter().map(|vote| vote.statement.choice);
         choices.filter(|choice| choice.slot == slot).find_map(|choice| self.certify(choice))
+    }
+
+    pub fn has_vote(&self, relay: RelayId, choice: &Choice) -> bool {
+        self.votes.iter().any(|vote| vote.relay == relay && vote.statement.choice == *choice)
+    }
+
+    pub fn has_votes_in(&self, slot: u64) -> bool {
+        self.votes.iter().any(|vote| vote.statement.choice.slot == slot)
     }
 
     pub fn forget_below(&mut self, slot: u64) {

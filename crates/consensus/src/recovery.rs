@@ -8,7 +8,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::epoch::{Announced, Announcement, Incarnation, Incarnations};
+use tessellate_wire::epoch::{Announced, Announcement, Incarnation, Incarnations, Report};
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySigner, Shard};
 
 /// Far more than an operator's nodes. It bounds what one relay can make the others store.
@@ -78,12 +78,24 @@ impl Ledger {
         })
     }
 
-    /// Whether another node of the peer's relay has taken the shard over, which makes the peer's disk old.
-    pub fn is_replaced(&self, peer: NodeId, shard: Shard) -> bool {
-        let covering =
-            |held: &&Announcement| held.relay == peer.relay && held.statement.shards.contains(&shard.0);
-        let newest = self.others.iter().filter(covering).map(|held| held.statement.incarnation).max();
-        newest.is_some_and(|incarnation| incarnation.node != peer.number)
+    /// Whether the report answers this node's announcement, and its sender had recorded that as the newest.
+    /// The caller has recorded the report's announcements first.
+    pub fn is_recorded_in(&self, report: &Report, shards: &Range<u16>) -> bool {
+        self.own().is_some_and(|own| {
+            report.nonce == own.statement.nonce && report.known.contains(own) && self.rival(own.relay, shards).is_none()
+        })
+    }
+
+    /// Whether another node of the peer's relay has taken over one of the shards, which makes the peer's
+    /// disk old there.
+    pub fn is_replaced(&self, peer: NodeId, mut shards: Range<u16>) -> bool {
+        let of_relay = self.others.iter().filter(|held| held.relay == peer.relay).map(|held| &held.statement);
+        let announced: Vec<&Announced> = of_relay.filter(|held| overlap(&held.shards, &shards)).collect();
+        announced.iter().any(|held| held.incarnation.node != peer.number)
+            && shards.any(|shard| {
+                let covering = announced.iter().filter(|held| held.shards.contains(&shard));
+                covering.map(|held| held.incarnation).max().is_some_and(|newest| newest.node != peer.number)
+            })
     }
 }
 

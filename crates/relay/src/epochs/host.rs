@@ -1,6 +1,5 @@
 //! What the acceptor needs from the node around it.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,8 +28,6 @@ pub trait Host {
     /// The acceptor's keys begin with an upper-case ASCII letter.
     fn store(&mut self) -> &mut dyn Store;
 
-    /// The other relays' nodes that share shards with this one, with the shards shared.
-    fn peers(&self) -> Vec<(NodeId, Range<u16>)>;
     /// `None` while the peer is silent.
     fn round_trip(&self, peer: NodeId) -> Option<Duration>;
     /// May be lost, repeated or reordered.
@@ -40,6 +37,7 @@ pub trait Host {
     fn send_when_synced(&mut self, to: NodeId, message: EpochPeerMessage);
     /// Dropped if the session has ended.
     fn reply(&mut self, session: u64, group: GroupId, reply: EpochReply);
+    fn is_connected(&self, session: u64) -> bool;
     fn spawn(&mut self, job: Job);
 
     /// Members that subscribe to the board here.

@@ -1,23 +1,53 @@
 //! The relay as an acceptor: it pools intents, votes on commits, and keeps and serves certificates.
-#![allow(unused_variables)]
+//!
+//! An idle group is only [`rows`]. Anything that happens to a group makes it [`busy`] for a few seconds.
 
+mod busy;
 mod host;
+mod job;
+mod learning;
+mod memory;
+mod merging;
+mod pool;
+mod rows;
+mod serving;
+mod sweep;
+mod turns;
+mod voting;
 
+use std::collections::{BTreeSet, VecDeque};
+
+use busy::{Busy, Group};
 pub use host::{Caller, Host};
-use tessellate_wire::epoch::{EpochPeerMessage, EpochRequest};
+pub use job::{Job, JobDone};
+use memory::Memory;
+use serde::{Deserialize, Serialize};
+use sweep::Sweep;
+use tessellate_wire::epoch::{EpochPeerMessage, EpochRequest, Findings};
 use tessellate_wire::record::Authored;
-use tessellate_wire::{DeviceId, GroupId, NodeId, Refusal, Time};
+use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time};
 
 use crate::Boot;
 
-pub struct Epochs {}
+/// Beyond this many busy groups, a question about one more is not passed on to the peers.
+const MAX_PROBED_GROUPS: usize = 50_000;
+
+pub struct Epochs {
+    memory: Memory,
+    sweep: Sweep,
+    busy: Map<GroupId, Box<Busy>>,
+    timers: BTreeSet<(Time, GroupId)>,
+    learned: VecDeque<Learned>,
+}
 
 /// The little that the edit path needs of a group. The node caches it beside the board's logs.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Standing {
     pub epoch: u64,
     /// The newest epoch that took the right to read or write from any device, or zero.
     pub last_revocation: u64,
+    /// How many devices may write.
+    pub writers: u32,
     pub is_deleted: bool,
 }
 
@@ -35,42 +65,81 @@ pub struct Learned {
     pub standing: Standing,
 }
 
-#[derive(Debug)]
-pub enum Job {}
-#[derive(Debug)]
-pub enum JobDone {}
-
-impl Job {
-    pub fn run(self) -> JobDone {
-        match self {}
-    }
-}
-
 impl Epochs {
     pub fn new(host: &mut impl Host, boot: Boot) -> Epochs {
-        Epochs {}
+        let memory = Memory::open(host, boot);
+        Epochs {
+            sweep: Sweep::new(host, &memory),
+            memory,
+            busy: Map::default(),
+            timers: BTreeSet::new(),
+            learned: VecDeque::new(),
+        }
     }
+
     /// `None` for a group that this node does not know. One small read; caches nothing.
     pub fn standing(&self, host: &mut impl Host, group: GroupId) -> Option<Standing> {
-        None
+        rows::STANDING.get(host.store(), group, &())
     }
+
     /// In the newest epoch that this node holds. One small read; never loads MLS state.
     pub fn access(&self, host: &mut impl Host, group: GroupId, device: DeviceId) -> Access {
-        Access::None
+        match rows::SEATS.get(host.store(), group, &device).map(|seat| seat.access) {
+            Some(tessellate_group::Access::Write) => Access::Write,
+            Some(tessellate_group::Access::Read) => Access::Read,
+            _ => Access::None,
+        }
     }
+
     /// The first `limit` groups known here whose id is at least `from`, in order.
     pub fn groups(&self, host: &mut impl Host, from: &[u8], limit: usize) -> Vec<GroupId> {
-        Vec::new()
+        rows::STANDING.across_groups(host.store(), from, limit).into_iter().map(|(group, _)| group).collect()
     }
-    pub fn handle_request(
-        &mut self,
-        host: &mut impl Host,
-        caller: Caller,
-        group: GroupId,
-        request: EpochRequest,
-    ) {
+
+    pub fn handle_request(&mut self, host: &mut impl Host, caller: Caller, group: GroupId, request: EpochRequest) {
+        self.visit(host, group, |group| group.handle_request(caller, request));
     }
-    pub fn handle_peer(&mut self, host: &mut impl Host, from: NodeId, message: EpochPeerMessage) {}
+
+    pub fn handle_peer(&mut self, host: &mut impl Host, from: NodeId, message: EpochPeerMessage) {
+        use EpochPeerMessage as Message;
+        match message {
+            Message::Create(value) => {
+                self.visit(host, GroupId(value.hash().0), |group| group.handle_create(from, value));
+            }
+            Message::Prepare { group, prepare } => self.visit(host, group, |group| group.handle_prepare(from, prepare)),
+            Message::Promise { promise, mark, values } => {
+                self.visit(host, promise.statement.group, |group| group.handle_promise(promise, mark, values));
+            }
+            Message::Accept { accept, value } => {
+                self.visit(host, accept.proposal.choice.group, |group| group.handle_accept(from, accept, value));
+            }
+            Message::Vote(vote) => self.visit(host, vote.statement.choice.group, |group| group.handle_vote(from, vote)),
+            Message::Holds { group, epoch, value } => {
+                self.visit(host, group, |group| group.handle_holds(from, epoch, value));
+            }
+            Message::Vacated { group, ballot } => self.visit(host, group, |group| group.handle_vacated(from, ballot)),
+            Message::Wanted(group) => self.visit(host, group, |group| group.handle_wanted()),
+            Message::Fetch { group, from: first } => learning::answer_fetch(host, from, group, first),
+            Message::Epochs { group, epochs, newest } => {
+                self.visit(host, group, |group| group.handle_epochs(from, epochs, newest));
+            }
+            Message::Fork(evidence) => self.visit(host, evidence[0].choice.group, |group| group.handle_fork(evidence)),
+            Message::Recover { announcement, subject } => self.memory.answer(host, from, &announcement, subject),
+            Message::Outdated(known) => self.memory.absorb(host, &known),
+            Message::Report(report) if self.memory.trusts(host, from, &report) => match report.findings {
+                Findings::Group { group, state, values } => {
+                    self.visit(host, group, |group| group.handle_report(from, state, values));
+                }
+                Findings::Page { from: first, through, groups } => {
+                    self.sweep.handle_page(host, &self.memory, from, first..=through, groups);
+                }
+                Findings::Nothing => {}
+            },
+            Message::Report(_) => {}
+        }
+        self.sweep.follow(host, &self.memory);
+    }
+
     /// Whether to store an intent that a device submits. Its author need not be a member yet.
     pub fn admit_intent(
         &mut self,
@@ -79,26 +148,116 @@ impl Epochs {
         group: GroupId,
         record: &Authored,
     ) -> Result<(), Refusal> {
-        Ok(())
+        self.visit_lazily(host, group, |group| group.admit_intent(caller, record))
     }
+
     /// A record was added to the group's `Intents` topic, from a device or from a peer.
-    pub fn handle_intent(&mut self, host: &mut impl Host, group: GroupId, record: &Authored) {}
-    /// A device subscribed to the board, or joined its waiting list.
-    pub fn handle_subscribed(&mut self, host: &mut impl Host, caller: Caller, group: GroupId) {}
-    /// A peer holds this epoch, which is newer than ours: fetch it. `None` asks every peer what it holds.
-    pub fn catch_up(&mut self, host: &mut impl Host, group: GroupId, from: Option<(NodeId, u64)>) {}
-    /// A record sealed in the newest epoch has arrived, so some device has been told of that epoch.
-    pub fn handle_epoch_in_use(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) {}
-    pub fn handle_job_done(&mut self, host: &mut impl Host, done: JobDone) {}
-    pub fn handle_timeout(&mut self, host: &mut impl Host) {}
-    pub fn deadline(&self) -> Option<Time> {
-        None
+    pub fn handle_intent(&mut self, host: &mut impl Host, group: GroupId, record: &Authored) {
+        self.visit_lazily(host, group, |group| group.handle_intent(record));
     }
+
+    /// A device subscribed to the board, or joined its waiting list.
+    pub fn handle_subscribed(&mut self, host: &mut impl Host, caller: Caller, group: GroupId) {
+        if rows::ATTENTION.get(host.store(), group, &()).is_some() {
+            self.visit_lazily(host, group, |group| group.tell_of_fork(caller.session));
+        }
+    }
+
+    /// A peer holds this epoch, which is newer than ours: fetch it. `None` asks every peer what it holds.
+    pub fn catch_up(&mut self, host: &mut impl Host, group: GroupId, from: Option<(NodeId, u64)>) {
+        match from {
+            Some((peer, epoch)) => self.visit(host, group, |group| group.expect(peer, epoch.saturating_add(1))),
+            None if self.busy.len() < MAX_PROBED_GROUPS => self.visit(host, group, |group| group.probe()),
+            None => {}
+        }
+    }
+
+    /// A record sealed in the newest epoch has arrived, so some device has been told of that epoch.
+    pub fn handle_epoch_in_use(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) {
+        if self.busy.get(&group).is_some_and(|busy| busy.audience.withholds(epoch)) {
+            self.visit_lazily(host, group, |group| group.audience.note_in_use(epoch));
+        }
+    }
+
+    pub fn handle_job_done(&mut self, host: &mut impl Host, done: JobDone) {
+        self.visit(host, done.group, |group| group.handle_job_done(done));
+    }
+
+    /// Call after [`Host::federation`] has changed. The node counts as lost for any shards that it gains.
+    pub fn set_federation(&mut self, host: &mut impl Host) {
+        self.memory.follow_shard_map(host);
+        self.sweep.follow(host, &self.memory);
+    }
+
+    pub fn handle_timeout(&mut self, host: &mut impl Host) {
+        let now = host.clock().now;
+        for group in self.sweep.step(host, &mut self.memory) {
+            self.visit(host, group, |group| group.merging.is_wanted = true);
+        }
+        let due: Vec<GroupId> = self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, id)| *id).collect();
+        for group in due {
+            self.with_group(host, group, |group| group.tend());
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.timers.first().map(|(at, _)| *at).into_iter().chain(self.sweep.deadline()).min()
+    }
+
     /// The node drains this after every other call, before it takes another record.
     pub fn poll_learned(&mut self) -> Option<Learned> {
-        None
+        self.learned.pop_front()
     }
+
+    /// False from a start on an unproven disk until three peers have recorded the new incarnation.
     pub fn can_vote(&self) -> bool {
-        true
+        self.memory.is_whole() || self.sweep.has_quorum()
+    }
+
+    /// Whether every group has been recovered, used or not.
+    pub fn is_recovered(&self) -> bool {
+        self.memory.is_whole()
+    }
+
+    /// How many groups take up memory.
+    pub fn busy_groups(&self) -> usize {
+        self.busy.len()
+    }
+
+    fn visit<H: Host>(&mut self, host: &mut H, id: GroupId, act: impl FnOnce(&mut Group<H>)) {
+        self.with_group(host, id, |group| {
+            group.touch();
+            act(group);
+            group.tend();
+        });
+    }
+
+    /// Leaves the consequences to the end of the node's turn, so that a batch of intents makes one prompt.
+    fn visit_lazily<H: Host, R>(&mut self, host: &mut H, id: GroupId, act: impl FnOnce(&mut Group<H>) -> R) -> R {
+        self.with_group(host, id, |group| {
+            group.touch();
+            group.wake_at = Some(group.now);
+            act(group)
+        })
+    }
+
+    fn with_group<H: Host, R>(&mut self, host: &mut H, id: GroupId, act: impl FnOnce(&mut Group<H>) -> R) -> R {
+        let mut busy = self.busy.remove(&id).unwrap_or_else(|| Box::new(Busy::load(host, id)));
+        if let Some(at) = busy.wake_at {
+            self.timers.remove(&(at, id));
+        }
+        let now = host.clock().now;
+        let mut group = Group { host, id, now, memory: &self.memory, learned: &mut self.learned, busy: &mut busy };
+        let result = act(&mut group);
+        if group.merging.is_wanted && group.is_recovered() {
+            self.sweep.handle_recovered(id, now);
+        }
+        if let Some(at) = busy.wake_at {
+            self.timers.insert((at, id));
+            self.busy.insert(id, busy);
+        } else if self.busy.is_empty() {
+            self.busy.shrink_to_fit();
+        }
+        result
     }
 }

@@ -1,6 +1,5 @@
 //! Joins the acceptor to the rest of the owner, and acts on the epochs that it learns.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -108,10 +107,6 @@ impl<S: Store> Host for OwnerHost<'_, S> {
         self.store
     }
 
-    fn peers(&self) -> Vec<(NodeId, Range<u16>)> {
-        self.cx.peers.iter().map(|(node, peer)| (node, peer.shards.clone())).collect()
-    }
-
     fn round_trip(&self, peer: NodeId) -> Option<Duration> {
         self.cx.peers.round_trip(peer)
     }
@@ -130,6 +125,10 @@ impl<S: Store> Host for OwnerHost<'_, S> {
 
     fn reply(&mut self, session: u64, group: GroupId, reply: EpochReply) {
         self.audiences.links.reply(session, Pace::Now, &ToDevice::Epoch { group, reply });
+    }
+
+    fn is_connected(&self, session: u64) -> bool {
+        self.audiences.is_known(session)
     }
 
     fn spawn(&mut self, job: epochs::Job) {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Accept, Ballot, Certificate, Claim, Epoch, Incarnation, Prepare, Promise, Proposal, RoundMark};
 use super::{Value, Vote};
-use crate::{GroupId, RelaySigned, Signable};
+use crate::{GroupId, Hash, RelaySigned, Signable};
 
 /// Between the owners of a shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,16 +27,19 @@ pub enum EpochPeerMessage {
         value: Value,
     },
     Vote(Vote),
-    /// The sender's newest durable epoch.
+    /// The sender's newest durable epoch. Its value's hash shows up a fork.
     Holds {
         group: GroupId,
         epoch: u64,
+        value: Hash,
     },
     /// The ballot's holder has left the sender, so there is no point in waiting for it.
     Vacated {
         group: GroupId,
         ballot: Ballot,
     },
+    /// An intent has come in and the sender has no device to commit it.
+    Wanted(GroupId),
     /// Answered by `Epochs`, or by `Holds` if the receiver has nothing from there on.
     Fetch {
         group: GroupId,
@@ -55,6 +58,8 @@ pub enum EpochPeerMessage {
         subject: Subject,
     },
     Report(Report),
+    /// The receiver has signed under an incarnation that one of these supersedes.
+    Outdated(Vec<Announcement>),
 }
 
 /// A node's new incarnation. It is signed so that no other relay can raise it.

@@ -1,0 +1,173 @@
+//! A group while something is happening to it. All that must last is in its rows as well.
+
+use std::collections::VecDeque;
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessellate_consensus::Acceptor;
+use tessellate_group::Roster;
+use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
+use tessellate_wire::{DeviceId, GroupId, NodeId, Time};
+
+use super::learning::Learner;
+use super::memory::Memory;
+use super::merging::Merging;
+use super::pool::Pool;
+use super::rows::{self, AcceptorRow};
+use super::serving::Audience;
+use super::turns::Turns;
+use super::voting::Voter;
+use super::{Host, Learned};
+
+/// How long a group stays in memory after the last message about it.
+const LINGER: Duration = Duration::from_secs(4);
+
+pub struct Busy {
+    pub row: AcceptorRow,
+    pub is_forked: bool,
+    /// Read on first use. It is that of the epoch before the acceptor's slot.
+    pub roster: Option<Arc<Roster>>,
+    pub voter: Voter,
+    pub learner: Learner,
+    pub audience: Audience,
+    pub pool: Pool,
+    pub turns: Turns,
+    pub merging: Merging,
+    /// `None` once the group can be dropped from memory.
+    pub wake_at: Option<Time>,
+    touched_at: Time,
+}
+
+/// A busy group with the node around it. Each neighbouring file adds the methods for one job.
+pub struct Group<'a, H> {
+    pub host: &'a mut H,
+    pub id: GroupId,
+    pub now: Time,
+    pub memory: &'a Memory,
+    pub learned: &'a mut VecDeque<Learned>,
+    pub busy: &'a mut Busy,
+}
+
+impl Busy {
+    pub fn load(host: &mut impl Host, id: GroupId) -> Busy {
+        let now = host.clock().now;
+        let store = host.store();
+        let row = rows::ACCEPTORS.get(store, id, &()).unwrap_or_default();
+        let needs_attention = rows::ATTENTION.get(store, id, &()).is_some();
+        let pool = if needs_attention { Pool::load(store, id, now) } else { Pool::default() };
+        Busy {
+            is_forked: needs_attention && rows::FORKS.get(store, id, &()).is_some(),
+            roster: None,
+            voter: Voter::default(),
+            learner: Learner::default(),
+            audience: Audience::new(row.acceptor.slot()),
+            turns: Turns::new(row.acceptor.state().promised.clone(), !pool.is_empty()),
+            pool,
+            merging: Merging::default(),
+            wake_at: None,
+            touched_at: now,
+            row,
+        }
+    }
+}
+
+impl<H: Host> Group<'_, H> {
+    /// Does whatever has become possible or due, and sets the next timer.
+    pub fn tend(&mut self) {
+        self.wake_at = None;
+        let linger_until = self.touched_at + LINGER;
+        if self.now < linger_until || self.learner.is_working {
+            self.wake_by(if self.now < linger_until { linger_until } else { self.now + LINGER });
+        }
+        if self.is_forked || !self.memory.owns(self.id) {
+            return;
+        }
+        self.tend_learning();
+        self.tend_merging();
+        self.tend_voting();
+        self.tend_release();
+        self.tend_turns();
+    }
+
+    pub fn touch(&mut self) {
+        self.touched_at = self.now;
+    }
+
+    pub fn wake_by(&mut self, at: Time) {
+        self.wake_at = Some(self.wake_at.map_or(at, |earlier| earlier.min(at)));
+    }
+
+    /// Whether `at` has come. If not, the group wakes then.
+    pub fn is_due(&mut self, at: Time) -> bool {
+        if self.now < at {
+            self.wake_by(at);
+        }
+        self.now >= at
+    }
+
+    /// The first epoch that this node does not hold.
+    pub fn slot(&self) -> u64 {
+        self.row.acceptor.slot()
+    }
+
+    pub fn newest(&self) -> Option<u64> {
+        self.slot().checked_sub(1)
+    }
+
+    pub fn roster(&mut self) -> Option<Arc<Roster>> {
+        if self.roster.is_none() && self.slot() > 0 {
+            self.roster = rows::ROSTERS.get(self.host.store(), self.id, &()).map(Arc::new);
+        }
+        self.roster.clone()
+    }
+
+    /// Says who may propose in the open slot.
+    pub fn members(&mut self) -> impl Fn(&DeviceId) -> bool + use<H> {
+        let roster = self.roster().filter(|roster| !roster.is_deleted());
+        move |device| roster.as_ref().is_some_and(|roster| roster.seat(*device).is_some())
+    }
+
+    /// Stores the acceptor, and drops the values of votes that it has replaced.
+    pub fn set_acceptor(&mut self, acceptor: Acceptor) {
+        let old = std::mem::replace(&mut self.row.acceptor, acceptor);
+        let store = self.host.store();
+        for vote in old.state().voted.iter().map(|vote| vote.choice) {
+            let is_voted = self.busy.row.acceptor.state().voted.iter().any(|kept| kept.choice.value == vote.value);
+            let certificate = || rows::CERTIFICATES.get(store, self.id, &vote.slot);
+            if !is_voted && certificate().is_none_or(|chosen| chosen.choice.value != vote.value) {
+                rows::delete_value(store, self.id, &vote.value);
+            }
+        }
+        rows::ACCEPTORS.put(store, self.id, &(), &self.busy.row);
+    }
+
+    /// The other relays' owners of this group.
+    pub fn peers(&self) -> Vec<NodeId> {
+        let others = self.host.id().relay.others();
+        others.map(|relay| self.host.federation().owner(relay, self.id.shard())).collect()
+    }
+
+    pub fn tell_peers(&mut self, message: &EpochPeerMessage) {
+        for peer in self.peers() {
+            self.host.send(peer, message.clone());
+        }
+    }
+
+    pub fn reply(&mut self, session: u64, reply: EpochReply) {
+        self.host.reply(session, self.id, reply);
+    }
+}
+
+impl<H> Deref for Group<'_, H> {
+    type Target = Busy;
+    fn deref(&self) -> &Busy {
+        self.busy
+    }
+}
+
+impl<H> DerefMut for Group<'_, H> {
+    fn deref_mut(&mut self) -> &mut Busy {
+        self.busy
+    }
+}

@@ -1,0 +1,119 @@
+//! Following a group's public MLS state, which is too slow for the node's main thread.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tessellate_consensus::is_certified;
+use tessellate_group::{Access, EpochValue, Error, Observer, Roster, Transition};
+use tessellate_wire::epoch::{Epoch, Value};
+use tessellate_wire::{Federation, GroupId, NodeId, encode};
+
+use super::Standing;
+
+pub struct Job {
+    pub(super) group: GroupId,
+    pub(super) base: Base,
+    pub(super) work: Work,
+}
+
+pub struct JobDone {
+    pub(super) group: GroupId,
+    pub(super) work: Work,
+    pub(super) result: Result<Advance, Error>,
+}
+
+/// The state that a job starts from.
+pub enum Base {
+    Unborn,
+    Stored(Bytes),
+    Loaded(Arc<Observer>),
+}
+
+pub enum Work {
+    /// A proposed value, before voting for it.
+    Validate(Value),
+    /// Consecutive epochs that `source` says were chosen.
+    Apply { epochs: Vec<Epoch>, source: NodeId, federation: Arc<Federation> },
+}
+
+/// The state after some epochs, with its rows ready to write.
+pub struct Advance {
+    pub steps: Vec<(Transition, Standing)>,
+    pub observer: Arc<Observer>,
+    pub roster: Arc<Roster>,
+    pub observer_row: Bytes,
+    pub roster_row: Bytes,
+}
+
+impl Job {
+    pub fn run(self) -> JobDone {
+        let result = advance(self.group, self.base, &self.work);
+        JobDone { group: self.group, work: self.work, result }
+    }
+}
+
+/// Whether the Welcome is attached if there is one, and is the one that the body names.
+pub fn is_complete(value: &Value) -> bool {
+    EpochValue::from_wire(value)
+        .is_ok_and(|value| value.check().is_ok() && value.header.welcome.is_some() == value.welcome.is_some())
+}
+
+fn advance(group: GroupId, base: Base, work: &Work) -> Result<Advance, Error> {
+    let mut observer = match base {
+        Base::Unborn => None,
+        Base::Stored(bytes) => Some(Arc::new(Observer::from_bytes(&bytes)?)),
+        Base::Loaded(observer) => Some(observer),
+    };
+    let values = match work {
+        Work::Validate(value) => vec![value],
+        Work::Apply { epochs, federation, .. } => {
+            if !epochs.iter().all(|epoch| is_certified(federation, group, epoch)) {
+                return Err(Error::Invalid("the epoch's certificate is wrong"));
+            }
+            epochs.iter().map(|epoch| &epoch.value).collect()
+        }
+    };
+    let mut steps = Vec::new();
+    for value in values {
+        let value = EpochValue::from_wire(value)?;
+        let (next, transition) = match (&observer, work) {
+            (None, Work::Validate(_)) => Observer::genesis(&value)?,
+(None, Work::Apply { .. }) => Observer::start(&value)?,
+            (Some(observer), Work::Validate(_)) => observer.validate(&value)?,
+            (Some(observer), Work::Apply { .. }) => observer.apply(&value)?,
+        };
+        steps.push((transition, standing(next.roster())));
+        observer = Some(Arc::new(next));
+    }
+    let observer = observer.expect("a job has at least one value");
+    Ok(Advance {
+        steps,
+        observer_row: encode(&Bytes::from(observer.to_bytes())).into(),
+        roster_row: encode(observer.roster()).into(),
+        roster: Arc::new(observer.roster().clone()),
+        observer,
+    })
+}
+
+fn standing(roster: &Roster) -> Standing {
+    let writers = roster.seats().filter(|(device, _)| roster.access(*device) == Access::Write);
+    Standing {
+        epoch: roster.epoch(),
+        last_revocation: roster.last_revocation(),
+        writers: writers.count() as u32,
+        is_deleted: roster.is_deleted(),
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Job({:?})", self.group)
+    }
+}
+
+impl fmt::Debug for JobDone {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "JobDone({:?}, {:?})", self.group, self.result.as_ref().err())
+    }
+}

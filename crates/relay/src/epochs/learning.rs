@@ -1,0 +1,289 @@
+//! Coming to hold an epoch: from the votes that relays exchange, or by fetching it from a peer.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tessellate_consensus::{Tally, is_fork};
+use tessellate_group::{Access, Observer};
+use tessellate_wire::device::Interest;
+use tessellate_wire::epoch::{Certificate, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
+use tessellate_wire::{GroupId, Hash, NodeId, RelayId, Time};
+
+use super::busy::Group;
+use super::job::{self, Advance, Base, Job, JobDone, Work};
+use super::rows::{self, SeatRow, Welcomes};
+use super::{Host, Learned};
+
+/// A peer that is one epoch ahead has usually just counted the same votes sooner.
+const VOTES_GRACE: Duration = Duration::from_millis(250);
+const FETCH_TIMEOUT: Duration = Duration::from_millis(1000);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct Learner {
+    pub tally: Tally,
+    /// A group has one job at a time, and its slot stays put meanwhile.
+    pub is_working: bool,
+    observer: Option<Arc<Observer>>,
+    validated: Option<(Hash, Value, Advance)>,
+    /// Epochs whose certificates are not checked yet.
+    fetched: Option<(NodeId, Vec<Epoch>)>,
+    /// The slot that each peer seems to be at. A peer that fails to deliver is forgotten.
+    ahead: BTreeMap<RelayId, (NodeId, u64)>,
+    behind_since: Option<Time>,
+    fetching: Option<(RelayId, Time)>,
+    probed_at: Option<Time>,
+}
+
+impl Learner {
+    pub fn validated(&self, hash: &Hash) -> Option<&Value> {
+        self.validated.as_ref().filter(|(held, ..)| held == hash).map(|(_, value, _)| value)
+    }
+}
+
+/// Needs no busy group, so that serving a peer's repair costs no memory.
+pub fn answer_fetch(host: &mut impl Host, to: NodeId, group: GroupId, from: u64) {
+    let Some(standing) = rows::STANDING.get(host.store(), group, &()) else { return };
+    let newest = standing.epoch;
+    if from > newest {
+        return tell_holds(host, to, group, newest);
+    }
+    let epochs = rows::epochs(host.store(), group, from..newest + 1, Welcomes::With);
+    host.send(to, EpochPeerMessage::Epochs { group, epochs, newest });
+}
+
+fn tell_holds(host: &mut impl Host, to: NodeId, group: GroupId, epoch: u64) {
+    if let Some(certificate) = rows::CERTIFICATES.get(host.store(), group, &epoch) {
+        host.send_when_synced(to, EpochPeerMessage::Holds { group, epoch, value: certificate.choice.value });
+    }
+}
+
+impl<H: Host> Group<'_, H> {
+    pub fn handle_vote(&mut self, from: NodeId, vote: Vote) {
+        self.memory.check_incarnation(self.host, from, &vote.statement);
+        let slot = vote.statement.choice.slot;
+        if slot >= self.slot() && vote.relay == from.relay && vote.is_valid(self.host.federation()) {
+            self.expect(from, slot);
+            self.learner.tally.add(vote);
+        }
+    }
+
+    pub fn handle_holds(&mut self, from: NodeId, epoch: u64, value: Hash) {
+        self.note_holder(from.relay, epoch);
+        self.expect(from, epoch.saturating_add(1));
+        if self.certificate(epoch).is_some_and(|own| own.choice.value != value) {
+            self.host.send(from, EpochPeerMessage::Fetch { group: self.id, from: epoch });
+        }
+    }
+
+    /// From a peer, or carried here by a device, in which case `from` is this node.
+    pub fn handle_epochs(&mut self, from: NodeId, mut epochs: Vec<Epoch>, newest: u64) {
+        self.expect(from, newest.saturating_add(1));
+        let slot = self.slot();
+        for held in epochs.extract_if(.., |epoch| epoch.number() < slot) {
+            self.compare(held);
+        }
+        let is_next = !epochs.is_empty() && epochs.iter().zip(slot..).all(|(epoch, next)| epoch.number() == next);
+        if is_next && self.learner.fetched.as_ref().is_none_or(|(_, held)| held.len() < epochs.len()) {
+            self.learner.fetched = Some((from, epochs));
+        }
+    }
+
+    pub fn handle_fork(&mut self, evidence: Box<[Certificate; 2]>) {
+        if self.is_forked || !is_fork(self.host.federation(), &evidence) {
+            return;
+        }
+        tracing::error!(group = %self.id, epoch = evidence[0].choice.slot, "two certificates for one epoch");
+        self.is_forked = true;
+        rows::FORKS.put(self.host.store(), self.id, &(), &evidence);
+        rows::ATTENTION.put(self.host.store(), self.id, &(), &());
+        self.tell_peers(&EpochPeerMessage::Fork(evidence.clone()));
+        for interest in [Interest::Live, Interest::Hint] {
+            self.host.broadcast(self.id, interest, EpochReply::Fork(evidence.clone()));
+        }
+    }
+
+    pub fn tell_of_fork(&mut self, session: u64) {
+        if self.is_forked
+            && let Some(evidence) = rows::FORKS.get(self.host.store(), self.id, &())
+        {
+            self.reply(session, EpochReply::Fork(evidence));
+        }
+    }
+
+    /// The peer seems to hold every epoch below `slot`.
+    pub fn expect(&mut self, peer: NodeId, slot: u64) {
+        if slot > self.slot() && peer != self.host.id() {
+            let claim = self.learner.ahead.entry(peer.relay).or_insert((peer, slot));
+            *claim = (peer, slot.max(claim.1));
+        }
+    }
+
+    /// Asks every peer what it holds.
+    pub fn probe(&mut self) {
+        if self.learner.probed_at.is_none_or(|at| self.now >= at + PROBE_INTERVAL) {
+            self.learner.probed_at = Some(self.now);
+            self.tell_peers(&EpochPeerMessage::Fetch { group: self.id, from: u64::MAX });
+        }
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.learner.ahead.values().any(|(_, slot)| *slot > self.slot())
+    }
+
+    pub fn tell_newest(&mut self, to: NodeId) {
+        if let Some(newest) = self.newest().filter(|_| to != self.host.id()) {
+            tell_holds(self.host, to, self.id, newest);
+        }
+    }
+
+    pub fn spawn(&mut self, work: Work) {
+        let base = match &self.busy.learner.observer {
+            Some(observer) => Base::Loaded(observer.clone()),
+            None => rows::OBSERVERS.get(self.host.store(), self.id, &()).map_or(Base::Unborn, Base::Stored),
+        };
+        self.learner.is_working = true;
+        self.wake_by(self.now + FETCH_TIMEOUT);
+        self.host.spawn(Job { group: self.id, base, work });
+    }
+
+    pub fn handle_job_done(&mut self, done: JobDone) {
+        self.learner.is_working = false;
+        match (done.work, done.result) {
+            (Work::Validate(value), Ok(advance)) => self.learner.validated = Some((value.hash(), value, advance)),
+            (Work::Validate(value), Err(error)) => self.handle_invalid(&value, &error.to_string()),
+            (Work::Apply { epochs, .. }, Ok(advance)) => self.install(epochs, advance),
+            (Work::Apply { epochs, source, .. }, Err(error)) => {
+                tracing::warn!(group = %self.id, ?source, %error, "cannot apply an epoch");
+                self.voter.discard(&epochs[0].value);
+                self.learner.ahead.remove(&source.relay);
+                // If the two have forked, the peer finds out from this.
+                self.tell_newest(source);
+                let slot = self.slot();
+                self.learner.tally.forget_below(slot + 1);
+                self.probe();
+            }
+        }
+    }
+
+    pub fn tend_learning(&mut self) {
+        while !self.learner.is_working && self.learn_next() {}
+        if !self.learner.is_working {
+            self.fetch_if_behind();
+        }
+    }
+
+    /// Whether there was something to learn from.
+    fn learn_next(&mut self) -> bool {
+        let federation = self.host.federation().clone();
+        let slot = self.slot();
+        if let Some((source, mut epochs)) = self.learner.fetched.take() {
+            epochs.retain(|epoch| epoch.number() >= slot);
+            if !epochs.is_empty() {
+                self.spawn(Work::Apply { epochs, source, federation });
+            }
+            return true;
+        }
+        let Some(certificate) = self.learner.tally.certificate(slot) else { return false };
+        let hash = certificate.choice.value;
+        if let Some((_, value, advance)) = self.learner.validated.take_if(|(held, ..)| *held == hash) {
+            self.install(vec![Epoch { certificate, value }], advance);
+            return true;
+        }
+        let stored = rows::value(self.host.store(), self.id, &hash);
+        let Some(value) = stored.or_else(|| self.voter.value(&hash).cloned()) else {
+            // The voters are about to hold it, and will say so.
+            return false;
+        };
+        self.spawn(Work::Apply { epochs: vec![Epoch { certificate, value }], source: self.host.id(), federation });
+        true
+    }
+
+    fn fetch_if_behind(&mut self) {
+        let slot = self.slot();
+        if let Some((relay, deadline)) = self.learner.fetching {
+            if !self.is_due(deadline) {
+                return;
+            }
+            self.learner.ahead.remove(&relay);
+            self.learner.fetching = None;
+            self.probe();
+        }
+        self.learner.ahead.retain(|_, (_, claimed)| *claimed > slot);
+        // Drawn at random, so that a near relay which claims much and sends nothing cannot stall this one.
+        let sources = self.learner.ahead.values().map(|(peer, _)| *peer);
+        let (answering, silent): (Vec<_>, Vec<_>) = sources.partition(|peer| self.host.round_trip(*peer).is_some());
+        let sources = if answering.is_empty() { silent } else { answering };
+        if sources.is_empty() {
+            self.learner.behind_since = None;
+            return;
+        }
+        let since = *self.busy.learner.behind_since.get_or_insert(self.now);
+        if self.learner.tally.has_votes_in(slot) && !self.is_due(since + VOTES_GRACE) {
+            return;
+        }
+        let peer = sources[rand::Rng::next_u32(self.host.rng()) as usize % sources.len()];
+        self.host.send(peer, EpochPeerMessage::Fetch { group: self.id, from: slot });
+        self.learner.fetching = Some((peer.relay, self.now + FETCH_TIMEOUT));
+        self.wake_by(self.now + FETCH_TIMEOUT);
+    }
+
+    fn install(&mut self, epochs: Vec<Epoch>, advance: Advance) {
+        let id = self.id;
+        let mut acceptor = self.row.acceptor.clone();
+        for (epoch, (transition, standing)) in epochs.into_iter().zip(advance.steps) {
+            let store = self.host.store();
+            let choice = epoch.certificate.choice;
+            if !acceptor.state().voted.iter().any(|vote| vote.choice.value == choice.value) {
+                rows::put_value(store, id, &choice.value, &epoch.value);
+            }
+            rows::CERTIFICATES.put(store, id, &choice.slot, &epoch.certificate);
+            rows::STANDING.put(store, id, &(), &standing);
+            for change in &transition.access {
+                let stays = change.before != Access::None && change.after != Access::None;
+                let seat = stays.then(|| rows::SEATS.get(store, id, &change.device)).flatten();
+                let since = seat.map_or(choice.slot, |seat| seat.since);
+                let seat = SeatRow { access: change.after, since, expires_unix_s: change.expires_unix_s };
+                rows::SEATS.put(store, id, &change.device, &seat);
+            }
+            acceptor.advance();
+            self.busy.audience.note_learned(&transition, self.now);
+            self.learned.push_back(Learned { group: id, standing });
+        }
+        let store = self.host.store();
+        rows::ROSTERS.put_encoded(store, id, &(), advance.roster_row);
+        rows::OBSERVERS.put_encoded(store, id, &(), advance.observer_row);
+        if advance.roster.is_deleted() {
+            rows::WELCOMES.clear(store, id);
+        }
+        self.set_acceptor(acceptor);
+        self.roster = Some(advance.roster);
+        let slot = self.slot();
+        let learner = &mut self.learner;
+        learner.observer = Some(advance.observer);
+        (learner.validated, learner.fetching, learner.behind_since) = (None, None, None);
+        learner.tally.forget_below(slot);
+        self.voter.forget_reported();
+        self.peers().into_iter().for_each(|peer| self.tell_newest(peer));
+        self.review_pool();
+        self.note_epoch();
+        self.touch();
+    }
+
+    /// An epoch that is held already may show a fork, or bring a Welcome that is missing here.
+    fn compare(&mut self, epoch: Epoch) {
+        let Some(own) = self.certificate(epoch.number()) else { return };
+        let hash = own.choice.value;
+        if hash != epoch.certificate.choice.value {
+            self.handle_fork(Box::new([own, epoch.certificate]));
+        } else if self.audience.lacks_welcome(epoch.number()) && epoch.value.hash() == hash && job::is_complete(&epoch.value) {
+            rows::put_value(self.host.store(), self.id, &hash, &epoch.value);
+            self.send_missing_welcomes(epoch.number());
+        }
+    }
+
+    fn certificate(&mut self, epoch: u64) -> Option<Certificate> {
+        rows::CERTIFICATES.get(self.host.store(), self.id, &epoch)
+    }
+}

@@ -1,0 +1,234 @@
+//! How far this node can trust its own disk, and its answers to peers that cannot trust theirs.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tessellate_consensus::Ledger;
+use tessellate_wire::epoch::{Announcement, EpochPeerMessage, Findings, Incarnations, Report, Subject, Voted};
+use tessellate_wire::ids::SHARDS;
+use tessellate_wire::{GroupId, NodeId, RelayId, decode, encode};
+
+use super::{Host, rows};
+use crate::Boot;
+
+/// Of all the acceptor's rows.
+const FORMAT_VERSION: u16 = 1;
+const PAGE_GROUPS: usize = 2048;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Memory {
+    relay: RelayId,
+    ledger: Ledger,
+    owned: Range<u16>,
+    /// The shards for which the disk shows no sign of loss. It may answer peers for them while it recovers.
+    intact: Range<u16>,
+    /// While recovering: the lowest group id that the sweep has yet to cover.
+    unswept: Option<GroupId>,
+}
+
+impl Memory {
+    pub fn open(host: &mut impl Host, boot: Boot) -> Memory {
+        let stored = host.store().get(rows::MEMORY_KEY).map(|row| {
+            let (version, memory): (u16, &[u8]) = decode(&row).expect("the row begins with its version");
+            assert_eq!(version, FORMAT_VERSION, "this release cannot read the disk's consensus format");
+            rows::parse::<Memory>(memory)
+        });
+        // A disk that has been used has no first boot, and one without this row has no past.
+        let boot = match (boot, &stored) {
+            (Boot::First, Some(_)) => Boot::Unproven,
+            (Boot::Current | Boot::Unproven, None) => Boot::Lost,
+            _ => boot,
+        };
+        let owned = owned_shards(host);
+        let relay = host.id().relay;
+        let mut memory =
+            stored.unwrap_or(Memory { relay, ledger: Ledger::default(), intact: owned.clone(), owned, unswept: None });
+        if boot == Boot::Lost {
+            memory.intact = 0..0;
+        }
+        if memory.take_shard_map(host) || matches!(boot, Boot::Unproven | Boot::Lost) {
+            memory.reincarnate(host);
+        }
+        memory.save(host);
+        memory
+    }
+
+    pub fn follow_shard_map(&mut self, host: &mut impl Host) {
+        if self.take_shard_map(host) {
+            self.reincarnate(host);
+        }
+        self.save(host);
+    }
+
+    pub fn owns(&self, group: GroupId) -> bool {
+        self.owned.contains(&group.shard().0)
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.unswept.is_none()
+    }
+
+    pub fn unswept(&self) -> Option<GroupId> {
+        self.unswept
+    }
+
+    /// Tells one recovery from the next.
+    pub fn attempt(&self) -> Option<u64> {
+        self.ledger.own().map(|own| own.statement.nonce)
+    }
+
+    pub fn has_recovered(&self, group: GroupId, row: &rows::AcceptorRow) -> bool {
+        self.owns(group)
+            && (self.unswept.is_none_or(|unswept| group < unswept) || row.recovered_in == self.attempt())
+    }
+
+    pub fn incarnations(&self, group: GroupId) -> Incarnations {
+        self.ledger.incarnations(self.relay, group.shard())
+    }
+
+    /// The announcement goes to disk first, so that a peer never knows an incarnation that this node does not.
+    pub fn ask(&self, host: &mut impl Host, peer: NodeId, subject: Subject) {
+        if let Some(announcement) = self.ledger.own().cloned() {
+            host.send_when_synced(peer, EpochPeerMessage::Recover { announcement, subject });
+        }
+    }
+
+    pub fn note_swept(&mut self, host: &mut impl Host, through: GroupId) {
+        self.unswept = successor(through).filter(|next| self.owns(*next));
+        if self.is_whole() {
+            self.intact = self.owned.clone();
+            tracing::info!("recovered the promises and votes of every group");
+        }
+        self.save(host);
+    }
+
+    /// Records the peer's incarnation and reports this node's state, in one step.
+    pub fn answer(&mut self, host: &mut impl Host, peer: NodeId, announcement: &Announcement, subject: Subject) {
+        if announcement.relay != peer.relay {
+            return;
+        }
+        self.absorb(host, std::slice::from_ref(announcement));
+        let findings = match subject {
+            Subject::Group(group) => self.find_group(host, group),
+            Subject::From(from) => self.find_page(host, from),
+        };
+        let known = self.ledger.all().cloned().collect();
+        let report = Report { nonce: announcement.statement.nonce, known, findings };
+        host.send_when_synced(peer, EpochPeerMessage::Report(report));
+    }
+
+    /// Takes in what the report knows of incarnations, and says whether its findings count towards recovery.
+    pub fn trusts(&mut self, host: &mut impl Host, peer: NodeId, report: &Report) -> bool {
+        self.absorb(host, &report.known);
+        let ends = match &report.findings {
+            Findings::Group { group, .. } => [group, group],
+            Findings::Page { from, through, .. } => [from, through],
+            Findings::Nothing => return false,
+        };
+        !self.is_whole()
+            && peer.relay != self.relay
+            && self.ledger.is_recorded_in(report, &self.owned)
+            && !self.ledger.is_replaced(peer, ends[0].shard().0..ends[1].shard().0 + 1)
+    }
+
+    pub fn absorb(&mut self, host: &mut impl Host, announcements: &[Announcement]) {
+        let federation = host.federation().clone();
+        let news = announcements.iter().filter(|announcement| self.ledger.record(&federation, announcement));
+        if news.count() == 0 {
+            return;
+        }
+        if self.ledger.rival(self.relay, &self.intact).is_some() {
+            // A later incarnation has existed, so this disk is an old one.
+            self.intact = 0..0;
+        }
+        if self.ledger.rival(self.relay, &self.owned).is_some() {
+            self.reincarnate(host);
+        }
+        self.save(host);
+    }
+
+    /// A peer that votes under a superseded incarnation wastes its votes until it is told.
+    pub fn check_incarnation(&self, host: &mut impl Host, peer: NodeId, voted: &Voted) {
+        let seat = peer.relay.index();
+        if peer.relay != self.relay && voted.incarnations[seat] < self.incarnations(voted.choice.group)[seat] {
+            let known = self.ledger.all().filter(|held| held.relay == peer.relay).cloned().collect();
+            host.send(peer, EpochPeerMessage::Outdated(known));
+        }
+    }
+
+    fn find_group(&self, host: &mut impl Host, group: GroupId) -> Findings {
+        let row = rows::ACCEPTORS.get(host.store(), group, &()).unwrap_or_default();
+        if !self.intact.contains(&group.shard().0) && !self.has_recovered(group, &row) {
+            return Findings::Nothing;
+        }
+        let values = rows::voted_values(host.store(), group, &row.acceptor);
+        Findings::Group { group, state: row.acceptor.state().clone(), values }
+    }
+
+    fn find_page(&self, host: &mut impl Host, from: GroupId) -> Findings {
+        let end_shard = if self.intact.contains(&from.shard().0) {
+            self.intact.end
+        } else if self.owns(from) {
+            self.unswept.map_or(self.owned.end, |unswept| unswept.shard().0)
+        } else {
+            0
+        };
+        if end_shard <= from.shard().0 {
+            return Findings::Nothing;
+        }
+        let rows = rows::ACCEPTORS.across_groups(host.store(), &from.0, PAGE_GROUPS);
+        let last = last_id(end_shard - 1);
+        let through = rows.get(PAGE_GROUPS - 1).map_or(last, |(group, _)| last.min(*group));
+        let rows = rows.iter().take_while(|(group, _)| *group <= through);
+        Findings::Page { from, through, groups: rows.map(|(group, row)| (*group, row.acceptor.fingerprint())).collect() }
+    }
+
+    /// Whether the node has gained shards.
+    fn take_shard_map(&mut self, host: &mut impl Host) -> bool {
+        let owned = owned_shards(host);
+        let has_gained = !owned.is_empty() && (owned.start < self.owned.start || owned.end > self.owned.end);
+        self.intact = self.intact.start.max(owned.start)..self.intact.end.min(owned.end);
+        self.owned = owned;
+        let unswept = self.unswept.map(|unswept| unswept.max(first_id(self.owned.start)));
+        self.unswept = unswept.filter(|unswept| self.owns(*unswept));
+        has_gained
+    }
+
+    fn reincarnate(&mut self, host: &mut impl Host) {
+        if self.owned.is_empty() {
+            return;
+        }
+        let nonce = rand::Rng::next_u64(host.rng());
+        self.ledger.reincarnate(host.signer(), host.id().number, self.owned.clone(), nonce);
+        self.unswept = Some(first_id(self.owned.start));
+    }
+
+    fn save(&self, host: &mut impl Host) {
+        host.store().put(rows::MEMORY_KEY, encode(&(FORMAT_VERSION, encode(self))).into());
+    }
+}
+
+fn owned_shards(host: &impl Host) -> Range<u16> {
+    host.federation().node(host.id()).map_or(0..0, |node| node.shards.clone())
+}
+
+fn first_id(shard: u16) -> GroupId {
+    id_in(shard, 0)
+}
+
+fn last_id(shard: u16) -> GroupId {
+    id_in(shard, u8::MAX)
+}
+
+fn id_in(shard: u16, filler: u8) -> GroupId {
+    let mut id = [filler; 32];
+    id[..2].copy_from_slice(&(shard.min(SHARDS - 1) << 4 | u16::from(filler >> 4)).to_be_bytes());
+    GroupId(id)
+}
+
+fn successor(mut id: GroupId) -> Option<GroupId> {
+    let carry = id.0.iter().rposition(|byte| *byte < u8::MAX)?;
+    id.0[carry] += 1;
+    id.0[carry + 1..].fill(0);
+    Some(id)
+}

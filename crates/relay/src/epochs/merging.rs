@@ -1,0 +1,100 @@
+//! Recovering one group: merging the promises and votes of three peers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessellate_consensus::Acceptor;
+use tessellate_wire::epoch::{AcceptorState, Subject, Value};
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::{NodeId, RelayId, RelaySet, Time};
+
+use super::busy::Group;
+use super::{Host, job, rows};
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(600);
+
+#[derive(Default)]
+pub struct Merging {
+    /// The sweep is waiting for this group.
+    pub is_wanted: bool,
+    attempt: Option<u64>,
+    /// Reports from peers that are at a later slot, until this node has caught up with them.
+    reports: BTreeMap<RelayId, (AcceptorState, Vec<Value>)>,
+    merged: RelaySet,
+    asked_at: Option<Time>,
+}
+
+impl<H: Host> Group<'_, H> {
+    pub fn is_recovered(&self) -> bool {
+        self.memory.has_recovered(self.id, &self.row)
+    }
+
+    /// The report counts towards the node's current incarnation.
+    pub fn handle_report(&mut self, from: NodeId, state: AcceptorState, values: Vec<Value>) {
+        self.follow_attempt();
+        self.expect(from, state.slot);
+        let voted = state.voted.iter().map(|vote| vote.choice.value);
+        if voted.eq(values.iter().map(Value::hash)) && values.iter().all(job::is_complete) {
+            self.merging.reports.insert(from.relay, (state, values));
+        }
+    }
+
+    pub fn tend_merging(&mut self) {
+        if self.is_recovered() {
+            return;
+        }
+        self.follow_attempt();
+        let slot = self.slot();
+        let ready: Vec<_> = self.merging.reports.extract_if(.., |_, (state, _)| state.slot <= slot).collect();
+        for (relay, (state, values)) in ready {
+            self.merge(relay, &state, &values);
+        }
+        if self.merging.merged.len() >= MAJORITY {
+            self.row.recovered_in = self.memory.attempt();
+            // Anyone can name a group that does not exist, and that must not leave a row.
+            if self.row.acceptor != Acceptor::default() {
+                self.set_acceptor(self.row.acceptor.clone());
+            }
+        } else if self.wake_at.is_some() && (self.merging.is_wanted || self.voter.is_asked() || self.turns.session().is_some()) {
+            self.ask_peers();
+        }
+    }
+
+    fn merge(&mut self, relay: RelayId, state: &AcceptorState, values: &[Value]) {
+        let mut acceptor = self.row.acceptor.clone();
+        let members = self.members();
+        if !acceptor.merge(self.host.federation(), self.id, state, members) {
+            return;
+        }
+        self.merging.merged.insert(relay);
+        for (vote, value) in state.voted.iter().zip(values) {
+            if acceptor.state().voted.contains(vote) {
+                rows::put_value(self.host.store(), self.id, &vote.choice.value, value);
+            }
+        }
+        if acceptor != self.row.acceptor {
+            self.set_acceptor(acceptor);
+        }
+    }
+
+    fn ask_peers(&mut self) {
+        if self.merging.asked_at.is_some_and(|at| !self.is_due(at + ASK_AGAIN_AFTER)) {
+            return;
+        }
+        self.merging.asked_at = Some(self.now);
+        self.wake_by(self.now + ASK_AGAIN_AFTER);
+        for peer in self.peers() {
+            if !self.merging.merged.contains(peer.relay) {
+                self.memory.ask(self.host, peer, Subject::Group(self.id));
+            }
+        }
+    }
+
+    /// Reports on an earlier incarnation prove nothing about this one.
+    fn follow_attempt(&mut self) {
+        let attempt = self.memory.attempt();
+        if self.merging.attempt != attempt {
+            self.merging = Merging { attempt, is_wanted: self.merging.is_wanted, ..Merging::default() };
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! What the acceptor keeps on disk. A key is a table's letter, a group's id, and the table's own key.
+
+use std::marker::PhantomData;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tessellate_consensus::Acceptor;
+use tessellate_group::{Access, IntentId, Roster};
+use tessellate_storage::Store;
+use tessellate_wire::epoch::{Certificate, Epoch, Value};
+use tessellate_wire::{DeviceId, GroupId, Hash, decode, encode};
+
+use super::Standing;
+
+pub const ACCEPTORS: Table<(), AcceptorRow> = Table::new(b'A');
+pub const CERTIFICATES: Table<u64, Certificate> = Table::new(b'C');
+pub const STANDING: Table<(), Standing> = Table::new(b'E');
+pub const FORKS: Table<(), Box<[Certificate; 2]>> = Table::new(b'F');
+/// Waiting intents: each one's place in the queue, and its record.
+pub const INTENTS: Table<IntentId, (u64, Bytes)> = Table::new(b'I');
+pub const SEATS: Table<DeviceId, SeatRow> = Table::new(b'M');
+/// The node's own row, which belongs to no group.
+pub const MEMORY_KEY: &[u8] = b"N";
+/// The public MLS state, which only jobs decode.
+pub const OBSERVERS: Table<(), Bytes> = Table::new(b'O');
+/// Present while intents wait or after a fork, so that a subscription to any other group costs one read.
+pub const ATTENTION: Table<(), ()> = Table::new(b'P');
+pub const ROSTERS: Table<(), Roster> = Table::new(b'R');
+/// Chosen values, and those voted for in the open slot. A vote's row becomes the epoch's without a copy.
+const BODIES: Table<Hash, Bytes> = Table::new(b'V');
+pub const WELCOMES: Table<Hash, Bytes> = Table::new(b'W');
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct AcceptorRow {
+    pub acceptor: Acceptor,
+    /// The nonce of the announcement under which this group was recovered ahead of the sweep.
+    pub recovered_in: Option<u64>,
+}
+
+/// Kept after a removal, so that the device can fetch the proof of it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct SeatRow {
+    pub access: Access,
+    /// The epoch that last seated the device or, if it has no access, removed it.
+    pub since: u64,
+    pub expires_unix_s: Option<u64>,
+}
+
+pub struct Table<K, V>(u8, PhantomData<(K, V)>);
+
+impl<K: Serialize, V: Serialize + DeserializeOwned> Table<K, V> {
+    const fn new(letter: u8) -> Self {
+        Table(letter, PhantomData)
+    }
+
+    pub fn get(&self, store: &dyn Store, group: GroupId, key: &K) -> Option<V> {
+        store.get(&self.key(group, key)).map(|row| parse(&row))
+    }
+
+    pub fn put(&self, store: &mut dyn Store, group: GroupId, key: &K, value: &V) {
+        self.put_encoded(store, group, key, encode(value).into());
+    }
+
+    /// For large rows, which a job encodes.
+    pub fn put_encoded(&self, store: &mut dyn Store, group: GroupId, key: &K, value: Bytes) {
+        store.put(&self.key(group, key), value);
+    }
+
+    pub fn delete(&self, store: &mut dyn Store, group: GroupId, key: &K) {
+        store.delete(&self.key(group, key));
+    }
+
+    pub fn of_group(&self, store: &dyn Store, group: GroupId) -> Vec<V> {
+        self.scan_group(store, group).iter().map(|(_, row)| parse(row)).collect()
+    }
+
+    pub fn clear(&self, store: &mut dyn Store, group: GroupId) {
+        self.scan_group(store, group).iter().for_each(|(key, _)| store.delete(key));
+    }
+
+    pub fn across_groups(&self, store: &dyn Store, from: &[u8], limit: usize) -> Vec<(GroupId, V)> {
+        let rows = store.scan(&[&[self.0], from].concat()[..]..&[self.0 + 1], limit);
+        let group = |key: &[u8]| GroupId(*key[1..].first_chunk().expect("a key holds its group's id"));
+        rows.iter().map(|(key, row)| (group(key), parse(row))).collect()
+    }
+
+    fn scan_group(&self, store: &dyn Store, group: GroupId) -> Vec<(Bytes, Bytes)> {
+        let start = [&[self.0], &group.0[..]].concat();
+        // Only tables keyed by byte strings are scanned, and those keys begin with a short length.
+        let end = [&start[..], &[u8::MAX]].concat();
+        store.scan(&start[..]..&end[..], usize::MAX)
+    }
+
+    fn key(&self, group: GroupId, key: &K) -> Vec<u8> {
+        [&[self.0], &group.0[..], &encode(key)].concat()
+    }
+}
+
+pub fn parse<V: DeserializeOwned>(row: &[u8]) -> V {
+    decode(row).expect("the store returns the rows that were written, and checks its format's version")
+}
+
+pub fn value(store: &dyn Store, group: GroupId, hash: &Hash) -> Option<Value> {
+    let body = BODIES.get(store, group, hash)?;
+    Some(Value { body, welcome: WELCOMES.get(store, group, hash).unwrap_or_default() })
+}
+
+pub fn put_value(store: &mut dyn Store, group: GroupId, hash: &Hash, value: &Value) {
+    BODIES.put(store, group, hash, &value.body);
+    if !value.welcome.is_empty() {
+        WELCOMES.put(store, group, hash, &value.welcome);
+    }
+}
+
+pub fn delete_value(store: &mut dyn Store, group: GroupId, hash: &Hash) {
+    BODIES.delete(store, group, hash);
+    WELCOMES.delete(store, group, hash);
+}
+
+/// The value of each of the acceptor's votes.
+pub fn voted_values(store: &dyn Store, group: GroupId, acceptor: &Acceptor) -> Vec<Value> {
+    acceptor.state().voted.iter().filter_map(|vote| value(store, group, &vote.choice.value)).collect()
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Welcomes {
+    With,
+    Without,
+}
+
+/// A page of the epochs in `numbers`: as many as fit the limits, and at least one if the first is held.
+pub fn epochs(store: &dyn Store, group: GroupId, numbers: std::ops::Range<u64>, welcomes: Welcomes) -> Vec<Epoch> {
+    const PAGE_EPOCHS: usize = 128;
+    const PAGE_BYTES: usize = 1 << 20;
+    let read = |number| {
+        let certificate = CERTIFICATES.get(store, group, &number)?;
+        let hash = &certificate.choice.value;
+        let value = match welcomes {
+            Welcomes::With => value(store, group, hash)?,
+            Welcomes::Without => Value { body: BODIES.get(store, group, hash)?, welcome: Bytes::new() },
+        };
+        Some(Epoch { certificate, value })
+    };
+    let mut bytes = 0;
+    let fits = |epoch: &Epoch| {
+        let is_first = bytes == 0;
+        bytes += epoch.value.size();
+        is_first || bytes <= PAGE_BYTES
+    };
+    numbers.take(PAGE_EPOCHS).map_while(read).take_while(fits).collect()
+}

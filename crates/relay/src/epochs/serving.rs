@@ -1,0 +1,284 @@
+//! What devices may ask, and when they are told of an epoch.
+//!
+//! An epoch that takes rights away is withheld until every relay that answers holds it. Whatever a device
+//! sends after hearing of a removal then meets only relays that enforce it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use tessellate_group::{Access, Transition};
+use tessellate_wire::device::Interest;
+use tessellate_wire::epoch::{Denial, EpochPeerMessage, EpochReply, EpochRequest, LeafProof};
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::{DeviceId, RelayId, Set, Time};
+
+use super::busy::Group;
+use super::rows::{self, SeatRow, Welcomes};
+use super::{Caller, Host};
+
+/// A relay that answers heartbeats but never takes the epoch delays it this long at most.
+const LONGEST_WITHHOLDING: Duration = Duration::from_millis(2000);
+const WITHHOLDING_POLL: Duration = Duration::from_millis(100);
+/// After this long, a peer's word that it holds the epoch may have been lost.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+
+pub struct Audience {
+    /// Devices may be told of the epochs below this one.
+    released: u64,
+    unreleased: VecDeque<Unreleased>,
+    in_use: Option<u64>,
+    /// The newest epoch that each peer has said it holds.
+    holders: [Option<u64>; RELAYS],
+    /// Sessions that are owed epochs, subscribed or not: the first, and the end of what they may read.
+    followers: BTreeMap<u64, (u64, u64)>,
+    /// Sessions that are owed the Welcome of an epoch.
+    joiners: BTreeMap<u64, u64>,
+    /// Sessions that asked who enforces an epoch.
+    askers: BTreeMap<u64, u64>,
+}
+
+struct Unreleased {
+    revokes: bool,
+    seated_or_removed: Vec<DeviceId>,
+    learned_at: Time,
+}
+
+impl Audience {
+    pub fn new(slot: u64) -> Audience {
+        Audience {
+            released: slot,
+            unreleased: VecDeque::new(),
+            in_use: None,
+            holders: [None; RELAYS],
+            followers: BTreeMap::new(),
+            joiners: BTreeMap::new(),
+            askers: BTreeMap::new(),
+        }
+    }
+
+    pub fn note_learned(&mut self, transition: &Transition, now: Time) {
+        let moves = transition.access.iter().filter(|change| change.before.min(change.after) == Access::None);
+        let seated_or_removed = moves.map(|change| change.device).collect();
+        self.unreleased.push_back(Unreleased { revokes: transition.revokes(), seated_or_removed, learned_at: now });
+    }
+
+    pub fn note_in_use(&mut self, epoch: u64) {
+        self.in_use = self.in_use.max(Some(epoch));
+    }
+
+    pub fn withholds(&self, epoch: u64) -> bool {
+        (self.released..self.released + self.unreleased.len() as u64).contains(&epoch)
+    }
+
+    pub fn is_withholding(&self) -> bool {
+        !self.unreleased.is_empty()
+    }
+
+    pub fn lacks_welcome(&self, epoch: u64) -> bool {
+        self.joiners.values().any(|wanted| *wanted == epoch)
+    }
+
+    pub fn drop_followers(&mut self) -> Vec<u64> {
+        std::mem::take(&mut self.followers).into_keys().collect()
+    }
+}
+
+impl<H: Host> Group<'_, H> {
+    pub fn handle_request(&mut self, caller: Caller, request: EpochRequest) {
+        if self.is_forked {
+            return self.tell_of_fork(caller.session);
+        }
+        if let Err(denial) = self.serve(caller, request) {
+            self.probe();
+            self.reply(caller.session, EpochReply::Denied(denial));
+        }
+    }
+
+    fn serve(&mut self, caller: Caller, request: EpochRequest) -> Result<(), Denial> {
+        let session = caller.session;
+        match request {
+            EpochRequest::Create(value) => self.forward_create(caller, value),
+            EpochRequest::Prepare(prepare) => self.forward_prepare(caller, prepare),
+            EpochRequest::Accept { accept, value } => self.forward_accept(caller, accept, value),
+            EpochRequest::Decline => self.handle_decline(caller),
+            EpochRequest::Volunteer { has_own_commit, leaf } => {
+                let (device, _) = self.current_seat(caller, leaf)?;
+                self.handle_volunteer(caller, device, has_own_commit);
+            }
+            EpochRequest::Fetch { from, leaf } => {
+                let (_, seat) = self.seat(caller, leaf)?;
+                let end = if seat.access == Access::None { seat.since + 1 } else { u64::MAX };
+                if from >= end {
+                    return Err(self.not_member());
+                }
+                if from < self.slot() {
+                    self.follow(session, from, end);
+                } else {
+                    self.probe();
+                    let newest = self.audience.released.saturating_sub(1);
+                    self.reply(session, EpochReply::Epochs { epochs: Vec::new(), newest });
+                }
+            }
+            EpochRequest::FetchWelcome { leaf } => {
+                let (_, seat) = self.current_seat(caller, leaf)?;
+                self.welcome(session, seat.since);
+            }
+            EpochRequest::Carry(epoch) => {
+                // It vouches for itself, and the device may be a member only by this very epoch.
+                let number = epoch.number();
+                self.handle_epochs(self.host.id(), vec![*epoch], number);
+                if number > self.slot() {
+                    self.probe();
+                }
+                self.seat(caller, None)?;
+                self.reply(session, EpochReply::Newest(self.audience.released.saturating_sub(1)));
+            }
+            EpochRequest::AskEnforced { epoch } => {
+                self.seat(caller, None)?;
+                self.audience.askers.insert(session, epoch);
+                self.tell_enforced(session, epoch);
+                self.probe();
+            }
+        }
+        Ok(())
+    }
+
+    /// The seat that the caller has or had.
+    fn seat(&mut self, caller: Caller, leaf: Option<LeafProof>) -> Result<(DeviceId, SeatRow), Denial> {
+        let device = match leaf {
+            None => caller.device,
+            Some(proof) if proof.is_valid(self.id, caller.device) => proof.leaf,
+            Some(_) => return Err(self.not_member()),
+        };
+        let unix_s = self.host.clock().unix_s;
+        let seat = rows::SEATS.get(self.host.store(), self.id, &device);
+        let seat = seat.filter(|seat| seat.expires_unix_s.is_none_or(|expiry| unix_s < expiry));
+        seat.map(|seat| (device, seat)).ok_or_else(|| self.not_member())
+    }
+
+    fn current_seat(&mut self, caller: Caller, leaf: Option<LeafProof>) -> Result<(DeviceId, SeatRow), Denial> {
+        let (device, seat) = self.seat(caller, leaf)?;
+        if seat.access == Access::None { Err(self.not_member()) } else { Ok((device, seat)) }
+    }
+
+    fn not_member(&self) -> Denial {
+        // A node that may have lost the group cannot say that it does not exist.
+        if self.is_behind() || self.slot() == 0 && !self.is_recovered() {
+            Denial::CatchingUp
+        } else {
+            Denial::NotMember { epoch: self.newest() }
+        }
+    }
+
+    /// Sends a page of the epochs in `from..end` as soon as the first has been released.
+    pub fn follow(&mut self, session: u64, from: u64, end: u64) {
+        let released = self.audience.released.min(end);
+        if from < released {
+            let epochs = rows::epochs(self.host.store(), self.id, from..released, Welcomes::Without);
+            self.reply(session, EpochReply::Epochs { epochs, newest: released - 1 });
+        } else if from < end {
+            self.audience.followers.insert(session, (from, end));
+        }
+    }
+
+    /// Sends the epoch with its Welcome as soon as it has been released and the Welcome is here.
+    fn welcome(&mut self, session: u64, number: u64) {
+        let released = self.audience.released;
+        if number < released {
+            let epoch = rows::epochs(self.host.store(), self.id, number..number + 1, Welcomes::With).pop();
+            // The creator is seated by epoch 0, which then may have no Welcome at all.
+            let epoch = epoch.filter(|epoch| number == 0 || !epoch.value.welcome.is_empty());
+            if let Some(epoch) = epoch {
+                return self.reply(session, EpochReply::Welcome { epoch: Box::new(epoch), newest: released - 1 });
+            }
+            self.tell_peers(&EpochPeerMessage::Fetch { group: self.id, from: number });
+        }
+        self.audience.joiners.insert(session, number);
+    }
+
+    pub fn send_missing_welcomes(&mut self, number: u64) {
+        let owed: Vec<_> = self.audience.joiners.extract_if(.., |_, wanted| *wanted == number).collect();
+        owed.into_iter().for_each(|(session, _)| self.welcome(session, number));
+    }
+
+    pub fn note_holder(&mut self, relay: RelayId, epoch: u64) {
+        let held = self.audience.holders[relay.index()];
+        self.audience.holders[relay.index()] = held.max(Some(epoch));
+        for (session, asked) in self.audience.askers.clone() {
+            if held < Some(asked) && asked <= epoch {
+                self.tell_enforced(session, asked);
+            }
+        }
+    }
+
+    fn tell_enforced(&mut self, session: u64, epoch: u64) {
+        let mut holders = self.audience.holders;
+        holders[self.host.id().relay.index()] = self.newest();
+        let by = RelayId::ALL.into_iter().filter(|relay| holders[relay.index()] >= Some(epoch)).collect();
+        self.reply(session, EpochReply::Enforced { epoch, by });
+    }
+
+    pub fn tend_release(&mut self) {
+        // The node evicts removed subscribers only once it has drained what was learned.
+        if self.learned.iter().rev().any(|learned| learned.group == self.id) {
+            return self.wake_by(self.now);
+        }
+        let first = self.audience.released;
+        let mut moved = Set::default();
+        while self.may_release_next() {
+            moved.extend(self.audience.unreleased.pop_front().into_iter().flat_map(|next| next.seated_or_removed));
+            self.audience.released += 1;
+        }
+        if self.audience.released > first {
+            self.announce(first, &moved);
+            self.busy.turns.note_release(self.now);
+        }
+    }
+
+    fn may_release_next(&mut self) -> bool {
+        let Some(next) = self.audience.unreleased.front() else { return false };
+        let epoch = Some(self.audience.released);
+        let waited = self.now - next.learned_at;
+        let lags = |peer: &tessellate_wire::NodeId| {
+            self.audience.holders[peer.relay.index()] < epoch && self.host.round_trip(*peer).is_some()
+        };
+        let may_release = !next.revokes
+            || self.audience.in_use >= epoch
+            || waited >= LONGEST_WITHHOLDING
+            || !self.peers().iter().any(lags);
+        if !may_release {
+            self.wake_by(self.now + WITHHOLDING_POLL);
+            if waited >= ASK_AGAIN_AFTER {
+                self.probe();
+            }
+        }
+        may_release
+    }
+
+    fn announce(&mut self, first: u64, moved: &Set<DeviceId>) {
+        let released = self.audience.released;
+        let newest = released - 1;
+        let subscribers = self.host.subscribers(self.id);
+        let live = subscribers.iter().filter(|(_, interest)| *interest == Interest::Live);
+        let live: Set<u64> = live.map(|(caller, _)| caller.session).collect();
+        if !live.is_empty() {
+            let epochs = rows::epochs(self.host.store(), self.id, first..released, Welcomes::Without);
+            self.host.broadcast(self.id, Interest::Live, EpochReply::Epochs { epochs, newest });
+        }
+        self.host.broadcast(self.id, Interest::Hint, EpochReply::Newest(newest));
+        for (session, (from, end)) in std::mem::take(&mut self.audience.followers) {
+            if !live.contains(&session) {
+                self.follow(session, from, end);
+            }
+        }
+        let mut joiners: BTreeMap<u64, u64> = std::mem::take(&mut self.audience.joiners);
+        for caller in self.host.waiting(self.id).into_iter().filter(|caller| moved.contains(&caller.device)) {
+            match rows::SEATS.get(self.host.store(), self.id, &caller.device) {
+                Some(SeatRow { access: Access::None, since, .. }) => self.follow(caller.session, first, since + 1),
+                Some(seat) => joiners.extend([(caller.session, seat.since)]),
+                None => {}
+            }
+        }
+        joiners.into_iter().for_each(|(session, number)| self.welcome(session, number));
+    }
+}

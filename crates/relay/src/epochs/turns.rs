@@ -1,0 +1,384 @@
+//! Choosing the committer. This affects only progress: Paxos is safe whoever proposes.
+//!
+//! A relay passes on the proposals of one device at most, the one that it prompted. It prompts when an
+//! intent is submitted to it and no ballot is in use, or when intents have waited too long for the ballot's
+//! holder. Relays that prompt at once start the same round, the highest ballot wins it, and the others'
+//! devices are dismissed instead of trying again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessellate_group::Roster;
+use tessellate_wire::device::Interest;
+use tessellate_wire::epoch::{Ballot, Claim, EpochPeerMessage, EpochReply};
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::{DeviceId, NodeId, Set, Time};
+
+use super::busy::Group;
+use super::{Caller, Host};
+
+/// After its last step, a ballot is in use this long: new intents are left to its holder.
+const IN_USE: Duration = Duration::from_millis(1000);
+/// The holder's relay keeps the turn a little longer, for intents that are on their way to it.
+const KEEP_IDLE_TURN: Duration = Duration::from_millis(1500);
+/// How long a committer has for each step. It doubles with each committer that fails in a row.
+const PATIENCE: Duration = Duration::from_millis(1200);
+const PATIENCE_PER_INTENT: Duration = Duration::from_millis(1);
+const MOST_DOUBLINGS: u32 = 2;
+/// How often to look for a committer that has left, or a majority that is back.
+const POLL: Duration = Duration::from_millis(100);
+const MAX_CANDIDATES: usize = 1024;
+
+pub struct Turns {
+    /// The highest ballot seen, which a node that cannot vote yet follows too.
+    seen: Claim,
+    seen_via: Option<NodeId>,
+    active_at: Option<Time>,
+    /// The steps taken in this slot. Each counts as activity once, so that repeating one holds nothing up.
+    steps: Set<(DeviceId, Phase)>,
+    turn: Option<Turn>,
+    opening: Option<Opening>,
+    failures: u32,
+    failed_at: Option<Time>,
+    /// How often each device has failed to commit. Any other is asked first.
+    strikes: BTreeMap<DeviceId, u32>,
+    /// Sessions that submitted or volunteered, with the seat that each can commit as.
+    callers: BTreeMap<u64, DeviceId>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Phase {
+    One,
+    Two,
+}
+
+#[derive(Clone, Copy)]
+struct Turn {
+    session: u64,
+    seat: DeviceId,
+    since: Time,
+    /// A higher ballot than this, by another device, ends the turn.
+    began_after: Ballot,
+    has_own_commit: bool,
+}
+
+/// Why a committer is needed now.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Opening {
+    /// Only this relay knows. If it has no device to ask, it tells the others.
+    Local,
+    Shared,
+}
+
+impl Turns {
+    pub fn new(promised: Claim, has_intents: bool) -> Turns {
+        Turns {
+            seen: promised,
+            seen_via: None,
+            active_at: None,
+            steps: Set::default(),
+            turn: None,
+            opening: has_intents.then_some(Opening::Shared),
+            failures: 0,
+            failed_at: None,
+            strikes: BTreeMap::new(),
+            callers: BTreeMap::new(),
+        }
+    }
+
+    pub fn session(&self) -> Option<u64> {
+        self.turn.map(|turn| turn.session)
+    }
+
+    /// The committer can only now start on the next epoch.
+    pub fn note_release(&mut self, now: Time) {
+        self.active_at = self.active_at.map(|_| now);
+    }
+
+    fn is_in_use(&self, now: Time) -> bool {
+        self.active_at.is_some_and(|at| now < at + IN_USE)
+    }
+
+    fn strike(&mut self, device: DeviceId) {
+        *self.strikes.entry(device).or_default() += 1;
+    }
+
+    fn remember(&mut self, session: u64, seat: DeviceId) {
+        if self.callers.len() >= MAX_CANDIDATES {
+            self.callers.pop_first();
+        }
+        self.callers.insert(session, seat);
+    }
+}
+
+/// What happens.
+impl<H: Host> Group<'_, H> {
+    pub fn note_submission(&mut self, caller: Caller) {
+        let turns = &mut self.busy.turns;
+        turns.remember(caller.session, caller.device);
+        if turns.turn.is_none() && !turns.is_in_use(self.now) && turns.failures == 0 {
+            turns.opening = Some(Opening::Local);
+        }
+    }
+
+    /// A member's genuine request under this ballot has arrived.
+    pub fn note_ballot(&mut self, via: NodeId, claim: &Claim, phase: Phase) {
+        let turns = &mut self.busy.turns;
+        if claim.ballot < turns.seen.ballot {
+            return;
+        }
+        if claim.ballot > turns.seen.ballot || phase == Phase::Two {
+            turns.seen = claim.clone();
+        }
+        turns.seen_via = Some(via);
+        if turns.steps.insert((claim.ballot.device, phase)) {
+            (turns.active_at, turns.opening) = (Some(self.now), None);
+        }
+        if turns.turn.is_some_and(|turn| claim.ballot > turn.began_after && via != self.host.id()) {
+            self.dismiss();
+        }
+    }
+
+    pub fn note_epoch(&mut self) {
+        let slot = self.slot();
+        let Group { busy, now, .. } = self;
+        let turns = &mut busy.turns;
+        turns.active_at = turns.active_at.map(|_| *now);
+        (turns.failures, turns.failed_at) = (0, None);
+        turns.steps.clear();
+        if let Some(turn) = &mut turns.turn {
+            turn.has_own_commit = false;
+        }
+        if busy.pool.waiting(slot).next().is_none() {
+            turns.opening = None;
+        }
+        if busy.pool.take_overdue(*now) {
+            turns.strike(turns.seen.ballot.device);
+            (turns.active_at, turns.opening) = (None, Some(Opening::Shared));
+            self.dismiss();
+        }
+    }
+
+    pub fn handle_vacated(&mut self, from: NodeId, ballot: Ballot) {
+        if ballot == self.turns.seen.ballot && self.turns.seen_via == Some(from) {
+            self.turns.active_at = None;
+            if self.has_waiting() {
+                self.turns.opening = Some(Opening::Shared);
+            }
+        }
+    }
+
+    pub fn handle_wanted(&mut self) {
+        if !self.turns.is_in_use(self.now) && self.turns.turn.is_none() {
+            self.turns.opening.get_or_insert(Opening::Shared);
+        }
+    }
+
+    pub fn handle_volunteer(&mut self, caller: Caller, seat: DeviceId, has_own_commit: bool) {
+        let Some(roster) = self.roster() else { return };
+        self.turns.remember(caller.session, seat);
+        let is_free = match self.turns.turn {
+            Some(turn) => (turn.session, turn.seat) == (caller.session, seat),
+            None => !self.turns.is_in_use(self.now) && (!self.has_waiting() || self.is_trusted(&roster, seat)),
+        };
+        if is_free && (has_own_commit || self.has_waiting()) {
+            // Asking again repeats the prompt, and buys no time.
+            let since = self.turns.turn.map_or(self.now, |turn| turn.since);
+            self.begin_turn(caller.session, seat, since, has_own_commit);
+        } else if self.turns.session() == Some(caller.session) {
+            self.dismiss();
+        } else {
+            self.tell_dismissed(caller.session);
+        }
+    }
+
+    pub fn handle_decline(&mut self, caller: Caller) {
+        if self.turns.session() == Some(caller.session) {
+            self.fail_turn();
+        }
+    }
+
+    /// Whether the caller may propose under this ballot. If not, it is told so.
+    pub fn has_turn(&mut self, caller: Caller, ballot: Ballot) -> bool {
+        let has_turn = self.turns.turn.is_some_and(|turn| (turn.session, turn.seat) == (caller.session, ballot.device));
+        if !has_turn {
+            self.tell_dismissed(caller.session);
+        }
+        has_turn
+    }
+
+    pub fn fail_turn(&mut self) {
+        if let Some(turn) = self.turns.turn {
+            self.turns.strike(turn.seat);
+            self.vacate();
+        }
+    }
+}
+
+/// What to do about it.
+impl<H: Host> Group<'_, H> {
+    pub fn tend_turns(&mut self) {
+        if self.turns.turn.is_none() && !self.has_waiting() {
+            return;
+        }
+        let Some(roster) = self.roster() else { return };
+        self.tend_own_turn(&roster);
+        let Some((_, oldest)) = self.pool.waiting(self.slot()).next() else { return };
+        let answering = self.peers().into_iter().filter(|peer| self.host.round_trip(*peer).is_some()).count();
+        if answering + 1 < MAJORITY {
+            // Nobody is to blame, and nobody else would do better.
+            if self.turns.turn.is_some() || self.candidate(&roster).is_some() {
+                self.wake_by(self.now + POLL);
+            }
+            self.turns.failed_at = Some(self.now);
+            return;
+        }
+        let turns = &self.turns;
+        let starts = [turns.active_at, turns.failed_at, turns.turn.map(|turn| turn.since)];
+        let due = starts.into_iter().flatten().fold(oldest, Time::max) + self.patience();
+        let is_stalled = !self.learner.is_working && !self.audience.is_withholding() && self.is_due(due);
+        // A doubtful device is asked only when a whole wait has passed with no better one stepping in.
+        let takes_anyone = is_stalled && self.turns.opening.is_some();
+        if is_stalled {
+            self.handle_stall();
+        }
+        if self.turns.opening.is_some() && self.turns.turn.is_none() {
+            self.fill_opening(&roster, takes_anyone);
+        }
+    }
+
+    fn tend_own_turn(&mut self, roster: &Roster) {
+        let Some(turn) = self.turns.turn else { return };
+        let slot = self.slot();
+        // It cannot commit its own removal, and must not be left to put that off.
+        let must_yield = self.pool.unprompted(slot).any(|intent| roster.would_unseat(intent, turn.seat));
+        if must_yield || !self.host.is_connected(turn.session) || roster.seat(turn.seat).is_none() {
+            return self.vacate();
+        }
+        let last_step = self.turns.active_at.map_or(turn.since, |at| at.max(turn.since));
+        let keep = if turn.has_own_commit { 2 * KEEP_IDLE_TURN } else { KEEP_IDLE_TURN };
+        if !self.has_waiting() && !self.audience.is_withholding() && self.is_due(last_step + keep) {
+            return self.dismiss();
+        }
+        self.prompt(turn.session, None);
+        self.wake_by(self.now + POLL);
+    }
+
+    fn handle_stall(&mut self) {
+        let turns = &mut self.busy.turns;
+        let holder = turns.active_at.take().map(|_| turns.seen.ballot.device);
+        if let Some(slow) = turns.turn.map(|turn| turn.seat).or(holder) {
+            turns.strike(slow);
+            turns.failures += 1;
+        }
+        (turns.failed_at, turns.opening) = (Some(self.now), Some(Opening::Shared));
+        self.dismiss();
+        self.probe();
+    }
+
+    fn fill_opening(&mut self, roster: &Roster, takes_anyone: bool) {
+        let candidate = self.candidate(roster);
+        match candidate {
+            Some((session, seat)) if takes_anyone || self.is_trusted(roster, seat) => {
+                self.begin_turn(session, seat, self.now, false);
+                self.wake_by(self.now + POLL);
+            }
+            _ => {
+                if self.turns.opening.replace(Opening::Shared) == Some(Opening::Local) {
+                    self.tell_peers(&EpochPeerMessage::Wanted(self.id));
+                }
+                // With nobody to ask, the group goes idle until a member subscribes.
+                if candidate.is_some() {
+                    self.wake_by(self.now + self.patience());
+                }
+            }
+        }
+    }
+
+    /// The best connected device that can commit something. Authors come first, the oldest intent's foremost.
+    fn candidate(&mut self, roster: &Roster) -> Option<(u64, DeviceId)> {
+        let slot = self.slot();
+        let mut authors = BTreeMap::new();
+        for (place, (intent, _)) in self.pool.waiting(slot).enumerate() {
+            authors.entry(intent.author()).or_insert(place);
+        }
+        let callers = self.turns.callers.iter().filter(|(session, _)| self.host.is_connected(**session));
+        let callers = callers.map(|(session, seat)| (*session, *seat, false));
+        let subscribers = self.host.subscribers(self.id).into_iter();
+        let subscribers = subscribers.map(|(caller, interest)| (caller.session, caller.device, interest == Interest::Hint));
+        let mut ranked: Vec<_> = (callers.chain(subscribers))
+            .filter_map(|(session, device, is_lazy)| {
+                let doubt = (self.turns.strikes.get(&device), roster.seat(device)?.is_suspect);
+                let place = authors.get(&device).copied().unwrap_or(usize::MAX);
+                Some((doubt, place, is_lazy, std::cmp::Reverse(session), device))
+            })
+            .collect();
+        ranked.sort_unstable();
+        let ranked = || ranked.iter().map(|(.., session, device)| (session.0, *device));
+        let unseats = |device| self.pool.waiting(slot).map(move |(intent, _)| roster.would_unseat(intent, device));
+        let unthreatened = ranked().find(|(_, device)| !unseats(*device).any(|unseats| unseats));
+        unthreatened.or_else(|| ranked().find(|(_, device)| !unseats(*device).all(|unseats| unseats)))
+    }
+
+    fn is_trusted(&self, roster: &Roster, device: DeviceId) -> bool {
+        !self.turns.strikes.contains_key(&device)
+            && roster.seat(device).is_some_and(|seat| !seat.is_suspect)
+            && !self.pool.waiting(self.slot()).any(|(intent, _)| roster.would_unseat(intent, device))
+    }
+
+    fn patience(&self) -> Duration {
+        let waiting = self.pool.waiting(self.slot()).count() as u32;
+        (PATIENCE + PATIENCE_PER_INTENT * waiting) * (1 << self.turns.failures.saturating_sub(1).min(MOST_DOUBLINGS))
+    }
+
+    fn has_waiting(&self) -> bool {
+        self.pool.waiting(self.slot()).next().is_some()
+    }
+
+    fn begin_turn(&mut self, session: u64, seat: DeviceId, since: Time, has_own_commit: bool) {
+        let promised = &self.busy.row.acceptor.state().promised;
+        let turns = &mut self.busy.turns;
+        if promised.ballot > turns.seen.ballot {
+            turns.seen = promised.clone();
+        }
+        let claim = turns.seen.clone();
+        if turns.turn.is_none() {
+            turns.steps.retain(|(device, _)| *device != seat);
+        }
+        turns.turn = Some(Turn { session, seat, since, began_after: claim.ballot, has_own_commit });
+        turns.opening = None;
+        self.pool.forget_prompts();
+        self.prompt(session, Some(claim));
+    }
+
+    fn prompt(&mut self, session: u64, mut claim: Option<Claim>) {
+        let slot = self.slot();
+        while claim.is_some() || self.pool.unprompted(slot).next().is_some() {
+            let intents = self.pool.take_unprompted(slot);
+            self.reply(session, EpochReply::Prompt { epoch: slot - 1, claim: claim.take(), intents });
+        }
+    }
+
+    /// Ends the turn early, and spares the other relays the wait for it.
+    fn vacate(&mut self) {
+        self.dismiss();
+        let holds_ballot = self.turns.seen_via == Some(self.host.id()) && self.turns.active_at.take().is_some();
+        if holds_ballot {
+            self.tell_peers(&EpochPeerMessage::Vacated { group: self.id, ballot: self.turns.seen.ballot });
+        }
+        if self.has_waiting() {
+            self.turns.opening = Some(if holds_ballot { Opening::Shared } else { Opening::Local });
+        }
+    }
+
+    fn dismiss(&mut self) {
+        if let Some(turn) = self.turns.turn.take() {
+            self.tell_dismissed(turn.session);
+        }
+    }
+
+    fn tell_dismissed(&mut self, session: u64) {
+        let intents_waiting = self.pool.waiting(self.slot()).count() as u32;
+        self.reply(session, EpochReply::Dismissed { intents_waiting });
+    }
+}

@@ -1,0 +1,280 @@
+//! Promises and votes. Each leaves only once it is durable, and only for a group that has been recovered.
+
+use std::collections::BTreeMap;
+
+use tessellate_consensus::{Rejection, is_justified, is_signed_prepare, is_valid_claim};
+use tessellate_wire::epoch::{
+    Accept, Ballot, Choice, Claim, Denial, EpochPeerMessage, EpochReply, Prepare, Promise, Reached, RoundMark,
+    Value, Voted,
+};
+use tessellate_wire::limits::MAX_FRAME_BYTES;
+use tessellate_wire::{Hash, NodeId, RelayId};
+
+use super::busy::Group;
+use super::job::{self, Work};
+use super::turns::Phase;
+use super::{Caller, Host, rows};
+
+/// Leaves room in a frame for the promises or certificate that travel with a value.
+const MAX_VALUE_BYTES: usize = MAX_FRAME_BYTES - 64 * 1024;
+
+/// Requests that wait for a validation, an earlier epoch or recovery. Each relay has room for one of each
+/// kind, so that a liar displaces only its own.
+#[derive(Default)]
+pub struct Voter {
+    prepares: BTreeMap<RelayId, Pending<Prepare>>,
+    accepts: BTreeMap<RelayId, Pending<(Accept, Value)>>,
+    creation: Option<(NodeId, Value)>,
+    /// Values that promises reported, for the local committer to finish.
+    reported: BTreeMap<RelayId, Vec<(Hash, Value)>>,
+}
+
+struct Pending<T> {
+    from: NodeId,
+    request: T,
+    is_checked: bool,
+}
+
+impl Voter {
+    /// A copy of the value that has reached this node, but may not be on its disk.
+    pub fn value(&self, hash: &Hash) -> Option<&Value> {
+        let proposed = self.accepts.values().map(|pending| &pending.request);
+        let proposed = proposed.map(|(accept, value)| (accept.proposal.choice.value, value));
+        let reported = self.reported.values().flatten().map(|(hash, value)| (*hash, value));
+        let created = self.creation.iter().map(|(_, value)| (value.hash(), value));
+        reported.chain(created).chain(proposed).find(|(held, _)| held == hash).map(|(_, value)| value)
+    }
+
+    pub fn is_asked(&self) -> bool {
+        !self.prepares.is_empty() || !self.accepts.is_empty() || self.creation.is_some()
+    }
+
+    /// Drops a copy that turned out to be damaged.
+    pub fn discard(&mut self, value: &Value) {
+        self.accepts.retain(|_, pending| pending.request.1 != *value);
+        self.creation.take_if(|(_, created)| created == value);
+    }
+
+    pub fn forget_reported(&mut self) {
+        self.reported.clear();
+    }
+}
+
+/// A device's requests, which its relay passes on.
+impl<H: Host> Group<'_, H> {
+    pub fn forward_create(&mut self, caller: Caller, value: Value) {
+        if value.hash().0 != self.id.0 || value.size() > MAX_VALUE_BYTES {
+            return self.deny_value(caller.session, 0, "it is too large, or is not this group's first epoch");
+        }
+        self.follow(caller.session, 0, 1);
+        if self.slot() == 0 {
+            self.tell_peers(&EpochPeerMessage::Create(value.clone()));
+            self.handle_create(self.host.id(), value);
+        }
+    }
+
+    pub fn forward_prepare(&mut self, caller: Caller, prepare: Prepare) {
+        if self.has_turn(caller, prepare.claim.ballot) {
+            self.follow(caller.session, prepare.slot, u64::MAX);
+            self.tell_peers(&EpochPeerMessage::Prepare { group: self.id, prepare: prepare.clone() });
+            self.handle_prepare(self.host.id(), prepare);
+        }
+    }
+
+    pub fn forward_accept(&mut self, caller: Caller, accept: Accept, value: Option<Value>) {
+        let choice = accept.proposal.choice;
+        if !self.has_turn(caller, choice.ballot) {
+            return;
+        }
+        self.follow(caller.session, choice.slot, u64::MAX);
+        if choice.slot < self.slot() {
+            return;
+        }
+        let value = value.or_else(|| self.voter.value(&choice.value).cloned());
+        let value = value.or_else(|| rows::value(self.host.store(), self.id, &choice.value));
+        let Some(value) = value.filter(|value| choice.group == self.id && value.size() <= MAX_VALUE_BYTES) else {
+            return self.deny_value(caller.session, choice.slot, "its value is missing or too large");
+        };
+        for peer in self.peers() {
+            if !self.learner.tally.has_vote(peer.relay, &choice) {
+                self.host.send(peer, EpochPeerMessage::Accept { accept: accept.clone(), value: value.clone() });
+            }
+        }
+        self.handle_accept(self.host.id(), accept, value);
+    }
+
+    pub fn handle_promise(&mut self, promise: Promise, mark: RoundMark, values: Vec<Value>) {
+        let Some(session) = self.turns.session() else { return };
+        self.expect(self.host.federation().owner(promise.relay, self.id.shard()), promise.statement.slot);
+        // A vote without its value could never be finished, so such a promise is no use.
+        let values: Vec<_> = values.into_iter().map(|value| (value.hash(), value)).collect();
+        let voted = promise.statement.voted.iter().map(|vote| vote.choice.value);
+        let is_backed = voted.eq(values.iter().map(|(hash, _)| *hash))
+            && values.iter().all(|(_, value)| job::is_complete(value))
+            && (values.is_empty() || promise.is_valid(self.host.federation()));
+        if is_backed {
+            if !values.is_empty() {
+                self.voter.reported.insert(promise.relay, values);
+            }
+            self.reply(session, EpochReply::Promise { promise, mark });
+        }
+    }
+
+    fn deny_value(&mut self, session: u64, slot: u64, reason: &str) {
+        self.reply(session, EpochReply::Denied(Denial::Invalid { slot, reason: reason.into() }));
+    }
+}
+
+/// The acceptor.
+impl<H: Host> Group<'_, H> {
+    pub fn handle_create(&mut self, from: NodeId, value: Value) {
+        if self.slot() > 0 {
+            self.tell_newest(from);
+        } else if self.voter.creation.is_none() {
+            self.voter.creation = Some((from, value));
+        }
+    }
+
+    pub fn handle_prepare(&mut self, from: NodeId, prepare: Prepare) {
+        self.expect(from, prepare.slot);
+        let held = self.voter.prepares.get(&from.relay).map(|pending| pending.request.claim.ballot);
+        if held <= Some(prepare.claim.ballot) {
+            self.voter.prepares.insert(from.relay, Pending { from, request: prepare, is_checked: false });
+        }
+    }
+
+    pub fn handle_accept(&mut self, from: NodeId, accept: Accept, value: Value) {
+        let choice = accept.proposal.choice;
+        self.expect(from, choice.slot);
+        let order = |choice: Choice| (choice.slot, choice.ballot);
+        let held = self.voter.accepts.get(&from.relay).map(|pending| order(pending.request.0.proposal.choice));
+        if choice.slot > 0 && held <= Some(order(choice)) && value.hash() == choice.value {
+            self.voter.accepts.insert(from.relay, Pending { from, request: (accept, value), is_checked: false });
+        }
+    }
+
+    pub fn tend_voting(&mut self) {
+        for (relay, mut pending) in std::mem::take(&mut self.voter.prepares) {
+            if !self.settle_prepare(&mut pending) {
+                self.voter.prepares.insert(relay, pending);
+            }
+        }
+        for (relay, mut pending) in std::mem::take(&mut self.voter.accepts) {
+            if !self.settle_accept(&mut pending) {
+                self.voter.accepts.insert(relay, pending);
+            }
+        }
+        if let Some((from, value)) = self.voter.creation.take().filter(|_| self.slot() == 0) {
+            let choice = Choice { group: self.id, slot: 0, ballot: Ballot::ZERO, value: Hash(self.id.0) };
+            if self.is_valid(choice.value, &value) && self.is_recovered() {
+                self.cast(choice, &value);
+            } else {
+                self.voter.creation = Some((from, value));
+            }
+        }
+    }
+
+    pub fn handle_invalid(&mut self, value: &Value, reason: &str) {
+        let me = self.host.id();
+        let is_local = self.voter.accepts.get(&me.relay).is_some_and(|pending| pending.request.1 == *value);
+        let sessions = match self.slot() {
+            0 => self.audience.drop_followers(),
+            _ => self.turns.session().filter(|_| is_local).into_iter().collect(),
+        };
+        for session in sessions {
+            self.deny_value(session, self.slot(), reason);
+        }
+        if is_local {
+            self.fail_turn();
+        }
+        self.voter.discard(value);
+    }
+
+    /// Whether the request is done with.
+    fn settle_prepare(&mut self, pending: &mut Pending<Prepare>) -> bool {
+        let prepare = &pending.request;
+        if prepare.slot > self.slot() {
+            return false;
+        }
+        if prepare.slot < self.slot() {
+            self.tell_newest(pending.from);
+        }
+        if !pending.is_checked {
+            pending.is_checked = self.members()(&prepare.claim.ballot.device)
+                && is_signed_prepare(self.id, prepare)
+                && is_valid_claim(self.host.federation(), self.id, &prepare.claim);
+            if !pending.is_checked {
+                return true;
+            }
+            self.note_ballot(pending.from, &prepare.claim, Phase::One);
+        }
+        if !self.is_recovered() {
+            return false;
+        }
+        let mut acceptor = self.row.acceptor.clone();
+        if acceptor.promise(&prepare.claim) {
+            self.set_acceptor(acceptor);
+        }
+        self.send_promise(pending.from);
+        true
+    }
+
+    fn settle_accept(&mut self, pending: &mut Pending<(Accept, Value)>) -> bool {
+        let (accept, value) = &pending.request;
+        let choice = accept.proposal.choice;
+        if choice.slot != self.slot() {
+            if choice.slot < self.slot() {
+                self.tell_newest(pending.from);
+            }
+            return choice.slot < self.slot();
+        }
+        if !pending.is_checked {
+            let members = self.members();
+            pending.is_checked = is_justified(self.host.federation(), accept, members);
+            if !pending.is_checked {
+                return true;
+            }
+            let claim = Claim { ballot: choice.ballot, backing: accept.backing.clone() };
+            self.note_ballot(pending.from, &claim, Phase::Two);
+        }
+        let mut acceptor = self.row.acceptor.clone();
+        if let Err(rejection) = acceptor.vote(accept) {
+            if rejection == Rejection::Outbid && self.is_recovered() {
+                self.send_promise(pending.from);
+            }
+            return true;
+        }
+        if !self.is_valid(choice.value, value) || !self.is_recovered() {
+            return false;
+        }
+        self.set_acceptor(acceptor);
+        self.cast(choice, value);
+        true
+    }
+
+    /// Whether exactly this copy of the value has been validated. If not, validation starts when it can.
+    fn is_valid(&mut self, hash: Hash, value: &Value) -> bool {
+        let is_valid = self.learner.validated(&hash) == Some(value);
+        if !is_valid && !self.learner.is_working {
+            self.spawn(Work::Validate(value.clone()));
+        }
+        is_valid
+    }
+
+    fn send_promise(&mut self, to: NodeId) {
+        let acceptor = &self.busy.row.acceptor;
+        let incarnations = self.memory.incarnations(self.id);
+        let promise = self.host.signer().sign(acceptor.promised(self.id, incarnations));
+        let mark = self.host.signer().sign(Reached { group: self.id, round: acceptor.ballot().round });
+        let values = rows::voted_values(self.host.store(), self.id, acceptor);
+        self.host.send_when_synced(to, EpochPeerMessage::Promise { promise, mark, values });
+    }
+
+    fn cast(&mut self, choice: Choice, value: &Value) {
+        rows::put_value(self.host.store(), self.id, &choice.value, value);
+        let vote = self.host.signer().sign(Voted { choice, incarnations: self.memory.incarnations(self.id) });
+        for to in self.peers().into_iter().chain([self.host.id()]) {
+            self.host.send_when_synced(to, EpochPeerMessage::Vote(vote.clone()));
+        }
+    }
+}

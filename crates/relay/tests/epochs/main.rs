@@ -1,0 +1,8 @@
+//! The acceptor's rules, each by name, with real MLS and real signatures.
+
+mod committing;
+mod device;
+mod recovering;
+mod relay;
+mod serving;
+mod world;

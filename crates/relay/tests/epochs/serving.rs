@@ -1,0 +1,143 @@
+//! What devices are told, and when.
+
+use tessellate_group::{Action, Status};
+use tessellate_wire::epoch::{Certificate, Denial, Epoch, EpochPeerMessage, EpochReply, EpochRequest, Voted};
+use tessellate_wire::{Hash, RelaySigned, RelaySigner};
+
+use crate::device::Device;
+use crate::world::{World, add, ms, node};
+
+#[test]
+fn nobody_hears_of_a_removal_before_every_answering_relay_holds_it() {
+    let mut world = World::new(1, 6);
+    world.remove(0, 5);
+    assert!(world.run_until(ms(2000), |world| world.chosen.contains_key(&1)));
+    assert!((0..5).all(|seat| world.epoch_at(node(seat)) == Some(1)));
+}
+
+#[test]
+fn a_silent_relay_delays_no_removal_and_is_named() {
+    let mut world = World::new(2, 6);
+    world.cut_off = vec![node(4)];
+    let intent = world.remove(0, 5);
+    assert!(world.await_outcome(0, &intent).unwrap() < ms(1000));
+    assert_eq!(enforcers(&mut world), [0, 1, 2, 3]);
+    world.cut_off.clear();
+    let carried = newest_epoch(&world, 0);
+    world.request(4, EpochRequest::Carry(Box::new(carried)));
+    world.run_for(ms(100));
+    assert_eq!(enforcers(&mut world), [0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn a_relay_that_never_takes_a_removal_delays_it_only_so_long() {
+    let mut world = World::new(3, 6);
+    world.tap = Box::new(|from, _, message| from != node(4) || !matches!(message, EpochPeerMessage::Holds { .. }));
+    let intent = world.remove(0, 5);
+    assert!(world.await_outcome(0, &intent).unwrap() < ms(3000));
+}
+
+#[test]
+fn a_removed_device_reads_up_to_its_removal_and_no_further() {
+    let mut world = World::new(4, 6);
+    let intent = world.remove(0, 5);
+    world.await_outcome(5, &intent).unwrap();
+    world.change(1).unwrap();
+    assert!(matches!(ask(&mut world, 5, fetch(0)), EpochReply::Epochs { epochs, newest: 1 } if epochs.len() == 2));
+    for request in [fetch(2), EpochRequest::FetchWelcome { leaf: None }] {
+        assert_eq!(ask(&mut world, 5, request), EpochReply::Denied(Denial::NotMember { epoch: Some(2) }));
+    }
+}
+
+#[test]
+fn a_stranger_learns_nothing_and_is_welcomed_once_added() {
+    let mut world = World::new(5, 5);
+    world.devices.push(Device::new(&mut world.rng));
+    world.connect(5, node(3));
+    assert!(matches!(ask(&mut world, 5, fetch(0)), EpochReply::Denied(Denial::NotMember { .. })));
+    world.submit(0, add(&world.devices[5]));
+    assert!(world.run_until(ms(1000), |world| world.devices[5].epoch() == Some(1)));
+}
+
+#[test]
+fn a_relay_that_got_an_epoch_without_its_welcome_fetches_it() {
+    let mut world = World::new(6, 5);
+    world.devices.push(Device::new(&mut world.rng));
+    world.cut_off = vec![node(4)];
+    let intent = world.submit(0, add(&world.devices[5]));
+    world.await_outcome(0, &intent).unwrap();
+    let carried = newest_epoch(&world, 0);
+    world.request(4, EpochRequest::Carry(Box::new(carried)));
+    world.run_for(ms(1000));
+    world.cut_off.clear();
+    world.connect(5, node(4));
+    world.request(5, EpochRequest::FetchWelcome { leaf: None });
+    assert!(world.run_until(ms(1000), |world| world.devices[5].epoch() == Some(1)));
+}
+
+#[test]
+fn a_relay_takes_no_carried_epoch_without_a_full_certificate() {
+    let mut world = World::new(7, 5);
+    world.cut_off = vec![node(4)];
+    world.change(0).unwrap();
+    let mut forged = newest_epoch(&world, 0);
+    forged.certificate.votes[2] = forged.certificate.votes[0].clone();
+    world.request(4, EpochRequest::Carry(Box::new(forged)));
+    world.run_for(ms(1000));
+    assert_eq!(world.epoch_at(node(4)), Some(0));
+}
+
+#[test]
+fn a_deleted_group_tells_its_members_and_then_goes_idle() {
+    let mut world = World::new(8, 5);
+    world.submit(0, Action::Delete);
+    world.run_for(ms(8000));
+    assert!(world.devices.iter().all(|device| device.member.as_ref().unwrap().status() == Status::Removed));
+    assert!(world.relays.values().all(|relay| relay.epochs.deadline().is_none()));
+}
+
+#[test]
+fn a_second_certificate_stops_the_group_and_reaches_every_device() {
+    let mut world = World::new(9, 5);
+    world.change(0).unwrap();
+    let mut rival = newest_epoch(&world, 0);
+    let choice = tessellate_wire::epoch::Choice { value: Hash::ZERO, ..rival.certificate.choice };
+    let vote = |key: &tessellate_wire::SecretKey| {
+        let signer = RelaySigner::find(&world.federation, key.clone()).unwrap();
+        let RelaySigned { statement, relay, key, signature } = signer.sign(Voted { choice, incarnations: Default::default() });
+        RelaySigned { statement: statement.incarnations, relay, key, signature }
+    };
+    rival.certificate = Certificate { choice, votes: world.keys[..3].iter().map(vote).collect() };
+    world.request(0, EpochRequest::Carry(Box::new(rival)));
+    world.run_for(ms(1000));
+    assert!(world.devices.iter().all(|device| device.heard.iter().any(|reply| matches!(reply, EpochReply::Fork(_)))));
+    assert_eq!(world.change(1), None);
+}
+
+fn fetch(from: u64) -> EpochRequest {
+    EpochRequest::Fetch { from, leaf: None }
+}
+
+/// The last that the device hears within half a second.
+fn ask(world: &mut World, who: usize, request: EpochRequest) -> EpochReply {
+    world.run_for(ms(2000));
+    world.devices[who].heard.clear();
+    world.request(who, request);
+    world.run_for(ms(500));
+    world.devices[who].heard.pop().unwrap()
+}
+
+fn enforcers(world: &mut World) -> Vec<usize> {
+    match ask(world, 0, EpochRequest::AskEnforced { epoch: 1 }) {
+        EpochReply::Enforced { epoch: 1, by } => by.iter().map(|relay| relay.index()).collect(),
+        other => panic!("unexpected {other:?}"),
+    }
+}
+
+fn newest_epoch(world: &World, who: usize) -> Epoch {
+    let pages = world.devices[who].heard.iter().rev().filter_map(|reply| match reply {
+        EpochReply::Epochs { epochs, .. } => epochs.last().cloned(),
+        _ => None,
+    });
+    pages.max_by_key(Epoch::number).unwrap()
+}
