@@ -77,9 +77,15 @@ impl World {
                 device_address: None,
                 browser_url: None,
                 trunk_address: String::new(),
+                gained_at: 0,
                 shards: Federation::even_shards(0, 1),
             };
-            Operator { name: seat.to_string(), keys: vec![keys[seat].public()], map_version: 0, nodes: vec![info] }
+            Operator {
+                name: seat.to_string(),
+                keys: vec![keys[seat].public()],
+                map_version: 0,
+                nodes: vec![info],
+            }
         });
         let federation = Arc::new(Federation { generation: 0, admission_key: keys[0].public(), relays });
         let clock = Clock { now: Time(0), unix_s: 1_800_000_000 };
@@ -131,7 +137,8 @@ impl World {
     /// Returns the node's disk.
     pub fn stop(&mut self, id: NodeId) -> MemoryStore {
         self.devices.iter_mut().filter(|device| device.node == Some(id)).for_each(Device::disconnect);
-        self.events.retain(|_, event| !matches!(event, Event::Synced(at, _) | Event::Job(at, _) if *at == id));
+        self.events
+            .retain(|_, event| !matches!(event, Event::Synced(at, _) | Event::Job(at, _) if *at == id));
         self.relays.remove(&id).unwrap().host.store
     }
 
@@ -172,9 +179,13 @@ impl World {
 
     pub fn submit(&mut self, who: usize, action: Action) -> Intent {
         let device = &self.devices[who];
-        let intent = Intent::sign(&device.identity, self.group, device.epoch().unwrap(), action, &mut self.rng);
+        let intent =
+            Intent::sign(&device.identity, self.group, device.epoch().unwrap(), action, &mut self.rng);
         let at = device.node.unwrap();
-        self.schedule(DEVICE_DELAY, Event::Intent { from: at, to: at, intent: intent.clone(), submitter: Some(who) });
+        self.schedule(
+            DEVICE_DELAY,
+            Event::Intent { from: at, to: at, intent: intent.clone(), submitter: Some(who) },
+        );
         intent
     }
 
@@ -214,11 +225,17 @@ impl World {
     pub fn run_until(&mut self, limit: Duration, mut is_done: impl FnMut(&World) -> bool) -> bool {
         let end = self.clock.now + limit;
         while !is_done(self) {
-            let relays = self.relays.iter().filter_map(|(id, relay)| Some((relay.epochs.deadline()?, Ok(*id))));
-            let devices = self.devices.iter().enumerate().filter_map(|(who, device)| Some((device.deadline()?, Err(who))));
+            let relays =
+                self.relays.iter().filter_map(|(id, relay)| Some((relay.epochs.deadline()?, Ok(*id))));
+            let devices = self
+                .devices
+                .iter()
+                .enumerate()
+                .filter_map(|(who, device)| Some((device.deadline()?, Err(who))));
             let timer = relays.chain(devices).min();
             let event_at = self.events.first_key_value().map(|((at, _), _)| *at);
-            let Some(at) = event_at.into_iter().chain(timer.map(|(at, _)| at)).min().filter(|at| *at <= end) else {
+            let Some(at) = event_at.into_iter().chain(timer.map(|(at, _)| at)).min().filter(|at| *at <= end)
+            else {
                 self.clock.now = end;
                 return false;
             };
@@ -246,7 +263,9 @@ impl World {
         }
         let mut events = Vec::new();
         events.extend(host.sent.drain(..).map(|(to, message)| (delay(id, to), Event::Peer(id, to, message))));
-        events.extend(host.replies.drain(..).map(|(who, reply)| (DEVICE_DELAY, Event::Reply(who as usize, id, reply))));
+        events.extend(
+            host.replies.drain(..).map(|(who, reply)| (DEVICE_DELAY, Event::Reply(who as usize, id, reply))),
+        );
         events.extend(host.jobs.drain(..).map(|job| (ms(1), Event::Job(id, job.run()))));
         if !host.held_for_sync.is_empty() {
             events.push((SYNC_DELAY, Event::Synced(id, std::mem::take(&mut host.held_for_sync))));
@@ -271,7 +290,9 @@ impl World {
                 let caller = self.caller(who);
                 self.at(id, |epochs, host| epochs.handle_request(host, caller, group, request));
             }
-            Event::Reply(who, id, reply) if self.devices[who].node == Some(id) => self.deliver(who, id, reply),
+            Event::Reply(who, id, reply) if self.devices[who].node == Some(id) => {
+                self.deliver(who, id, reply)
+            }
             Event::Request(..) | Event::Reply(..) => {}
         }
     }
@@ -281,7 +302,8 @@ impl World {
         let (group, caller) = (self.group, submitter.map(|who| self.caller(who)));
         let mut is_admitted = false;
         self.at(id, |epochs, host| {
-            is_admitted = caller.is_none_or(|caller| epochs.admit_intent(host, caller, group, &record).is_ok());
+            is_admitted =
+                caller.is_none_or(|caller| epochs.admit_intent(host, caller, group, &record).is_ok());
             if is_admitted {
                 epochs.handle_intent(host, group, &record);
             }
@@ -289,8 +311,13 @@ impl World {
         if submitter.is_some() && !is_admitted {
             self.schedule(ms(250), Event::Intent { from: id, to: id, intent: intent.clone(), submitter });
         } else if submitter.is_some() {
-            for to in id.relay.others().map(|relay| self.federation.owner(relay, group.shard())).collect::<Vec<_>>() {
-                self.schedule(delay(id, to), Event::Intent { from: id, to, intent: intent.clone(), submitter: None });
+            for to in
+                id.relay.others().map(|relay| self.federation.owner(relay, group.shard())).collect::<Vec<_>>()
+            {
+                self.schedule(
+                    delay(id, to),
+                    Event::Intent { from: id, to, intent: intent.clone(), submitter: None },
+                );
             }
         }
     }
