@@ -1,0 +1,60 @@
+//! Saved edits reach every member, and boards agree.
+
+use super::{Finding, Group, Promise};
+use crate::history::Ranges;
+use crate::time::NEVER;
+
+pub fn missing_edit(group: &Group) -> Option<Finding> {
+    let nothing = Ranges::default();
+    for (device, seat) in group.viewers() {
+        for (stream, (author, sent)) in group.streams.iter().filter(|(_, (author, _))| *author != device) {
+            let gaps = seat.got.get(stream).unwrap_or(&nothing).gaps(sent.len() as u32);
+            let mut missing = gaps.filter(|sequence| sent[*sequence as usize].saved != NEVER);
+            if let Some(first) = missing.next() {
+                let (count, saved) = (1 + missing.count(), sent[first as usize].saved);
+                let detail = format!(
+                    "device {device} lacks {count} saved edits of device {author}, from number {first}, saved at {saved} µs"
+                );
+                return Some((Promise::SavedIsDelivered, detail));
+            }
+        }
+    }
+    None
+}
+
+pub fn invented_edit(group: &Group) -> Option<Finding> {
+    group.seats.iter().enumerate().find_map(|(device, seat)| {
+        let made = |stream| group.streams.get(stream).map_or(0, |(_, sent)| sent.len() as u32);
+        let (stream, got) = seat.got.iter().find(|(stream, got)| got.end() > made(*stream))?;
+        let detail =
+            format!("device {device} got edit {} of stream {stream}, which nobody made", got.end() - 1);
+        Some((Promise::SameBoard, detail))
+    })
+}
+
+pub fn unsaved_edit(group: &Group) -> Option<Finding> {
+    group.streams.values().find_map(|(author, sent)| {
+        let first =
+            sent.iter().position(|edit| edit.saved == NEVER && group.is_owed_saving(*author, edit))?;
+        let detail =
+            format!("edit {first} of device {author}, made at {} µs, was never saved", sent[first].made);
+        Some((Promise::Progress, detail))
+    })
+}
+
+pub fn edit_turned_down(group: &Group) -> Option<Finding> {
+    let is_guest = |device| group.changes.iter().any(|change| change.adds(device) || change.removes(device));
+    let mut members = group.seats.iter().enumerate().filter(|(device, _)| !is_guest(*device));
+    members.find_map(|(device, seat)| {
+        let at = seat.edits_turned_down.first()?;
+        Some((Promise::Progress, format!("device {device}, a member throughout, could not edit at {at} µs")))
+    })
+}
+
+/// Stricter than the promise: members must also agree on which unsaved edits count.
+pub fn different_boards(group: &Group) -> Option<Finding> {
+    let mut boards = group.viewers().filter_map(|(device, seat)| Some((device, seat.board?)));
+    let (first, board) = boards.next()?;
+    let (other, _) = boards.find(|(_, other)| *other != board)?;
+    Some((Promise::SameBoard, format!("devices {first} and {other} ended with different boards")))
+}

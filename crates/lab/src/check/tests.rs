@@ -1,0 +1,167 @@
+//! An honest history passes, and each way of doctoring it is caught.
+
+use tessellate_wire::{Hash, RelayId, StreamId};
+
+use super::{Promise, check};
+use crate::history::{Arrival, Change, ChangeKind, Entered, GroupHistory, Outcome, Seat, Sent};
+use crate::network::tests::network;
+use crate::time::{Micros, NEVER};
+
+pub const SECOND: Micros = 1_000_000;
+const ALICE: usize = 0;
+const BOB: usize = 1;
+const CAROL: usize = 2;
+
+pub fn stream(author: usize) -> StreamId {
+    StreamId([author as u8; 8])
+}
+
+fn enter(seat: &mut Seat, epoch: u64, at: Micros) {
+    seat.epochs.push(Entered { epoch, fingerprint: Hash([epoch as u8; 32]), at });
+}
+
+/// It is saved after 120 ms, and seen after 30 ms.
+fn edit(history: &mut GroupHistory, author: usize, at: Micros, epoch: u32, viewers: &[usize]) {
+    let sent = history.seats[author].sent.entry(stream(author)).or_default();
+    let sequence = sent.len() as u32;
+    sent.push(Sent { due: at, made: at, saved: at + 120_000 });
+    for viewer in viewers {
+        let sequences = sequence..sequence + 1;
+        history.seats[*viewer].receive(Arrival { stream: stream(author), sequences, epoch, at: at + 30_000 });
+    }
+}
+
+/// Alice edits at 5 s, removes Carol from 20 s to 21 s, and edits again at 30 s. Bob learns of it at 22 s.
+pub fn honest() -> GroupHistory {
+    let mut seat = Seat::new(RelayId::ALL[0]);
+    (seat.is_full, seat.is_writer, seat.is_member, seat.is_viewer) = (true, true, true, true);
+    (seat.arrivals, seat.board) = (Some(Vec::new()), Some(Hash::ZERO));
+    seat.synced(0);
+    enter(&mut seat, 1, 0);
+    let (kind, outcome) = (ChangeKind::Remove(CAROL), Outcome::Committed { epoch: 2 });
+    let removal = Change { asker: ALICE, kind, asked: 20 * SECOND, ended: 21 * SECOND, outcome };
+    let mut history = GroupHistory { name: "test".into(), seats: vec![seat; 3], changes: vec![removal] };
+    edit(&mut history, ALICE, 5 * SECOND, 1, &[BOB, CAROL]);
+    enter(&mut history.seats[ALICE], 2, 21 * SECOND);
+    enter(&mut history.seats[BOB], 2, 22 * SECOND);
+    history.seats[CAROL].is_member = false;
+    history.seats[CAROL].stop_watching(21 * SECOND);
+    history.seats[CAROL].board = Some(Hash([1; 32]));
+    edit(&mut history, ALICE, 30 * SECOND, 2, &[BOB]);
+    history
+}
+
+fn broken(faults: &str, doctor: impl FnOnce(&mut GroupHistory)) -> Vec<Promise> {
+    let mut history = honest();
+    doctor(&mut history);
+    check(&history, &network("", faults)).into_iter().map(|violation| violation.promise).collect()
+}
+
+fn first_edit(history: &mut GroupHistory) -> &mut Sent {
+    &mut history.seats[ALICE].sent_mut(stream(ALICE), 0..1, 0)[0]
+}
+
+#[test]
+fn an_honest_history_passes() {
+    assert_eq!(broken("", |_| {}), []);
+}
+
+#[test]
+fn forks_rollbacks_and_stragglers_are_caught() {
+    let doctors: [fn(&mut GroupHistory); 6] = [
+        |history| history.seats[BOB].forked_in = Some(2),
+        |history| history.seats[BOB].epochs[1].fingerprint = Hash::ZERO,
+        |history| {
+            history.seats[BOB].epochs.insert(0, Entered { epoch: 2, fingerprint: Hash([2; 32]), at: NEVER })
+        },
+        |history| history.seats[BOB].epochs.truncate(1),
+        |history| history.seats[BOB].is_member = false,
+        |history| (history.seats[CAROL].is_member, history.seats[CAROL].is_viewer) = (true, false),
+    ];
+    for doctor in doctors {
+        assert_eq!(broken("", doctor), [Promise::OneHistory]);
+    }
+}
+
+#[test]
+fn a_saved_edit_that_a_member_lacks_is_caught() {
+    assert_eq!(broken("", |history| edit(history, ALICE, 40 * SECOND, 2, &[])), [Promise::SavedIsDelivered]);
+    let gap = |history: &mut GroupHistory| {
+        edit(history, ALICE, 40 * SECOND, 2, &[]);
+        edit(history, ALICE, 41 * SECOND, 2, &[BOB]);
+    };
+    assert_eq!(broken("", gap), [Promise::SavedIsDelivered]);
+}
+
+#[test]
+fn a_removed_writers_saved_edit_must_arrive_but_its_last_need_not_be_saved() {
+    assert_eq!(
+        broken("", |history| edit(history, CAROL, 20 * SECOND, 1, &[ALICE])),
+        [Promise::SavedIsDelivered]
+    );
+    assert_eq!(
+        broken("", |history| history.seats[CAROL].sent_mut(stream(CAROL), 0..1, 20 * SECOND)[0].due =
+            20 * SECOND),
+        []
+    );
+}
+
+#[test]
+fn different_boards_and_invented_edits_are_caught() {
+    assert_eq!(broken("", |history| history.seats[BOB].board = Some(Hash([9; 32]))), [Promise::SameBoard]);
+    let invented = Arrival { stream: stream(ALICE), sequences: 2..3, epoch: 2, at: 50 * SECOND };
+    assert_eq!(
+        broken("", |history| assert_eq!(history.seats[BOB].receive(invented), 1)),
+        [Promise::SameBoard]
+    );
+}
+
+#[test]
+fn each_kind_of_leak_to_a_removed_device_is_caught() {
+    let doctors: [fn(&mut GroupHistory); 4] = [
+        |history| edit(history, BOB, 10 * SECOND, 2, &[ALICE, CAROL]),
+        |history| edit(history, ALICE, 40 * SECOND, 1, &[BOB, CAROL]),
+        |history| edit(history, BOB, 21 * SECOND + 1, 1, &[ALICE, CAROL]),
+        |history| enter(&mut history.seats[CAROL], 2, 23 * SECOND),
+    ];
+    for doctor in doctors {
+        assert_eq!(broken("", doctor), [Promise::RemovalHolds]);
+    }
+}
+
+#[test]
+fn a_partition_excuses_only_a_sender_that_did_not_know() {
+    let split = "{ at_s = 15, for_s = 40, do = 'partition', relays = [3, 4] }";
+    assert_eq!(broken(split, |history| edit(history, BOB, 21 * SECOND + 1, 1, &[ALICE, CAROL])), []);
+    assert_eq!(
+        broken(split, |history| edit(history, BOB, 23 * SECOND, 1, &[ALICE, CAROL])),
+        [Promise::RemovalHolds]
+    );
+}
+
+#[test]
+fn a_commit_without_a_majority_is_caught() {
+    assert_eq!(broken("{ at_s = 15, for_s = 10, do = 'kill', relays = [2, 3] }", |_| {}), []);
+    assert_eq!(
+        broken("{ at_s = 15, for_s = 10, do = 'kill', relays = [2, 3, 4] }", |_| {}),
+        [Promise::MajorityRule]
+    );
+}
+
+#[test]
+fn edits_must_go_on_with_two_relays_and_not_with_one() {
+    let two_left = "{ at_s = 1, for_s = 12, do = 'kill', relays = [2, 3, 4] }";
+    assert_eq!(broken(two_left, |_| {}), []);
+    assert_eq!(broken(two_left, |history| first_edit(history).saved = 14 * SECOND), [Promise::MajorityRule]);
+    assert_eq!(
+        broken("{ at_s = 1, for_s = 12, do = 'partition', relays = [0] }", |_| {}),
+        [Promise::SavedIsDelivered]
+    );
+}
+
+#[test]
+fn what_never_ends_is_caught() {
+    assert_eq!(broken("", |history| first_edit(history).saved = NEVER), [Promise::Progress]);
+    assert_eq!(broken("", |history| history.changes[0].outcome = Outcome::Waiting), [Promise::Progress]);
+    assert_eq!(broken("", |history| history.seats[BOB].edits_turned_down.push(1)), [Promise::Progress]);
+}

@@ -1,0 +1,136 @@
+//! The nodes on one machine: starts them, plays the timeline's faults on them and reads what they use.
+
+mod node;
+
+use std::path::Path;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use tessellate_node::cluster::{Cluster, ClusterNode, Layout, PORTS_PER_NODE, Place};
+use tessellate_wire::Hash;
+use tessellate_wire::ids::RELAYS;
+
+use self::node::{FAULTS_FILE, NodeProcess};
+use crate::check::{Promise, Violation};
+use crate::report::tally::{NodeUsage, Tally};
+use crate::time::{Micros, RunClock};
+use crate::workload::{Fault, Timeline, Workload};
+
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub struct Host {
+    nodes: Vec<NodeProcess>,
+}
+
+/// In this order when they fall at the same moment.
+enum Step<'a> {
+    Sample,
+    Fault { fault: &'a Fault, is_on: bool },
+}
+
+/// Each relay takes a fifth of `hosts`, in order, and deals its nodes out to them.
+pub fn spread_layout(workload: &Workload, hosts: &[String], first_port: u16, seed: u64) -> Result<Layout> {
+    ensure!(
+        !hosts.is_empty() && hosts.len().is_multiple_of(RELAYS),
+        "give each of the five relays as many hosts"
+    );
+    let per_relay = hosts.len() / RELAYS;
+    let ports = RELAYS * workload.nodes_per_relay * usize::from(PORTS_PER_NODE);
+    ensure!(usize::from(first_port) + ports <= usize::from(u16::MAX), "the nodes' ports do not fit");
+    let relays = std::array::from_fn(|relay| {
+        let places = (0..workload.nodes_per_relay).map(|node| Place {
+            host: hosts[relay * per_relay + node % per_relay].clone(),
+            port: first_port + (node / per_relay * RELAYS + relay) as u16 * PORTS_PER_NODE,
+        });
+        places.collect()
+    });
+    Ok(Layout { seed: Hash::of("lab cluster", &seed).0, ..Layout::new(relays) })
+}
+
+pub fn create(layout: Layout, workload: &Workload, dir: &Path) -> Result<Cluster> {
+    let mut cluster = Layout { limits: workload.limits.clone(), ..layout }.create(dir)?;
+    for node in &mut cluster.nodes {
+        node.config.tuning = workload.tuning.clone();
+        node.config.disk.faults_file = Some(FAULTS_FILE.into());
+        node.save()?;
+    }
+    Ok(cluster)
+}
+
+impl Host {
+    pub fn start(nodes: Vec<ClusterNode>, cpus: Option<&str>) -> Result<Host> {
+        let nodes = nodes.into_iter().map(|node| NodeProcess::start(node, cpus.map(Into::into)));
+        Ok(Host { nodes: nodes.collect::<Result<_>>()? })
+    }
+
+    pub fn wait_until_ready(&mut self) -> Result<()> {
+        let began = Instant::now();
+        for process in &mut self.nodes {
+            while !process.node.report().is_ok_and(|report| report.is_ready()) {
+                if let Some(crash) = process.take_crash() {
+                    bail!(crash);
+                }
+                ensure!(began.elapsed() < READY_TIMEOUT, "{} did not become ready", process.node.name);
+                thread::sleep(Duration::from_millis(50));
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns when the last phase ends, with every fault undone.
+    pub fn play(&mut self, timeline: &Timeline, clock: &RunClock, tally: &mut Tally) -> Result<()> {
+        let bounds = [0].into_iter().chain(timeline.phases.iter().map(|(span, _)| span.end));
+        let mut steps: Vec<(Micros, Step)> = bounds.map(|at| (at, Step::Sample)).collect();
+        steps.extend(
+            timeline.faults.iter().map(|(span, fault)| (span.end, Step::Fault { fault, is_on: false })),
+        );
+        steps.extend(
+            timeline.faults.iter().map(|(span, fault)| (span.start, Step::Fault { fault, is_on: true })),
+        );
+        steps.sort_by_key(|(at, _)| *at);
+        let mut samples = Vec::new();
+        for (at, step) in steps {
+            clock.block_until(at);
+            self.note_crashes(tally);
+            match step {
+                Step::Sample => samples.push(self.nodes.iter().map(sample).collect::<Vec<_>>()),
+                Step::Fault { fault, is_on } => {
+                    let mut struck = self.nodes.iter_mut().filter(|process| fault.strikes(process.node.id));
+                    struck.try_for_each(|process| process.set_fault(fault.kind, is_on))?;
+                }
+            }
+        }
+        let joined =
+            |sample: JoinHandle<NodeUsage>| sample.join().expect("asking for a status does not panic");
+        let samples: Vec<Vec<_>> =
+            samples.into_iter().map(|nodes| nodes.into_iter().map(joined).collect()).collect();
+        for (phase, pair) in tally.phases.iter_mut().zip(samples.windows(2)) {
+            for (process, (before, after)) in self.nodes.iter().zip(pair[0].iter().zip(&pair[1])) {
+                phase.nodes.insert(process.node.name.clone(), after.since(before));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn note_crashes(&mut self, tally: &mut Tally) {
+        let crashes = self.nodes.iter_mut().filter_map(NodeProcess::take_crash);
+        let crashes =
+            crashes.map(|detail| Violation { promise: Promise::Progress, group: String::new(), detail });
+        tally.add_violations(crashes.collect());
+    }
+}
+
+/// A paused node is slow to answer, so it is asked on a thread that holds up no fault.
+fn sample(process: &NodeProcess) -> JoinHandle<NodeUsage> {
+    let (usage, node) = (process.usage(), process.node.clone());
+    thread::spawn(move || {
+        let said = node.report().map(|report| NodeUsage {
+            links: report.trunks.len() as u64,
+            busy_us: report.busy.as_micros() as u64,
+            backfill_bytes: report.core.backfill_bytes,
+            ..NodeUsage::default()
+        });
+        NodeUsage { cpu_us: usage.cpu_us, rss_kib: usage.rss_kib, ..said.unwrap_or_default() }
+    })
+}

@@ -1,0 +1,258 @@
+//! What each device sent and got, as the SDK reported it.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::{Hash, StreamId};
+
+use crate::time::{Micros, NEVER, Span};
+use crate::workload::Region;
+
+/// One group's part of the record. No promise spans groups, so each is checked alone.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GroupHistory {
+    pub name: String,
+    pub seats: Vec<Seat>,
+    pub changes: Vec<Change>,
+}
+
+/// One device in one group.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Seat {
+    pub region: Region,
+    pub is_full: bool,
+    pub is_writer: bool,
+    /// Whether it is a member, as far as it knows.
+    pub is_member: bool,
+    /// The lab took it off the network, so nothing is expected of it.
+    pub is_away: bool,
+    /// When it was a member, online, with the board open and complete.
+    pub watching: Vec<Span>,
+    /// Whether it has the board open, and so must end up with every saved edit.
+    pub is_viewer: bool,
+    pub epochs: Vec<Entered>,
+    /// The SDK saw two certificates for this epoch.
+    pub forked_in: Option<u64>,
+    /// When the SDK would not take an edit.
+    pub edits_turned_down: Vec<Micros>,
+    /// By stream and sequence number.
+    pub sent: BTreeMap<StreamId, Vec<Sent>>,
+    pub got: BTreeMap<StreamId, Ranges>,
+    /// Kept for full devices, whose latency counts, and for devices that may be removed.
+    pub arrivals: Option<Vec<Arrival>>,
+    /// From coming online until the board was complete.
+    pub catch_ups: Vec<Span>,
+    /// A digest of a full device's board at the end.
+    pub board: Option<Hash>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Entered {
+    pub epoch: u64,
+    pub fingerprint: Hash,
+    pub at: Micros,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Sent {
+    /// [`NEVER`] for an edit that the SDK made by itself.
+    pub due: Micros,
+    pub made: Micros,
+    pub saved: Micros,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Arrival {
+    pub stream: StreamId,
+    pub sequences: Range<u32>,
+    /// The epoch that they were sealed in. Zero for what came in a snapshot.
+    pub epoch: u32,
+    pub at: Micros,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Change {
+    pub asker: usize,
+    pub kind: ChangeKind,
+    pub asked: Micros,
+    pub ended: Micros,
+    pub outcome: Outcome,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ChangeKind {
+    Add(Range<usize>),
+    Remove(usize),
+    Rotate,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Waiting,
+    Committed { epoch: u64 },
+    Refused(String),
+}
+
+/// Sorted, disjoint and not touching.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ranges(Vec<Range<u32>>);
+
+impl GroupHistory {
+    /// For a history that was read from a file.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        let is_known = |change: &Change| match &change.kind {
+            ChangeKind::Remove(seat) => change.asker.max(*seat) < self.seats.len(),
+            ChangeKind::Add(_) | ChangeKind::Rotate => change.asker < self.seats.len(),
+        };
+        anyhow::ensure!(
+            self.changes.iter().all(is_known),
+            "a change in {} names an unknown device",
+            self.name
+        );
+        Ok(())
+    }
+}
+
+impl Seat {
+    pub fn new(region: Region) -> Seat {
+        Seat {
+            region,
+            is_full: false,
+            is_writer: false,
+            is_member: false,
+            is_away: false,
+            watching: Vec::new(),
+            is_viewer: false,
+            epochs: Vec::new(),
+            forked_in: None,
+            edits_turned_down: Vec::new(),
+            sent: BTreeMap::new(),
+            got: BTreeMap::new(),
+            arrivals: None,
+            catch_ups: Vec::new(),
+            board: None,
+        }
+    }
+
+    /// Returns how many of the edits were new to the device.
+    pub fn receive(&mut self, arrival: Arrival) -> u32 {
+        if self.sent.contains_key(&arrival.stream) {
+            return 0;
+        }
+        let new = self.got.entry(arrival.stream).or_default().insert(arrival.sequences.clone());
+        if let Some(arrivals) = self.arrivals.as_mut().filter(|_| new > 0) {
+            arrivals.push(arrival);
+        }
+        new
+    }
+
+    /// The entries for these edits of the device's own, made if they are missing.
+    pub fn sent_mut(&mut self, stream: StreamId, sequences: Range<u32>, now: Micros) -> &mut [Sent] {
+        let (sent, end) = (self.sent.entry(stream).or_default(), sequences.end as usize);
+        sent.resize(sent.len().max(end), Sent { due: NEVER, made: now, saved: NEVER });
+        &mut sent[sequences.start as usize..end]
+    }
+
+    pub fn start_catching_up(&mut self, now: Micros) {
+        if self.is_viewer && self.is_member && !self.is_away {
+            open_span(&mut self.catch_ups, now);
+        }
+    }
+
+    pub fn synced(&mut self, now: Micros) {
+        if !self.is_away {
+            close_span(&mut self.catch_ups, now);
+            open_span(&mut self.watching, now);
+        }
+    }
+
+    pub fn stop_watching(&mut self, now: Micros) {
+        self.catch_ups.pop_if(|span| span.end == NEVER);
+        close_span(&mut self.watching, now);
+    }
+
+    /// When it first knew of this epoch or a later one.
+    pub fn reached(&self, epoch: u64) -> Micros {
+        self.epochs.iter().find(|entered| entered.epoch >= epoch).map_or(NEVER, |entered| entered.at)
+    }
+}
+
+impl Change {
+    pub fn committed_in(&self) -> Option<u64> {
+        match self.outcome {
+            Outcome::Committed { epoch } => Some(epoch),
+            Outcome::Waiting | Outcome::Refused(_) => None,
+        }
+    }
+
+    pub fn adds(&self, seat: usize) -> bool {
+        matches!(&self.kind, ChangeKind::Add(seats) if seats.contains(&seat))
+    }
+
+    pub fn removes(&self, seat: usize) -> bool {
+        self.kind == ChangeKind::Remove(seat)
+    }
+}
+
+impl Ranges {
+    /// Returns how many of the numbers were new.
+    pub fn insert(&mut self, new: Range<u32>) -> u32 {
+        if let Some(last) = self.0.last_mut().filter(|last| last.end == new.start) {
+            last.end = new.end;
+            return new.end - new.start;
+        }
+        let first = self.0.partition_point(|range| range.end < new.start);
+        let touched = &self.0[first..self.0.partition_point(|range| range.start <= new.end)];
+        let had: u32 = touched.iter().map(|range| range.end - range.start).sum();
+        let merged =
+            touched.iter().fold(new, |all, range| all.start.min(range.start)..all.end.max(range.end));
+        let added = merged.end - merged.start - had;
+        self.0.splice(first..first + touched.len(), [merged]);
+        added
+    }
+
+    /// The numbers below `end` that are not in the set.
+    pub fn gaps(&self, end: u32) -> impl Iterator<Item = u32> {
+        let starts = [0].into_iter().chain(self.0.iter().map(|range| range.end));
+        let ends = self.0.iter().map(|range| range.start).chain([end]);
+        starts.zip(ends).flat_map(move |(start, stop)| start..stop.min(end))
+    }
+
+    pub fn end(&self) -> u32 {
+        self.0.last().map_or(0, |range| range.end)
+    }
+}
+
+fn open_span(spans: &mut Vec<Span>, now: Micros) {
+    if spans.last().is_none_or(|span| span.end != NEVER) {
+        spans.push(now..NEVER);
+    }
+}
+
+fn close_span(spans: &mut [Span], now: Micros) {
+    if let Some(span) = spans.last_mut() {
+        span.end = span.end.min(now);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn ranges_act_as_a_set(inserts in prop::collection::vec((0..60_u32, 1..8_u32), 0..20), end in 0..80_u32) {
+            let (mut ranges, mut set) = (Ranges::default(), BTreeSet::new());
+            for (start, count) in inserts {
+                let new = (start..start + count).filter(|number| set.insert(*number)).count();
+                prop_assert_eq!(ranges.insert(start..start + count) as usize, new);
+            }
+            prop_assert!(ranges.gaps(end).eq((0..end).filter(|number| !set.contains(number))));
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! One worker's share of a workload, which follows from the seed alone.
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use serde::{Deserialize, Serialize};
+use tessellate_wire::{Hash, RelayId};
+
+use crate::time::{self, Micros};
+use crate::workload::{Region, TeamClass, Timeline, Workload};
+
+/// The `index`th of `count` workers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub index: usize,
+    pub count: usize,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct TeamPlan {
+    pub class: usize,
+    pub number: usize,
+    pub seed: u64,
+    /// Founding members, then guests. The first creates the groups.
+    pub regions: Vec<Region>,
+    pub founders: usize,
+    pub writers: usize,
+    /// The devices that are full in a full group, in order: the first, the last, and evenly between.
+    pub full_devices: Vec<usize>,
+    pub groups: Vec<GroupPlan>,
+    pub changes_per_s: f64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct GroupPlan {
+    /// This group's part of its class's edits.
+    pub weight: f64,
+    pub is_full: bool,
+    pub is_audited: bool,
+}
+
+/// Running totals of groups' weights, for picking one at random.
+#[derive(Clone)]
+pub struct Weights(Vec<f64>);
+
+/// Moments of a Poisson process whose rate changes with the phase.
+pub struct Arrivals {
+    /// The end of each phase that is still to come, last first, with its events a second.
+    rates: Vec<(Micros, f64)>,
+    at: f64,
+    rng: SmallRng,
+}
+
+/// Teams are dealt out in turn, busiest first, so workers get about the same load.
+pub fn teams(workload: &Workload, seed: u64, share: Share) -> Vec<TeamPlan> {
+    let (mut plans, mut dealt) = (Vec::new(), 0);
+    for (index, class) in workload.teams.iter().enumerate() {
+        let total_weight = (0..class.count * class.groups).map(|rank| zipf(class, rank)).sum();
+        let mine = (0..class.count).filter(|number| (dealt + number) % share.count == share.index);
+        plans.extend(mine.map(|number| TeamPlan::new(class, index, number, seed, total_weight)));
+        dealt += class.count;
+    }
+    plans
+}
+
+pub fn derive_seed(seed: u64, purpose: &str, number: usize) -> u64 {
+    u64::from_le_bytes(*Hash::of(purpose, &(seed, number)).0.first_chunk().expect("a hash is longer"))
+}
+
+impl TeamPlan {
+    fn new(class: &TeamClass, index: usize, number: usize, run_seed: u64, total_weight: f64) -> TeamPlan {
+        let seed = derive_seed(run_seed, &class.name, number);
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let sizes = class.devices[1] - class.devices[0] + 1;
+        let founders = class.devices[0] + number % sizes;
+        let devices = founders + class.guests;
+        let writers = class.writers.map_or(devices, |writers| writers.min(devices));
+
+        // Dividing by the number of sizes gives every size the same regions and the same full share.
+        let nth_of_size = number / sizes;
+        let home = RelayId::ALL[(nth_of_size + number % sizes + index) % RelayId::ALL.len()];
+        let is_spanning = rng.random_bool(class.spanning);
+        let regions = (0..devices).map(|device| {
+            let anywhere = RelayId::ALL[rng.random_range(0..RelayId::ALL.len())];
+            let fixed = if device < writers { class.writers_region } else { class.readers_region };
+            fixed.unwrap_or(if is_spanning && device > 0 { anywhere } else { home })
+        });
+        let regions = regions.collect();
+
+        let groups = (0..class.groups).map(|group| {
+            // From the quiet end, so that full groups are not busier than their share.
+            let nth =
+                if class.count == 1 { class.groups - 1 - group } else { (class.count - 1 - number) / sizes };
+            let is_full = is_chosen(nth, class.full_share);
+            GroupPlan {
+                weight: zipf(class, group * class.count + number) / total_weight,
+                is_full,
+                is_audited: is_full
+                    && is_chosen((nth as f64 * class.full_share).ceil() as usize, class.audit_share),
+            }
+        });
+        let changes_per_s = class.changes_per_min / 60.0 / class.count as f64;
+        let full = class.full_devices.map_or(devices, |full| full.min(devices));
+        let full_devices = (0..full).map(|nth| nth * (devices - 1) / (full - 1).max(1)).collect();
+        TeamPlan {
+            class: index,
+            number,
+            seed,
+            regions,
+            founders,
+            writers,
+            full_devices,
+            groups: groups.collect(),
+            changes_per_s,
+        }
+    }
+
+    pub fn is_full(&self, group: usize, device: usize) -> bool {
+        self.groups[group].is_full && self.full_devices.binary_search(&device).is_ok()
+    }
+}
+
+impl Weights {
+    pub fn new(groups: &[GroupPlan]) -> Weights {
+        let totals = groups.iter().scan(0.0, |total, group| {
+            *total += group.weight;
+            Some(*total)
+        });
+        Weights(totals.collect())
+    }
+
+    pub fn total(&self) -> f64 {
+        self.0.last().copied().unwrap_or(0.0)
+    }
+
+    pub fn pick(&self, rng: &mut SmallRng) -> usize {
+        let draw = rng.random::<f64>() * self.total();
+        self.0.partition_point(|total| *total < draw)
+    }
+}
+
+impl Arrivals {
+    pub fn new(timeline: &Timeline, class: &TeamClass, per_s: f64, seed: u64) -> Arrivals {
+        let rates = timeline.phases.iter().rev().map(|(span, phase)| {
+            (span.end, if class.is_active_in(&phase.name) { per_s * phase.load } else { 0.0 })
+        });
+        Arrivals { rates: rates.collect(), at: 1.0, rng: SmallRng::seed_from_u64(seed) }
+    }
+}
+
+impl Iterator for Arrivals {
+    type Item = Micros;
+
+    fn next(&mut self) -> Option<Micros> {
+        loop {
+            let (end, per_s) = *self.rates.last()?;
+            let gap_s = -self.rng.random_range(f64::MIN_POSITIVE..1.0).ln() / per_s;
+            self.at += gap_s * f64::from(time::from_seconds(1.0));
+            if self.at < f64::from(end) {
+                return Some(self.at as Micros);
+            }
+            self.at = end.into();
+            self.rates.pop();
+        }
+    }
+}
+
+/// Picks the first, and after it at least `share` of any number of candidates, evenly.
+fn is_chosen(nth: usize, share: f64) -> bool {
+    ((nth + 1) as f64 * share).ceil() > (nth as f64 * share).ceil()
+}
+
+fn zipf(class: &TeamClass, rank: usize) -> f64 {
+    ((rank + 1 + class.flat_top) as f64).powf(-class.skew)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::workload::Overrides;
+
+    fn workload() -> Workload {
+        let text = "
+            teams = [{ name = 't', count = 900, devices = [2, 4], skew = 1.0, full_share = 0.01, spanning = 0.5 }]
+            phases = [{ name = 'a', seconds = 10 }, { name = 'b', seconds = 10, load = 0 }, { name = 'c', seconds = 10, load = 2 }]";
+        Workload::parse(text, &Overrides::default()).unwrap()
+    }
+
+    #[test]
+    fn shares_make_up_the_same_whole_for_any_number_of_workers() {
+        let whole = teams(&workload(), 7, Share { index: 0, count: 1 });
+        let mut parts: Vec<_> =
+            (0..7).flat_map(|index| teams(&workload(), 7, Share { index, count: 7 })).collect();
+        parts.sort_by_key(|team| team.number);
+        assert_eq!(parts, whole);
+        assert!((whole.iter().map(|team| team.groups[0].weight).sum::<f64>() - 1.0).abs() < 1e-9);
+        assert_ne!(teams(&workload(), 8, Share { index: 0, count: 1 }), whole);
+    }
+
+    #[test]
+    fn every_size_has_its_share_of_full_groups() {
+        let teams = teams(&workload(), 1, Share { index: 0, count: 1 });
+        for size in 2..=4 {
+            let full = teams.iter().filter(|team| team.founders == size && team.is_full(0, 0));
+            assert_eq!(full.count(), 3);
+        }
+    }
+
+    #[test]
+    fn arrivals_follow_each_phase() {
+        let workload = workload();
+        let (timeline, mut counts) = (workload.timeline(), [0; 3]);
+        for at in Arrivals::new(&timeline, &workload.teams[0], 1000.0, 1) {
+            counts[timeline.phase_at(at).unwrap()] += 1;
+        }
+        assert!((9_700..10_300).contains(&counts[0]) && (19_500..20_500).contains(&counts[2]), "{counts:?}");
+        assert_eq!(counts[1], 0);
+    }
+}

@@ -1,0 +1,193 @@
+//! The report of a run, made from the tallies of its processes.
+
+pub mod latency;
+pub mod measure;
+pub mod tally;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use serde_json::{Map, Value, json};
+use tessellate_node::cluster::REGIONS;
+
+use self::tally::{Count, NodeUsage, PhaseTally, Tally, Wait};
+use crate::nats;
+use crate::workload::Workload;
+
+const EXIT_VIOLATION: u8 = 1;
+const EXIT_VOID: u8 = 3;
+
+const COLUMNS: [(&str, &str); 9] = [
+    ("edits/s", "/edits_per_s"),
+    ("deliveries/s", "/deliveries_per_s"),
+    ("seen+ p99", "/seen_excess_ms/p99"),
+    ("saved+ p99", "/saved_excess_ms/p99"),
+    ("commit p99", "/commit_ms/p99"),
+    ("catch-up max", "/catch_up_ms/max"),
+    ("stall", "/longest_stall_ms"),
+    ("CPU µs/edit", "/relay_cpu_us_per_edit"),
+    ("RSS MiB", "/relay_rss_mib"),
+];
+
+pub struct Report(pub Value);
+
+impl Report {
+    pub fn new(workload: &Workload, mut tally: Tally) -> Report {
+        let (mut whole, mut seconds, mut phases) = (PhaseTally::default(), 0.0, Map::new());
+        for (phase, part) in workload.phases.iter().zip(&tally.phases) {
+            let mut keys = figures(part, phase.seconds);
+            keys["violations"] = json!(tally.violations);
+            phases.insert(phase.name.clone(), keys);
+            if phase.measured {
+                whole.extend(part);
+                seconds += phase.seconds;
+            }
+        }
+        let lag_ms = whole.latency(Wait::GeneratorLag).ms_at(0.99);
+        if lag_ms > workload.max_lag_ms {
+            tally
+                .void
+                .push(format!("the generator fell behind: 1% of edits were made over {lag_ms} ms late"));
+        }
+        tally.void.extend(missing_shares(&tally));
+        let mut report = figures(&whole, seconds);
+        report["violations"] = json!(tally.violations);
+        report["violation_count"] = json!(tally.violation_count);
+        report["void"] = json!(tally.void);
+        report["set_up_s"] = json!(round(tally.set_up_s));
+        report["phases"] = phases.into();
+        Report(report)
+    }
+
+    pub fn beside(mut self, nats: Option<nats::Figures>) -> Report {
+        if let Some(figures) = nats {
+            self.0["nats"] = json!(figures);
+        }
+        self
+    }
+
+    /// Writes the report, prints its gist and returns the verdict.
+    pub fn publish(&self, path: &Path) -> Result<ExitCode> {
+        let text = serde_json::to_string_pretty(&self.0)?;
+        std::fs::write(path, text + "\n").with_context(|| format!("writing {}", path.display()))?;
+        println!("{:<13}{}", "phase", COLUMNS.map(|(title, _)| format!("{title:>13}")).concat());
+        let phases =
+            self.0["phases"].as_object().into_iter().flatten().map(|(name, keys)| (name.as_str(), keys));
+        for (name, keys) in
+            phases.chain([("all measured", &self.0)]).chain(self.0.get("nats").map(|keys| ("NATS", keys)))
+        {
+            let figure = |pointer: &str| keys.pointer(pointer).and_then(Value::as_f64);
+            let cells = COLUMNS
+                .map(|(_, pointer)| figure(pointer).map_or("-".into(), |figure| format!("{figure:.1}")));
+            println!("{name:<13}{}", cells.map(|cell| format!("{cell:>13}")).concat());
+        }
+        let listed = |key: &str| self.0[key].as_array().map_or(&[][..], Vec::as_slice);
+        listed("void").iter().for_each(|reason| eprintln!("void: {reason}"));
+        listed("violations").iter().take(10).for_each(|violation| eprintln!("violation: {violation}"));
+        println!("{} violations", self.0["violation_count"]);
+        Ok(match (listed("violations"), listed("void")) {
+            ([], []) => ExitCode::SUCCESS,
+            ([], _) => EXIT_VOID.into(),
+            _ => EXIT_VIOLATION.into(),
+        })
+    }
+}
+
+fn figures(tally: &PhaseTally, seconds: f64) -> Value {
+    let total = |count| tally.total(count) as f64;
+    let over_nodes = |part: fn(&NodeUsage) -> u64| tally.nodes.values().map(part).sum::<u64>() as f64;
+    // Null where nobody watched the nodes, as with a federation that the lab did not start.
+    let of_nodes = |figure: f64| (!tally.nodes.is_empty()).then(|| round(figure));
+    let nodes = tally.nodes.iter().map(|(name, usage)| {
+        let (cores, rss_mib) = (usage.cpu_us as f64 / 1e6 / seconds, usage.rss_kib as f64 / 1024.0);
+        (name.clone(), json!({ "cores": round(cores), "main_thread_busy": round(usage.busy_us as f64 / 1e6 / seconds), "rss_mib": round(rss_mib) }))
+    });
+    let regions = REGIONS.iter().enumerate().map(|(region, name)| {
+        let of = |wait| tally.waits.get(&wait).map(|all| all[region].clone()).unwrap_or_default().summary();
+        (
+            name.to_string(),
+            json!({ "seen_excess_ms": of(Wait::SeenExcess), "saved_excess_ms": of(Wait::SavedExcess) }),
+        )
+    });
+    let teams = tally.seen_excess_by_teams.iter();
+    let teams = teams.map(|(name, latency)| (name.clone(), json!({ "seen_excess_ms": latency.summary() })));
+    let mut keys = json!({
+        "groups": tally.total(Count::Groups),
+        "devices_connected": tally.total(Count::DevicesConnected),
+        "full_device_share": total(Count::FullBoards) / total(Count::Boards).max(1.0),
+        "edits_per_s": round(total(Count::EditsSaved) / seconds),
+        "deliveries_per_s": round(total(Count::Deliveries) / seconds),
+        "changes_committed": tally.total(Count::ChangesCommitted),
+        "changes_refused": tally.total(Count::ChangesRefused),
+        "epochs": tally.total(Count::Epochs),
+        "longest_stall_ms": f64::from(tally.longest_stall) / 1e3,
+        "bytes_per_device": round(total(Count::DeviceBytes) / total(Count::DevicesConnected).max(1.0)),
+        "bytes_per_delivery": round(total(Count::DeviceBytes) / total(Count::Deliveries)),
+        "backfill_bytes": of_nodes(over_nodes(|node| node.backfill_bytes)),
+        "relay_cpu_us_per_edit": of_nodes(over_nodes(|node| node.cpu_us) / total(Count::EditsSaved).max(1.0)),
+        "relay_cores": of_nodes(over_nodes(|node| node.cpu_us) / 1e6 / seconds),
+        "relay_rss_mib": of_nodes(over_nodes(|node| node.rss_kib) / 1024.0),
+        "relay_links": (!tally.nodes.is_empty()).then(|| over_nodes(|node| node.links) as u64 / 2),
+        "worker_cores": round(total(Count::WorkerCpuUs) / 1e6 / seconds),
+        "regions": regions.collect::<Map<_, _>>(),
+        "teams": teams.collect::<Map<_, _>>(),
+        "nodes": nodes.collect::<Map<_, _>>(),
+    });
+    for wait in Wait::ALL {
+        keys[format!("{}_ms", json!(wait).as_str().expect("a unit variant is a string"))] =
+            tally.latency(wait).summary();
+    }
+    keys
+}
+
+/// A verdict on part of the groups is no verdict.
+fn missing_shares(tally: &Tally) -> Option<String> {
+    let Some((seed, first)) = tally.shares.first() else { return Some("there is no worker's result".into()) };
+    let alike = tally.shares.iter().filter(|(other, share)| other == seed && share.count == first.count);
+    let indexes: BTreeSet<usize> = alike.map(|(_, share)| share.index).collect();
+    let is_whole = indexes.len() == first.count && tally.shares.len() == first.count;
+    (!is_whole)
+        .then(|| format!("{} results cover {} of {} workers", tally.shares.len(), indexes.len(), first.count))
+}
+
+fn round(figure: f64) -> f64 {
+    (figure * 100.0).round() / 100.0
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::RelayId;
+
+    use super::*;
+    use crate::network::tests::workload;
+    use crate::plan::Share;
+
+    fn merged(workers: &[usize], lag: u32) -> Value {
+        let workload = workload("", "");
+        let mut all = Tally::new(&workload);
+        for index in workers {
+            let mut tally = Tally::new(&workload);
+            tally.shares.push((1, Share { index: *index, count: 2 }));
+            tally.phases[0].count(Count::EditsSaved, 500);
+            tally.phases[0].record(Wait::GeneratorLag, RelayId::ALL[*index], lag);
+            all.add(serde_json::from_value(json!(tally)).unwrap()).unwrap();
+        }
+        Report::new(&workload, all).0
+    }
+
+    #[test]
+    fn results_add_up() {
+        let report = merged(&[0, 1], 100);
+        assert_eq!((&report["edits_per_s"], &report["generator_lag_ms"]["count"]), (&json!(10.0), &json!(2)));
+        assert_eq!(report["void"], json!([]));
+    }
+
+    #[test]
+    fn a_late_generator_or_a_missing_or_doubled_worker_voids_the_run() {
+        for report in [merged(&[0, 1], 60_000), merged(&[0], 100), merged(&[0, 1, 1], 100)] {
+            assert_eq!(report["void"].as_array().unwrap().len(), 1);
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! What one process measured, in a form that adds up.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tessellate_wire::Hash;
+use tessellate_wire::ids::RELAYS;
+
+use super::latency::Latency;
+use crate::check::Violation;
+use crate::plan::Share;
+use crate::time::Micros;
+use crate::workload::{Region, Workload};
+
+const VERSION: u32 = 1;
+/// Keeps a result small when everything goes wrong.
+const LISTED_VIOLATIONS: usize = 100;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Tally {
+    version: u32,
+    /// A hash of the workload after overrides.
+    pub workload: Hash,
+    /// Seeds and shares of the workers that are in it.
+    pub shares: Vec<(u64, Share)>,
+    pub violations: Vec<Violation>,
+    pub violation_count: usize,
+    /// Why the figures cannot be trusted.
+    pub void: Vec<String>,
+    pub set_up_s: f64,
+    pub phases: Vec<PhaseTally>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct PhaseTally {
+    pub waits: BTreeMap<Wait, [Latency; RELAYS]>,
+    /// `seen_excess_ms` for each class of teams.
+    pub seen_excess_by_teams: BTreeMap<String, Latency>,
+    pub counts: BTreeMap<Count, u64>,
+    pub longest_stall: Micros,
+    pub nodes: BTreeMap<String, NodeUsage>,
+}
+
+/// Each is a key of the report, with `_ms` added.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Wait {
+    Seen,
+    Saved,
+    SeenExcess,
+    SavedExcess,
+    Commit,
+    Join,
+    CatchUp,
+    GeneratorLag,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Count {
+    Groups,
+    DevicesConnected,
+    Boards,
+    FullBoards,
+    EditsSaved,
+    Deliveries,
+    ChangesCommitted,
+    ChangesRefused,
+    Epochs,
+    DeviceBytes,
+    WorkerCpuUs,
+}
+
+/// CPU and bytes over a phase; memory and links at its end.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct NodeUsage {
+    pub cpu_us: u64,
+    /// How long the main thread worked, by its own account.
+    pub busy_us: u64,
+    pub rss_kib: u64,
+    pub links: u64,
+    pub backfill_bytes: u64,
+}
+
+impl Tally {
+    pub fn new(workload: &Workload) -> Tally {
+        Tally {
+            version: VERSION,
+            workload: Hash::of_parts(&[&serde_json::to_vec(workload).expect("a workload is plain data")]),
+            shares: Vec::new(),
+            violations: Vec::new(),
+            violation_count: 0,
+            void: Vec::new(),
+            set_up_s: 0.0,
+            phases: vec![PhaseTally::default(); workload.phases.len()],
+        }
+    }
+
+    pub fn read(path: &Path) -> Result<Tally> {
+        let read = || {
+            let value: serde_json::Value = serde_json::from_slice(&std::fs::read(path)?)?;
+            ensure!(
+                value["version"] == VERSION,
+                "its version is {}, and this lab reads {VERSION}",
+                value["version"]
+            );
+            Ok(serde_json::from_value(value)?)
+        };
+        read().with_context(|| format!("in the result {}", path.display()))
+    }
+
+    pub fn write(&self, path: &Path) -> Result<()> {
+        std::fs::write(path, serde_json::to_vec(self)?).with_context(|| format!("writing {}", path.display()))
+    }
+
+    pub fn add_violations(&mut self, violations: Vec<Violation>) {
+        self.violation_count += violations.len();
+        self.violations.extend(violations);
+        self.violations.sort_by_key(|violation| violation.promise);
+        self.violations.truncate(LISTED_VIOLATIONS);
+    }
+
+    pub fn add(&mut self, other: Tally) -> Result<()> {
+        ensure!(other.workload == self.workload, "a result comes from another workload, or other overrides");
+        self.shares.extend(other.shares);
+        self.violation_count += other.violation_count.saturating_sub(other.violations.len());
+        self.add_violations(other.violations);
+        self.void.extend(other.void);
+        self.set_up_s = self.set_up_s.max(other.set_up_s);
+        self.phases.iter_mut().zip(&other.phases).for_each(|(ours, theirs)| ours.add(theirs));
+        Ok(())
+    }
+}
+
+impl PhaseTally {
+    #[inline]
+    pub fn record(&mut self, wait: Wait, region: Region, micros: Micros) {
+        self.waits.entry(wait).or_default()[region.index()].record(micros);
+    }
+
+    pub fn count(&mut self, count: Count, amount: u64) {
+        *self.counts.entry(count).or_default() += amount;
+    }
+
+    pub fn total(&self, count: Count) -> u64 {
+        self.counts.get(&count).copied().unwrap_or(0)
+    }
+
+    /// Over all regions.
+    pub fn latency(&self, wait: Wait) -> Latency {
+        let mut all = Latency::default();
+        self.waits.get(&wait).into_iter().flatten().for_each(|regional| all.add(regional));
+        all
+    }
+
+    /// Adds what another process measured at the same time.
+    pub fn add(&mut self, other: &PhaseTally) {
+        for (wait, regions) in &other.waits {
+            self.waits
+                .entry(*wait)
+                .or_default()
+                .iter_mut()
+                .zip(regions)
+                .for_each(|(ours, theirs)| ours.add(theirs));
+        }
+        for (teams, latency) in &other.seen_excess_by_teams {
+            self.seen_excess_by_teams.entry(teams.clone()).or_default().add(latency);
+        }
+        other.counts.iter().for_each(|(count, amount)| self.count(*count, *amount));
+        self.longest_stall = self.longest_stall.max(other.longest_stall);
+        for (name, theirs) in &other.nodes {
+            let ours = self.nodes.entry(name.clone()).or_default();
+            ours.cpu_us += theirs.cpu_us;
+            ours.busy_us += theirs.busy_us;
+            ours.backfill_bytes += theirs.backfill_bytes;
+            ours.rss_kib = ours.rss_kib.max(theirs.rss_kib);
+            ours.links = ours.links.max(theirs.links);
+        }
+    }
+
+    /// Adds a later phase: flows add up, and sizes keep their peak.
+    pub fn extend(&mut self, later: &PhaseTally) {
+        let sizes = [Count::Groups, Count::DevicesConnected, Count::Boards, Count::FullBoards];
+        let peaks = sizes.map(|size| (size, self.total(size).max(later.total(size))));
+        self.add(later);
+        self.counts.extend(peaks);
+    }
+}
+
+impl NodeUsage {
+    /// A node's own counters start again when it does.
+    pub fn since(&self, before: &NodeUsage) -> NodeUsage {
+        NodeUsage {
+            cpu_us: self.cpu_us.saturating_sub(before.cpu_us),
+            busy_us: self.busy_us.checked_sub(before.busy_us).unwrap_or(self.busy_us),
+            backfill_bytes: self
+                .backfill_bytes
+                .checked_sub(before.backfill_bytes)
+                .unwrap_or(self.backfill_bytes),
+            ..*self
+        }
+    }
+}
+
+impl Wait {
+    pub const ALL: [Wait; 8] = [
+        Wait::Seen,
+        Wait::Saved,
+        Wait::SeenExcess,
+        Wait::SavedExcess,
+        Wait::Commit,
+        Wait::Join,
+        Wait::CatchUp,
+        Wait::GeneratorLag,
+    ];
+}

@@ -1,0 +1,141 @@
+//! One SDK client, behind its emulated link.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tessellate_sdk::{Board, Client, Dialer, Enrolment, MemoryStorage, Options, Socket};
+use tessellate_wire::{GroupId, Map};
+
+use super::recorder::Recorder;
+use super::{Run, edits, lock};
+use crate::history::Seat;
+use crate::network::access::Access;
+use crate::time::Micros;
+use crate::workload::Region;
+
+/// Longer than any step of set-up takes on an overloaded machine.
+const STEP_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub struct Device {
+    pub client: Client,
+    pub recorder: Arc<Recorder>,
+    boards: Mutex<Map<GroupId, Arc<Board>>>,
+}
+
+/// How a device has a board open.
+#[derive(Debug, Clone, Copy)]
+pub struct Opening {
+    pub is_full: bool,
+    pub is_writer: bool,
+    pub is_viewer: bool,
+}
+
+impl Device {
+    /// Ends once others can add the device's user.
+    pub async fn enrol(run: &Run, region: Region, seed: u64, enrolment: Enrolment) -> Result<Arc<Device>> {
+        let _slot = run.set_up_slots.acquire().await?;
+        let recorder =
+            Arc::new(Recorder::new(Access::new(run.network.clone(), run.clock.clone(), region, seed)));
+        lock(&run.recorders).push(recorder.clone());
+        let (observer, access) = (recorder.clone(), recorder.access.clone());
+        let dialer: Dialer = Arc::new(move |node, address| {
+            let access = access.clone();
+            Box::pin(async move { Ok(Box::new(access.dial(node.relay, &address).await?) as Box<dyn Socket>) })
+        });
+        let mut options = Options::new(run.config.federation.clone());
+        options.config = run.config.clone();
+        options.config.preferred_relay = Some(region);
+        let options = options.dialer(dialer).on_event(move |event| observer.observe(event));
+        let client = Client::create(MemoryStorage::default(), options, enrolment)?;
+        recorder.record().client = Some(client.clone());
+        let device = Arc::new(Device { client, recorder, boards: Mutex::default() });
+        step("publishing key packages", device.client.sync()).await?;
+        Ok(device)
+    }
+
+    /// It stays open, even while the device is out of the group.
+    pub fn open(
+        &self,
+        group: GroupId,
+        Opening { is_full, is_writer, is_viewer }: Opening,
+    ) -> Result<Arc<Board>> {
+        if let Some(board) = self.board(group) {
+            return Ok(board);
+        }
+        self.recorder.with_seat(group, |seat| {
+            // The SDK has no way to keep a document without following it.
+            (seat.is_full, seat.is_writer, seat.is_viewer) = (is_full, is_writer, is_viewer || is_full);
+            seat.arrivals = is_full.then(Vec::new);
+        });
+        let handle = self.client.group(group);
+        let board = Arc::new(if is_full { handle.open_board() } else { handle.open_light_board(is_viewer) }?);
+        lock(&self.boards).insert(group, board.clone());
+        self.recorder.boards.fetch_add(1, Relaxed);
+        self.recorder.full_boards.fetch_add(is_full.into(), Relaxed);
+        Ok(board)
+    }
+
+    pub fn board(&self, group: GroupId) -> Option<Arc<Board>> {
+        lock(&self.boards).get(&group).cloned()
+    }
+
+    pub fn record_board(&self, group: GroupId) {
+        if let Some(board) = self.board(group).filter(|_| self.recorder.with_seat(group, |seat| seat.is_full))
+        {
+            let digest = board.read(edits::digest).ok();
+            self.recorder.with_seat(group, |seat| seat.board = digest);
+        }
+    }
+
+    pub fn leave(&self) {
+        self.mark_away();
+        // It fails only for a client that has stopped, which the checker then finds behind.
+        let _ = self.client.set_online(false);
+    }
+
+    pub fn come_back(&self, due: Micros) {
+        for seat in self.recorder.record().seats.values_mut() {
+            seat.is_away = false;
+            seat.start_catching_up(due);
+        }
+        let _ = self.client.set_online(true);
+    }
+
+    /// Silences the device for good, without a word to its relay.
+    pub fn cut_off(&self) {
+        self.recorder.access.is_cut.store(true, Relaxed);
+        self.mark_away();
+    }
+
+    pub fn is_cut_off(&self) -> bool {
+        self.recorder.access.is_cut.load(Relaxed)
+    }
+
+    /// Ends the record of a group.
+    pub fn take_seat(&self, group: GroupId) -> Seat {
+        self.recorder.record().seats.remove(&group).unwrap_or_else(|| Seat::new(self.recorder.access.region))
+    }
+
+    pub fn mark_away(&self) {
+        let now = self.recorder.access.clock.now();
+        for seat in self.recorder.record().seats.values_mut() {
+            seat.is_away = true;
+            seat.stop_watching(now);
+        }
+    }
+}
+
+impl Drop for Device {
+    fn drop(&mut self) {
+        self.recorder.is_connected.store(false, Relaxed);
+        let client = self.recorder.record().client.take();
+        drop(client);
+    }
+}
+
+/// Bounds a wait that the run cannot go on without.
+pub async fn step<T>(what: &'static str, wait: impl Future<Output = tessellate_sdk::Result<T>>) -> Result<T> {
+    tokio::time::timeout(STEP_TIMEOUT, wait).await.context(what)?.context(what)
+}

@@ -1,0 +1,160 @@
+//! A writer: typing, dragging and pasting, on a schedule that takes no notice of the relays.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tessellate_sdk::yrs::{
+    Doc, GetString, Map as _, ReadTxn, Text, Transact, Transaction, TransactionMut, WriteTxn,
+};
+use tessellate_sdk::{Board, EditId};
+use tessellate_wire::{Hash, Map};
+
+use super::team::Team;
+use crate::plan::{Arrivals, derive_seed};
+use crate::time::Micros;
+use crate::workload::EditMix;
+
+const NOTES: &str = "notes";
+const SHAPES: &str = "shapes";
+/// The sizes of the real updates, for groups in which nobody decodes them.
+const KEYSTROKE_BYTES: usize = 20;
+const MOVE_BYTES: usize = 57;
+/// Edits that a closed loop makes before it lets other tasks run.
+const EDITS_PER_TURN: i64 = 64;
+
+struct Writer {
+    team: Arc<Team>,
+    device: usize,
+    rng: SmallRng,
+    /// A light device's side of a board that full devices read.
+    drafts: Map<usize, Doc>,
+}
+
+#[derive(Clone, Copy)]
+enum Gesture {
+    Type,
+    Drag,
+    Paste(usize),
+}
+
+pub async fn write(team: Arc<Team>, device: usize) {
+    let (run, class) = (&team.run, team.class());
+    let seed = derive_seed(team.plan.seed, "edits", device);
+    let mut writer =
+        Writer { team: team.clone(), device, rng: SmallRng::seed_from_u64(!seed), drafts: Map::default() };
+    if let Some(window) = class.window {
+        return writer.saturate(window as i64).await;
+    }
+    let per_s = class.edits_per_s * team.weights.total() / team.plan.writers.min(team.plan.founders) as f64;
+    let ready = run.clock.now();
+    for due in Arrivals::new(&run.timeline, class, per_s, seed).skip_while(|due| *due < ready) {
+        run.clock.sleep_until(due).await;
+        writer.edit(due);
+    }
+}
+
+/// Of the logical state, since equal documents need not encode alike.
+pub fn digest(transaction: &Transaction) -> Hash {
+    let notes = transaction.get_text(NOTES).map(|notes| notes.get_string(transaction)).unwrap_or_default();
+    let shapes = transaction.get_map(SHAPES);
+    let shapes = shapes.iter().flat_map(|shapes| shapes.iter(transaction));
+    let shapes: BTreeMap<_, _> = shapes.map(|(name, place)| (name, place.to_string(transaction))).collect();
+    Hash::of("board", &(notes, shapes))
+}
+
+impl Writer {
+    async fn saturate(&mut self, window: i64) {
+        let team = self.team.clone();
+        let (clock, recorder) = (&team.run.clock, &team.devices[self.device].recorder);
+        clock.sleep_until(1).await;
+        let refill = async {
+            loop {
+                match (window - recorder.unsaved.load(Relaxed)).min(EDITS_PER_TURN) {
+                    ..=0 => recorder.some_saved.notified().await,
+                    room => (0..room).for_each(|_| self.edit(clock.now())),
+                }
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::select! {
+            () = refill => {}
+            () = clock.sleep_until(team.run.timeline.end) => {}
+        }
+    }
+
+    /// A guest that is out of the group skips its turn.
+    fn edit(&mut self, due: Micros) {
+        let (team, index) = (self.team.clone(), self.team.weights.pick(&mut self.rng));
+        let (device, group) = (&team.devices[self.device], team.groups[index].id);
+        let Some(board) = device.board(group).filter(|_| !device.is_cut_off()) else { return };
+        let made = team.run.clock.now();
+        let Ok(Some(EditId { stream, sequence, .. })) = self.make(&board, index) else {
+            return device.recorder.with_seat(group, |seat| seat.edits_turned_down.push(made));
+        };
+        device.recorder.unsaved.fetch_add(1, Relaxed);
+        device.recorder.with_seat(group, |seat| {
+            let sent = &mut seat.sent_mut(stream, sequence as u32..sequence as u32 + 1, made)[0];
+            (sent.due, sent.made) = (due, made);
+        });
+    }
+
+    fn make(&mut self, board: &Board, group: usize) -> tessellate_sdk::Result<Option<EditId>> {
+        let (plan, rng) = (&self.team.plan, &mut self.rng);
+        let gesture = Gesture::pick(&self.team.class().mix, rng);
+        if plan.is_full(group, self.device) {
+            return board.edit(|transaction| gesture.apply(transaction, rng));
+        }
+        if !plan.groups[group].is_full {
+            return board.apply_update(vec![0; gesture.bytes()]).map(Some);
+        }
+        // A draft must hold nothing that was not sent, or later updates would build on a gap.
+        let draft = self.drafts.remove(&group).unwrap_or_default();
+        let mut transaction = draft.transact_mut();
+        gesture.apply(&mut transaction, rng);
+        let edit = board.apply_update(transaction.encode_update_v1())?;
+        drop(transaction);
+        self.drafts.insert(group, draft);
+        Ok(Some(edit))
+    }
+}
+
+impl Gesture {
+    fn pick(mix: &EditMix, rng: &mut SmallRng) -> Gesture {
+        match rng.random::<f64>() * (mix.typing + mix.dragging + mix.pasting) {
+            draw if draw < mix.typing => Gesture::Type,
+            draw if draw < mix.typing + mix.dragging => Gesture::Drag,
+            _ => Gesture::Paste(mix.paste_bytes.max(1)),
+        }
+    }
+
+    fn bytes(self) -> usize {
+        match self {
+            Gesture::Type => KEYSTROKE_BYTES,
+            Gesture::Drag => MOVE_BYTES,
+            Gesture::Paste(bytes) => bytes,
+        }
+    }
+
+    /// Everyone types in the same few places and drags the same few shapes, so edits conflict.
+    fn apply(self, transaction: &mut TransactionMut, rng: &mut SmallRng) {
+        let letters = match self {
+            Gesture::Type => 1,
+            Gesture::Paste(bytes) => bytes,
+            Gesture::Drag => {
+                let (shape, place) = (rng.random_range(0..16), rng.random::<u128>());
+                transaction.get_or_insert_map(SHAPES).insert(
+                    transaction,
+                    format!("s{shape}"),
+                    format!("{place:032x}"),
+                );
+                return;
+            }
+        };
+        let notes = transaction.get_or_insert_text(NOTES);
+        let at = rng.random_range(0..=notes.len(transaction).min(8));
+        notes.insert(transaction, at, &rng.random_range('a'..='z').to_string().repeat(letters));
+    }
+}

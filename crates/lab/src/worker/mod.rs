@@ -1,0 +1,185 @@
+//! A load process: it runs its share of the teams, checks their histories and tallies them.
+
+mod changes;
+mod device;
+mod edits;
+mod recorder;
+mod team;
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use tessellate_sdk::{Config, FederationFile, Options};
+use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::task::JoinSet;
+
+use self::recorder::Recorder;
+use crate::check::{self, Promise, Violation};
+use crate::history::GroupHistory;
+use crate::network::Network;
+use crate::plan::{self, Share};
+use crate::process;
+use crate::report::measure::Measurer;
+use crate::report::tally::{Count, PhaseTally, Tally};
+use crate::time::{self, RunClock};
+use crate::workload::{Timeline, Workload};
+
+/// Devices being enrolled, and groups being founded, at once. Each takes several round trips.
+const SET_UP_WIDTH: usize = 512;
+/// The width above applies to groups within a team, so that few teams are half set up at a time.
+const TEAMS_IN_SET_UP: usize = 384;
+
+/// When the first phase begins.
+pub enum Start {
+    /// Unix seconds.
+    At(f64),
+    /// Called once set-up is done. It blocks until the time is known.
+    Agreed(fn() -> Result<f64>),
+}
+
+/// What all teams of the process share.
+struct Run {
+    workload: Workload,
+    timeline: Timeline,
+    network: Arc<Network>,
+    clock: RunClock,
+    config: Config,
+    has_start: watch::Sender<bool>,
+    team_slots: Semaphore,
+    set_up_slots: Semaphore,
+    recorders: Mutex<Vec<Arc<Recorder>>>,
+    groups: AtomicU64,
+    /// Teams that were not ready in time.
+    late_teams: AtomicU64,
+}
+
+pub async fn work(
+    workload: Workload,
+    seed: u64,
+    share: Share,
+    federation: FederationFile,
+    start: Start,
+) -> Result<(Tally, Vec<GroupHistory>)> {
+    let mut tally = Tally::new(&workload);
+    tally.shares.push((seed, share));
+    let run = Arc::new(Run::new(workload, Options::from(federation).config));
+    let (began, (in_set_up, mut set_up_over)) = (Instant::now(), mpsc::channel::<()>(1));
+    let mut teams = JoinSet::new();
+    for plan in plan::teams(&run.workload, seed, share) {
+        let (class, number) = (run.workload.teams[plan.class].name.clone(), plan.number);
+        let played = team::play(run.clone(), plan, in_set_up.clone());
+        teams.spawn(async move { (class, number, played.await) });
+    }
+    drop(in_set_up);
+
+    let patience = match start {
+        Start::At(unix_s) => Duration::from_secs_f64((unix_s - time::unix_seconds()).max(0.0)),
+        Start::Agreed(_) => Duration::MAX,
+    };
+    if tokio::time::timeout(patience, set_up_over.recv()).await.is_err() {
+        eprintln!(
+            "worker {} is still setting up at the start, with {} groups",
+            share.index,
+            run.groups.load(Relaxed)
+        );
+    }
+    tally.set_up_s = began.elapsed().as_secs_f64();
+    run.clock.start_at(match start {
+        Start::At(unix_s) => unix_s,
+        Start::Agreed(agree) => tokio::task::spawn_blocking(agree).await??,
+    });
+    run.has_start.send_replace(true);
+
+    run.watch_phases(&mut tally.phases).await?;
+    let mut histories = Vec::new();
+    for (class, number, played) in teams.join_all().await {
+        match played {
+            Ok(groups) => {
+                histories.extend(groups.into_iter().map(|group| run.judge(&class, group, &mut tally)))
+            }
+            Err(error) => {
+                let (group, detail) = (format!("{class}/{number}"), format!("{error:#}"));
+                tally.add_violations(vec![Violation { promise: Promise::Progress, group, detail }]);
+            }
+        }
+    }
+    let late = run.late_teams.load(Relaxed);
+    tally.void.extend((late > 0).then(|| format!("worker {}: {late} teams were set up late", share.index)));
+    Ok((tally, histories))
+}
+
+impl Run {
+    fn new(workload: Workload, mut config: Config) -> Run {
+        // Every edit is a record of its own, so that a throttled writer cannot make the load lighter.
+        config.merge_backlog = false;
+        config.watch_closed_boards = workload.devices.watch_closed_boards;
+        config.membership.key_packages = workload.devices.key_packages;
+        config.snapshot_after_records = config.snapshot_after_records.filter(|_| workload.devices.snapshots);
+        let timeline = workload.timeline();
+        Run {
+            network: Arc::new(Network::new(&workload.links, &timeline)),
+            workload,
+            timeline,
+            clock: RunClock::default(),
+            config,
+            has_start: watch::Sender::new(false),
+            team_slots: Semaphore::new(TEAMS_IN_SET_UP),
+            set_up_slots: Semaphore::new(SET_UP_WIDTH),
+            recorders: Mutex::default(),
+            groups: 0.into(),
+            late_teams: 0.into(),
+        }
+    }
+
+    async fn started(&self) {
+        let _ = self.has_start.subscribe().wait_for(|has_start| *has_start).await;
+    }
+
+    /// Reads the counters at each phase's bounds.
+    async fn watch_phases(&self, phases: &mut [PhaseTally]) -> Result<()> {
+        self.clock.sleep_until(0).await;
+        let mut before = self.flows()?;
+        for ((span, _), tally) in self.timeline.phases.iter().zip(phases) {
+            self.clock.sleep_until(span.end).await;
+            let after = self.flows()?;
+            after
+                .iter()
+                .zip(before)
+                .for_each(|((count, after), (_, before))| tally.count(*count, after - before));
+            before = after;
+            tally.count(Count::Groups, self.groups.load(Relaxed));
+            tally.count(
+                Count::DevicesConnected,
+                self.sum(|recorder| recorder.is_connected.load(Relaxed).into()),
+            );
+            tally.count(Count::Boards, self.sum(|recorder| recorder.boards.load(Relaxed)));
+            tally.count(Count::FullBoards, self.sum(|recorder| recorder.full_boards.load(Relaxed)));
+        }
+        Ok(())
+    }
+
+    fn flows(&self) -> Result<[(Count, u64); 3]> {
+        Ok([
+            (Count::Deliveries, self.sum(|recorder| recorder.deliveries.load(Relaxed))),
+            (Count::DeviceBytes, self.sum(|recorder| recorder.access.received_bytes.load(Relaxed))),
+            (Count::WorkerCpuUs, process::usage(std::process::id())?.cpu_us),
+        ])
+    }
+
+    fn sum(&self, of: impl Fn(&Recorder) -> u64) -> u64 {
+        lock(&self.recorders).iter().map(|recorder| of(recorder)).sum()
+    }
+
+    fn judge(&self, class: &str, history: GroupHistory, tally: &mut Tally) -> GroupHistory {
+        tally.add_violations(check::check(&history, &self.network));
+        Measurer { timeline: &self.timeline, network: &self.network, phases: &mut tally.phases }
+            .add(class, &history);
+        history
+    }
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("a panic elsewhere has spoiled the record")
+}

@@ -1,0 +1,135 @@
+//! Writes down what the SDK tells one device.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tessellate_sdk::{Client, Connectivity, EditState, Edits, Event, MembershipEvent, Status};
+use tessellate_wire::{GroupId, Map, NodeId};
+use tokio::sync::Notify;
+
+use super::lock;
+use crate::history::{Arrival, Entered, Seat};
+use crate::network::access::Access;
+use crate::time::{Micros, NEVER};
+
+pub struct Recorder {
+    pub access: Arc<Access>,
+    pub is_connected: AtomicBool,
+    pub deliveries: AtomicU64,
+    pub boards: AtomicU64,
+    pub full_boards: AtomicU64,
+    /// Edits made and not yet saved.
+    pub unsaved: AtomicI64,
+    pub some_saved: Notify,
+    record: Mutex<Record>,
+}
+
+#[derive(Default)]
+pub struct Record {
+    /// For looking up fingerprints. It keeps the device running until it is taken out.
+    pub client: Option<Client>,
+    pub seats: Map<GroupId, Seat>,
+    node: Option<NodeId>,
+}
+
+impl Recorder {
+    pub fn new(access: Access) -> Recorder {
+        Recorder {
+            access: Arc::new(access),
+            is_connected: false.into(),
+            deliveries: 0.into(),
+            boards: 0.into(),
+            full_boards: 0.into(),
+            unsaved: 0.into(),
+            some_saved: Notify::new(),
+            record: Mutex::default(),
+        }
+    }
+
+    pub fn record(&self) -> MutexGuard<'_, Record> {
+        lock(&self.record)
+    }
+
+    pub fn with_seat<T>(&self, group: GroupId, change: impl FnOnce(&mut Seat) -> T) -> T {
+        change(self.record().seats.entry(group).or_insert_with(|| Seat::new(self.access.region)))
+    }
+
+    pub fn observe(&self, event: &Event) {
+        let now = self.access.clock.now();
+        match event {
+            Event::Merged { group, edits, epoch, .. } => self.receive(*group, edits, *epoch, now),
+            Event::SnapshotMerged { group, streams } => {
+                streams.iter().for_each(|edits| self.receive(*group, edits, 0, now));
+            }
+            Event::Sent { group, edits, .. } => {
+                self.with_seat(*group, |seat| seat.sent_mut(edits.first.stream, sequences(edits), now).len());
+            }
+            Event::Edits { group, edits, state: EditState::Saved } => self.saved(*group, edits, now),
+            Event::Rebuilt { group } => self.with_seat(*group, |seat| seat.got.clear()),
+            Event::Synced { group } => self.with_seat(*group, |seat| seat.synced(now)),
+            Event::Connectivity(connectivity) => self.connectivity(*connectivity, now),
+            Event::Membership(MembershipEvent::Joined { group } | MembershipEvent::Epoch { group, .. }) => {
+                self.entered(*group, now);
+            }
+            Event::Membership(MembershipEvent::Removed { group, .. }) => self.with_seat(*group, |seat| {
+                seat.is_member = false;
+                seat.stop_watching(now);
+            }),
+            Event::Membership(MembershipEvent::Forked { group, epoch }) => {
+                self.with_seat(*group, |seat| seat.forked_in = Some(*epoch));
+            }
+            _ => {}
+        }
+    }
+
+    fn receive(&self, group: GroupId, edits: &Edits, epoch: u64, at: Micros) {
+        let arrival =
+            Arrival { stream: edits.first.stream, sequences: sequences(edits), epoch: epoch as u32, at };
+        self.deliveries.fetch_add(self.with_seat(group, |seat| seat.receive(arrival)).into(), Relaxed);
+    }
+
+    fn saved(&self, group: GroupId, edits: &Edits, now: Micros) {
+        self.with_seat(group, |seat| {
+            for edit in seat.sent_mut(edits.first.stream, sequences(edits), now) {
+                self.unsaved.fetch_sub((edit.saved == NEVER).into(), Relaxed);
+                edit.saved = edit.saved.min(now);
+            }
+        });
+        self.some_saved.notify_one();
+    }
+
+    /// A device that enters several epochs in one turn shows the last. Its fingerprint covers the others.
+    fn entered(&self, group: GroupId, at: Micros) {
+        let client = self.record().client.clone();
+        let info = client.and_then(|client| client.group(group).info().ok().flatten());
+        let Some(info) = info.filter(|info| info.status == Status::Member) else { return };
+        self.with_seat(group, |seat| {
+            seat.is_member = true;
+            if seat
+                .epochs
+                .last()
+                .is_none_or(|last| (last.epoch, last.fingerprint) != (info.epoch, info.fingerprint))
+            {
+                seat.epochs.push(Entered { epoch: info.epoch, fingerprint: info.fingerprint, at });
+            }
+        });
+    }
+
+    fn connectivity(&self, connectivity: Connectivity, now: Micros) {
+        let node = match connectivity {
+            Connectivity::Online { node, .. } | Connectivity::CutOff { node, .. } => Some(node),
+            Connectivity::Offline => None,
+        };
+        self.is_connected.store(node.is_some(), Relaxed);
+        let mut record = self.record();
+        if std::mem::replace(&mut record.node, node) != node && node.is_some() {
+            record.seats.values_mut().for_each(|seat| seat.start_catching_up(now));
+        }
+    }
+}
+
+fn sequences(edits: &Edits) -> Range<u32> {
+    let Range { start, end } = edits.sequences();
+    start as u32..end as u32
+}

@@ -1,0 +1,201 @@
+//! One team's life: set-up, the timeline, draining and the audit.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures_util::future::try_join_all;
+use tessellate_sdk::{Enrolment, Role, generate_recovery_key};
+use tessellate_wire::{GroupId, RelayId};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use super::device::{Device, Opening, step};
+use super::{Run, changes, edits, lock};
+use crate::check;
+use crate::history::{Change, ChangeKind, GroupHistory, Seat};
+use crate::plan::{TeamPlan, Weights, derive_seed};
+use crate::time::Micros;
+use crate::workload::{Action, TeamClass};
+
+/// Lets the last edits arrive before the checking competes for the processor.
+const QUIET_AFTER_END: Micros = 1_000_000;
+const DRAIN_POLL: Duration = Duration::from_millis(500);
+
+#[derive(Clone)]
+pub struct Team {
+    pub run: Arc<Run>,
+    pub plan: TeamPlan,
+    /// Founders and guests; then the first user's second device, if one is to be revoked; then the auditor.
+    pub devices: Vec<Arc<Device>>,
+    /// Those with open boards, as in the plan, and then the idle ones.
+    pub groups: Vec<Arc<TeamGroup>>,
+    pub weights: Weights,
+}
+
+pub struct TeamGroup {
+    pub id: GroupId,
+    pub changes: Mutex<Vec<Change>>,
+}
+
+/// Holds `in_set_up` until the team is ready for the first phase.
+pub async fn play(run: Arc<Run>, plan: TeamPlan, in_set_up: mpsc::Sender<()>) -> Result<Vec<GroupHistory>> {
+    let class = &run.workload.teams[plan.class];
+    let passing =
+        run.timeline.phases.iter().find(|(_, phase)| Some(&phase.name) == class.passing_in.as_ref());
+    if let Some((span, _)) = passing {
+        drop(in_set_up);
+        run.started().await;
+        let progress = 0.9 * plan.number as f64 / class.count as f64;
+        run.clock.sleep_until(span.start + (span.len() as f64 * progress) as Micros).await;
+        let team = Team::set_up(run.clone(), plan).await?;
+        run.late_teams.fetch_add((run.clock.now() > span.end).into(), Relaxed);
+        team.drain().await;
+        return Ok(team.histories());
+    }
+
+    let team = Arc::new(Team::set_up(run.clone(), plan).await?);
+    run.late_teams.fetch_add((run.clock.now() > 0).into(), Relaxed);
+    drop(in_set_up);
+    run.started().await;
+    let mut tasks = JoinSet::new();
+    if !team.plan.groups.is_empty() {
+        (0..team.plan.writers).for_each(|device| drop(tasks.spawn(edits::write(team.clone(), device))));
+        tasks.spawn(changes::churn(team.clone()));
+        tasks.spawn(changes::stage_events(team.clone()));
+    }
+    tasks.join_all().await;
+    run.clock.sleep_until(run.timeline.end + QUIET_AFTER_END).await;
+    team.drain().await;
+    let mut team = Arc::unwrap_or_clone(team);
+    team.audit().await?;
+    Ok(team.histories())
+}
+
+impl Team {
+    pub fn class(&self) -> &TeamClass {
+        &self.run.workload.teams[self.plan.class]
+    }
+
+    pub fn opening(&self, group: usize, device: usize) -> Opening {
+        let is_writer = device < self.plan.writers;
+        let is_viewer = !is_writer || self.class().writers_watch;
+        Opening { is_full: self.plan.is_full(group, device), is_writer, is_viewer }
+    }
+
+    async fn set_up(run: Arc<Run>, plan: TeamPlan) -> Result<Team> {
+        let _slot = run.team_slots.acquire().await?;
+        let weights = Weights::new(&plan.groups);
+        let mut team = Team { run: run.clone(), plan, devices: Vec::new(), groups: Vec::new(), weights };
+        let users = team.plan.regions.iter().enumerate();
+        team.devices = try_join_all(users.map(|(device, region)| team.enrol(device, *region, None))).await?;
+        let events = run.timeline.events_of(&team.class().name);
+        if events.iter().any(|(_, event)| matches!(event.action, Action::Revoke {})) {
+            let link = Enrolment::Link(team.devices[0].client.link_device()?);
+            team.devices.push(team.enrol(team.devices.len(), team.plan.regions[0], Some(link)).await?);
+        }
+        let groups = 0..team.plan.groups.len() + team.class().idle_groups;
+        team.groups = try_join_all(groups.map(|group| team.found(group))).await?;
+        Ok(team)
+    }
+
+    async fn enrol(&self, device: usize, region: RelayId, link: Option<Enrolment>) -> Result<Arc<Device>> {
+        let enrolment = link.unwrap_or_else(|| Enrolment::NewUser(generate_recovery_key()));
+        Device::enrol(&self.run, region, derive_seed(self.plan.seed, "link", device), enrolment).await
+    }
+
+    async fn found(&self, index: usize) -> Result<Arc<TeamGroup>> {
+        let _slot = self.run.set_up_slots.acquire().await?;
+        let (group, created) = self.devices[0].client.create_group("")?;
+        step("creating a group", created).await?;
+        let users: Vec<_> =
+            self.devices[1..self.plan.founders].iter().map(|device| device.client.user()).collect();
+        if !users.is_empty() {
+            let left_out = step("adding the founders", group.add(&users, Role::Admin)?).await?.left_out;
+            ensure!(left_out.is_empty(), "founders were left out: {left_out:?}");
+        }
+        let members = (0..self.plan.founders).chain(self.plan.regions.len()..self.devices.len());
+        try_join_all(members.map(|device| self.join(index, group.id(), device))).await?;
+        if index >= self.plan.groups.len() {
+            let board = group.open_light_board(false)?;
+            step("saving a first edit", board.saved(board.apply_update(vec![0; 20])?)).await?;
+        }
+        self.run.groups.fetch_add(1, Relaxed);
+        Ok(Arc::new(TeamGroup { id: group.id(), changes: Mutex::default() }))
+    }
+
+    async fn join(&self, index: usize, group: GroupId, device: usize) -> Result<()> {
+        step("joining a group", self.devices[device].client.group(group).joined()).await?;
+        if index < self.plan.groups.len() {
+            let opening = self.opening(index, device);
+            let board = self.devices[device].open(group, opening)?;
+            if opening.is_viewer || opening.is_full {
+                step("opening a board", board.sync()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Viewers got their edits live, so only a newcomer shows what the relays kept. It reads in
+    /// another region than the one that the edits came from.
+    async fn audit(&mut self) -> Result<()> {
+        let audited: Vec<usize> =
+            (0..self.plan.groups.len()).filter(|group| self.plan.groups[*group].is_audited).collect();
+        if audited.is_empty() {
+            return Ok(());
+        }
+        let elsewhere: Vec<_> = self.plan.regions[0].others().collect();
+        let auditor = self.devices.len();
+        let region = elsewhere[self.plan.seed as usize % elsewhere.len()];
+        self.devices.push(self.enrol(auditor, region, None).await?);
+        let asker = self.devices.iter().position(|device| !device.is_cut_off()).unwrap_or(0);
+        for group in audited {
+            let opening = Opening { is_full: true, is_writer: false, is_viewer: true };
+            self.devices[auditor].open(self.groups[group].id, opening)?;
+            tokio::spawn(changes::ask(
+                self,
+                group,
+                asker,
+                ChangeKind::Add(auditor..auditor + 1),
+                self.run.clock.now(),
+            ));
+        }
+        // The audit gets its own time, whatever draining took.
+        self.settle(self.run.clock.now() + (self.run.timeline.drained - self.run.timeline.end)).await;
+        Ok(())
+    }
+
+    async fn drain(&self) {
+        self.settle(self.run.timeline.drained).await;
+    }
+
+    async fn settle(&self, deadline: Micros) {
+        let mut unsettled: Vec<_> = self.groups.iter().collect();
+        loop {
+            unsettled.retain(|group| !self.is_settled(group));
+            if unsettled.is_empty() || self.run.clock.now() >= deadline {
+                return;
+            }
+            tokio::time::sleep(DRAIN_POLL).await;
+        }
+    }
+
+    fn is_settled(&self, group: &TeamGroup) -> bool {
+        self.devices.iter().for_each(|device| device.record_board(group.id));
+        let outsider = Seat::new(self.plan.regions[0]);
+        let changes = lock(&group.changes).clone();
+        let records: Vec<_> = self.devices.iter().map(|device| device.recorder.record()).collect();
+        let seats = records.iter().map(|record| record.seats.get(&group.id).unwrap_or(&outsider));
+        check::Group::new(seats.collect(), &changes).outstanding().next().is_none()
+    }
+
+    fn histories(&self) -> Vec<GroupHistory> {
+        let histories = self.groups.iter().map(|group| GroupHistory {
+            name: format!("{}/{}/{}", self.class().name, self.plan.number, group.id),
+            seats: self.devices.iter().map(|device| device.take_seat(group.id)).collect(),
+            changes: lock(&group.changes).clone(),
+        });
+        histories.collect()
+    }
+}

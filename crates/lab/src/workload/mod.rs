@@ -1,0 +1,189 @@
+//! The workload file.
+
+mod teams;
+mod timeline;
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+use tessellate_node::config::Tuning;
+use tessellate_relay::Limits;
+
+pub use teams::{EditMix, TeamClass};
+pub use timeline::{Action, Fault, FaultKind, Phase, Region, Timeline};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    #[serde(default = "one")]
+    pub nodes_per_relay: usize,
+    /// Load processes in a local run.
+    #[serde(default = "one")]
+    pub workers: usize,
+    /// How long after the last phase everything must have arrived.
+    #[serde(default = "default_drain_s")]
+    pub drain_s: f64,
+    /// The run is void if more than 1% of edits are made later than this after they were due.
+    #[serde(default = "default_max_lag_ms")]
+    pub max_lag_ms: f64,
+    #[serde(default)]
+    pub links: Links,
+    /// Goes into every `node.toml`.
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub tuning: Tuning,
+    #[serde(default)]
+    pub devices: DeviceSettings,
+    pub teams: Vec<TeamClass>,
+    pub phases: Vec<Phase>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Links {
+    /// Whether the relays are in five regions of the world, or side by side.
+    pub regions: bool,
+    /// Each packet between relays is held for up to this much longer.
+    pub relay_jitter_ms: f64,
+    pub relay_loss_percent: f64,
+    /// One way, from a device to the relay in its own region.
+    pub device_delay_ms: f64,
+    pub device_jitter_ms: f64,
+    pub device_loss_percent: f64,
+}
+
+/// Passed on to every device's SDK.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DeviceSettings {
+    pub key_packages: usize,
+    pub watch_closed_boards: bool,
+    pub snapshots: bool,
+}
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct WorkloadArguments {
+    pub workload: PathBuf,
+    #[command(flatten)]
+    pub overrides: Overrides,
+}
+
+/// Changes to a workload from the command line. Every process of a run must be given the same.
+#[derive(Debug, Clone, Serialize, Deserialize, clap::Args)]
+pub struct Overrides {
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Multiplies the number of teams and their rates.
+    #[arg(long, default_value_t = 1.0)]
+    pub scale: f64,
+    /// Multiplies the length of every phase and the time of every event.
+    #[arg(long, default_value_t = 1.0)]
+    pub time_scale: f64,
+    /// Replaces the workload's `nodes_per_relay`.
+    #[arg(long)]
+    pub nodes: Option<usize>,
+}
+
+impl WorkloadArguments {
+    pub fn load(&self) -> Result<Workload> {
+        let read = || Workload::parse(&std::fs::read_to_string(&self.workload)?, &self.overrides);
+        read().with_context(|| format!("in the workload {}", self.workload.display()))
+    }
+}
+
+impl Workload {
+    pub fn parse(text: &str, overrides: &Overrides) -> Result<Workload> {
+        ensure!(overrides.scale > 0.0 && overrides.time_scale > 0.0, "a scale must be above zero");
+        let mut workload: Workload = toml::from_str(text)?;
+        workload.nodes_per_relay = overrides.nodes.unwrap_or(workload.nodes_per_relay);
+        workload.teams.iter_mut().for_each(|class| class.scale(overrides.scale));
+        workload.phases.iter_mut().for_each(|phase| phase.scale(overrides.time_scale));
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    pub fn timeline(&self) -> Timeline {
+        Timeline::new(&self.phases, self.drain_s)
+    }
+
+    fn validate(&self) -> Result<()> {
+        ensure!(self.nodes_per_relay > 0 && self.workers > 0, "a run needs nodes and workers");
+        ensure!(self.phases.iter().any(|phase| phase.measured), "no phase is measured");
+        let seconds: f64 = self.phases.iter().map(|phase| phase.seconds).sum();
+        ensure!(self.drain_s >= 0.0 && seconds + self.drain_s <= 3600.0, "a run lasts an hour at most");
+        for percent in [self.links.relay_loss_percent, self.links.device_loss_percent] {
+            ensure!((0.0..100.0).contains(&percent), "a loss of {percent}% is out of range");
+        }
+        for class in &self.teams {
+            class.validate(&self.phases).with_context(|| format!("in the teams `{}`", class.name))?;
+        }
+        for phase in &self.phases {
+            phase.validate(self).with_context(|| format!("in the phase `{}`", phase.name))?;
+        }
+        Ok(())
+    }
+}
+
+impl Default for DeviceSettings {
+    fn default() -> DeviceSettings {
+        DeviceSettings { key_packages: 2, watch_closed_boards: true, snapshots: true }
+    }
+}
+
+#[cfg(test)]
+impl Default for Overrides {
+    fn default() -> Overrides {
+        Overrides { seed: 1, scale: 1.0, time_scale: 1.0, nodes: None }
+    }
+}
+
+impl Overrides {
+    pub fn to_arguments(&self) -> Vec<String> {
+        let Overrides { seed, scale, time_scale, nodes } = self;
+        let always =
+            [format!("--seed={seed}"), format!("--scale={scale}"), format!("--time-scale={time_scale}")];
+        always.into_iter().chain(nodes.map(|nodes| format!("--nodes={nodes}"))).collect()
+    }
+}
+
+fn one<T: From<u8>>() -> T {
+    1.into()
+}
+
+fn default_drain_s() -> f64 {
+    30.0
+}
+
+fn default_max_lag_ms() -> f64 {
+    50.0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_committed_workload_is_valid_and_measures_a_minute() {
+        let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
+        let files = [root.clone(), root.join("full")].into_iter().flat_map(|dir| dir.read_dir().unwrap());
+        let files: Vec<_> = files.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();
+        assert!(!files.is_empty());
+        for path in files {
+            let workload =
+                WorkloadArguments { workload: path.clone(), overrides: Overrides::default() }.load().unwrap();
+            let measured = workload.phases.iter().filter(|phase| phase.measured);
+            assert!(measured.map(|phase| phase.seconds).sum::<f64>() >= 60.0, "{path:?}");
+        }
+    }
+
+    #[test]
+    fn a_mistake_is_named() {
+        let error = |text: &str| format!("{:#}", Workload::parse(text, &Overrides::default()).unwrap_err());
+        let phase = "[[phases]]\nname = 'a'\nseconds = 5\n";
+        assert!(error(&format!("teams = []\nworkres = 2\n{phase}")).contains("line 2"));
+        let unknown = format!("teams = []\n{phase}events = [{{ at_s = 1, do = 'leave', teams = 'x' }}]");
+        assert!(error(&unknown).contains("no teams are named `x`"));
+    }
+}

@@ -1,0 +1,180 @@
+//! Phases, and what happens in them.
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use tessellate_wire::{NodeId, RelayId};
+
+use super::teams::yes;
+use super::{Workload, one};
+use crate::time::{self, Micros, NEVER, Span};
+
+/// Each region has one relay, and is named by its seat.
+pub type Region = RelayId;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Phase {
+    pub name: String,
+    pub seconds: f64,
+    /// A phase that is not measured is still checked.
+    #[serde(default = "yes")]
+    pub measured: bool,
+    /// Multiplies every rate.
+    #[serde(default = "one")]
+    pub load: f64,
+    #[serde(default)]
+    pub faults: Vec<Fault>,
+    #[serde(default)]
+    pub events: Vec<Event>,
+}
+
+/// Something that happens to relays or links.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Fault {
+    /// From the start of the phase.
+    pub at_s: f64,
+    /// It may outlast the phase. Until the last phase ends if not given.
+    pub for_s: Option<f64>,
+    #[serde(rename = "do")]
+    pub kind: FaultKind,
+    pub relays: Vec<RelayId>,
+    /// One node of each of those relays. All their nodes if not given.
+    pub node: Option<u16>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    /// SIGKILL, and later a start on the same disk.
+    Kill,
+    /// The same, but the disk is emptied.
+    Wipe,
+    /// SIGSTOP, and later SIGCONT.
+    Pause,
+    /// These regions, with their devices, lose every packet to and from the others.
+    Partition,
+    /// The same between relays, but devices still reach all five.
+    CutTrunks,
+    SlowDisk,
+    FullDisk,
+}
+
+/// Something that devices do once.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Event {
+    pub at_s: f64,
+    pub teams: String,
+    /// What the devices do is spread evenly over this time.
+    #[serde(default)]
+    pub within_s: f64,
+    #[serde(flatten)]
+    pub action: Action,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    /// Different members of each team's first group ask for this many adds, removes and key updates each.
+    Burst {
+        each: usize,
+        /// Cuts off the device that made the burst's first commit, for the rest of the run.
+        #[serde(default)]
+        kill_committer: bool,
+    },
+    /// The first device adds every guest to the first group, in one call.
+    Onboard {},
+    /// The first user revokes a second device, which is in all the team's groups.
+    Revoke {},
+    /// The devices that do not write go offline.
+    Leave {},
+    /// They come back.
+    Return {},
+}
+
+/// The phases laid end to end.
+#[derive(Debug, Clone)]
+pub struct Timeline {
+    pub phases: Vec<(Span, Phase)>,
+    /// Every fault is over when the last phase ends.
+    pub faults: Vec<(Span, Fault)>,
+    pub end: Micros,
+    pub drained: Micros,
+}
+
+impl Timeline {
+    pub(super) fn new(listed: &[Phase], drain_s: f64) -> Timeline {
+        let (mut phases, mut faults, mut end) = (Vec::new(), Vec::new(), 0);
+        for phase in listed {
+            let start = end;
+            end += time::from_seconds(phase.seconds);
+            phases.push((start..end, phase.clone()));
+            faults.extend(phase.faults.iter().map(|fault| {
+                let from = start + time::from_seconds(fault.at_s);
+                (from..from.saturating_add(fault.for_s.map_or(NEVER, time::from_seconds)), fault.clone())
+            }));
+        }
+        faults.iter_mut().for_each(|(span, _)| span.end = span.end.min(end));
+        Timeline { phases, faults, end, drained: end + time::from_seconds(drain_s) }
+    }
+
+    /// `None` in set-up and while draining.
+    pub fn phase_at(&self, at: Micros) -> Option<usize> {
+        self.phases.iter().position(|(span, _)| at > 0 && span.contains(&at))
+    }
+
+    /// In order, with their times.
+    pub fn events_of(&self, teams: &str) -> Vec<(Micros, Event)> {
+        let timed = self.phases.iter().flat_map(|(span, phase)| {
+            let events = phase.events.iter().filter(|event| event.teams == teams);
+            events.map(|event| ((span.start + time::from_seconds(event.at_s)).max(1), event.clone()))
+        });
+        let mut events: Vec<_> = timed.collect();
+        events.sort_by_key(|(at, _)| *at);
+        events
+    }
+}
+
+impl Fault {
+    pub fn strikes(&self, node: NodeId) -> bool {
+        self.relays.contains(&node.relay) && self.node.is_none_or(|number| number == node.number)
+    }
+}
+
+impl Phase {
+    pub(super) fn scale(&mut self, factor: f64) {
+        self.seconds *= factor;
+        self.events.iter_mut().for_each(|event| event.at_s *= factor);
+        for fault in &mut self.faults {
+            fault.at_s *= factor;
+            fault.for_s = fault.for_s.map(|seconds| seconds * factor);
+        }
+    }
+
+    pub(super) fn validate(&self, workload: &Workload) -> Result<()> {
+        ensure!(self.seconds > 0.0 && self.load >= 0.0, "`seconds` must be above zero, and `load` not below");
+        let namesakes = workload.phases.iter().filter(|other| other.name == self.name).count();
+        ensure!(namesakes == 1, "another phase has the same name");
+        let starts = self.faults.iter().map(|fault| fault.at_s);
+        for at_s in starts.chain(self.events.iter().map(|event| event.at_s)) {
+            ensure!((0.0..self.seconds).contains(&at_s), "`at_s = {at_s}` is outside the phase");
+        }
+        for fault in &self.faults {
+            ensure!(fault.for_s.is_none_or(|seconds| seconds > 0.0), "`for_s` must be above zero");
+            let exists = fault.node.is_none_or(|node| usize::from(node) < workload.nodes_per_relay);
+            ensure!(exists, "a fault names a node that relays do not have");
+        }
+        for event in &self.events {
+            let Some(class) = workload.teams.iter().find(|class| class.name == event.teams) else {
+                anyhow::bail!("no teams are named `{}`", event.teams);
+            };
+            ensure!(class.groups > 0 && class.passing_in.is_none(), "`{}` have no open board", class.name);
+            ensure!((0.0..=self.seconds).contains(&event.within_s), "`within_s` does not fit the phase");
+            if let Action::Burst { each, .. } = event.action {
+                let fits = class.devices[0] > 4 * each && class.guests >= each;
+                ensure!(fits, "a burst of {each} needs {each} guests and over {} members", 4 * each);
+            }
+        }
+        Ok(())
+    }
+}

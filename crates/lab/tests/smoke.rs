@@ -1,0 +1,55 @@
+//! The lab's commands, on real nodes and devices.
+
+use std::path::Path;
+use std::process::{Command, Output};
+
+use serde_json::Value;
+
+const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/smoke.toml");
+
+fn lab(dir: &Path, command: &str, arguments: &[&str]) -> Output {
+    let mut lab = Command::new(env!("CARGO_BIN_EXE_tessellate-lab"));
+    lab.current_dir(dir).args([command, SMOKE]).args(arguments).output().unwrap()
+}
+
+fn json(path: &Path) -> Value {
+    serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap()
+}
+
+#[test]
+fn a_run_is_clean_and_its_doctored_history_is_not() {
+    let scratch = tempfile::tempdir().unwrap();
+    let dir = scratch.path();
+    let run = lab(dir, "run", &["--report=report.json", "--dir=run", "--history"]);
+    assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stderr));
+
+    let report = json(&dir.join("report.json"));
+    assert_eq!((&report["groups"], &report["relay_links"]), (&13.into(), &10.into()));
+    for keys in [&report, &report["phases"]["calm"], &report["phases"]["relay_down"]] {
+        assert_eq!(keys["violations"], Value::Array(Vec::new()));
+        for key in ["devices_connected", "full_device_share", "relay_cpu_us_per_edit", "relay_rss_mib"] {
+            assert!(keys[key].as_f64().unwrap() > 0.0, "{key}");
+        }
+        for key in ["seen_ms", "saved_ms", "seen_excess_ms", "saved_excess_ms", "commit_ms", "catch_up_ms"] {
+            assert!(keys[key]["count"].as_u64().unwrap() > 0, "{key}");
+        }
+        // No edit is saved faster than the shortest round trip between two regions.
+        assert!(keys["saved_ms"]["p50"].as_f64().unwrap() > 91.0);
+    }
+    assert!(report["deliveries_per_s"].as_f64() > report["edits_per_s"].as_f64());
+
+    let merged = lab(dir, "merge", &["--report=merged.json", "run/worker-0.json", "run/worker-1.json"]);
+    assert!(merged.status.success());
+    assert_eq!(json(&dir.join("merged.json"))["seen_ms"], report["seen_ms"]);
+    assert_eq!(lab(dir, "merge", &["--report=merged.json", "run/worker-0.json"]).status.code(), Some(3));
+
+    assert!(lab(dir, "check", &["run/history-0.jsonl", "run/history-1.jsonl"]).status.success());
+    let histories = std::fs::read_to_string(dir.join("run/history-0.jsonl")).unwrap();
+    let mut history: Value =
+        serde_json::from_str(histories.lines().find(|line| line.contains("small/")).unwrap()).unwrap();
+    history["seats"][1]["got"] = serde_json::json!({});
+    std::fs::write(dir.join("doctored.jsonl"), history.to_string()).unwrap();
+    let check = lab(dir, "check", &["doctored.jsonl"]);
+    assert_eq!(check.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&check.stdout).contains("saved_is_delivered"));
+}
