@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessellate_consensus::Ledger;
-use tessellate_wire::epoch::{Announcement, EpochPeerMessage, Findings, Incarnations, Report, Subject, Voted};
+use tessellate_wire::epoch::{
+    Announcement, EpochPeerMessage, Findings, Incarnations, Report, Subject, Voted,
+};
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::{GroupId, NodeId, RelayId, decode, encode};
 
@@ -20,6 +22,8 @@ pub struct Memory {
     relay: RelayId,
     ledger: Ledger,
     owned: Range<u16>,
+    /// Of the operator's map that `owned` is from.
+    map_version: u64,
     /// The shards for which the disk shows no sign of loss. It may answer peers for them while it recovers.
     intact: Range<u16>,
     /// While recovering: the lowest group id that the sweep has yet to cover.
@@ -41,8 +45,15 @@ impl Memory {
         };
         let owned = owned_shards(host);
         let relay = host.id().relay;
-        let mut memory =
-            stored.unwrap_or(Memory { relay, ledger: Ledger::default(), intact: owned.clone(), owned, unswept: None });
+        let map_version = host.federation().operator(relay).map_version;
+        let mut memory = stored.unwrap_or(Memory {
+            relay,
+            ledger: Ledger::default(),
+            intact: owned.clone(),
+            owned,
+            map_version,
+            unswept: None,
+        });
         if boot == Boot::Lost {
             memory.intact = 0..0;
         }
@@ -103,7 +114,13 @@ impl Memory {
     }
 
     /// Records the peer's incarnation and reports this node's state, in one step.
-    pub fn answer(&mut self, host: &mut impl Host, peer: NodeId, announcement: &Announcement, subject: Subject) {
+    pub fn answer(
+        &mut self,
+        host: &mut impl Host,
+        peer: NodeId,
+        announcement: &Announcement,
+        subject: Subject,
+    ) {
         if announcement.relay != peer.relay {
             return;
         }
@@ -150,7 +167,8 @@ impl Memory {
     /// A peer that votes under a superseded incarnation wastes its votes until it is told.
     pub fn check_incarnation(&self, host: &mut impl Host, peer: NodeId, voted: &Voted) {
         let seat = peer.relay.index();
-        if peer.relay != self.relay && voted.incarnations[seat] < self.incarnations(voted.choice.group)[seat] {
+        if peer.relay != self.relay && voted.incarnations[seat] < self.incarnations(voted.choice.group)[seat]
+        {
             let known = self.ledger.all().filter(|held| held.relay == peer.relay).cloned().collect();
             host.send(peer, EpochPeerMessage::Outdated(known));
         }
@@ -180,7 +198,11 @@ impl Memory {
         let last = last_id(end_shard - 1);
         let through = rows.get(PAGE_GROUPS - 1).map_or(last, |(group, _)| last.min(*group));
         let rows = rows.iter().take_while(|(group, _)| *group <= through);
-        Findings::Page { from, through, groups: rows.map(|(group, row)| (*group, row.acceptor.fingerprint())).collect() }
+        Findings::Page {
+            from,
+            through,
+            groups: rows.map(|(group, row)| (*group, row.acceptor.fingerprint())).collect(),
+        }
     }
 
     /// Whether the node has gained shards.
@@ -189,9 +211,17 @@ impl Memory {
         let has_gained = !owned.is_empty() && (owned.start < self.owned.start || owned.end > self.owned.end);
         self.intact = self.intact.start.max(owned.start)..self.intact.end.min(owned.end);
         self.owned = owned;
+        let federation = host.federation();
+        let gained_at = federation.node(host.id()).map_or(0, |node| node.gained_at);
+        // In maps that this node never saw, any of its shards may have been away and come back.
+        let may_have_been_away = gained_at > self.map_version.saturating_add(1);
+        if may_have_been_away {
+            self.intact = 0..0;
+        }
+        self.map_version = federation.operator(self.relay).map_version;
         let unswept = self.unswept.map(|unswept| unswept.max(first_id(self.owned.start)));
         self.unswept = unswept.filter(|unswept| self.owns(*unswept));
-        has_gained
+        has_gained || may_have_been_away
     }
 
     fn reincarnate(&mut self, host: &mut impl Host) {

@@ -20,7 +20,7 @@ const MAX_AUTHOR_BYTES: usize = MAX_POOL_BYTES / 2;
 const MAX_EARLY_BYTES: usize = 1 << 20;
 const PROMPT_BYTES: usize = 512 * 1024;
 /// An intent this old, that so many epochs have passed over, is being censored.
-const OVERDUE_AFTER: Duration = Duration::from_secs(3);
+const OVERDUE_AFTER: Duration = Duration::from_secs(2);
 const OVERDUE_EPOCHS: u32 = 4;
 const RETRY_MS: u32 = 250;
 
@@ -71,7 +71,9 @@ impl Pool {
     /// One prompt's worth of the intents that the committer has not been given.
     pub fn take_unprompted(&mut self, slot: u64) -> Records {
         let mut buffer = Vec::new();
-        for entry in self.entries.values_mut().filter(|entry| !entry.is_prompted && entry.intent.epoch() < slot) {
+        for entry in
+            self.entries.values_mut().filter(|entry| !entry.is_prompted && entry.intent.epoch() < slot)
+        {
             if buffer.len() >= PROMPT_BYTES {
                 break;
             }
@@ -83,7 +85,8 @@ impl Pool {
 
     /// Whether the committer keeps passing over an intent. The count then starts again for the next one.
     pub fn take_overdue(&mut self, now: Time) -> bool {
-        let is_overdue = |entry: &Entry| entry.epochs_missed >= OVERDUE_EPOCHS && now - entry.since >= OVERDUE_AFTER;
+        let is_overdue =
+            |entry: &Entry| entry.epochs_missed >= OVERDUE_EPOCHS && now - entry.since >= OVERDUE_AFTER;
         let found = self.entries.values().any(is_overdue);
         if found {
             self.entries.values_mut().for_each(|entry| (entry.epochs_missed, entry.since) = (0, now));
@@ -101,7 +104,8 @@ impl Pool {
 
 impl<H: Host> Group<'_, H> {
     pub fn admit_intent(&mut self, caller: Caller, record: &Authored) -> Result<(), Refusal> {
-        let intent = Intent::from_authored(self.id, record).map_err(|error| Refusal::Malformed(error.to_string()))?;
+        let intent =
+            Intent::from_authored(self.id, record).map_err(|error| Refusal::Malformed(error.to_string()))?;
         let Some(roster) = self.roster().filter(|roster| intent.epoch() <= roster.epoch()) else {
             self.probe();
             return Err(Refusal::Later { retry_ms: RETRY_MS });
@@ -115,7 +119,8 @@ impl<H: Host> Group<'_, H> {
             return Err(Refusal::NotMember { epoch: self.newest() });
         }
         let pool = &self.pool;
-        let is_full = pool.bytes >= MAX_POOL_BYTES || pool.author_bytes.get(&intent.author()) >= Some(&MAX_AUTHOR_BYTES);
+        let is_full = pool.bytes >= MAX_POOL_BYTES
+            || pool.author_bytes.get(&intent.author()) >= Some(&MAX_AUTHOR_BYTES);
         if is_full && !pool.ids.contains(&intent.id()) {
             return Err(Refusal::TooFast { retry_ms: RETRY_MS });
         }
@@ -126,7 +131,10 @@ impl<H: Host> Group<'_, H> {
     pub fn handle_intent(&mut self, record: &Authored) {
         let is_expired = record.header.epoch.saturating_add(INTENT_WINDOW_EPOCHS + 1) < self.slot();
         let room = if record.header.epoch < self.slot() { 2 * MAX_POOL_BYTES } else { self.room_for_early() };
-        if is_expired || self.pool.bytes >= room || self.pool.ids.contains(&IntentId::of(&record.header, record.body)) {
+        if is_expired
+            || self.pool.bytes >= room
+            || self.pool.ids.contains(&IntentId::of(&record.header, record.body))
+        {
             return;
         }
         let Ok(intent) = Intent::from_authored(self.id, record) else { return };

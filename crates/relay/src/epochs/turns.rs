@@ -179,7 +179,9 @@ impl<H: Host> Group<'_, H> {
         self.turns.remember(caller.session, seat);
         let is_free = match self.turns.turn {
             Some(turn) => (turn.session, turn.seat) == (caller.session, seat),
-            None => !self.turns.is_in_use(self.now) && (!self.has_waiting() || self.is_trusted(&roster, seat)),
+            None => {
+                !self.turns.is_in_use(self.now) && (!self.has_waiting() || self.is_trusted(&roster, seat))
+            }
         };
         if is_free && (has_own_commit || self.has_waiting()) {
             // Asking again repeats the prompt, and buys no time.
@@ -200,7 +202,8 @@ impl<H: Host> Group<'_, H> {
 
     /// Whether the caller may propose under this ballot. If not, it is told so.
     pub fn has_turn(&mut self, caller: Caller, ballot: Ballot) -> bool {
-        let has_turn = self.turns.turn.is_some_and(|turn| (turn.session, turn.seat) == (caller.session, ballot.device));
+        let has_turn =
+            self.turns.turn.is_some_and(|turn| (turn.session, turn.seat) == (caller.session, ballot.device));
         if !has_turn {
             self.tell_dismissed(caller.session);
         }
@@ -231,6 +234,13 @@ impl<H: Host> Group<'_, H> {
                 self.wake_by(self.now + POLL);
             }
             self.turns.failed_at = Some(self.now);
+            return;
+        }
+        if self.turns.opening == Some(Opening::Shared)
+            && self.turns.turn.is_none()
+            && self.candidate(&roster).is_none()
+        {
+            // The group goes idle until a member subscribes.
             return;
         }
         let turns = &self.turns;
@@ -287,7 +297,7 @@ impl<H: Host> Group<'_, H> {
                 if self.turns.opening.replace(Opening::Shared) == Some(Opening::Local) {
                     self.tell_peers(&EpochPeerMessage::Wanted(self.id));
                 }
-                // With nobody to ask, the group goes idle until a member subscribes.
+
                 if candidate.is_some() {
                     self.wake_by(self.now + self.patience());
                 }
@@ -305,7 +315,8 @@ impl<H: Host> Group<'_, H> {
         let callers = self.turns.callers.iter().filter(|(session, _)| self.host.is_connected(**session));
         let callers = callers.map(|(session, seat)| (*session, *seat, false));
         let subscribers = self.host.subscribers(self.id).into_iter();
-        let subscribers = subscribers.map(|(caller, interest)| (caller.session, caller.device, interest == Interest::Hint));
+        let subscribers =
+            subscribers.map(|(caller, interest)| (caller.session, caller.device, interest == Interest::Hint));
         let mut ranked: Vec<_> = (callers.chain(subscribers))
             .filter_map(|(session, device, is_lazy)| {
                 let doubt = (self.turns.strikes.get(&device), roster.seat(device)?.is_suspect);
@@ -315,7 +326,8 @@ impl<H: Host> Group<'_, H> {
             .collect();
         ranked.sort_unstable();
         let ranked = || ranked.iter().map(|(.., session, device)| (session.0, *device));
-        let unseats = |device| self.pool.waiting(slot).map(move |(intent, _)| roster.would_unseat(intent, device));
+        let unseats =
+            |device| self.pool.waiting(slot).map(move |(intent, _)| roster.would_unseat(intent, device));
         let unthreatened = ranked().find(|(_, device)| !unseats(*device).any(|unseats| unseats));
         unthreatened.or_else(|| ranked().find(|(_, device)| !unseats(*device).all(|unseats| unseats)))
     }
@@ -328,7 +340,8 @@ impl<H: Host> Group<'_, H> {
 
     fn patience(&self) -> Duration {
         let waiting = self.pool.waiting(self.slot()).count() as u32;
-        (PATIENCE + PATIENCE_PER_INTENT * waiting) * (1 << self.turns.failures.saturating_sub(1).min(MOST_DOUBLINGS))
+        (PATIENCE + PATIENCE_PER_INTENT * waiting)
+            * (1 << self.turns.failures.saturating_sub(1).min(MOST_DOUBLINGS))
     }
 
     fn has_waiting(&self) -> bool {
@@ -362,7 +375,8 @@ impl<H: Host> Group<'_, H> {
     /// Ends the turn early, and spares the other relays the wait for it.
     fn vacate(&mut self) {
         self.dismiss();
-        let holds_ballot = self.turns.seen_via == Some(self.host.id()) && self.turns.active_at.take().is_some();
+        let holds_ballot =
+            self.turns.seen_via == Some(self.host.id()) && self.turns.active_at.take().is_some();
         if holds_ballot {
             self.tell_peers(&EpochPeerMessage::Vacated { group: self.id, ballot: self.turns.seen.ballot });
         }

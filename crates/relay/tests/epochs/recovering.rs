@@ -88,7 +88,8 @@ fn a_vote_outlives_the_disk_that_held_it() {
         let old_disk = world.relays[&node(2)].host.store.clone();
         let chosen = choose_unseen(&mut world);
         world.stop(node(2));
-        let (disk, boot) = if is_wiped { (MemoryStore::default(), Boot::Lost) } else { (old_disk, Boot::Unproven) };
+        let (disk, boot) =
+            if is_wiped { (MemoryStore::default(), Boot::Lost) } else { (old_disk, Boot::Unproven) };
         world.start(node(2), disk, boot);
         world.run_for(ms(3000));
         assert_finishes_without_first_two(&mut world, chosen);
@@ -113,20 +114,34 @@ fn a_vote_moves_with_its_shard() {
 
 #[test]
 fn a_node_is_lost_for_shards_that_it_gets_back() {
+    lend_shards_and_take_them_back(false);
+}
+
+#[test]
+fn a_node_is_lost_for_shards_that_were_away_while_it_was_down() {
+    lend_shards_and_take_them_back(true);
+}
+
+fn lend_shards_and_take_them_back(is_down_meanwhile: bool) {
     let mut world = World::new(9, 5);
+    let disk = is_down_meanwhile.then(|| world.stop(node(2)));
     let shards = world.federation.relays[2].nodes[0].shards.clone();
     let heir = NodeId { number: 1, ..node(2) };
     world.change_federation(|federation| {
         let nodes = &mut federation.relays[2].nodes;
         nodes.push(NodeInfo { number: 1, ..nodes[0].clone() });
         nodes[0].shards = 0..0;
+        federation.relays[2].map_version = 1;
     });
     world.start(heir, MemoryStore::default(), Boot::Lost);
     let chosen = choose_unseen(&mut world);
     world.change_federation(|federation| {
         let nodes = &mut federation.relays[2].nodes;
         (nodes[0].shards, nodes[1].shards) = (shards, 0..0);
+        nodes[0].gained_at = 2;
+        federation.relays[2].map_version = 2;
     });
+    disk.into_iter().for_each(|disk| world.start(node(2), disk, Boot::Current));
     world.run_for(ms(3000));
     assert_finishes_without_first_two(&mut world, chosen);
 }

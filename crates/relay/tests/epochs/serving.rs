@@ -21,9 +21,9 @@ fn a_silent_relay_delays_no_removal_and_is_named() {
     world.cut_off = vec![node(4)];
     let intent = world.remove(0, 5);
     assert!(world.await_outcome(0, &intent).unwrap() < ms(1000));
+    let carried = newest_epoch(&world, 0);
     assert_eq!(enforcers(&mut world), [0, 1, 2, 3]);
     world.cut_off.clear();
-    let carried = newest_epoch(&world, 0);
     world.request(4, EpochRequest::Carry(Box::new(carried)));
     world.run_for(ms(100));
     assert_eq!(enforcers(&mut world), [0, 1, 2, 3, 4]);
@@ -32,7 +32,8 @@ fn a_silent_relay_delays_no_removal_and_is_named() {
 #[test]
 fn a_relay_that_never_takes_a_removal_delays_it_only_so_long() {
     let mut world = World::new(3, 6);
-    world.tap = Box::new(|from, _, message| from != node(4) || !matches!(message, EpochPeerMessage::Holds { .. }));
+    world.tap =
+        Box::new(|from, _, message| from != node(4) || !matches!(message, EpochPeerMessage::Holds { .. }));
     let intent = world.remove(0, 5);
     assert!(world.await_outcome(0, &intent).unwrap() < ms(3000));
 }
@@ -43,7 +44,9 @@ fn a_removed_device_reads_up_to_its_removal_and_no_further() {
     let intent = world.remove(0, 5);
     world.await_outcome(5, &intent).unwrap();
     world.change(1).unwrap();
-    assert!(matches!(ask(&mut world, 5, fetch(0)), EpochReply::Epochs { epochs, newest: 1 } if epochs.len() == 2));
+    assert!(
+        matches!(ask(&mut world, 5, fetch(0)), EpochReply::Epochs { epochs, newest: 1 } if epochs.len() == 2)
+    );
     for request in [fetch(2), EpochRequest::FetchWelcome { leaf: None }] {
         assert_eq!(ask(&mut world, 5, request), EpochReply::Denied(Denial::NotMember { epoch: Some(2) }));
     }
@@ -104,13 +107,19 @@ fn a_second_certificate_stops_the_group_and_reaches_every_device() {
     let choice = tessellate_wire::epoch::Choice { value: Hash::ZERO, ..rival.certificate.choice };
     let vote = |key: &tessellate_wire::SecretKey| {
         let signer = RelaySigner::find(&world.federation, key.clone()).unwrap();
-        let RelaySigned { statement, relay, key, signature } = signer.sign(Voted { choice, incarnations: Default::default() });
+        let RelaySigned { statement, relay, key, signature } =
+            signer.sign(Voted { choice, incarnations: Default::default() });
         RelaySigned { statement: statement.incarnations, relay, key, signature }
     };
     rival.certificate = Certificate { choice, votes: world.keys[..3].iter().map(vote).collect() };
     world.request(0, EpochRequest::Carry(Box::new(rival)));
     world.run_for(ms(1000));
-    assert!(world.devices.iter().all(|device| device.heard.iter().any(|reply| matches!(reply, EpochReply::Fork(_)))));
+    assert!(
+        world
+            .devices
+            .iter()
+            .all(|device| device.heard.iter().any(|reply| matches!(reply, EpochReply::Fork(_))))
+    );
     assert_eq!(world.change(1), None);
 }
 
