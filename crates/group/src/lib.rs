@@ -10,6 +10,8 @@
 
 mod content;
 mod error;
+#[cfg(feature = "faults")]
+mod faults;
 mod history;
 mod identity;
 mod intent;

@@ -13,9 +13,8 @@ const DAY_S: u64 = 24 * 60 * 60;
 const ONE_TIME_PACKAGES: usize = 4;
 const ONE_TIME_LIFE_S: u64 = 90 * DAY_S;
 const REPLACE_BEFORE_EXPIRY_S: u64 = 30 * DAY_S;
-/// Two adders can pick the same package, and a Welcome can be late, so a withdrawn secret is kept a while.
-const KEEP_WITHDRAWN_S: u64 = 30 * DAY_S;
-const MAX_WITHDRAWN: usize = 1024;
+/// Two adders can pick the same package, and a Welcome can be late, so withdrawn secrets are kept.
+const MAX_WITHDRAWN: usize = 256;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyPackage {
@@ -41,8 +40,8 @@ pub struct Keyring {
     generation: u64,
     last_resort: (PackageSecret, KeyPackage),
     one_time: Vec<(PackageSecret, KeyPackage)>,
-    /// Oldest first, each with the time at which its replacement was published.
-    withdrawn: Vec<(PackageSecret, Option<u64>)>,
+    /// Oldest first.
+    withdrawn: Vec<PackageSecret>,
 }
 
 impl KeyPackage {
@@ -75,8 +74,6 @@ impl Keyring {
         if self.one_time.len() == ONE_TIME_PACKAGES {
             return false;
         }
-        self.withdrawn
-            .retain_mut(|(_, since)| unix_s.saturating_sub(*since.get_or_insert(unix_s)) < KEEP_WITHDRAWN_S);
         self.withdrawn.drain(..self.withdrawn.len().saturating_sub(MAX_WITHDRAWN));
         let expires_unix_s = unix_s.saturating_add(ONE_TIME_LIFE_S);
         self.one_time.resize_with(ONE_TIME_PACKAGES, || {
@@ -110,7 +107,7 @@ impl Keyring {
     }
 
     pub(crate) fn secrets(&self) -> impl Iterator<Item = &PackageSecret> {
-        self.current().map(|(secret, _)| secret).chain(self.withdrawn.iter().map(|(secret, _)| secret))
+        self.current().map(|(secret, _)| secret).chain(&self.withdrawn)
     }
 
     pub(crate) fn mark_used(&mut self, used: &PackageSecret) {
@@ -123,6 +120,6 @@ impl Keyring {
 
     fn withdraw(&mut self, is_spent: impl Fn(&PackageSecret, &KeyPackage) -> bool) {
         let spent = self.one_time.extract_if(.., |(secret, package)| is_spent(secret, package));
-        self.withdrawn.extend(spent.map(|(secret, _)| (secret, None)));
+        self.withdrawn.extend(spent.map(|(secret, _)| secret));
     }
 }

@@ -1,8 +1,9 @@
 //! Entering epochs that consensus has chosen.
 
+use tessellate_wire::crypto::Seed;
 use tessellate_wire::decode;
 
-use super::{Member, Mls};
+use super::{CommitSeeds, Member, Mls};
 use crate::error::require;
 use crate::history::Keys;
 use crate::mls::{Keyed, Public};
@@ -88,7 +89,11 @@ impl Member {
         let (device, changes) = (self.identity.device(), &step.decision.changes);
         if value.header.committer == device {
             let hash = value.hash();
-            let (_, seeds) = self.pending.commits.iter().find(|(pending, _)| *pending == hash)?;
+            let pending = self.pending.commits.iter().find(|(pending, _)| *pending == hash);
+            // Another holder of a link made this commit. Without a path, every seed gives the same state.
+            let any = CommitSeeds { basis: Seed([0; 32]), commit: Seed([0; 32]) };
+            let is_seedless = !changes.needs_path && step.fresh.is_none();
+            let seeds = pending.map(|(_, seeds)| *seeds).or(is_seedless.then_some(any))?;
             let commit = match step.fresh {
                 Some(_) => Keyed::start(&self.identity, seeds.basis).ok()?.commit(changes, seeds.commit),
                 None => self.keyed().ok()?.commit(changes, seeds.commit),

@@ -77,6 +77,13 @@ impl Member {
         Ok(Action::UpdateKey(update))
     }
 
+    /// How many ciphertexts, of 82 bytes each, this device's next commit with a path would carry.
+    /// A device with many shrinks everyone's commits by committing a key update of its own.
+    pub fn path_recipients(&self) -> usize {
+        let Ok(leaves) = self.keyed().map(Keyed::leaves) else { return 0 };
+        leaves.index(self.identity.device()).map_or(0, |leaf| leaves.path_recipients(leaf))
+    }
+
     pub fn set_title(&self, title: &str, rng: &mut Rng) -> Result<Action, Error> {
         require(title.len() <= MAX_TITLE_BYTES, "the title is too long")?;
         let sealed = self.keyed()?.content_key()?.seal(TITLE_CONTEXT, title.as_bytes(), rng);

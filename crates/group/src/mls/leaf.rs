@@ -86,6 +86,21 @@ impl<'a> Leaves<'a> {
         Some(NewLeaf { encryption_key: encryption_key(&leaf).filter(|_| is_valid)?, proposal })
     }
 
+    /// How many keys a path from this leaf is encrypted to: the resolutions of its copath (RFC 9420, 4.1.1).
+    pub fn path_recipients(&self, leaf: u32) -> usize {
+        let levels = self.tree.nodes().len().checked_ilog2().unwrap_or(0);
+        (0..levels).map(|level| self.resolution(level, (leaf as usize >> level) ^ 1)).sum()
+    }
+
+    fn resolution(&self, level: u32, position: usize) -> usize {
+        match self.tree.nodes().get(((2 * position + 1) << level) - 1) {
+            Some(Some(Node::Leaf(_))) => 1,
+            Some(Some(Node::Parent(parent))) => 1 + parent.unmerged_leaves.len(),
+            _ if level == 0 => 0,
+            _ => self.resolution(level - 1, 2 * position) + self.resolution(level - 1, 2 * position + 1),
+        }
+    }
+
     /// Whether the tree is just this device's leaf.
     pub fn is_only(&self, user: UserId, device: DeviceId) -> bool {
         matches!(self.tree.nodes(), [Some(Node::Leaf(leaf))] if is_plain(leaf, user, device))

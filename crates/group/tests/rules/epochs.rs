@@ -108,3 +108,17 @@ fn state_of_an_unknown_version_is_refused() {
     bytes[0] = 9;
     assert_eq!(Observer::from_bytes(&bytes).err(), Some(Error::Version { found: 9, supported: 1 }));
 }
+
+#[test]
+fn committing_ones_own_update_shrinks_the_commits_of_others() {
+    let mut world = World::with(&[Editor; 31]);
+    assert_eq!(world.member(FOUNDER).path_recipients(), 31);
+    let mut sizes = Vec::new();
+    for who in (1..32).chain([FOUNDER]) {
+        let update = world.update(who);
+        world.commit(who, &[update]);
+        sizes.push(world.chosen.last().unwrap().body.len());
+    }
+    assert_eq!(world.member(FOUNDER).path_recipients(), 5);
+    assert!(sizes[0] - sizes[31] >= (31 - 5) * 82, "{sizes:?}");
+}

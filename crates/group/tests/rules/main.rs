@@ -1,4 +1,10 @@
 //! The membership rules, through the public API.
 
+mod conflicts;
+mod devices;
 mod epochs;
+mod faulty;
+mod invites;
+mod mailbox;
+mod random;
 mod world;

@@ -1,0 +1,180 @@
+//! Sizes and single-core times of membership operations: `cargo bench -p tessellate-group`.
+
+use std::time::Instant;
+
+use rand::SeedableRng;
+use tessellate_group::*;
+use tessellate_wire::identity::Credential;
+use tessellate_wire::{DeviceId, Rng, SecretKey};
+
+const REPEATS: usize = 5;
+
+struct Group {
+    rng: Rng,
+    /// The founder is first.
+    devices: Vec<(Identity, Keyring)>,
+    founder: Member,
+    relay: Observer,
+    chosen: Vec<EpochValue>,
+}
+
+fn main() {
+    println!("| Members | Epoch | Body KB | Welcome KB | Propose ms | Relay ms | Member ms | Join ms |");
+    for size in [3, 300, 2000] {
+        let mut group = Group::found();
+        group.measure(size, "onboard everyone", |group| group.adds(size - 1));
+        group.measure(size, "one add", |group| group.adds(1));
+        group.measure(size, "one removal", |group| group.removals(size..size + 1));
+        group.measure(size, "one key update", |group| group.updates(2..3));
+        if size >= 300 {
+            let burst = |group: &mut Group| {
+                [group.adds(100), group.removals(3..103), group.updates(103..203)].concat()
+            };
+            group.measure(size, "burst of 300", burst);
+        }
+        group.measure_storage(size);
+    }
+    measure_repair();
+}
+
+/// How a blank tree fills in as devices commit their own key updates.
+fn measure_repair() {
+    let mut group = Group::found();
+    let adds = group.adds(1999);
+    group.commit(&adds);
+    println!("| Own updates committed | KB of those commits | KB of the next removal |");
+    let mut spent = 0;
+    // Leaves are in the order of device ids, so consecutive devices are spread at random.
+    for repairs in 0..=64usize {
+        if repairs == 0 || repairs.is_power_of_two() {
+            let sizes = (1900..2000).step_by(10).map(|target| {
+                let removal = group.removals(target..target + 1);
+                group.founder.propose(&removal, 0, &mut group.rng).unwrap().body.len()
+            });
+            println!("| {repairs} | {:.0} | {:.1} |", kilobytes(spent), kilobytes(sizes.sum::<usize>() / 10));
+        }
+        let who = repairs + 2;
+        let mut member = group.catch_up(who);
+        let action = member.update_key(&mut group.rng).unwrap();
+        let value = member.propose(&[group.ask(who, action)], 0, &mut group.rng).unwrap();
+        spent += value.body.len();
+        group.choose(value);
+    }
+}
+
+impl Group {
+    fn found() -> Group {
+        let mut rng = Rng::seed_from_u64(1);
+        let devices = vec![new_device(&mut rng)];
+        let (founder, value) = Member::create(&devices[0].0, Vec::new(), 0, &mut rng).unwrap();
+        let relay = Observer::genesis(&value).unwrap().0;
+        Group { rng, devices, founder, relay, chosen: vec![value] }
+    }
+
+    fn ask(&mut self, who: usize, action: Action) -> Intent {
+        let roster = self.relay.roster();
+        Intent::sign(&self.devices[who].0, roster.group(), roster.epoch(), action, &mut self.rng)
+    }
+
+    fn adds(&mut self, count: usize) -> Vec<Intent> {
+        let add = |_| {
+            let (identity, keyring) = new_device(&mut self.rng);
+            let (user, packages) = (identity.user(), vec![keyring.last_resort().clone()]);
+            self.devices.push((identity, keyring));
+            self.ask(0, Action::Add { user, role: Role::Editor, packages, revocations: Vec::new() })
+        };
+        (0..count).map(add).collect()
+    }
+
+    fn removals(&mut self, targets: std::ops::Range<usize>) -> Vec<Intent> {
+        targets.map(|who| self.ask(0, Action::RemoveUser(self.devices[who].0.user()))).collect()
+    }
+
+    fn updates(&mut self, authors: std::ops::Range<usize>) -> Vec<Intent> {
+        let update = |who| {
+            let action = self.catch_up(who).update_key(&mut self.rng).unwrap();
+            self.ask(who, action)
+        };
+        authors.map(update).collect()
+    }
+
+    fn catch_up(&self, who: usize) -> Member {
+        let (identity, mut keyring) = self.devices[who].clone();
+        let joined = self.relay.roster().seat(identity.device()).unwrap().joined as usize;
+        let mut member = Member::join(&identity, &mut keyring, &self.chosen[joined]).unwrap();
+        self.chosen[joined + 1..].iter().for_each(|value| _ = member.process(&keyring, value).unwrap());
+        member
+    }
+
+    fn commit(&mut self, intents: &[Intent]) {
+        let value = self.founder.propose(intents, 0, &mut self.rng).unwrap();
+        self.choose(value);
+    }
+
+    fn choose(&mut self, value: EpochValue) {
+        self.relay = self.relay.validate(&value).unwrap().0;
+        let outcomes = self.founder.process(&self.devices[0].1, &value).unwrap().outcomes;
+        assert!(outcomes.iter().all(|(_, outcome)| matches!(outcome, Outcome::Committed { .. })));
+        self.chosen.push(value);
+    }
+
+    fn measure(&mut self, size: usize, name: &str, intents: impl FnOnce(&mut Group) -> Vec<Intent>) {
+        let intents = intents(self);
+        let (value, propose) = fastest(|| (), |()| self.founder.propose(&intents, 0, &mut self.rng).unwrap());
+        let (_, relay) = fastest(|| (), |()| self.relay.validate(&value).unwrap());
+        let bare = value.without_welcome();
+        let member = (self.chosen.len() > 1).then(|| {
+            let follower = self.catch_up(1);
+            fastest(
+                || follower.clone(),
+                |mut member| member.process(&self.devices[1].1, &bare).map(|_| member).unwrap(),
+            )
+            .1
+        });
+        let join = value.welcome.as_ref().map(|_| {
+            let (identity, keyring) = self.devices.last().unwrap();
+            fastest(|| keyring.clone(), |mut keyring| Member::join(identity, &mut keyring, &value).unwrap()).1
+        });
+        let [member, join] = [member, join].map(|ms| ms.map_or(String::new(), |ms| format!("{ms:.2}")));
+        let (body, welcome) = (kilobytes(bare.to_wire().size()), kilobytes(value.to_wire().welcome.len()));
+        println!(
+            "| {size} | {name} | {body:.1} | {welcome:.1} | {propose:.2} | {relay:.2} | {member} | {join} |"
+        );
+        self.choose(value);
+    }
+
+    fn measure_storage(&self, size: usize) {
+        let (member, save) = fastest(|| (), |()| self.founder.to_bytes());
+        let (_, load) = fastest(|| (), |()| Member::from_bytes(&self.devices[0].0, &member).unwrap());
+        println!(
+            "{size} members: a member is {:.1} KB, saved in {save:.2} ms, loaded in {load:.2} ms",
+            kilobytes(member.len())
+        );
+        let (relay, save) = fastest(|| (), |()| self.relay.to_bytes());
+        let (_, load) = fastest(|| (), |()| Observer::from_bytes(&relay).unwrap());
+        println!(
+            "{size} members: a relay's is {:.1} KB, saved in {save:.2} ms, loaded in {load:.2} ms",
+            kilobytes(relay.len())
+        );
+    }
+}
+
+fn new_device(rng: &mut Rng) -> (Identity, Keyring) {
+    let (user_key, key) = (SecretKey::generate(rng), SecretKey::generate(rng));
+    let identity = Identity { credential: Credential::issue(&user_key, DeviceId(key.public().0)), key };
+    let keyring = Keyring::new(&identity, rng);
+    (identity, keyring)
+}
+
+/// The last result, and the shortest time in milliseconds.
+fn fastest<I, T>(set_up: impl Fn() -> I, mut run: impl FnMut(I) -> T) -> (T, f64) {
+    let timed = (0..REPEATS).map(|_| {
+        let (input, start) = (set_up(), Instant::now());
+        (run(input), start.elapsed().as_secs_f64() * 1e3)
+    });
+    timed.reduce(|(_, best), (result, ms)| (result, best.min(ms))).unwrap()
+}
+
+fn kilobytes(bytes: usize) -> f64 {
+    bytes as f64 / 1e3
+}
