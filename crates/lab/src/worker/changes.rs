@@ -159,7 +159,7 @@ async fn burst(team: &Arc<Team>, at: Micros, within: Micros, each: usize, kill_c
 
 fn cut_off_committer(team: &Team, witness: usize) {
     let info = team.devices[witness].client.group(team.groups[0].id).info().ok().flatten();
-    let committer = info.and(None); // TODO: the SDK does not name the committer yet.
+    let committer = info.and_then(|info| info.committer);
     let device = team.devices.iter().find(|device| Some(device.client.device()) == committer);
     device.expect("a committed epoch has an author in the team").cut_off();
 }

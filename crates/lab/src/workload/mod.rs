@@ -58,7 +58,6 @@ pub struct Links {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DeviceSettings {
-    pub key_packages: usize,
     pub watch_closed_boards: bool,
     pub snapshots: bool,
 }
@@ -128,7 +127,7 @@ impl Workload {
 
 impl Default for DeviceSettings {
     fn default() -> DeviceSettings {
-        DeviceSettings { key_packages: 2, watch_closed_boards: true, snapshots: true }
+        DeviceSettings { watch_closed_boards: true, snapshots: true }
     }
 }
 
