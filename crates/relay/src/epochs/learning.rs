@@ -7,7 +7,7 @@ use std::time::Duration;
 use tessellate_consensus::{Tally, is_fork};
 use tessellate_group::{Access, Observer};
 use tessellate_wire::device::Interest;
-use tessellate_wire::epoch::{Certificate, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
+use tessellate_wire::epoch::{Ballot, Certificate, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
 use tessellate_wire::{GroupId, Hash, NodeId, RelayId, Time};
 
 use super::busy::Group;
@@ -84,7 +84,8 @@ impl<H: Host> Group<'_, H> {
         for held in epochs.extract_if(.., |epoch| epoch.number() < slot) {
             self.compare(held);
         }
-        let is_next = !epochs.is_empty() && epochs.iter().zip(slot..).all(|(epoch, next)| epoch.number() == next);
+        let is_next =
+            !epochs.is_empty() && epochs.iter().zip(slot..).all(|(epoch, next)| epoch.number() == next);
         if is_next && self.learner.fetched.as_ref().is_none_or(|(_, held)| held.len() < epochs.len()) {
             self.learner.fetched = Some((from, epochs));
         }
@@ -151,7 +152,9 @@ impl<H: Host> Group<'_, H> {
     pub fn handle_job_done(&mut self, done: JobDone) {
         self.learner.is_working = false;
         match (done.work, done.result) {
-            (Work::Validate(value), Ok(advance)) => self.learner.validated = Some((value.hash(), value, advance)),
+            (Work::Validate(value), Ok(advance)) => {
+                self.learner.validated = Some((value.hash(), value, advance))
+            }
             (Work::Validate(value), Err(error)) => self.handle_invalid(&value, &error.to_string()),
             (Work::Apply { epochs, .. }, Ok(advance)) => self.install(epochs, advance),
             (Work::Apply { epochs, source, .. }, Err(error)) => {
@@ -196,7 +199,11 @@ impl<H: Host> Group<'_, H> {
             // The voters are about to hold it, and will say so.
             return false;
         };
-        self.spawn(Work::Apply { epochs: vec![Epoch { certificate, value }], source: self.host.id(), federation });
+        self.spawn(Work::Apply {
+            epochs: vec![Epoch { certificate, value }],
+            source: self.host.id(),
+            federation,
+        });
         true
     }
 
@@ -213,7 +220,8 @@ impl<H: Host> Group<'_, H> {
         self.learner.ahead.retain(|_, (_, claimed)| *claimed > slot);
         // Drawn at random, so that a near relay which claims much and sends nothing cannot stall this one.
         let sources = self.learner.ahead.values().map(|(peer, _)| *peer);
-        let (answering, silent): (Vec<_>, Vec<_>) = sources.partition(|peer| self.host.round_trip(*peer).is_some());
+        let (answering, silent): (Vec<_>, Vec<_>) =
+            sources.partition(|peer| self.host.round_trip(*peer).is_some());
         let sources = if answering.is_empty() { silent } else { answering };
         if sources.is_empty() {
             self.learner.behind_since = None;
@@ -231,6 +239,7 @@ impl<H: Host> Group<'_, H> {
 
     fn install(&mut self, epochs: Vec<Epoch>, advance: Advance) {
         let id = self.id;
+        let chosen_under = epochs.last().map_or(Ballot::ZERO, |epoch| epoch.certificate.choice.ballot);
         let mut acceptor = self.row.acceptor.clone();
         for (epoch, (transition, standing)) in epochs.into_iter().zip(advance.steps) {
             let store = self.host.store();
@@ -267,7 +276,7 @@ impl<H: Host> Group<'_, H> {
         self.voter.forget_reported();
         self.peers().into_iter().for_each(|peer| self.tell_newest(peer));
         self.review_pool();
-        self.note_epoch();
+        self.note_epoch(chosen_under);
         self.touch();
     }
 
@@ -277,7 +286,10 @@ impl<H: Host> Group<'_, H> {
         let hash = own.choice.value;
         if hash != epoch.certificate.choice.value {
             self.handle_fork(Box::new([own, epoch.certificate]));
-        } else if self.audience.lacks_welcome(epoch.number()) && epoch.value.hash() == hash && job::is_complete(&epoch.value) {
+        } else if self.audience.lacks_welcome(epoch.number())
+            && epoch.value.hash() == hash
+            && job::is_complete(&epoch.value)
+        {
             rows::put_value(self.host.store(), self.id, &hash, &epoch.value);
             self.send_missing_welcomes(epoch.number());
         }

@@ -139,7 +139,7 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    pub fn note_epoch(&mut self) {
+    pub fn note_epoch(&mut self, chosen_under: Ballot) {
         let slot = self.slot();
         let Group { busy, now, .. } = self;
         let turns = &mut busy.turns;
@@ -153,9 +153,12 @@ impl<H: Host> Group<'_, H> {
             turns.opening = None;
         }
         if busy.pool.take_overdue(*now) {
-            turns.strike(turns.seen.ballot.device);
-            (turns.active_at, turns.opening) = (None, Some(Opening::Shared));
-            self.dismiss();
+            turns.strike(chosen_under.device);
+            if turns.turn.is_some_and(|turn| turn.seat == chosen_under.device) {
+                self.vacate();
+            } else if turns.seen.ballot == chosen_under {
+                (turns.active_at, turns.opening) = (None, Some(Opening::Shared));
+            }
         }
     }
 
