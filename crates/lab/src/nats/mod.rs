@@ -118,6 +118,7 @@ fn measure(workload: &Workload, servers: &[Process], counters: &Counters) -> Res
         }
     }
     let [saved, delivered, cpu_us] = totals;
+    eprintln!("NATS saved {:.0} edits/s, at {:.1} µs of CPU each", saved / seconds, cpu_us / saved);
     Ok(Figures {
         edits_per_s: (saved / seconds).round(),
         deliveries_per_s: (delivered / seconds).round(),
