@@ -11,6 +11,8 @@ pub struct Status {
     pub is_repaired: bool,
     pub sessions: usize,
     pub cached_topics: usize,
+    /// Groups for which the acceptor has work in hand.
+    pub busy_groups: usize,
     pub topics_to_repair: usize,
     pub records_taken: u64,
     pub records_copied: u64,
@@ -31,4 +33,3 @@ pub struct PeerStatus {
     /// How long ago this node last had everything that the peer held.
     pub lag: Option<Duration>,
 }
-

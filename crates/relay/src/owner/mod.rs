@@ -76,7 +76,12 @@ impl<S: Store> Owner<S> {
         let log = continued.unwrap_or_else(|| LogId::fresh(cx.id.relay, &mut cx.rng));
         let feed = Feed::open(&mut store, cx.random(), now);
         let (mut audiences, mut when_synced) = (Audiences::default(), WhenSynced::default());
-        let host = &mut OwnerHost { cx: &mut cx, store: &mut store, audiences: &mut audiences, when_synced: &mut when_synced };
+        let host = &mut OwnerHost {
+            cx: &mut cx,
+            store: &mut store,
+            audiences: &mut audiences,
+            when_synced: &mut when_synced,
+        };
         let mut owner = Owner {
             epochs: Epochs::new(host, boot),
             trims: Trims::open(&store, now),
@@ -100,14 +105,18 @@ impl<S: Store> Owner<S> {
     }
 
     pub fn is_repaired(&self) -> bool {
-        self.repair.repairing_since.is_none()
+        self.repair.repairing_since.is_none() && self.epochs.is_recovered()
     }
 
     pub fn handle_peer(&mut self, from: NodeId, message: PeerMessage) {
         let shares_shards = from == self.cx.id || self.cx.peers.get(from).is_some();
         match message {
             PeerMessage::Ping { sent_us } => {
-                let pong = PeerMessage::Pong { sent_us, can_vote: self.epochs.can_vote(), is_repaired: self.is_repaired() };
+                let pong = PeerMessage::Pong {
+                    sent_us,
+                    can_vote: self.epochs.can_vote(),
+                    is_repaired: self.is_repaired(),
+                };
                 self.cx.send(from, Lane::Control, &pong);
             }
             PeerMessage::Up(frame) => {
@@ -126,8 +135,12 @@ impl<S: Store> Owner<S> {
             }
             PeerMessage::Batch(batch) => self.handle_batch(from, batch),
             PeerMessage::Receipt(receipt) => self.handle_receipt(from, receipt),
-            PeerMessage::Epoch(message) => self.run_epochs(|epochs, host| epochs.handle_peer(host, from, message)),
-            PeerMessage::AskWitness { session, topic, nonce } => self.bear_witness(from, session, topic, nonce),
+            PeerMessage::Epoch(message) => {
+                self.run_epochs(|epochs, host| epochs.handle_peer(host, from, message))
+            }
+            PeerMessage::AskWitness { session, topic, nonce } => {
+                self.bear_witness(from, session, topic, nonce)
+            }
             PeerMessage::Witness { session, witness } => self.handle_witness(from, session, witness),
             PeerMessage::Presence { group, record } => self.show_presence(group, record, None),
             PeerMessage::Repair(message) => self.handle_repair(from, message),
@@ -171,7 +184,9 @@ impl<S: Store> Owner<S> {
     pub fn tick(&mut self) {
         let now = self.cx.now();
         let peers: Vec<NodeId> = self.cx.peers.iter().map(|(node, _)| node).collect();
-        peers.into_iter().for_each(|peer| self.cx.send(peer, Lane::Control, &PeerMessage::Ping { sent_us: now.0 }));
+        peers
+            .into_iter()
+            .for_each(|peer| self.cx.send(peer, Lane::Control, &PeerMessage::Ping { sent_us: now.0 }));
         if self.cx.peers.expire(now) {
             // It may have died with a batch half sent.
             self.repair.ask_up_to_now();
@@ -196,15 +211,22 @@ impl<S: Store> Owner<S> {
     pub fn deadline(&self) -> Option<Time> {
         let now = self.cx.now();
         let pulls = (self.repair.pulls.has_work).then_some(now);
-        [self.epochs.deadline(), self.copies.deadline(), self.backfill.deadline(now), self.presence.deadline(), pulls]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.epochs.deadline(),
+            self.copies.deadline(),
+            self.backfill.deadline(now),
+            self.presence.deadline(),
+            pulls,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     pub fn handle_federation_changed(&mut self) {
         self.cx.peers.update(&self.cx.federation, self.cx.id);
         self.update_sources();
+        self.run_epochs(|epochs, host| epochs.set_federation(host));
     }
 
     /// Lets the next start continue this one's logs.
@@ -220,12 +242,18 @@ impl<S: Store> Owner<S> {
             can_vote: peer.can_vote,
             is_repaired: peer.is_repaired,
             round_trip: peer.round_trip(),
-            lag: self.repair.sources.get(&node).and_then(|source| source.caught_up_at).map(|at| self.cx.now() - at),
+            lag: self
+                .repair
+                .sources
+                .get(&node)
+                .and_then(|source| source.caught_up_at)
+                .map(|at| self.cx.now() - at),
         });
         Status {
             can_vote: self.epochs.can_vote(),
             is_repaired: self.is_repaired(),
             cached_topics: self.topics.len(),
+            busy_groups: self.epochs.busy_groups(),
             topics_to_repair: self.repair.backlog(),
             peers: peers.collect(),
             ..self.cx.counters.clone()

@@ -129,7 +129,7 @@ impl<S: Store> Owner<S> {
         let mut snapshots = self.snapshots_of(group);
         let blob = notice.blob;
         let snapshot = snapshots.entry(notice);
-        let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.epoch == u64::MAX);
+        let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.writers == 1);
         let digest = Record::digest(&board, bytes);
         // A board's only writer confirms its own snapshot, with a second record.
         let is_repeat =
@@ -206,7 +206,7 @@ impl<S: Store> Owner<S> {
 
     fn ask_for_snapshot(&mut self, group: GroupId, unconfirmed: Option<&Snapshot>) {
         let board = Topic::Board(group);
-        let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.epoch == u64::MAX);
+        let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.writers == 1);
         let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
         let live = self.audiences.listeners(&board).iter().filter(|(_, seat)| *seat == Seat::Live);
         let mut callers: Vec<_> = live.map(|(caller, _)| *caller).collect();

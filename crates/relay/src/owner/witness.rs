@@ -24,7 +24,7 @@ impl<S: Store> Owner<S> {
 
     /// A node that may have lost data never says "that is all".
     pub(super) fn bear_witness(&mut self, asker: NodeId, session: u64, topic: Topic, nonce: u64) {
-        if self.is_repaired() && self.cx.owns(topic.shard()) {
+        if self.repair.repairing_since.is_none() && self.cx.owns(topic.shard()) {
             let Holding { epoch, heads, .. } = self.peek(&topic, |state, _| state.holding(topic));
             let witness = self.cx.signer.sign(Holds { topic, nonce, epoch, heads });
             self.when_synced.push(asker, Lane::Live, PeerMessage::Witness { session, witness });
