@@ -1,0 +1,341 @@
+//! Visits every state of one slot that a scenario allows, looking for two certificates.
+//!
+//! A message stays deliverable forever once sent, and need never arrive, which covers loss, delay,
+//! repetition and reordering. A proposer may send whatever acceptors would take as justified. Relays
+//! that suffer no fault are interchangeable, so states that differ only in their order count as one.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+
+use tessellate_consensus::{Tally, is_justified, is_valid_certificate};
+use tessellate_wire::epoch::{Promised, Proposal, Voted};
+use tessellate_wire::{Map, encode};
+
+use crate::cast::{Cast, GROUP, SLOT, STRANGER, accept};
+use crate::node::Node;
+use crate::scenarios::{Rule, Scenario};
+
+pub struct Verdict {
+    pub states: usize,
+    /// States in which a value is chosen after every fault has struck, which shows that the model gets there.
+    pub decided_states: usize,
+    /// The shortest way to a fork.
+    pub fork: Option<Vec<Step>>,
+}
+
+/// Seats are as they stood at that step.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Step {
+    Prepare {
+        seat: usize,
+        device: usize,
+    },
+    Propose {
+        device: usize,
+        value: u8,
+    },
+    Accept {
+        seat: usize,
+        device: usize,
+        value: u8,
+    },
+    Fault {
+        seat: usize,
+    },
+    Recover {
+        seat: usize,
+        peer: usize,
+    },
+    /// Drops promises that no proposer can use any more.
+    Prune {
+        seat: usize,
+        device: usize,
+    },
+}
+
+/// Indexes [`Model::nodes`].
+type NodeIndex = u32;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct State {
+    nodes: [NodeIndex; 5],
+    /// For each device, a bit for each value that it has proposed.
+    proposed: [u8; 3],
+}
+
+const VALUES: [u8; 2] = [0, 1];
+const LIAR: usize = 0;
+
+struct Model<'a> {
+    cast: Cast,
+    scenario: &'a Scenario,
+    proposals: Vec<[Proposal; 2]>,
+    nodes: Vec<Node>,
+    indexes: Map<Vec<u8>, NodeIndex>,
+    // Signatures are slow, so the production code answers each distinct question once.
+    steps: Map<(Step, [NodeIndex; 2]), Option<[NodeIndex; 2]>>,
+    justified: Map<Vec<u8>, bool>,
+    justifiable: Map<Vec<u8>, bool>,
+    certified: Map<Vec<u8>, bool>,
+    chosen: Map<Vec<u8>, usize>,
+}
+
+pub fn check(scenario: &Scenario) -> Verdict {
+    let cast = Cast::new();
+    let mut model = Model {
+        proposals: (0..=STRANGER).map(|device| VALUES.map(|value| cast.proposal(device, value))).collect(),
+        cast,
+        scenario,
+        nodes: Vec::new(),
+        indexes: Map::default(),
+        steps: Map::default(),
+        justified: Map::default(),
+        justifiable: Map::default(),
+        certified: Map::default(),
+        chosen: Map::default(),
+    };
+    let start = State { nodes: [model.intern(Node::new()); 5], proposed: [0; 3] };
+    let mut parents: Map<State, Option<(State, Step)>> = [(start, None)].into_iter().collect();
+    let mut queue = VecDeque::from([start]);
+    let mut decided_states = 0;
+    while let Some(state) = queue.pop_front() {
+        let chosen = model.chosen_values(&state);
+        if chosen > 1 {
+            let back = std::iter::successors(parents[&state], |(parent, _)| parents[parent]);
+            let mut fork: Vec<Step> = back.map(|(_, step)| step).collect();
+            fork.reverse();
+            return Verdict { states: parents.len(), decided_states, fork: Some(fork) };
+        }
+        decided_states += usize::from(chosen == 1 && model.has_suffered_all(&state));
+        for step in model.steps_from(&state) {
+            if let Some(next) = model.take(state, step)
+                && let Entry::Vacant(entry) = parents.entry(next)
+            {
+                entry.insert(Some((state, step)));
+                queue.push_back(next);
+            }
+        }
+    }
+    Verdict { states: parents.len(), decided_states, fork: None }
+}
+
+impl Model<'_> {
+    fn steps_from(&mut self, state: &State) -> Vec<Step> {
+        let mut steps = Vec::new();
+        let options = (0..self.scenario.proposers).flat_map(|device| VALUES.map(|value| (device, value)));
+        let (proposed, unproposed): (Vec<_>, Vec<_>) =
+            options.partition(|(device, value)| state.proposed[*device] >> value & 1 == 1);
+        for seat in usize::from(self.scenario.has_liar)..5 {
+            let node = self.node(state, seat);
+            if self.scenario.fault(seat, node.faults_suffered).is_some() {
+                steps.push(Step::Fault { seat });
+            }
+            if node.is_recovering() {
+                steps.extend((0..5).filter(|peer| *peer != seat).map(|peer| Step::Recover { seat, peer }));
+            } else {
+                steps.extend((0..self.scenario.proposers).map(|device| Step::Prepare { seat, device }));
+                steps.extend(proposed.iter().map(|&(device, value)| Step::Accept { seat, device, value }));
+            }
+        }
+        for (device, value) in unproposed {
+            // The two values are interchangeable too, so the first proposal of all may as well be of the first.
+            let is_mirror = value == 1 && state.proposed == [0; 3];
+            if !is_mirror && self.may_propose(state, device) && self.is_justifiable(state, device, value) {
+                steps.push(Step::Propose { device, value });
+            }
+        }
+        steps
+    }
+
+    fn take(&mut self, mut state: State, step: Step) -> Option<State> {
+        match step {
+            Step::Propose { device, value } => state.proposed[device] |= 1 << value,
+            _ => self.apply(&mut state, step)?,
+        }
+        for device in 0..self.scenario.proposers {
+            if matches!(step, Step::Prepare { .. } | Step::Propose { .. })
+                && !self.may_propose(&state, device)
+            {
+                (0..5).try_for_each(|seat| self.apply(&mut state, Step::Prune { seat, device }))?;
+            }
+        }
+        state.nodes[self.scenario.special_seats()..].sort_unstable();
+        Some(state)
+    }
+
+    fn apply(&mut self, state: &mut State, step: Step) -> Option<()> {
+        let (seat, peer) = match step {
+            Step::Recover { seat, peer } => (seat, peer),
+            Step::Prepare { seat, .. }
+            | Step::Accept { seat, .. }
+            | Step::Fault { seat }
+            | Step::Prune { seat, .. } => (seat, seat),
+            Step::Propose { .. } => unreachable!("a proposal changes no relay"),
+        };
+        let key = (step, [state.nodes[seat], state.nodes[peer]]);
+        if !self.steps.contains_key(&key) {
+            let (mut node, mut other) = (self.node(state, seat).clone(), self.node(state, peer).clone());
+            let after =
+                self.run(step, &mut node, &mut other).then(|| [self.intern(node), self.intern(other)]);
+            self.steps.insert(key, after);
+        }
+        let [node, other] = self.steps[&key]?;
+        state.nodes[peer] = other;
+        state.nodes[seat] = node;
+        Some(())
+    }
+
+    fn run(&self, step: Step, node: &mut Node, peer: &mut Node) -> bool {
+        let (cast, scenario) = (&self.cast, self.scenario);
+        match step {
+            Step::Prepare { seat, device } => node.prepare(cast, scenario, seat, device),
+            Step::Accept { seat, device, value } => {
+                node.accept(scenario, seat, self.proposals[device][value as usize].clone())
+            }
+            Step::Fault { seat } => {
+                let fault = scenario.fault(seat, node.faults_suffered).expect("the step was on offer");
+                node.suffer(cast, scenario, seat, fault);
+            }
+            Step::Recover { seat, .. } => return node.recover_from(peer, cast, scenario, seat),
+            Step::Prune { device, .. } => {
+                let ballot = self.proposals[device][0].choice.ballot;
+                node.promises.retain(|promised| promised.ballot != ballot);
+            }
+            Step::Propose { .. } => {}
+        }
+        true
+    }
+
+    fn may_propose(&self, state: &State, device: usize) -> bool {
+        let allowance = if self.scenario.has_equivocator && device == 0 { 2 } else { 1 };
+        state.proposed[device].count_ones() < allowance
+    }
+
+    fn is_justifiable(&mut self, state: &State, device: usize, value: u8) -> bool {
+        let proposal = self.proposals[device][value as usize].clone();
+        let ballot = proposal.choice.ballot;
+        let mut promises = self.said(state, |node| &node.promises, |promised| promised.ballot == ballot);
+        if self.scenario.has_liar {
+            let invented = self.proposals[STRANGER].iter().cloned();
+            let reports =
+                self.issued(state).into_iter().chain(invented).map(|vote| vec![vote]).chain([Vec::new()]);
+            let lie = |voted| Promised {
+                group: GROUP,
+                ballot,
+                slot: SLOT,
+                voted,
+                incarnations: Default::default(),
+            };
+            promises[LIAR] = reports.map(lie).collect();
+        }
+        let key = encode(&(device, value, &promises));
+        if let Some(known) = self.justifiable.get(&key) {
+            return *known;
+        }
+        let fewest =
+            if self.scenario.has_liar && self.scenario.keeps(Rule::AwaitFourthPromise) { 4 } else { 3 };
+        let mut quorums = selections(&promises).into_iter().filter(|quorum| quorum.len() >= fewest);
+        let is_justifiable = quorums.any(|quorum| self.justifies(&quorum, &proposal));
+        self.justifiable.insert(key, is_justifiable);
+        is_justifiable
+    }
+
+    fn justifies(&mut self, quorum: &[(usize, &Promised)], proposal: &Proposal) -> bool {
+        let (cast, scenario) = (&self.cast, self.scenario);
+        let votes = || quorum.iter().flat_map(|(_, promised)| &promised.voted).map(|vote| vote.choice);
+        let highest = votes().map(|choice| choice.ballot).max();
+        let is_among_highest =
+            votes().any(|vote| Some(vote.ballot) == highest && vote.value == proposal.choice.value);
+        if !scenario.keeps(Rule::JustifyProposals)
+            || !scenario.keeps(Rule::CountRivalValues) && is_among_highest
+        {
+            return true;
+        }
+        *self.justified.entry(encode(&(quorum, proposal))).or_insert_with(|| {
+            let promises = quorum.iter().map(|(seat, promised)| cast.relays[*seat].sign((*promised).clone()));
+            let is_member = |device: &_| cast.is_member(device) || !scenario.keeps(Rule::SignReportedVotes);
+            is_justified(&cast.federation, &accept(proposal.clone(), promises.collect()), is_member)
+        })
+    }
+
+    fn chosen_values(&mut self, state: &State) -> usize {
+        let mut votes = self.said(state, |node| &node.votes, |_| true);
+        if self.scenario.has_liar {
+            let lie =
+                |proposal: Proposal| Voted { choice: proposal.choice, incarnations: Default::default() };
+            votes[LIAR] = self.issued(state).into_iter().map(lie).collect();
+        }
+        let key = encode(&votes);
+        if let Some(known) = self.chosen.get(&key) {
+            return *known;
+        }
+        let mut values = Vec::new();
+        for trio in selections(&votes).into_iter().filter(|trio| trio.len() == 3) {
+            let choice = trio[0].1.choice;
+            if trio.iter().all(|(_, vote)| vote.choice == choice)
+                && !values.contains(&choice.value)
+                && self.certifies(&trio)
+            {
+                values.push(choice.value);
+            }
+        }
+        self.chosen.insert(key, values.len());
+        values.len()
+    }
+
+    fn certifies(&mut self, votes: &[(usize, &Voted)]) -> bool {
+        let cast = &self.cast;
+        *self.certified.entry(encode(votes)).or_insert_with(|| {
+            let mut tally = Tally::default();
+            votes.iter().for_each(|(seat, vote)| tally.add(cast.relays[*seat].sign((*vote).clone())));
+            tally
+                .certificate(SLOT)
+                .is_some_and(|certificate| is_valid_certificate(&cast.federation, &certificate))
+        })
+    }
+
+    fn has_suffered_all(&self, state: &State) -> bool {
+        (0..5).all(|seat| {
+            let node = self.node(state, seat);
+            !node.is_recovering() && self.scenario.fault(seat, node.faults_suffered).is_none()
+        })
+    }
+
+    fn issued(&self, state: &State) -> Vec<Proposal> {
+        let all = (0..self.scenario.proposers).flat_map(|device| VALUES.map(|value| (device, value)));
+        let issued = all.filter(|(device, value)| state.proposed[*device] >> value & 1 == 1);
+        issued.map(|(device, value)| self.proposals[device][value as usize].clone()).collect()
+    }
+
+    fn said<T: Clone>(
+        &self,
+        state: &State,
+        kind: fn(&Node) -> &Vec<T>,
+        keep: impl Fn(&T) -> bool,
+    ) -> [Vec<T>; 5] {
+        std::array::from_fn(|seat| {
+            kind(self.node(state, seat)).iter().filter(|said| keep(said)).cloned().collect()
+        })
+    }
+
+    fn node(&self, state: &State, seat: usize) -> &Node {
+        &self.nodes[state.nodes[seat] as usize]
+    }
+
+    fn intern(&mut self, node: Node) -> NodeIndex {
+        *self.indexes.entry(encode(&node)).or_insert_with(|| {
+            self.nodes.push(node);
+            self.nodes.len() as NodeIndex - 1
+        })
+    }
+}
+
+/// Every way to pick at most one message from each seat.
+fn selections<T>(by_seat: &[Vec<T>; 5]) -> Vec<Vec<(usize, &T)>> {
+    by_seat.iter().enumerate().fold(vec![Vec::new()], |without, (seat, messages)| {
+        let with = without
+            .iter()
+            .flat_map(|picked| messages.iter().map(|message| [&picked[..], &[(seat, message)]].concat()));
+        with.chain(without.iter().cloned()).collect()
+    })
+}

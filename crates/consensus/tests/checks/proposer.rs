@@ -1,0 +1,115 @@
+//! The committer's state machine, scripted.
+
+use std::time::Duration;
+
+use tessellate_consensus::{Proposer, Step, is_justified};
+use tessellate_wire::epoch::{Accept, Ballot, Claim, Proposal};
+use tessellate_wire::{Hash, StreamId, Time};
+
+use crate::cast::{Cast, GROUP, SLOT, STRANGER};
+
+struct Script {
+    cast: Cast,
+    proposer: Proposer,
+    now: Time,
+}
+
+#[test]
+fn three_promises_wait_briefly_for_a_fourth_and_seek_it_again_for_the_next_slot() {
+    let mut script = Script::prepared();
+    script.promises(0..3, None);
+    assert_eq!(script.poll(SLOT), None);
+    script.now = script.proposer.deadline().unwrap();
+    assert!(script.now < Time(0) + Duration::from_millis(500));
+    assert_eq!(script.poll(SLOT), Some(Step::Choose));
+    assert_eq!(script.propose(SLOT, 1).promises.len(), 3);
+    assert!(matches!(script.poll(SLOT + 1), Some(Step::Prepare(_))));
+}
+
+#[test]
+fn four_promises_serve_every_later_slot() {
+    let mut script = Script::prepared();
+    script.promises(0..4, None);
+    for slot in SLOT..SLOT + 3 {
+        assert_eq!(script.poll(slot), Some(Step::Choose));
+        script.propose(slot, 1);
+        assert_eq!(script.poll(slot), None);
+    }
+}
+
+#[test]
+fn a_reported_vote_is_finished_unless_it_is_invented() {
+    for (voter, is_finished) in [(0, true), (STRANGER, false)] {
+        let mut script = Script::prepared();
+        script.promises(0..4, None);
+        script.promises(4..5, Some(script.cast.proposal(voter, 9)));
+        let finishes = matches!(script.poll(SLOT), Some(Step::Accept(accept)) if accept.proposal.choice.value == Hash([9; 32]));
+        assert_eq!(finishes, is_finished);
+    }
+}
+
+#[test]
+fn two_values_under_one_ballot_wait_until_only_one_could_be_chosen() {
+    let mut script = Script::prepared();
+    script.promises(0..2, Some(script.cast.proposal(0, 8)));
+    script.promises(2..4, Some(script.cast.proposal(0, 9)));
+    assert_eq!(script.poll(SLOT), None);
+    script.promises(4..5, Some(script.cast.proposal(0, 8)));
+    assert!(
+        matches!(script.poll(SLOT), Some(Step::Accept(accept)) if accept.proposal.choice.value == Hash([8; 32]))
+    );
+}
+
+#[test]
+fn a_lost_race_is_not_run_again_until_a_retry_is_due() {
+    let mut script = Script::prepared();
+    script.promises_to(script.cast.ballot(2), 0..5, None);
+    assert_eq!(script.poll(SLOT), None);
+    script.now = script.proposer.deadline().unwrap();
+    assert!(matches!(script.poll(SLOT), Some(Step::Prepare(prepare)) if prepare.claim.ballot.round == 2));
+}
+
+#[test]
+fn a_ballot_never_gets_a_second_value_in_a_slot() {
+    let mut script = Script::prepared();
+    script.promises(0..4, None);
+    assert_eq!(script.poll(SLOT), Some(Step::Choose));
+    let first = script.propose(SLOT, 1);
+    assert_eq!(script.proposer.propose(script.now, SLOT, Hash::ZERO), None);
+    script.proposer.stop();
+    let claim = Claim { ballot: first.proposal.choice.ballot, backing: first.backing };
+    script.proposer.begin(&script.cast.federation, claim);
+    assert!(matches!(script.poll(SLOT), Some(Step::Prepare(prepare)) if prepare.claim.ballot.round == 2));
+}
+
+impl Script {
+    fn prepared() -> Script {
+        let cast = Cast::new();
+        let mut proposer = Proposer::new(GROUP, cast.devices[1].clone(), StreamId([0; 8]));
+        proposer.begin(&cast.federation, Claim::ZERO);
+        let mut script = Script { cast, proposer, now: Time(0) };
+        assert!(matches!(script.poll(SLOT), Some(Step::Prepare(_))));
+        script
+    }
+
+    fn promises(&mut self, seats: std::ops::Range<usize>, voted: Option<Proposal>) {
+        self.promises_to(self.cast.ballot(1), seats, voted);
+    }
+
+    fn promises_to(&mut self, ballot: Ballot, seats: std::ops::Range<usize>, voted: Option<Proposal>) {
+        for seat in seats {
+            let promise = self.cast.promise(seat, ballot, voted.iter().cloned().collect());
+            self.proposer.handle_promise(&self.cast.federation, promise, self.cast.mark(seat, ballot.round));
+        }
+    }
+
+    fn poll(&mut self, slot: u64) -> Option<Step> {
+        self.proposer.poll(self.now, slot, |device| self.cast.is_member(device))
+    }
+
+    fn propose(&mut self, slot: u64, value: u8) -> Accept {
+        let accept = self.proposer.propose(self.now, slot, Hash([value; 32])).unwrap();
+        assert!(is_justified(&self.cast.federation, &accept, |device| self.cast.is_member(device)));
+        accept
+    }
+}

@@ -1,0 +1,115 @@
+//! Checks on single messages, which the model takes for granted.
+
+use tessellate_consensus::{
+    Acceptor, Ledger, Tally, is_fork, is_justified, is_valid_certificate, is_valid_claim,
+};
+use tessellate_wire::epoch::{AcceptorState, Ballot, Certificate, Claim, Promised, Voted};
+use tessellate_wire::{Hash, NodeId, RelayId, RelaySigner, Shard};
+
+use crate::cast::{Cast, GROUP, SLOT, STRANGER, accept};
+
+#[test]
+fn a_certificate_needs_three_relays_that_signed_this_very_choice() {
+    let cast = Cast::new();
+    let good = certificate(&cast, 1);
+    assert!(is_valid_certificate(&cast.federation, &good));
+    let changes: [fn(&mut Certificate); 5] = [
+        |certificate| drop(certificate.votes.pop()),
+        |certificate| certificate.votes[2] = certificate.votes[0].clone(),
+        |certificate| certificate.votes[2].relay = RelayId::ALL[4],
+        |certificate| certificate.choice.value = Hash::ZERO,
+        |certificate| certificate.choice.slot += 1,
+    ];
+    for change in changes {
+        let mut bad = good.clone();
+        change(&mut bad);
+        assert!(!is_valid_certificate(&cast.federation, &bad));
+    }
+    assert!(is_fork(&cast.federation, &[good.clone(), certificate(&cast, 2)]));
+    assert!(!is_fork(&cast.federation, &[good.clone(), good]));
+}
+
+#[test]
+fn a_round_needs_a_majority_in_the_round_before() {
+    let cast = Cast::new();
+    let is_valid = |round, marks: &[(usize, u64)]| {
+        let backing = marks.iter().map(|(seat, round)| cast.mark(*seat, *round)).collect();
+        is_valid_claim(
+            &cast.federation,
+            GROUP,
+            &Claim { ballot: Ballot { round, ..cast.ballot(0) }, backing },
+        )
+    };
+    assert!(is_valid(1, &[]) && is_valid(6, &[(0, 5), (1, 5), (4, 9)]));
+    assert!(!is_valid(2, &[]));
+    assert!(!is_valid(7, &[(0, 5), (1, 9), (4, 9)]));
+    assert!(!is_valid(6, &[(0, 5), (0, 5), (4, 5)]));
+}
+
+#[test]
+fn a_promise_covers_its_own_slot_and_later_ones() {
+    let cast = Cast::new();
+    let is_enough = |slot| {
+        let promise = |seat| cast.promise(seat, cast.ballot(1), Vec::new());
+        let third = cast.relays[2].sign(Promised { slot, ..promise(2).statement });
+        let accept = accept(cast.proposal(1, 1), vec![promise(0), promise(1), third]);
+        is_justified(&cast.federation, &accept, |device| cast.is_member(device))
+    };
+    assert!(is_enough(SLOT - 1) && is_enough(SLOT) && !is_enough(SLOT + 1));
+}
+
+#[test]
+fn a_stranger_cannot_propose() {
+    let cast = Cast::new();
+    let promises = (0..3).map(|seat| cast.promise(seat, cast.ballot(STRANGER), Vec::new())).collect();
+    assert!(!is_justified(&cast.federation, &accept(cast.proposal(STRANGER, 1), promises), |device| cast
+        .is_member(device)));
+}
+
+#[test]
+fn a_recovering_acceptor_takes_nothing_that_a_peer_could_have_made_up() {
+    let cast = Cast::new();
+    let claim = |ballot| Claim { ballot, backing: Vec::new() };
+    let genuine = AcceptorState {
+        slot: SLOT,
+        promised: claim(cast.ballot(STRANGER)),
+        voted: vec![cast.proposal(0, 1)],
+    };
+    let merges = |state: &AcceptorState| {
+        let mut acceptor = Acceptor::default();
+        acceptor.advance();
+        acceptor.merge(&cast.federation, GROUP, state, |device| cast.is_member(device))
+    };
+    assert!(merges(&genuine));
+    assert!(!merges(&AcceptorState { slot: SLOT + 1, ..genuine.clone() }));
+    assert!(!merges(&AcceptorState { voted: vec![cast.proposal(STRANGER, 1)], ..genuine.clone() }));
+    assert!(!merges(&AcceptorState {
+        promised: claim(Ballot { round: u64::MAX, ..cast.ballot(0) }),
+        ..genuine
+    }));
+}
+
+#[test]
+fn an_incarnation_counts_only_for_its_shards_and_only_if_its_relay_signed_it() {
+    let cast = Cast::new();
+    let announce = |signer: &RelaySigner| {
+        let mut ledger = Ledger::default();
+        ledger.reincarnate(signer, 1, 10..20, 0);
+        ledger.own().unwrap().clone()
+    };
+    let mut ledger = Ledger::default();
+    let impostor = RelaySigner { relay: RelayId::ALL[1], ..cast.relays[2].clone() };
+    assert!(!ledger.record(&cast.federation, &announce(&impostor)));
+    assert!(ledger.record(&cast.federation, &announce(&cast.relays[1])));
+    let count = |shard| ledger.incarnations(RelayId::ALL[0], Shard(shard))[1].count;
+    assert_eq!([9, 10, 19, 20].map(count), [0, 1, 1, 0]);
+    let former_owner = NodeId { relay: RelayId::ALL[1], number: 0 };
+    assert!(ledger.is_replaced(former_owner, 0..11) && !ledger.is_replaced(former_owner, 0..10));
+}
+
+fn certificate(cast: &Cast, value: u8) -> Certificate {
+    let mut tally = Tally::default();
+    let vote = Voted { choice: cast.proposal(0, value).choice, incarnations: Default::default() };
+    cast.relays[..3].iter().for_each(|relay| tally.add(relay.sign(vote.clone())));
+    tally.certificate(SLOT).unwrap()
+}

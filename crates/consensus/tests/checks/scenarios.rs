@@ -1,0 +1,155 @@
+//! What the model is asked. Each rule is also taken away once, to show that the search would notice.
+
+use crate::model::check;
+
+#[derive(Debug, Clone, Copy)]
+pub struct Scenario {
+    pub proposers: usize,
+    /// What may happen to each of the first seats, in order and at any time.
+    pub faults: &'static [&'static [Fault]],
+    /// The first relay signs anything.
+    pub has_liar: bool,
+    /// The first proposer may sign both values under its one ballot.
+    pub has_equivocator: bool,
+    pub without: Option<Rule>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fault {
+    /// The disk is intact, but the node cannot prove it.
+    Reboot,
+    /// The disk is back to what it held before the slot, and looks intact.
+    Rollback,
+    /// The disk is empty, and the node knows.
+    Wipe,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Rule {
+    KeepPromises,
+    JustifyProposals,
+    CountRivalValues,
+    AwaitFourthPromise,
+    SignReportedVotes,
+    RecoverBeforeVoting,
+    MergeThreePeers,
+    MergeVotes,
+    MergePromises,
+    ListIncarnations,
+    OutnumberOldLives,
+    IgnoreEmptyDisks,
+}
+
+const PLAIN: Scenario =
+    Scenario { proposers: 2, faults: &[], has_liar: false, has_equivocator: false, without: None };
+const EQUIVOCATOR: Scenario = Scenario { has_equivocator: true, ..PLAIN };
+const LIAR: Scenario = Scenario { has_liar: true, ..PLAIN };
+const WIPE: Scenario = Scenario { faults: &[&[Fault::Wipe]], ..PLAIN };
+const WIPED_TWICE: Scenario = Scenario { faults: &[&[Fault::Wipe, Fault::Wipe]], ..PLAIN };
+const TWO_WIPES: Scenario = Scenario { faults: &[&[Fault::Wipe], &[Fault::Wipe]], ..PLAIN };
+
+impl Scenario {
+    pub fn keeps(&self, rule: Rule) -> bool {
+        self.without != Some(rule)
+    }
+
+    pub fn fault(&self, seat: usize, suffered: usize) -> Option<Fault> {
+        self.faults.get(seat)?.get(suffered).copied()
+    }
+
+    pub fn special_seats(&self) -> usize {
+        self.faults.len().max(self.has_liar.into())
+    }
+
+    fn assert_safe(self) {
+        let verdict = check(&self);
+        println!("{self:?}: {} states", verdict.states);
+        assert_eq!(verdict.fork, None);
+        assert!(verdict.decided_states > 0);
+    }
+
+    fn assert_forks(self) {
+        let verdict = check(&self);
+        let fork = verdict.fork.unwrap_or_else(|| panic!("no fork in {self:?}"));
+        println!("{self:?}: a fork in {} steps after {} states: {fork:?}", fork.len(), verdict.states);
+    }
+
+    fn assert_needs(self, rule: Rule) {
+        Scenario { without: Some(rule), ..self }.assert_forks();
+    }
+}
+
+#[test]
+fn three_proposers() {
+    Scenario { proposers: 3, ..PLAIN }.assert_safe();
+    PLAIN.assert_needs(Rule::KeepPromises);
+    PLAIN.assert_needs(Rule::JustifyProposals);
+}
+
+#[test]
+fn a_member_that_proposes_two_values() {
+    EQUIVOCATOR.assert_safe();
+    EQUIVOCATOR.assert_needs(Rule::CountRivalValues);
+}
+
+#[test]
+fn a_lying_relay() {
+    Scenario { proposers: 3, ..LIAR }.assert_safe();
+    LIAR.assert_needs(Rule::AwaitFourthPromise);
+    LIAR.assert_needs(Rule::SignReportedVotes);
+}
+
+#[test]
+fn a_wiped_disk() {
+    WIPE.assert_safe();
+}
+
+#[test]
+fn each_step_of_recovery_is_needed() {
+    for rule in [
+        Rule::RecoverBeforeVoting,
+        Rule::MergeThreePeers,
+        Rule::MergeVotes,
+        Rule::MergePromises,
+        Rule::ListIncarnations,
+    ] {
+        WIPE.assert_needs(rule);
+    }
+}
+
+#[test]
+fn a_lying_relay_and_a_member_together_can_fork() {
+    Scenario { has_equivocator: true, ..LIAR }.assert_forks();
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_disk_that_is_wiped_twice() {
+    WIPED_TWICE.assert_safe();
+    WIPED_TWICE.assert_needs(Rule::OutnumberOldLives);
+}
+
+#[test]
+#[ignore = "slow"]
+fn two_wiped_disks() {
+    TWO_WIPES.assert_needs(Rule::IgnoreEmptyDisks);
+    TWO_WIPES.assert_safe();
+}
+
+#[test]
+#[ignore = "slow"]
+fn an_old_disk_while_another_relay_reboots() {
+    Scenario { faults: &[&[Fault::Rollback], &[Fault::Reboot]], ..PLAIN }.assert_safe();
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_wiped_disk_and_a_member_that_proposes_two_values() {
+    Scenario { has_equivocator: true, ..WIPE }.assert_safe();
+}
+
+#[test]
+#[ignore = "slow"]
+fn a_wiped_disk_and_an_unnoticed_old_one_together_can_fork() {
+    Scenario { faults: &[&[Fault::Wipe], &[Fault::Rollback]], ..PLAIN }.assert_forks();
+}
