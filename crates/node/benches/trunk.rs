@@ -17,7 +17,7 @@ use tessellate_wire::NodeId;
 use tessellate_wire::peer::Lane;
 use wan::{Conditions, End, Wan};
 
-const WARM_UP: Duration = Duration::from_secs(3);
+const WARM_UP: Duration = Duration::from_secs(5);
 const DRAIN: Duration = Duration::from_secs(2);
 const TURN: Duration = Duration::from_millis(1);
 const BULK_FRAME_BYTES: usize = 256 << 10;
@@ -51,6 +51,7 @@ struct Load {
 
 fn main() {
     let load = Load::parse();
+    tracing_subscriber::fmt().with_env_filter(tracing_subscriber::EnvFilter::from_default_env()).init();
     let wan = Wan::new(Conditions {
         jitter: Duration::from_millis(load.jitter_ms),
         loss: load.loss_percent / 100.0,

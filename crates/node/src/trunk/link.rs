@@ -14,6 +14,7 @@ use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, NodeId, PublicKey, decode, encode};
 
 use super::live::Live;
+use super::ration::BulkRation;
 use super::socket::Socket;
 use super::streams::{Channel, MAX_STREAMS, Reader, Writer};
 use crate::report::TrunkReport;
@@ -44,6 +45,7 @@ pub struct Link {
     writer: Writer,
     reader: Reader,
     live: Live,
+    ration: BulkRation,
     dropped_frames: u64,
     deadline: Option<Instant>,
     has_input: bool,
@@ -60,6 +62,7 @@ impl Link {
             writer: Writer::default(),
             reader: Reader::default(),
             live: Live::default(),
+            ration: BulkRation::default(),
             dropped_frames: 0,
             deadline: None,
             has_input: true,
@@ -145,12 +148,15 @@ impl Link {
             return;
         }
         self.dropped_frames += self.live.flush(now, &mut self.connection, &mut self.writer);
-        if let Err(reason) = self.writer.flush(&mut self.connection) {
+        let has_bulk = self.writer.has_unwritten_bulk();
+        let bulk_bytes = if has_bulk { self.ration.allowance(now, &self.connection) } else { 0 };
+        if let Err(reason) = self.writer.flush(&mut self.connection, bulk_bytes) {
             self.close(now, reason);
         }
         socket.send_all(now, &mut self.connection);
-        self.deadline =
-            self.connection.poll_timeout().into_iter().chain(self.live.deadline(&self.connection)).min();
+        let bulk = self.writer.has_unwritten_bulk().then(|| self.ration.deadline(now));
+        let deadlines = [self.connection.poll_timeout(), self.live.deadline(&self.connection), bulk];
+        self.deadline = deadlines.into_iter().flatten().min();
     }
 
     pub fn report(&self, node: NodeId, name: String) -> TrunkReport {

@@ -8,6 +8,7 @@ mod dial;
 mod link;
 mod live;
 mod parity;
+mod ration;
 mod settings;
 mod socket;
 mod streams;

@@ -17,7 +17,10 @@ const STREAMS_PER_CHANNEL: usize = 640;
 const CHANNEL_BYTES: usize = 4 * MAX_FRAME_BYTES;
 /// Held in frames that have only partly arrived.
 const PARTIAL_BYTES: usize = CHANNELS * CHANNEL_BYTES;
+/// A stream takes no further frame once it has this much.
+const STREAM_BYTES: usize = 64 << 10;
 const CHANNELS: usize = 5;
+const BULK: Channel = Channel::Lane(Lane::Bulk);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Channel {
@@ -35,10 +38,11 @@ pub struct Writer {
 
 #[derive(Default)]
 struct Queue {
-    chunks: VecDeque<Bytes>,
+    frames: VecDeque<Bytes>,
     stream: Option<StreamId>,
-    /// Written to `stream`, if it is to be finished.
-    stream_bytes: usize,
+    /// What is left to write of the frames that were last taken for `stream`, and how large they were.
+    chunks: Vec<Bytes>,
+    taken_bytes: usize,
     streams: usize,
     bytes: usize,
 }
@@ -76,9 +80,8 @@ impl Writer {
         let queue = &mut self.queues[channel.index()];
         let has_room = frame.len() <= MAX_FRAME_BYTES && queue.bytes + frame.len() <= CHANNEL_BYTES;
         if has_room {
-            let length = length_prefix(&frame);
-            queue.bytes += length.len() + frame.len();
-            queue.chunks.extend([Bytes::copy_from_slice(&length), frame]);
+            queue.bytes += frame.len();
+            queue.frames.push_back(frame);
         }
         has_room
     }
@@ -95,27 +98,36 @@ impl Writer {
         }
     }
 
-    pub fn flush(&mut self, connection: &mut Connection) -> Result<(), &'static str> {
+    pub fn has_unwritten_bulk(&self) -> bool {
+        let queue = &self.queues[BULK.index()];
+        !queue.frames.is_empty() || !queue.chunks.is_empty()
+    }
+
+    /// Hands the connection all that it will take, but at most `bulk_bytes` of bulk.
+    pub fn flush(&mut self, connection: &mut Connection, bulk_bytes: usize) -> Result<(), &'static str> {
         const STOPPED: &str = "you stopped a stream";
         for (channel, queue) in Channel::ALL.into_iter().zip(&mut self.queues) {
-            let Some(id) = queue.stream_for_chunks(channel, connection) else { continue };
-            let mut stream = connection.send_stream(id);
-            stream.set_priority(-(channel.index() as i32)).map_err(|_| STOPPED)?;
-            let written = match stream.write_chunks(queue.chunks.make_contiguous()) {
-                Ok(written) => written,
-                Err(WriteError::Blocked) => continue,
-                Err(_) => return Err(STOPPED),
-            };
-            queue.chunks.drain(..written.chunks);
-            if channel.is_ordered() {
-                queue.bytes -= written.bytes;
-                continue;
-            }
-            queue.stream_bytes += written.bytes;
-            if queue.chunks.is_empty() {
-                stream.finish().map_err(|_| STOPPED)?;
-                self.unacknowledged.insert(id, (channel, std::mem::take(&mut queue.stream_bytes)));
-                queue.stream = None;
+            let mut allowed = if channel == BULK { bulk_bytes } else { usize::MAX };
+            while allowed > 0
+                && let Some(id) = queue.prepare(channel, connection)
+            {
+                let mut stream = connection.send_stream(id);
+                stream.set_priority(-(channel.index() as i32)).map_err(|_| STOPPED)?;
+                let count = split_at_byte(&mut queue.chunks, allowed);
+                let written = match stream.write_chunks(&mut queue.chunks[..count]) {
+                    Ok(written) => written,
+                    Err(WriteError::Blocked) => break,
+                    Err(_) => return Err(STOPPED),
+                };
+                allowed -= written.bytes;
+                queue.chunks.drain(..written.chunks);
+                if queue.chunks.is_empty() && channel.is_ordered() {
+                    queue.bytes -= queue.taken_bytes;
+                } else if queue.chunks.is_empty() {
+                    stream.finish().map_err(|_| STOPPED)?;
+                    self.unacknowledged.insert(id, (channel, queue.taken_bytes));
+                    queue.stream = None;
+                }
             }
         }
         Ok(())
@@ -123,18 +135,41 @@ impl Writer {
 }
 
 impl Queue {
-    fn stream_for_chunks(&mut self, channel: Channel, connection: &mut Connection) -> Option<StreamId> {
-        if self.chunks.is_empty() {
+    /// Fills `chunks` if need be, and names the stream that they are for.
+    fn prepare(&mut self, channel: Channel, connection: &mut Connection) -> Option<StreamId> {
+        if !self.chunks.is_empty() {
+            return self.stream;
+        }
+        if self.frames.is_empty() || self.streams == STREAMS_PER_CHANNEL {
             return None;
         }
-        if self.stream.is_none() && self.streams < STREAMS_PER_CHANNEL {
+        if self.stream.is_none() {
             self.stream = Some(connection.streams().open(Dir::Uni)?);
-            self.chunks.push_front(Bytes::from(vec![channel.index() as u8]));
-            self.bytes += 1;
+            self.chunks.push(vec![channel.index() as u8].into());
             self.streams += 1;
+        }
+        self.taken_bytes = 0;
+        while let Some(frame) = self.frames.pop_front_if(|_| self.taken_bytes < STREAM_BYTES) {
+            self.taken_bytes += frame.len();
+            self.chunks.push(Bytes::copy_from_slice(&length_prefix(&frame)));
+            self.chunks.extend(Some(frame).filter(|frame| !frame.is_empty()));
         }
         self.stream
     }
+}
+
+/// How many chunks hold the first `bytes` bytes. Splits one if it has to.
+fn split_at_byte(chunks: &mut Vec<Bytes>, mut bytes: usize) -> usize {
+    let mut index = 0;
+    while let Some(rest) = chunks.get(index).and_then(|chunk| bytes.checked_sub(chunk.len())) {
+        (index, bytes) = (index + 1, rest);
+    }
+    if bytes == 0 || index == chunks.len() {
+        return index;
+    }
+    let head = chunks[index].split_to(bytes);
+    chunks.insert(index, head);
+    index + 1
 }
 
 impl Reader {

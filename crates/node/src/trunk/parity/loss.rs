@@ -7,6 +7,8 @@ use super::MAX_BLOCK_PARITY;
 const RESIDUAL_LOSS: f64 = 2e-4;
 /// One average reacts quickly to a link that turns bad. The other remembers a rare loss.
 const MEMORY_PACKETS: [f64; 2] = [1_000.0, 20_000.0];
+/// More losses at once are an overflowing queue or an outage, which parity cannot mend.
+const BURST_PACKETS: u64 = 4;
 const ASSUMED_AT_FIRST: f64 = 0.002;
 
 pub struct LossMeter {
@@ -24,7 +26,8 @@ impl Default for LossMeter {
 impl LossMeter {
     /// Takes the connection's totals of packets.
     pub fn update(&mut self, sent: u64, lost: u64) {
-        let (newly_sent, newly_lost) = ((sent - self.sent) as f64, (lost - self.lost) as f64);
+        let (newly_sent, newly_lost) =
+            ((sent - self.sent) as f64, (lost - self.lost).min(BURST_PACKETS) as f64);
         for (average, memory) in self.averages.iter_mut().zip(MEMORY_PACKETS) {
             *average = *average * (-newly_sent / memory).exp() + newly_lost / memory;
         }

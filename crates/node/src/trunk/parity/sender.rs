@@ -13,8 +13,11 @@ use super::{Datagram, HEADER_BYTES, Have, MAX_BLOCK_PIECES, Piece, padded};
 
 /// The longest that a lost piece waits for its parity. Longer blocks need less of it.
 const BLOCK_AGE: Duration = Duration::from_millis(8);
-/// Beyond a round trip, the time after which a parcel counts as lost. It allows for one lost report.
-const PATIENCE: Duration = REPORT_DELAY.saturating_mul(3).saturating_add(BLOCK_AGE);
+/// A parcel is lost once one sent this much later has been reported, since its parity was due by then.
+const OVERTAKEN: Duration = Duration::from_millis(30);
+/// With no later parcel to tell, it is lost after two round trips and this. A mere queue must not
+/// cause resends, which would lengthen it.
+const PATIENCE: Duration = REPORT_DELAY.saturating_mul(4);
 
 #[derive(Default)]
 pub struct Sender {
@@ -24,6 +27,8 @@ pub struct Sender {
     /// Parcels from `first_unreported` on, with when they were sent. `None` once reported.
     unreported: VecDeque<Option<(Instant, Bytes)>>,
     first_unreported: u64,
+    /// When the newest reported parcel was sent.
+    reported_until: Option<Instant>,
 }
 
 impl Sender {
@@ -63,22 +68,25 @@ impl Sender {
         for parcel in have.parcels() {
             let index =
                 parcel.checked_sub(self.first_unreported).and_then(|index| usize::try_from(index).ok());
-            index.and_then(|index| self.unreported.get_mut(index)?.take());
+            let reported = index.and_then(|index| self.unreported.get_mut(index)?.take());
+            self.reported_until = self.reported_until.max(reported.map(|(sent, _)| sent));
         }
         self.forget_reported();
     }
 
     /// The next parcel that has to be sent again.
     pub fn pop_overdue(&mut self, now: Instant, round_trip: Duration) -> Option<Bytes> {
-        let (_, parcel) =
-            self.unreported.front_mut()?.take_if(|(sent, _)| now >= *sent + round_trip + PATIENCE)?;
+        let is_lost = |sent: Instant| {
+            self.reported_until >= Some(sent + OVERTAKEN) || now >= given_up(sent, round_trip)
+        };
+        let (_, parcel) = self.unreported.front_mut()?.take_if(|(sent, _)| is_lost(*sent))?;
         self.forget_reported();
         Some(parcel)
     }
 
     pub fn deadline(&self, round_trip: Duration) -> Option<Instant> {
         let resend =
-            self.unreported.front().into_iter().flatten().map(|(sent, _)| *sent + round_trip + PATIENCE);
+            self.unreported.front().into_iter().flatten().map(|(sent, _)| given_up(*sent, round_trip));
         resend.chain(self.block_started.map(|started| started + BLOCK_AGE)).min()
     }
 
@@ -107,6 +115,10 @@ impl Sender {
         self.block += 1;
         self.block_started = None;
     }
+}
+
+fn given_up(sent: Instant, round_trip: Duration) -> Instant {
+    sent + 2 * round_trip + PATIENCE
 }
 
 fn encode(value: &impl serde::Serialize, payload_bytes: usize) -> Bytes {

@@ -1,0 +1,47 @@
+//! Gives bulk frames what the other lanes leave of the link.
+//!
+//! Stream priorities alone are not enough. Bulk would fill the congestion window, and then live frames
+//! wait for it, and so do the acknowledgements that the peer needs: quinn sends none while it is blocked.
+
+use std::time::{Duration, Instant};
+
+use quinn_proto::Connection;
+
+use super::congestion::HEADROOM;
+
+/// Bulk is handed over in bursts this far apart, and may save up for two.
+const STEP: Duration = Duration::from_millis(2);
+/// Bulk gets this share even of a full link, so that repair ends.
+const FLOOR: f64 = 0.1;
+const MIN_BURST_BYTES: f64 = 3_000.0;
+
+#[derive(Default)]
+pub struct BulkRation {
+    /// When the last allowance was given, and how much the connection had sent by then.
+    last: Option<(Instant, u64)>,
+    /// Negative after a burst of other frames.
+    credit: f64,
+    given: f64,
+}
+
+impl BulkRation {
+    /// How many bytes of bulk to hand the connection now.
+    pub fn allowance(&mut self, now: Instant, connection: &Connection) -> usize {
+        let stats = connection.stats();
+        let rate = (stats.path.cwnd / HEADROOM) as f64 / stats.path.rtt.max(STEP).as_secs_f64();
+        let (then, sent_then) =
+            self.last.replace((now, stats.udp_tx.bytes)).unwrap_or((now, stats.udp_tx.bytes));
+        let earned = rate * (now - then).as_secs_f64();
+        let sent_by_others = ((stats.udp_tx.bytes - sent_then) as f64 - self.given).max(0.0);
+        let most = (2.0 * rate * STEP.as_secs_f64()).max(MIN_BURST_BYTES);
+        let debt = rate * stats.path.rtt.as_secs_f64() / 4.0;
+        self.credit = (self.credit + earned - sent_by_others).clamp(-debt, most);
+        self.given = self.credit.max(FLOOR * earned.min(most));
+        self.credit -= self.given;
+        self.given as usize
+    }
+
+    pub fn deadline(&self, now: Instant) -> Instant {
+        now + STEP
+    }
+}
