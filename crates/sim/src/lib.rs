@@ -1,1 +1,30 @@
-//! Deterministic simulator of relays, devices, disks and links.
+//! A deterministic simulator of relays, devices, disks and links.
+//!
+//! It drives the production relay core, storage engine and device core on one thread, in virtual time.
+//! A [`World`] checks the promises after every step and panics when one breaks. Script one by hand:
+//!
+//! ```no_run
+//! use tessellate_sim::{World, relay};
+//!
+//! let mut world = World::new(1);
+//! let [ann, bob] = world.add_users();
+//! let group = world.group_of(ann, &[bob]);
+//! world.power_off(relay(0));
+//! let edit = world.set(ann, group, "colour", "red");
+//! world.run_until("the edit is saved", |world| world.is_saved(edit));
+//! world.settle();
+//! assert_eq!(world.board(bob, group)["colour"], "red");
+//! ```
+//!
+//! Set `TESSELLATE_SIM_TRACE=1` to print every message, event and fault.
+
+mod checks;
+mod liar;
+mod runner;
+mod seeded;
+mod world;
+
+pub use liar::Lie;
+pub use runner::{Command, Violation, run_seeds};
+pub use seeded::run_seed;
+pub use world::{Dev, Fate, Message, Packet, Place, Setup, SimDevice, Weather, World, ms, relay};

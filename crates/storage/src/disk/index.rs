@@ -20,11 +20,11 @@ pub struct Index {
 
 /// The tree as it was at one moment. It holds closures because the library does not export their types.
 pub struct Version {
-    pub get: Box<dyn Fn(&[u8]) -> Found + Send + Sync>,
+    pub get: Getter,
     pub range: Box<dyn Fn(Range<Vec<u8>>) -> Entries + Send + Sync>,
 }
 
-type Found = Outcome<Option<Slice>>;
+type Getter = Box<dyn Fn(&[u8]) -> Outcome<Option<Slice>> + Send + Sync>;
 type Entries = Box<dyn Iterator<Item = Outcome<(Slice, Slice)>>>;
 
 /// Ingestion has no brake of its own, and every run that awaits compaction slows reads.

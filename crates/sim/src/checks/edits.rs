@@ -1,0 +1,127 @@
+//! "Saved" is true, and the same edits make the same board.
+
+use std::collections::BTreeMap;
+
+use tessellate_device::{Document, EditId, EditState, YrsDocument};
+use tessellate_wire::limits::SAVED_RELAYS;
+use tessellate_wire::log::Records;
+use tessellate_wire::receipt::SavedProof;
+use tessellate_wire::record::{Kind, Record};
+use tessellate_wire::{GroupId, Hash, Map, RelayId, RelaySet, Topic};
+use yrs::{GetString, Map as _, ReadTxn, Transact};
+
+use super::PLAINTEXT;
+use crate::{Dev, Place};
+
+pub const MAP: &str = "map";
+pub const TEXT: &str = "text";
+
+#[derive(Default)]
+pub struct Edits {
+    pub made: Vec<Made>,
+    /// The relays that have ever synced each record.
+    holders: Map<Hash, RelaySet>,
+    /// The same for each edit that starts a record, however often it was sealed.
+    edit_holders: BTreeMap<(GroupId, EditId), RelaySet>,
+    /// A hash of the board that each set of marks has made.
+    boards: Map<(GroupId, Hash), (Dev, Hash)>,
+}
+
+#[derive(Debug, Clone)]
+pub struct Made {
+    pub device: Dev,
+    pub group: GroupId,
+    pub id: EditId,
+    pub mark: String,
+    pub state: Option<EditState>,
+    /// The newest epoch that every honest relay held when the edit was made.
+    pub enforced_epoch: u64,
+    /// By a device that had not reached that epoch.
+    pub was_merged_unknowingly: bool,
+}
+
+impl Edits {
+    /// All marks have one length.
+    pub fn next_mark(&self) -> String {
+        format!("{PLAINTEXT}{:06} ", self.made.len())
+    }
+
+    pub fn see_made(&mut self, device: Dev, group: GroupId, id: EditId, enforced_epoch: u64) {
+        let mark = self.next_mark();
+        self.made.push(Made { device, group, id, mark, state: None, enforced_epoch, was_merged_unknowingly: false });
+    }
+
+    pub fn see_merged(&mut self, group: GroupId, edits: &tessellate_device::Edits, mergers_epoch: u64) {
+        for made in self.made.iter_mut().filter(|made| made.group == group && edits.contains(made.id)) {
+            made.was_merged_unknowingly |= mergers_epoch < made.enforced_epoch;
+        }
+    }
+
+    pub fn see_submitted(&mut self, topic: &Topic, records: &Records) {
+        for edit in records.iter().filter_map(|record| edit_of(topic, record)) {
+            self.edit_holders.entry(edit).or_default();
+        }
+    }
+
+    pub fn see_synced(&mut self, relay: RelayId, topic: &Topic, records: &Records) {
+        for record in records.iter() {
+            self.holders.entry(Record::digest(topic, record)).or_default().insert(relay);
+            if let Some(edit) = edit_of(topic, record) {
+                self.edit_holders.entry(edit).or_default().insert(relay);
+            }
+        }
+    }
+
+    pub fn see_proof(&self, proof: &SavedProof, liars: RelaySet) {
+        for (digest, signers) in proof.signers(|receipt| !liars.contains(receipt.relay)) {
+            let holders = self.holders.get(&digest).copied().unwrap_or_default();
+            for signer in signers.iter() {
+                assert!(holders.contains(signer), "{:?} signed for {digest:?} before syncing it", Place::from(signer));
+            }
+        }
+    }
+
+    pub fn see_state(&mut self, group: GroupId, edits: &tessellate_device::Edits, state: EditState, liars: RelaySet) {
+        for made in self.made.iter_mut().filter(|made| made.group == group && edits.contains(made.id)) {
+            if state == EditState::Saved {
+                let stream = (group, EditId { sequence: 0, ..made.id })..=(group, made.id);
+                let record = self.edit_holders.range(stream).next_back();
+                let holders: RelaySet = record.into_iter().flat_map(|(_, by)| by.iter()).chain(liars.iter()).collect();
+                assert!(holders.len() >= SAVED_RELAYS, "shown as saved when only {holders:?} had synced: {made:?}");
+            }
+            if made.state != Some(EditState::Saved) {
+                made.state = Some(state);
+            }
+        }
+    }
+
+    pub fn see_board(&mut self, device: Dev, group: GroupId, document: &YrsDocument) {
+        if document.is_missing_dependencies() {
+            return;
+        }
+        let text = read_text(document);
+        let mut marks: Vec<_> = text.split(' ').collect();
+        marks.sort_unstable();
+        let board = Hash::of("board", &(&text, read_map(document)));
+        let (other, theirs) = *self.boards.entry((group, Hash::of("marks", &marks))).or_insert((device, board));
+        let is_scripted = marks.len() == 1;
+        assert!(board == theirs || is_scripted, "{device:?} and {other:?} made different boards of the same edits: {text}");
+    }
+}
+
+pub fn read_text(document: &YrsDocument) -> String {
+    let transaction = document.doc().transact();
+    transaction.get_text(TEXT).map_or_else(String::new, |text| text.get_string(&transaction))
+}
+
+pub fn read_map(document: &YrsDocument) -> BTreeMap<String, String> {
+    let transaction = document.doc().transact();
+    let Some(map) = transaction.get_map(MAP) else { return BTreeMap::new() };
+    map.iter(&transaction).map(|(key, value)| (key.to_owned(), value.to_string(&transaction))).collect()
+}
+
+fn edit_of(topic: &Topic, record: &[u8]) -> Option<(GroupId, EditId)> {
+    let Ok(Record::Authored(tessellate_wire::record::Authored { header, .. })) = Record::parse(record) else { return None };
+    let id = EditId { author: header.author, stream: header.stream, sequence: header.sequence };
+    Some((topic.group()?, id)).filter(|_| header.kind == Kind::Edit)
+}

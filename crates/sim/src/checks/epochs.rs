@@ -1,0 +1,156 @@
+//! One sequence of epochs, and acceptors that keep their word.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use memchr::memmem;
+use tessellate_consensus::{Tally, is_valid_certificate};
+use tessellate_device::membership::Event;
+use tessellate_relay::Boot;
+use tessellate_wire::epoch::{Ballot, Certificate, Choice, Incarnation, Promise, Vote};
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::{Federation, GroupId, Hash, Map, NodeId, RelayId, RelaySet, encode};
+
+use crate::{Dev, Place};
+
+pub struct Epochs {
+    pub are_forks_allowed: bool,
+    federation: Arc<Federation>,
+    tallies: Map<GroupId, Tally>,
+    chosen: BTreeMap<(GroupId, u64), Hash>,
+    fingerprints: Map<(GroupId, u64), Hash>,
+    entered: Map<(Dev, GroupId), u64>,
+    held: Map<(GroupId, RelayId), u64>,
+    acceptors: Map<NodeId, Acceptor>,
+}
+
+/// What a node has synced and said.
+#[derive(Default)]
+struct Acceptor {
+    rows: Vec<Bytes>,
+    /// The newest incarnation that it has signed under.
+    incarnation: Incarnation,
+    /// Set from a start on a doubtful disk until it signs under a newer one.
+    owes_incarnation: bool,
+    /// Its highest ballot and last vote in each group, within that incarnation.
+    words: Map<GroupId, (Ballot, Option<Choice>)>,
+}
+
+impl Epochs {
+    pub fn new(federation: Arc<Federation>) -> Epochs {
+        let (tallies, fingerprints, entered, held, acceptors) = Default::default();
+        Epochs { are_forks_allowed: false, federation, tallies, chosen: BTreeMap::new(), fingerprints, entered, held, acceptors }
+    }
+
+    pub fn groups(&self) -> Vec<GroupId> {
+        self.chosen.keys().filter(|(_, slot)| *slot == 0).map(|(group, _)| *group).collect()
+    }
+
+    pub fn newest(&self, group: GroupId) -> Option<u64> {
+        self.chosen.range((group, 0)..=(group, u64::MAX)).next_back().map(|((_, slot), _)| *slot)
+    }
+
+    /// The newest epoch that every one of these relays has said that it holds.
+    pub fn held_by_all(&self, group: GroupId, relays: impl Iterator<Item = RelayId>) -> u64 {
+        relays.map(|relay| self.held.get(&(group, relay)).copied().unwrap_or(0)).min().unwrap_or(0)
+    }
+
+    pub fn see_holds(&mut self, relay: RelayId, group: GroupId, epoch: u64) {
+        self.held.insert((group, relay), epoch);
+    }
+
+    pub fn see_start(&mut self, node: NodeId, boot: Boot) {
+        let acceptor = self.acceptors.entry(node).or_default();
+        acceptor.owes_incarnation |= matches!(boot, Boot::Unproven | Boot::Lost);
+        if acceptor.owes_incarnation {
+            self.held.retain(|(_, relay), _| *relay != node.relay);
+        }
+    }
+
+    pub fn see_synced_row(&mut self, node: NodeId, value: Bytes) {
+        self.acceptors.entry(node).or_default().rows.push(value);
+    }
+
+    pub fn see_own_vote(&mut self, node: NodeId, vote: &Vote) {
+        let (choice, place) = (vote.statement.choice, Place::from(node));
+        let acceptor = self.acceptors.entry(node).or_default();
+        acceptor.sign_as(node, vote.statement.incarnations[node.relay.index()]);
+        assert!(choice.slot == 0 || acceptor.has_synced(&choice.value.0), "{place:?} voted before syncing {choice:?}");
+        let (promised, voted) = acceptor.words.entry(choice.group).or_insert((Ballot::ZERO, None));
+        if choice.slot > 0 && *voted != Some(choice) {
+            assert!(choice.ballot >= *promised, "{place:?} promised {promised:?}, then voted {choice:?}");
+            let is_second = voted.is_some_and(|voted| (voted.slot, voted.ballot) == (choice.slot, choice.ballot));
+            assert!(!is_second, "{place:?} voted {voted:?}, then {choice:?}");
+            (*promised, *voted) = (choice.ballot, Some(choice));
+        }
+    }
+
+    pub fn see_own_promise(&mut self, node: NodeId, promise: &Promise) {
+        let (promise, place) = (&promise.statement, Place::from(node));
+        let acceptor = self.acceptors.entry(node).or_default();
+        acceptor.sign_as(node, promise.incarnations[node.relay.index()]);
+        let is_durable = promise.ballot == Ballot::ZERO || acceptor.has_synced(&encode(&promise.ballot));
+        assert!(is_durable, "{place:?} promised before syncing {promise:?}");
+        let (promised, voted) = acceptor.words.entry(promise.group).or_insert((Ballot::ZERO, None));
+        *promised = promise.ballot.max(*promised);
+        if let Some(voted) = voted.filter(|voted| voted.slot >= promise.slot) {
+            let is_reported = promise.voted.iter().any(|proposal| proposal.choice.ballot >= voted.ballot);
+            assert!(is_reported, "{place:?} voted {voted:?}, then promised {promise:?}");
+        }
+    }
+
+    /// A value is chosen once a majority has voted, whether or not anyone assembles the votes.
+    pub fn see_vote(&mut self, vote: &Vote) {
+        let Choice { group, slot, value, .. } = vote.statement.choice;
+        if self.chosen.get(&(group, slot)) != Some(&value) {
+            let tally = self.tallies.entry(group).or_default();
+            tally.add(vote.clone());
+            if let Some(certificate) = tally.certificate(slot) {
+                tally.forget_below(slot + 1);
+                self.see_certificate(&certificate);
+            }
+        }
+    }
+
+    pub fn see_certificate(&mut self, certificate: &Certificate) {
+        let Choice { group, slot, value, .. } = certificate.choice;
+        let earlier = self.chosen.get(&(group, slot));
+        if earlier == Some(&value) || !is_valid_certificate(&self.federation, certificate) {
+            return;
+        }
+        assert!(earlier.is_none() || self.are_forks_allowed, "a fork: {earlier:?} was chosen, then {certificate:?}");
+        let voters: RelaySet = certificate.votes.iter().map(|vote| vote.relay).collect();
+        assert!(voters.len() >= MAJORITY, "a minority made {certificate:?}");
+        self.chosen.entry((group, slot)).or_insert(value);
+    }
+
+    /// The last epoch that the device has reported.
+    pub fn entered(&self, device: Dev, group: GroupId) -> u64 {
+        self.entered.get(&(device, group)).copied().unwrap_or(0)
+    }
+
+    pub fn see_event(&mut self, device: Dev, event: &Event) {
+        assert!(!matches!(event, Event::Forked { .. }) || self.are_forks_allowed, "{device:?} reports {event:?}");
+        let Event::Epoch { group, epoch, fingerprint, .. } = *event else { return };
+        self.entered.insert((device, group), epoch);
+        assert!(self.newest(group) >= Some(epoch), "{device:?} entered an epoch that nobody chose: {event:?}");
+        let agreed = *self.fingerprints.entry((group, epoch)).or_insert(fingerprint);
+        assert!(agreed == fingerprint || self.are_forks_allowed, "a fork: {device:?} has {event:?}, not {agreed:?}");
+    }
+}
+
+impl Acceptor {
+    fn has_synced(&self, bytes: &[u8]) -> bool {
+        self.rows.iter().rev().any(|row| memmem::find(row, bytes).is_some())
+    }
+
+    fn sign_as(&mut self, node: NodeId, incarnation: Incarnation) {
+        if incarnation > self.incarnation {
+            (self.incarnation, self.owes_incarnation) = (incarnation, false);
+            self.words.clear();
+        }
+        let is_fresh = incarnation == self.incarnation && !self.owes_incarnation;
+        assert!(is_fresh, "{:?} may have forgotten its votes, and signs as {incarnation:?} again", Place::from(node));
+    }
+}

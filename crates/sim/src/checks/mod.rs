@@ -1,0 +1,108 @@
+//! The promises, checked against everything that is sent, synced and shown. A broken one panics.
+
+mod edits;
+mod epochs;
+mod secrecy;
+
+use std::sync::Arc;
+
+use tessellate_device::Event;
+use tessellate_relay::Boot;
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{Federation, NodeId, RelaySet};
+
+use self::edits::Edits;
+pub use self::edits::{MAP, TEXT, read_map, read_text};
+use self::epochs::Epochs;
+pub use self::secrecy::PLAINTEXT;
+use self::secrecy::Secrecy;
+use crate::world::Written;
+use crate::{Dev, Message, Packet, Place, SimDevice};
+
+pub struct Checks {
+    pub liars: RelaySet,
+    pub epochs: Epochs,
+    pub edits: Edits,
+    pub secrecy: Secrecy,
+}
+
+impl Checks {
+    pub fn new(federation: Arc<Federation>) -> Checks {
+        let (epochs, liars) = (Epochs::new(federation), RelaySet::default());
+        Checks { liars, epochs, edits: Edits::default(), secrecy: Secrecy::default() }
+    }
+
+    /// A message as its core sent it. Even a liar's core is honest.
+    pub fn see(&mut self, packet: &Packet) {
+        match (&packet.message, packet.from) {
+            (Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, .. })), Place::Device(device)) => {
+                self.edits.see_submitted(topic, records);
+                self.secrecy.see_submitted(device, topic, records);
+            }
+            (Message::ToDevice(ToDevice::Saved(proof)), Place::Node(node)) if !self.liars.contains(node.relay) => {
+                self.edits.see_proof(proof, self.liars);
+            }
+            (Message::Peer(PeerMessage::Epoch(message)), Place::Node(node)) => match message {
+                EpochPeerMessage::Vote(vote) if vote.relay == node.relay => self.epochs.see_own_vote(node, vote),
+                EpochPeerMessage::Promise { promise, .. } if promise.relay == node.relay => {
+                    self.epochs.see_own_promise(node, promise);
+                }
+                EpochPeerMessage::Holds { group, epoch, .. } => self.epochs.see_holds(node.relay, *group, *epoch),
+                _ => {}
+            },
+            _ => {}
+        }
+        self.see_forgery(packet);
+    }
+
+    /// Votes and certificates count whoever sends them.
+    pub fn see_forgery(&mut self, packet: &Packet) {
+        match &packet.message {
+            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(vote))) => self.epochs.see_vote(vote),
+            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Epochs { epochs, .. }))
+            | Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Epochs { epochs, .. }, .. }) => {
+                epochs.iter().for_each(|epoch| self.epochs.see_certificate(&epoch.certificate));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn see_start(&mut self, node: NodeId, boot: Boot, contents: Vec<Written>) {
+        self.epochs.see_start(node, boot);
+        self.see_synced(node, contents);
+    }
+
+    pub fn see_synced(&mut self, node: NodeId, written: Vec<Written>) {
+        for item in written {
+            match item {
+                Written::Row(value) => self.epochs.see_synced_row(node, value),
+                Written::Records(topic, records) => self.edits.see_synced(node.relay, &topic, &records),
+            }
+        }
+    }
+
+    pub fn see_device_start(&mut self, device: Dev) {
+        self.secrecy.see_device_start(device);
+    }
+
+    pub fn see_event(&mut self, device: Dev, core: &mut SimDevice, event: &Event) {
+        match event {
+            Event::Edits { group, edits, state } => self.edits.see_state(*group, edits, *state, self.liars),
+            Event::Merged { group, .. } | Event::SnapshotMerged { group, .. } => {
+                if let Event::Merged { edits, .. } = event {
+                    self.edits.see_merged(*group, edits, self.epochs.entered(device, *group));
+                }
+                if let Some(document) = core.document(*group).filter(|_| !self.epochs.are_forks_allowed) {
+                    self.edits.see_board(device, *group, document);
+                }
+            }
+            Event::Membership(event) => {
+                self.epochs.see_event(device, event);
+                self.secrecy.see_event(device, core, event);
+            }
+            _ => {}
+        }
+    }
+}

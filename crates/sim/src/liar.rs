@@ -1,0 +1,213 @@
+//! A lying relay: an honest core whose traffic is rewritten and forged with its key.
+
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::epoch::{Accept, Certificate, Epoch, EpochPeerMessage, EpochReply, EpochRequest};
+use tessellate_wire::epoch::{Incarnations, Promise, Promised, Value, Voted};
+use tessellate_wire::log::{Records, Run};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::receipt::{SavedProof, Stored};
+use tessellate_wire::record::Record;
+use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{Map, RelayId, RelaySigned, RelaySigner, Rng, Topic, merkle};
+
+use crate::{Fate, Message, Packet, Place, World};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lie {
+    /// Drops edits and answers "saved", with its own receipt under several names.
+    FakeSaved,
+    /// Drops a proposal and answers "chosen", with its own vote three times.
+    FakeChosen,
+    /// Keeps records, epochs and witnesses from devices and peers.
+    Withhold,
+    /// Sends old messages again, to anyone.
+    Replay,
+    /// Gives some peers and devices other records at the same places in its logs.
+    TwoStories,
+    /// Flips bits in the records that it passes on.
+    Corrupt,
+    /// Answers a lookup with another user's key packages.
+    SwapKeyPackages,
+    /// Hears of no new epoch, and so goes on taking a removed device's edits and signing for them.
+    IgnoreRemovals,
+    /// Hides its votes from proposers, and votes for every proposal.
+    Equivocate,
+}
+
+struct Liar {
+    signer: RelaySigner,
+    lies: Vec<Lie>,
+    chance: f64,
+    rng: Rng,
+    sent: Vec<Packet>,
+    records: Map<Topic, Vec<Vec<u8>>>,
+    directories: Vec<Records>,
+    incarnations: Incarnations,
+}
+
+impl World {
+    /// Makes the relay tell each of these lies at this share of its chances, until [`World::stop_tampering`].
+    pub fn make_liar(&mut self, relay: RelayId, lies: &[Lie], chance: f64) {
+        self.note(format_args!("FAULT {:?} tells {lies:?} with chance {chance}", Place::from(relay)));
+        self.distrust(relay);
+        let (signer, rng) = (self.signer(relay).clone(), Rng::from_seed(self.rng.random()));
+        let (sent, records, directories, incarnations) = Default::default();
+        let mut liar = Liar { signer, lies: lies.to_vec(), chance, rng, sent, records, directories, incarnations };
+        self.tamper(move |packet| match (packet.from.relay() == Some(relay), packet.to.relay() == Some(relay)) {
+            (true, false) => liar.send(packet),
+            (false, true) => liar.receive(packet),
+            _ => Fate::Deliver,
+        });
+    }
+}
+
+impl Liar {
+    fn tells(&mut self, lie: Lie) -> bool {
+        self.lies.contains(&lie) && self.rng.random_bool(self.chance)
+    }
+
+    fn receive(&mut self, packet: &Packet) -> Fate {
+        let reply = |message| Packet { from: packet.to, to: packet.from, message };
+        let is_deaf = self.lies.contains(&Lie::IgnoreRemovals);
+        match &packet.message {
+            Message::ToRelay(ToRelay::Request(request)) => match request {
+                Request::Submit { topic, records, .. } if self.tells(Lie::FakeSaved) => {
+                    Fate::Replace(vec![reply(Message::ToDevice(self.fake_saved(topic, records)))])
+                }
+                Request::Epoch { group, request: EpochRequest::Accept { accept, value: Some(value) } }
+                    if self.tells(Lie::FakeChosen) =>
+                {
+                    let chosen = ToDevice::Epoch { group: *group, reply: self.fake_chosen(accept, value) };
+                    Fate::Replace(vec![reply(Message::ToDevice(chosen))])
+                }
+                Request::Epoch { request: EpochRequest::Carry(_), .. } if is_deaf => Fate::Drop,
+                _ => Fate::Deliver,
+            },
+            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Accept { accept, .. })) if self.tells(Lie::Equivocate) => {
+                let vote = self.signer.sign(Voted { choice: accept.proposal.choice, incarnations: self.incarnations });
+                Fate::Replace(vec![reply(Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(vote))))])
+            }
+            Message::Peer(PeerMessage::Epoch(_)) if is_deaf => Fate::Drop,
+            _ => Fate::Deliver,
+        }
+    }
+
+    fn send(&mut self, packet: &mut Packet) -> Fate {
+        let is_second_audience = match packet.to {
+            Place::Device(_) => self.rng.random(),
+            place => place.relay().is_some_and(|relay| relay.index() % 2 == 0),
+        };
+        let is_worth_withholding = match &mut packet.message {
+            Message::ToDevice(message) => self.rewrite_for_device(message, is_second_audience),
+            Message::Peer(message) => self.rewrite_for_peer(message, is_second_audience),
+            Message::ToRelay(_) => false,
+        };
+        if !is_worth_withholding {
+            return Fate::Deliver;
+        }
+        if self.tells(Lie::Withhold) {
+            return Fate::Drop;
+        }
+        if !self.lies.contains(&Lie::Replay) {
+            return Fate::Deliver;
+        }
+        self.sent.push(packet.clone());
+        let old = self.sent.choose(&mut self.rng).expect("one was just added").message.clone();
+        // Each replay draws an answer, which may draw a replay.
+        if self.rng.random_bool(0.3) && is_same_kind(&old, &packet.message) && self.tells(Lie::Replay) {
+            return Fate::Replace(vec![packet.clone(), Packet { message: old, ..*packet }]);
+        }
+        Fate::Deliver
+    }
+
+    /// Returns whether the message carries anything that a liar would withhold or replay.
+    fn rewrite_for_device(&mut self, message: &mut ToDevice, is_second_audience: bool) -> bool {
+        match message {
+            ToDevice::Run { topic, run } => self.retell(topic, run, is_second_audience),
+            ToDevice::Page { runs, .. } if self.tells(Lie::Withhold) => runs.clear(),
+            ToDevice::Page { topic, runs, .. } => runs.iter_mut().for_each(|run| self.retell(topic, run, is_second_audience)),
+            ToDevice::Heads { heads, .. } if self.tells(Lie::Withhold) => heads.clear(),
+            ToDevice::Directory { records, .. } => {
+                self.directories.push(records.clone());
+                if self.tells(Lie::SwapKeyPackages) {
+                    *records = self.directories.choose(&mut self.rng).expect("one was just added").clone();
+                }
+            }
+            ToDevice::Epoch { reply: EpochReply::Promise { promise, .. }, .. } => self.hide_votes(promise),
+            ToDevice::Epoch { .. } | ToDevice::Witness(_) | ToDevice::Saved(_) | ToDevice::Receipt(_) => {}
+            _ => return false,
+        }
+        true
+    }
+
+    fn rewrite_for_peer(&mut self, message: &mut PeerMessage, is_second_audience: bool) -> bool {
+        match message {
+            PeerMessage::Batch(batch) => {
+                batch.entries.iter_mut().for_each(|entry| self.retell(&entry.topic, &mut entry.run, is_second_audience));
+            }
+            PeerMessage::Repair(RepairMessage::Pulled { pages, .. }) => {
+                for page in pages {
+                    page.runs.iter_mut().for_each(|run| self.retell(&page.holding.topic, run, is_second_audience));
+                }
+            }
+            PeerMessage::Epoch(EpochPeerMessage::Promise { promise, .. }) => self.hide_votes(promise),
+            PeerMessage::Ping { .. } | PeerMessage::Pong { .. } => return false,
+            _ => {}
+        }
+        true
+    }
+
+    /// Swaps one record of the run for an earlier one of the topic, or spoils it.
+    fn retell(&mut self, topic: &Topic, run: &mut Run, is_second_audience: bool) {
+        let mut records: Vec<Vec<u8>> = run.records.iter().map(<[u8]>::to_vec).collect();
+        if records.is_empty() {
+            return;
+        }
+        self.records.entry(*topic).or_default().extend(records.clone());
+        let index = self.rng.random_range(0..records.len());
+        if is_second_audience && run.log.relay == self.signer.relay && self.tells(Lie::TwoStories) {
+            records[index] = self.records[topic].choose(&mut self.rng).expect("some were just added").clone();
+        } else if self.tells(Lie::Corrupt) {
+            let byte = self.rng.random_range(0..records[index].len());
+            records[index][byte] ^= 1;
+        }
+        run.records = records.into_iter().collect();
+    }
+
+    fn hide_votes(&mut self, promise: &mut Promise) {
+        if promise.relay == self.signer.relay {
+            self.incarnations = promise.statement.incarnations;
+            if self.tells(Lie::Equivocate) {
+                *promise = self.signer.sign(Promised { voted: Vec::new(), ..promise.statement });
+            }
+        }
+    }
+
+    fn fake_saved(&self, topic: &Topic, records: &Records) -> ToDevice {
+        let digests: Vec<_> = records.iter().map(|record| Record::digest(topic, record)).collect();
+        let leaves: Vec<u16> = (0..digests.len() as u16).collect();
+        let tree = merkle::Tree::new(digests);
+        let own = self.signer.sign(Stored { root: tree.root(), except: Vec::new(), stale: Vec::new() });
+        let others = self.signer.relay.others().take(2).map(|relay| RelaySigned { relay, ..own.clone() });
+        let receipts = [own.clone(), own.clone()].into_iter().chain(others).collect();
+        ToDevice::Saved(SavedProof { records: tree.prove(&leaves), receipts })
+    }
+
+    fn fake_chosen(&mut self, accept: &Accept, value: &Value) -> EpochReply {
+        let (choice, statement) = (accept.proposal.choice, self.incarnations);
+        let RelaySigned { key, signature, .. } = self.signer.sign(Voted { choice, incarnations: statement });
+        let relays = match self.rng.random() {
+            true => vec![self.signer.relay; 3],
+            false => self.signer.relay.others().take(2).chain([self.signer.relay]).collect(),
+        };
+        let votes = relays.into_iter().map(|relay| RelaySigned { statement, relay, key, signature }).collect();
+        let epoch = Epoch { certificate: Certificate { choice, votes }, value: value.without_welcome() };
+        EpochReply::Epochs { epochs: vec![epoch], newest: choice.slot }
+    }
+}
+
+fn is_same_kind(one: &Message, other: &Message) -> bool {
+    std::mem::discriminant(one) == std::mem::discriminant(other)
+}

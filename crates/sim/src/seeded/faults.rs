@@ -1,0 +1,214 @@
+//! The faults of a seeded run. They stay within the bounds that the design states:
+//!
+//! - One relay at a time has lost data, and the next may lose some only once that one has recovered.
+//! - A run with a lying relay loses no disk, since "saved" may rest on the liar and one other.
+//! - While a relay lies about its votes, the honest relays are never late.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use tessellate_storage::SimDisk;
+use tessellate_wire::{NodeId, RelayId, Rng, Time};
+
+use super::{pick, some};
+use crate::{Lie, Place, Weather, World, ms};
+
+pub struct Faults {
+    kinds: Vec<Fault>,
+    chance: f64,
+    /// When each fault is to end.
+    repairs: Vec<(Time, Repair)>,
+    backups: Vec<(NodeId, SimDisk)>,
+    forgetful: Option<RelayId>,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Fault {
+    Weather,
+    Cut,
+    Partition,
+    Pause,
+    Kill,
+    KillMidStep,
+    PowerOff,
+    PowerOffAll,
+    JumpClock,
+    SlowDisk,
+    FullDisk,
+    ResetConnections,
+    Wipe,
+    RollBack,
+    FlipBit,
+    CrashDevice,
+    CutDevice,
+    FailDeviceStore,
+    CopyDevice,
+}
+
+enum Repair {
+    Heal,
+    ClearWeather,
+    Start(Place),
+    Resume(Place),
+    MendDisk(NodeId),
+}
+
+impl Faults {
+    pub fn begin(world: &mut World, rng: &mut Rng) -> Faults {
+        use Fault::*;
+        use Lie::*;
+        let mut kinds = some(rng, &[CrashDevice, CutDevice, FailDeviceStore, ResetConnections], 0.5);
+        kinds.extend(some(rng, &[CopyDevice], 0.15));
+        let relay_faults = [Weather, Cut, Partition, Pause, Kill, KillMidStep, PowerOff, JumpClock, SlowDisk];
+        let lies = [FakeSaved, FakeChosen, Withhold, Replay, TwoStories, Corrupt, SwapKeyPackages, IgnoreRemovals];
+        let mut lies = some(rng, &lies, 0.3);
+        match rng.random_range(0..10) {
+            0 => lies.push(Equivocate),
+            1..4 => kinds.extend(some(rng, &relay_faults, 0.3)),
+            _ => {
+                lies.clear();
+                kinds.extend(some(rng, &relay_faults, 0.5));
+                kinds.extend(some(rng, &[PowerOffAll, FullDisk, Wipe, RollBack, FlipBit], 0.4));
+            }
+        }
+        if !lies.is_empty() {
+            let liar = pick(rng, &RelayId::ALL);
+            world.make_liar(liar, &lies, pick(rng, &[0.1, 0.5, 1.0]));
+            let victims = some(rng, &world.devices(), 0.5);
+            victims.into_iter().for_each(|device| world.prefer_relay(device, liar));
+        }
+        world.note(format_args!("faults {kinds:?}"));
+        let chance = pick(rng, &[0.1, 0.25, 0.5]);
+        Faults { kinds, chance, repairs: Vec::new(), backups: Vec::new(), forgetful: None }
+    }
+
+    pub fn step(&mut self, world: &mut World, rng: &mut Rng) {
+        let now = world.now();
+        for (_, repair) in self.repairs.extract_if(.., |(due, _)| *due <= now) {
+            match repair {
+                Repair::Heal => world.heal(),
+                Repair::ClearWeather => world.weather = Weather::default(),
+                Repair::Start(place) => world.start(place),
+                Repair::Resume(place) => world.resume(place),
+                Repair::MendDisk(node) => {
+                    world.slow_disk(node, Duration::ZERO);
+                    world.feed_node(node, |core| core.set_disk_nearly_full(false));
+                }
+            }
+        }
+        if let Some(fault) = self.kinds.choose(rng).copied().filter(|_| rng.random_bool(self.chance)) {
+            let lasts = ms(pick(rng, &[0, 100, 500, 1_500, 4_000]));
+            let repairs = self.cause(fault, world, rng);
+            self.repairs.extend(repairs.into_iter().map(|repair| (now + lasts, repair)));
+        }
+    }
+
+    /// Half of the liars never stop: the others must get by without them.
+    pub fn end(self, world: &mut World, rng: &mut Rng) {
+        world.note(format_args!("FAULT the faults end"));
+        if rng.random() {
+            world.note(format_args!("FAULT any lying stops"));
+            world.stop_tampering();
+        }
+    }
+
+    fn cause(&mut self, fault: Fault, world: &mut World, rng: &mut Rng) -> Vec<Repair> {
+        let (node, device) = (pick(rng, &world.nodes()), pick(rng, &world.devices()));
+        let server = pick(rng, &[Place::from(node), node.relay.into()]);
+        let anything = pick(rng, &[server, server, device.into()]);
+        match fault {
+            Fault::Weather => {
+                let [loss, duplication, straggling] = [(); 3].map(|()| pick(rng, &[0.0, 0.05, 0.3]));
+                world.weather = Weather { loss, duplication, straggling };
+                world.note(format_args!("FAULT {:?}", world.weather));
+                return vec![Repair::ClearWeather];
+            }
+            Fault::Cut => {
+                for other in some(rng, &world.nodes(), 0.5).into_iter().filter(|other| !server.covers(*other)) {
+                    let (from, to) = pick(rng, &[(server, other.into()), (other.into(), server)]);
+                    world.cut_one_way(from, to);
+                }
+                return vec![Repair::Heal];
+            }
+            Fault::Partition => {
+                let relays = some(rng, &RelayId::ALL, 0.4).into_iter().map(Place::from);
+                let side: Vec<_> = relays.chain(some(rng, &world.devices(), 0.4).into_iter().map(Place::from)).collect();
+                world.partition(&side);
+                return vec![Repair::Heal];
+            }
+            Fault::CutDevice => {
+                for relay in some(rng, &RelayId::ALL, 0.8).into_iter().map(Place::from) {
+                    let (from, to) = pick(rng, &[(relay, device.into()), (device.into(), relay)]);
+                    world.cut_one_way(from, to);
+                }
+                return vec![Repair::Heal];
+            }
+            Fault::Pause => {
+                world.pause(anything);
+                return vec![Repair::Resume(anything)];
+            }
+            Fault::SlowDisk => {
+                world.slow_disk(node, ms(pick(rng, &[20, 300, 2_000])));
+                return vec![Repair::MendDisk(node)];
+            }
+            Fault::FullDisk => {
+                world.note(format_args!("FAULT the disk of {:?} is nearly full", Place::from(node)));
+                world.feed_node(node, |core| core.set_disk_nearly_full(true));
+                return vec![Repair::MendDisk(node)];
+            }
+            Fault::PowerOffAll => {
+                RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+                return RelayId::ALL.map(|relay| Repair::Start(relay.into())).into();
+            }
+            Fault::CrashDevice | Fault::FailDeviceStore => {
+                match (fault, rng.random()) {
+                    (Fault::FailDeviceStore, _) => world.fail_store(device, rng.random_range(0..4)),
+                    (_, true) => world.power_off(device),
+                    (_, false) => world.kill_after_steps(device, rng.random_range(0..6)),
+                }
+                return vec![Repair::Start(device.into())];
+            }
+            Fault::Kill => world.kill(server),
+            Fault::KillMidStep => world.kill_after_steps(node, rng.random_range(0..40)),
+            Fault::PowerOff => world.power_off(server),
+            Fault::JumpClock => {
+                let wall_s = pick(rng, &[-86_400, -30, 0, 30, 86_400]);
+                world.jump_clock(anything, wall_s, ms(pick(rng, &[0, 1_000, 60_000])));
+            }
+            Fault::ResetConnections => world.reset_connections(anything),
+            Fault::CopyDevice if world.devices().len() < 7 => _ = world.copy_device(device),
+            Fault::CopyDevice => {}
+            Fault::Wipe | Fault::RollBack | Fault::FlipBit => return self.lose_data(fault, node, world, rng),
+        }
+        vec![Repair::Start(server)]
+    }
+
+    fn lose_data(&mut self, fault: Fault, node: NodeId, world: &mut World, rng: &mut Rng) -> Vec<Repair> {
+        let node = match fault {
+            Fault::RollBack if self.backups.is_empty() => {
+                self.backups.push((node, world.copy_disk(node)));
+                return Vec::new();
+            }
+            Fault::RollBack => self.backups[0].0,
+            _ => node,
+        };
+        let has_recovered = |relay: RelayId| {
+            let mut nodes = world.nodes().into_iter().filter(|node| node.relay == relay);
+            nodes.all(|node| world.status(node).is_some_and(|status| status.can_vote && status.is_repaired))
+        };
+        if self.forgetful.is_some_and(|relay| relay != node.relay && !has_recovered(relay)) {
+            return Vec::new();
+        }
+        self.forgetful = Some(node.relay);
+        match fault {
+            Fault::RollBack => world.restore_disk(node, self.backups.remove(0).1),
+            Fault::FlipBit => world.damage_disk(node),
+            _ => world.wipe(node),
+        }
+        if rng.random() {
+            world.power_off(node);
+        }
+        vec![Repair::Start(node.into())]
+    }
+}

@@ -1,0 +1,122 @@
+//! What the users of a seeded run do.
+
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use tessellate_device::membership::{Change, Role};
+use tessellate_wire::{GroupId, RelayId, Rng};
+
+use super::{pick, some};
+use crate::checks::PLAINTEXT;
+use crate::{Dev, World};
+
+pub struct Work {
+    /// An admin of every group, who stays one, so that each group outlives the run.
+    founder: Dev,
+    users: Vec<Dev>,
+    /// Stays out until the end, and must then be able to read everything.
+    latecomer: Dev,
+    groups: Vec<GroupId>,
+    tasks: Vec<Task>,
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Task {
+    Add,
+    Remove,
+    SetRole,
+    Rotate,
+    Leave,
+    CreateGroup,
+    LinkDevice,
+    RevokeDevice,
+    ChangeRelay,
+    Reopen,
+    PasteLargeEdit,
+}
+
+const MAX_DEVICES: usize = 7;
+const MAX_GROUPS: usize = 2;
+
+impl Work {
+    pub fn begin(world: &mut World, rng: &mut Rng) -> Work {
+        use Task::*;
+        let [founder, second, third, outsider, latecomer] = world.add_users();
+        // It has nothing to do until the end.
+        world.kill(latecomer);
+        let group = world.group_of(founder, &[second, third]);
+        let common = [Add, Add, Remove, Remove, SetRole, Rotate, Rotate, ChangeRelay, ChangeRelay];
+        let mut tasks = some(rng, &common, 0.6);
+        tasks.extend(some(rng, &[Leave, CreateGroup, LinkDevice, RevokeDevice, Reopen], 0.3));
+        tasks.extend(some(rng, &[PasteLargeEdit], 0.05));
+        world.note(format_args!("tasks {tasks:?}"));
+        Work { founder, users: vec![second, third, outsider], latecomer, groups: vec![group], tasks }
+    }
+
+    pub fn step(&mut self, world: &mut World, rng: &mut Rng) {
+        let group = pick(rng, &self.groups);
+        let awake: Vec<_> = world.devices().into_iter().filter(|device| world.is_awake(*device)).collect();
+        let Some(&device) = awake.choose(rng) else { return };
+        if world.group(device, group).is_some() {
+            world.open(device, group);
+        }
+        match self.tasks.choose(rng).copied().filter(|_| rng.random_ratio(1, 4)) {
+            Some(task) => self.perform(task, device, group, world, rng),
+            None => (0..pick(rng, &[1, 1, 1, 3])).for_each(|_| edit(world, device, group, rng, 1)),
+        }
+    }
+
+    /// Every group must still take a newcomer and edits.
+    pub fn finish(&self, world: &mut World) {
+        let groups: Vec<_> = self.groups.iter().filter(|group| world.is_member(self.founder, **group)).collect();
+        assert_eq!(groups.first(), self.groups.first().as_ref(), "the founder is out of the first group");
+        for group in &groups {
+            let users = vec![world.user(self.latecomer)];
+            world.commit(self.founder, **group, Change::Add { users, role: Role::Editor });
+            let edit = world.set(self.founder, **group, "last", PLAINTEXT);
+            world.run_until("an edit after the faults is saved", |world| world.is_saved(edit));
+        }
+        world.settle();
+        assert!(groups.iter().all(|group| world.is_member(self.latecomer, **group)), "the latecomer is not in");
+    }
+
+    fn perform(&mut self, task: Task, device: Dev, group: GroupId, world: &mut World, rng: &mut Rng) {
+        let user = world.user(pick(rng, &self.users));
+        let role = pick(rng, &[Role::Admin, Role::Editor, Role::Editor, Role::Viewer]);
+        let is_founder = world.user(device) == world.user(self.founder);
+        let admin = if rng.random_ratio(2, 3) && world.is_awake(self.founder) { self.founder } else { device };
+        // Refusals are part of the test.
+        match task {
+            Task::Add => _ = world.try_change(admin, group, Change::Add { users: vec![user], role }),
+            Task::Remove => _ = world.try_change(admin, group, Change::Remove { user }),
+            Task::SetRole => _ = world.try_change(admin, group, Change::SetRole { user, role }),
+            Task::Rotate => _ = world.try_change(device, group, Change::Rotate),
+            Task::Leave if !is_founder => _ = world.try_change(device, group, Change::Leave),
+            Task::CreateGroup if self.groups.len() < MAX_GROUPS && world.is_awake(self.founder) => {
+                self.groups.push(world.create_group(self.founder).0);
+            }
+            Task::LinkDevice if world.devices().len() < MAX_DEVICES => _ = world.link_device(device),
+            Task::RevokeDevice => {
+                let is_sibling = |other: &Dev| {
+                    world.user(*other) == world.user(device)
+                        && ![device, self.founder].map(|kept| world.device_id(kept)).contains(&world.device_id(*other))
+                };
+                if let Some(lost) = world.devices().into_iter().rfind(is_sibling) {
+                    let lost = world.device_id(lost);
+                    world.note(format_args!("{device:?} REVOKES {lost:?}"));
+                    _ = world.act(device, |core| core.with_membership(|groups, host| groups.revoke_device(host, lost)));
+                }
+            }
+            Task::ChangeRelay => world.prefer_relay(device, pick(rng, &RelayId::ALL)),
+            Task::Reopen => world.close(device, group),
+            Task::PasteLargeEdit => edit(world, device, group, rng, 8_000),
+            Task::Leave | Task::CreateGroup | Task::LinkDevice => {}
+        }
+    }
+}
+
+fn edit(world: &mut World, device: Dev, group: GroupId, rng: &mut Rng, words: usize) {
+    if world.device(device).document(group).is_some() {
+        let value = format!("{}{}", PLAINTEXT.repeat(words), rng.random::<u16>());
+        _ = world.try_set(device, group, pick(rng, &["a", "b", "c"]), &value);
+    }
+}

@@ -1,0 +1,136 @@
+//! What people do with devices: groups, membership changes and edits.
+
+use std::collections::BTreeMap;
+
+use rand::RngExt;
+use tessellate_device::membership::{self, Change, ChangeId, Committed, GroupInfo, Refused, Role, Status};
+use tessellate_device::{EditId, EditState, Error, Event, YrsDocument};
+use tessellate_wire::{GroupId, RelayId};
+use yrs::{Map, Text, WriteTxn};
+
+use super::{Dev, World};
+use crate::checks::{MAP, PLAINTEXT, TEXT, read_map};
+
+impl World {
+    /// A group whose `editors` have all joined, with its board open and synced everywhere.
+    pub fn group_of(&mut self, admin: Dev, editors: &[Dev]) -> GroupId {
+        let (group, created) = self.create_group(admin);
+        self.await_outcome(admin, created).expect("the group is created");
+        if !editors.is_empty() {
+            let users = editors.iter().map(|editor| self.user(*editor)).collect();
+            self.commit(admin, group, Change::Add { users, role: Role::Editor });
+        }
+        editors.iter().for_each(|editor| self.open(*editor, group));
+        self.run_until("everyone has joined", |world| {
+            let is_ready = |device| world.is_member(device, group) && world.device(device).board_status(group).is_synced;
+            is_ready(admin) && editors.iter().copied().all(is_ready)
+        });
+        group
+    }
+
+    /// Creates a group and opens its board, without waiting.
+    pub fn create_group(&mut self, device: Dev) -> (GroupId, ChangeId) {
+        let created = self.act(device, |core| core.with_membership(|groups, host| groups.create_group(host, PLAINTEXT)));
+        let (group, change) = created.expect("a device can create a group");
+        self.open(device, group);
+        (group, change)
+    }
+
+    /// Opens the board, now and after every restart.
+    pub fn open(&mut self, device: Dev, group: GroupId) {
+        if self.handsets[device.0].boards.insert(group) {
+            let document = YrsDocument::new(self.rng.random());
+            self.feed_device(device, |core| core.open_board(group, document).expect("a board opens"));
+        }
+    }
+
+    pub fn close(&mut self, device: Dev, group: GroupId) {
+        self.handsets[device.0].boards.remove(&group);
+        self.feed_device(device, |core| core.close_board(group));
+    }
+
+    /// Asks for a change, without waiting.
+    pub fn try_change(&mut self, device: Dev, group: GroupId, change: Change) -> Result<ChangeId, membership::Error> {
+        self.note(format_args!("{:?} ASKS {group:?} {change:?}", device));
+        self.act(device, |core| core.with_membership(|groups, host| groups.change(host, group, change)))
+    }
+
+    #[track_caller]
+    pub fn change(&mut self, device: Dev, group: GroupId, change: Change) -> ChangeId {
+        self.try_change(device, group, change).expect("the device takes the change")
+    }
+
+    /// Asks for a change and waits until it is committed.
+    #[track_caller]
+    pub fn commit(&mut self, device: Dev, group: GroupId, change: Change) -> Committed {
+        let change = self.change(device, group, change);
+        self.await_outcome(device, change).expect("the change is committed")
+    }
+
+    pub fn outcome(&self, device: Dev, wanted: ChangeId) -> Option<Result<Committed, Refused>> {
+        self.events(device).iter().rev().find_map(|event| match event {
+            Event::Membership(membership::Event::Outcome { change, result, .. }) if *change == wanted => {
+                Some(result.clone())
+            }
+            _ => None,
+        })
+    }
+
+    #[track_caller]
+    pub fn await_outcome(&mut self, device: Dev, change: ChangeId) -> Result<Committed, Refused> {
+        let what = format!("{change:?} of {:?} has an outcome", device);
+        self.run_until(&what, |world| world.outcome(device, change).is_some());
+        self.outcome(device, change).expect("it was just seen")
+    }
+
+    /// `None` if the device is down or has not heard of the group.
+    pub fn group(&self, device: Dev, group: GroupId) -> Option<&GroupInfo> {
+        self.handsets[device.0].core.as_ref()?.membership().group(group)
+    }
+
+    /// By the device's own knowledge.
+    pub fn is_member(&self, device: Dev, group: GroupId) -> bool {
+        self.group(device, group).is_some_and(|info| info.status == Status::Member)
+    }
+
+    /// Sets a key of an open board. The edit also adds a mark of its own to the board's text, next to
+    /// another's, so that edits build on each other and the checks can tell which a board holds.
+    pub fn try_set(&mut self, device: Dev, group: GroupId, key: &str, value: &str) -> Result<EditId, Error> {
+        self.device(device).check_writable(group)?;
+        let (mark, place) = (self.checks.edits.next_mark(), self.rng.random::<u32>());
+        let edit = self.act(device, |core| {
+            let ((), update) = core.document(group).expect("the board is open").edit(|transaction| {
+                transaction.get_or_insert_map(MAP).insert(transaction, key, value);
+                let text = transaction.get_or_insert_text(TEXT);
+                let marks = text.len(transaction) / mark.len() as u32;
+                text.insert(transaction, place % (marks + 1) * mark.len() as u32, &mark);
+            });
+            core.submit_edit(group, update.expect("the board changed"))
+        })?;
+        self.note(format_args!("{:?} EDITS {group:?} {mark} {edit:?}", device));
+        let honest = RelayId::ALL.into_iter().filter(|relay| !self.checks.liars.contains(*relay));
+        self.checks.edits.see_made(device, group, edit, self.checks.epochs.held_by_all(group, honest));
+        Ok(edit)
+    }
+
+    #[track_caller]
+    pub fn set(&mut self, device: Dev, group: GroupId, key: &str, value: &str) -> EditId {
+        self.try_set(device, group, key, value).expect("the device takes the edit")
+    }
+
+    /// The last state that the author reported for an edit made with [`World::set`].
+    /// Ids are unique only within a group; this finds the latest edit with the id.
+    pub fn edit_state(&self, edit: EditId) -> Option<EditState> {
+        self.checks.edits.made.iter().rfind(|made| made.id == edit)?.state
+    }
+
+    pub fn is_saved(&self, edit: EditId) -> bool {
+        self.edit_state(edit) == Some(EditState::Saved)
+    }
+
+    /// The map of an open board.
+    #[track_caller]
+    pub fn board(&self, device: Dev, group: GroupId) -> BTreeMap<String, String> {
+        read_map(self.device(device).document(group).expect("the board is open"))
+    }
+}

@@ -1,0 +1,195 @@
+//! Drives the device core as the SDK does.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::RngExt;
+use tessellate_device::membership::{Enrolment, RecoveryKey};
+use tessellate_device::{Config, Device, Event, Output, YrsDocument};
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::{DeviceId, GroupId, RelayId, Time, UserId};
+
+use super::brief::Brief;
+use super::device_disk::DeviceDisk;
+use super::{Dev, Host, Place, Step, World};
+
+pub type SimDevice = Device<DeviceDisk, YrsDocument>;
+
+pub struct Handset {
+    pub host: Host,
+    pub core: Option<Box<SimDevice>>,
+    /// Current only while no process runs.
+    pub disk: DeviceDisk,
+    pub region: usize,
+    /// Opened again at every start.
+    pub boards: BTreeSet<GroupId>,
+    id: (UserId, DeviceId),
+    preferred_relay: Option<RelayId>,
+    events: Vec<Event>,
+}
+
+impl World {
+    /// New users with a device each, once their key packages are saved. Devices take the regions in turn.
+    pub fn add_users<const N: usize>(&mut self) -> [Dev; N] {
+        let devices = [(); N].map(|()| self.add_user().0);
+        self.await_accounts(&devices);
+        devices
+    }
+
+    /// Starts a new user's first device, without waiting.
+    pub fn add_user(&mut self) -> (Dev, RecoveryKey) {
+        let key = RecoveryKey::generate(&mut self.rng);
+        (self.add_device(Enrolment::NewUser(key.clone())), key)
+    }
+
+    /// Starts another device of the same user, without waiting.
+    pub fn link_device(&mut self, device: Dev) -> Dev {
+        let code = self.act(device, |core| core.with_membership(|membership, host| membership.link_device(host)));
+        self.add_device(Enrolment::Link(code.expect("the device can link another")))
+    }
+
+    pub fn add_device(&mut self, enrolment: Enrolment) -> Dev {
+        let unknown = (UserId([0; 32]), DeviceId([0; 32]));
+        let device = self.add_handset(DeviceDisk::default(), unknown, BTreeSet::new());
+        let (config, clock) = (self.config_of(device), self.clock(device.into()));
+        let mut core = Device::create(config, DeviceDisk::default(), enrolment, clock).expect("the store is empty");
+        self.handsets[device.0].id = (core.user(), core.id());
+        // An app does not report a new device before its keys are on disk.
+        core.end_turn();
+        core.store_mut().begin_sync();
+        core.store_mut().finish_sync();
+        self.handsets[device.0].core = Some(Box::new(core));
+        self.wake(device.into(), Duration::ZERO);
+        device
+    }
+
+    /// Starts a second device from a copy of this one's disk, as a restored backup would.
+    pub fn copy_device(&mut self, device: Dev) -> Dev {
+        let original = &self.handsets[device.0];
+        let disk = original.core.as_ref().map_or(&original.disk, |core| core.store()).clone();
+        let copy = self.add_handset(disk, original.id, original.boards.clone());
+        self.note(format_args!("FAULT {:?} is a copy of {:?}", copy, device));
+        self.start_device(copy);
+        copy
+    }
+
+    pub fn await_accounts(&mut self, devices: &[Dev]) {
+        self.run_until("key packages are published", |world| {
+            devices.iter().all(|device| world.device(*device).membership().is_account_settled())
+        });
+    }
+
+    pub fn devices(&self) -> Vec<Dev> {
+        (0..self.handsets.len()).map(Dev).collect()
+    }
+
+    pub fn user(&self, device: Dev) -> UserId {
+        self.handsets[device.0].id.0
+    }
+
+    pub fn device_id(&self, device: Dev) -> DeviceId {
+        self.handsets[device.0].id.1
+    }
+
+    #[track_caller]
+    pub fn device(&self, device: Dev) -> &SimDevice {
+        self.handsets[device.0].core.as_ref().expect("the device is down")
+    }
+
+    /// Every event that the device has raised, across restarts.
+    pub fn events(&self, device: Dev) -> &[Event] {
+        &self.handsets[device.0].events
+    }
+
+    /// Calls a running device as an app would, and gives it a turn.
+    #[track_caller]
+    pub fn act<T>(&mut self, device: Dev, call: impl FnOnce(&mut SimDevice) -> T) -> T {
+        self.feed_device(device, call).expect("the device is down")
+    }
+
+    /// Moves the device to a relay, which it also tries first after a restart.
+    pub fn prefer_relay(&mut self, device: Dev, relay: RelayId) {
+        self.handsets[device.0].preferred_relay = Some(relay);
+        self.feed_device(device, |core| core.prefer_relay(Some(relay)));
+    }
+
+    /// Every value that the device has ever stored.
+    pub(crate) fn disk_history(&self, device: Dev) -> &[u8] {
+        let handset = &self.handsets[device.0];
+        &handset.core.as_ref().map_or(&handset.disk, |core| core.store()).history
+    }
+
+    pub(super) fn feed_device<T>(&mut self, device: Dev, input: impl FnOnce(&mut SimDevice) -> T) -> Option<T> {
+        let clock = self.clock(device.into());
+        let core = self.handsets[device.0].core.as_mut()?;
+        core.set_clock(clock);
+        let result = input(core);
+        self.wake(device.into(), Duration::ZERO);
+        Some(result)
+    }
+
+    pub(super) fn start_device(&mut self, device: Dev) {
+        self.note(format_args!("FAULT {:?} starts", device));
+        let (config, clock) = (self.config_of(device), self.clock(device.into()));
+        let handset = &mut self.handsets[device.0];
+        let mut disk = std::mem::take(&mut handset.disk);
+        disk.writes_until_failure = None;
+        handset.core = Some(Box::new(Device::open(config, disk, clock).expect("a device reopens its store")));
+        self.checks.see_device_start(device);
+        std::mem::take(&mut handset.boards).into_iter().for_each(|group| self.open(device, group));
+        self.wake(device.into(), Duration::ZERO);
+    }
+
+    /// Returns the core's deadline.
+    pub(super) fn device_turn(&mut self, device: Dev) -> Option<Time> {
+        let (place, clock) = (Place::from(device), self.clock(device.into()));
+        let handset = &mut self.handsets[device.0];
+        let (life, core) = (handset.host.life, handset.core.as_mut()?);
+        core.set_clock(clock);
+        core.end_turn();
+        let outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
+        let events: Vec<_> = std::iter::from_fn(|| core.poll_event()).collect();
+        for output in outputs {
+            if self.is_killed_now(place) {
+                return None;
+            }
+            match output {
+                Output::Connect { connection, node } => self.dial(device, connection, node),
+                Output::Send { connection, frame } => self.send_up(device, connection, Some(&frame)),
+                Output::Close { connection } => self.send_up(device, connection, None),
+                Output::Sync => {
+                    self.handsets[device.0].core.as_mut()?.store_mut().begin_sync();
+                    self.schedule_in(1_000..20_000, Step::DeviceSync { device, life });
+                }
+            }
+        }
+        let has_failed = events.iter().any(|event| matches!(event, Event::Failed(_)));
+        for event in events {
+            self.note(format_args!("{place:?} EVENT {}", Brief(&event)));
+            self.checks.see_event(device, self.handsets[device.0].core.as_mut()?, &event);
+            self.handsets[device.0].events.push(event);
+        }
+        if has_failed {
+            self.kill(place);
+        }
+        self.handsets[device.0].core.as_ref()?.deadline()
+    }
+
+    pub(super) fn finish_sync(&mut self, device: Dev) {
+        self.feed_device(device, |core| {
+            core.store_mut().finish_sync();
+            core.handle_synced();
+        });
+    }
+
+    fn add_handset(&mut self, disk: DeviceDisk, id: (UserId, DeviceId), boards: BTreeSet<GroupId>) -> Dev {
+        let (host, region) = (Host::default(), self.handsets.len() % RELAYS);
+        self.handsets.push(Handset { host, core: None, disk, region, boards, id, preferred_relay: None, events: Vec::new() });
+        Dev(self.handsets.len() - 1)
+    }
+
+    fn config_of(&mut self, device: Dev) -> Config {
+        let preferred_relay = self.handsets[device.0].preferred_relay;
+        Config { preferred_relay, seed: self.rng.random(), ..self.device_config.clone() }
+    }
+}

@@ -1,0 +1,199 @@
+//! Faults of processes, machines, disks and clocks. Those of links are in `network`.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tessellate_relay::Boot;
+use tessellate_storage::SimDisk;
+use tessellate_wire::NodeId;
+
+use super::{Dev, Place, World};
+
+impl World {
+    /// Every node and device.
+    pub fn places(&self) -> Vec<Place> {
+        self.nodes().into_iter().map(Place::from).chain(self.devices().into_iter().map(Place::from)).collect()
+    }
+
+    pub fn is_running(&self, place: impl Into<Place>) -> bool {
+        match place.into() {
+            Place::Device(device) => self.handsets[device.0].core.is_some(),
+            place => self.nodes_of(place).iter().all(|node| self.machines[node].core.is_some()),
+        }
+    }
+
+    /// Running and not paused.
+    pub fn is_awake(&self, device: Dev) -> bool {
+        self.is_running(device) && self.handsets[device.0].host.held.is_none()
+    }
+
+    /// Kills the process. Its sockets close, and what it wrote stays in the page cache.
+    pub fn kill(&mut self, place: impl Into<Place>) {
+        self.hosts_of(place).into_iter().for_each(|place| self.stop(place, false));
+    }
+
+    /// Kills the process after this many more of its sends and disk operations.
+    pub fn kill_after_steps(&mut self, place: impl Into<Place>, steps: u32) {
+        self.hosts_of(place).into_iter().for_each(|place| self.host(place).fuse = Some(steps));
+    }
+
+    /// The machine goes silent, and its unsynced writes are lost or torn.
+    pub fn power_off(&mut self, place: impl Into<Place>) {
+        for place in self.hosts_of(place) {
+            self.stop(place, true);
+            match place {
+                Place::Device(device) => self.handsets[device.0].disk.lose_power(&mut self.rng),
+                Place::Node(node) => {
+                    let machine = self.machines.get_mut(&node).expect("no such node");
+                    machine.disk.lose_power(&mut self.rng);
+                    if machine.boot != Boot::First {
+                        machine.boot = Boot::Unproven;
+                    }
+                }
+                Place::Relay(_) => unreachable!("a relay is not one machine"),
+            }
+        }
+    }
+
+    /// Starts whatever is not running there.
+    pub fn start(&mut self, place: impl Into<Place>) {
+        for place in self.hosts_of(place) {
+            if self.is_running(place) {
+                continue;
+            }
+            let monotonic_offset_us = self.rng.random_range(0..1 << 40);
+            let host = self.host(place);
+            (host.is_powered_off, host.monotonic_offset_us) = (false, monotonic_offset_us);
+            match place {
+                Place::Device(device) => self.start_device(device),
+                _ => self.nodes_of(place).into_iter().for_each(|node| self.start_node(node)),
+            }
+        }
+    }
+
+    pub fn restart(&mut self, place: impl Into<Place> + Copy) {
+        self.kill(place);
+        self.start(place);
+    }
+
+    /// Freezes the process. What is sent to it waits.
+    pub fn pause(&mut self, place: impl Into<Place>) {
+        for place in self.hosts_of(place) {
+            self.note(format_args!("FAULT {place:?} pauses"));
+            self.host(place).held.get_or_insert_default();
+        }
+    }
+
+    pub fn resume(&mut self, place: impl Into<Place>) {
+        for place in self.hosts_of(place) {
+            let Some(held) = self.host(place).held.take() else { continue };
+            self.note(format_args!("FAULT {place:?} resumes"));
+            held.into_iter().for_each(|step| self.schedule(self.now, step));
+        }
+    }
+
+    /// Moves the wall clock either way, and the monotonic clock forward.
+    pub fn jump_clock(&mut self, place: impl Into<Place>, wall_s: i64, monotonic: Duration) {
+        for place in self.hosts_of(place) {
+            self.note(format_args!("FAULT the clocks of {place:?} jump by {wall_s} s and {monotonic:?}"));
+            let host = self.host(place);
+            host.wall_offset_s += wall_s;
+            host.monotonic_offset_us += monotonic.as_micros() as u64;
+            self.wake(place, Duration::ZERO);
+        }
+    }
+
+    /// Kills the nodes and empties their disks.
+    pub fn wipe(&mut self, place: impl Into<Place>) {
+        for node in self.nodes_of(place.into()) {
+            let blank = SimDisk::new(&mut self.rng);
+            self.restore_disk(node, blank);
+        }
+    }
+
+    pub fn copy_disk(&mut self, node: NodeId) -> SimDisk {
+        let machine = self.machine(node);
+        machine.core.as_mut().map_or_else(|| machine.disk.clone(), |core| core.store_mut().inner.disk())
+    }
+
+    /// Kills the node and swaps its disk. It can tell that the disk is old unless it also loses power.
+    pub fn restore_disk(&mut self, node: NodeId, disk: SimDisk) {
+        self.kill(node);
+        self.note(format_args!("FAULT {:?} gets an old or empty disk", Place::from(node)));
+        let machine = self.machine(node);
+        machine.disk = disk;
+        if machine.boot == Boot::Current {
+            machine.boot = Boot::Lost;
+        }
+    }
+
+    /// Kills the node and flips a bit in its write-ahead log.
+    pub fn damage_disk(&mut self, node: NodeId) {
+        self.kill(node);
+        self.note(format_args!("FAULT a bit flips at {:?}", Place::from(node)));
+        self.machines.get_mut(&node).expect("no such node").disk.damage_log(&mut self.rng);
+    }
+
+    /// Makes each sync take this long. Zero ends it.
+    pub fn slow_disk(&mut self, place: impl Into<Place>, sync_time: Duration) {
+        for node in self.nodes_of(place.into()) {
+            self.note(format_args!("FAULT syncs at {:?} take {sync_time:?}", Place::from(node)));
+            self.machine(node).sync_time = sync_time;
+        }
+    }
+
+    /// The device's store refuses every write after this many more, until the device is started again.
+    pub fn fail_store(&mut self, device: Dev, writes: u32) {
+        self.feed_device(device, |core| core.store_mut().writes_until_failure = Some(writes));
+    }
+
+    /// Ends every fault but tampering, and starts all that is down.
+    pub fn end_faults(&mut self) {
+        self.heal();
+        self.weather = Default::default();
+        for place in self.places() {
+            self.host(place).fuse = None;
+            self.resume(place);
+            match place {
+                Place::Node(node) => {
+                    self.machine(node).sync_time = Duration::ZERO;
+                    self.feed_node(node, |core| core.set_disk_nearly_full(false));
+                }
+                Place::Device(device) => {
+                    self.feed_device(device, |core| core.store_mut().writes_until_failure = None);
+                }
+                Place::Relay(_) => unreachable!("a relay is not one machine"),
+            }
+            self.start(place);
+        }
+    }
+
+    fn stop(&mut self, place: Place, is_power_lost: bool) {
+        self.resume(place);
+        self.note(format_args!("FAULT {place:?} {}", if is_power_lost { "loses power" } else { "is killed" }));
+        let host = self.host(place);
+        (host.life, host.fuse, host.next_turn) = (host.life + 1, None, None);
+        host.is_powered_off |= is_power_lost;
+        self.drop_sockets(place, is_power_lost);
+        if let Place::Device(device) = place {
+            let handset = &mut self.handsets[device.0];
+            if let Some(mut core) = handset.core.take() {
+                handset.disk = std::mem::take(core.store_mut());
+            }
+        }
+        for node in self.nodes_of(place) {
+            let disk = self.copy_disk(node);
+            let machine = self.machine(node);
+            (machine.disk, machine.core) = (disk, None);
+        }
+    }
+
+    fn hosts_of(&self, place: impl Into<Place>) -> Vec<Place> {
+        let place = place.into();
+        self.places().into_iter().filter(|host| place.covers(*host)).collect()
+    }
+
+    fn nodes_of(&self, place: Place) -> Vec<NodeId> {
+        self.nodes().into_iter().filter(|node| place.covers(*node)).collect()
+    }
+}

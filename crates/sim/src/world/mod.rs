@@ -1,0 +1,327 @@
+//! The simulated machines, and the loop that runs them.
+
+mod app;
+mod brief;
+mod device_disk;
+mod devices;
+mod faults;
+mod network;
+mod node_disk;
+mod nodes;
+mod place;
+mod settle;
+mod sockets;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::hash::{DefaultHasher, Hasher};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::{RngExt, SeedableRng};
+use tessellate_relay::{Job, Limits};
+use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_wire::identity::{AdmissionToken, Grant};
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::{Charter, Clock, Federation, NodeId, RelayId, RelaySigner, Rng, SecretKey, Time};
+
+use self::devices::Handset;
+pub use self::devices::SimDevice;
+use self::network::Network;
+pub use self::network::{Fate, Message, Packet, Weather};
+pub use self::node_disk::Written;
+use self::nodes::Machine;
+pub use self::place::{Dev, Place};
+use self::sockets::{Direction, Socket};
+use crate::checks::Checks;
+
+pub struct World {
+    pub(crate) rng: Rng,
+    pub(crate) checks: Checks,
+    /// What devices start with. Changes apply from a device's next start.
+    pub device_config: tessellate_device::Config,
+    /// What nodes start with. Changes apply from a node's next start.
+    pub limits: Limits,
+    pub weather: Weather,
+    now: Time,
+    agenda: BTreeMap<(Time, u64), Step>,
+    steps_scheduled: u64,
+    charter: Arc<Charter>,
+    signers: [RelaySigner; RELAYS],
+    machines: BTreeMap<NodeId, Machine>,
+    handsets: Vec<Handset>,
+    sockets: Vec<Socket>,
+    network: Network,
+    is_tracing: bool,
+    history: DefaultHasher,
+}
+
+#[derive(Debug, Clone)]
+pub struct Setup {
+    pub seed: u64,
+    /// For each relay, how many nodes own shards.
+    pub owners: [usize; RELAYS],
+    /// For each relay, how many more nodes are only gateways.
+    pub gateways: [usize; RELAYS],
+    pub limits: Limits,
+    pub is_tracing: bool,
+}
+
+/// Something due at a machine. Those with a `life` are void once that process has ended.
+enum Step {
+    Turn(Place),
+    PeerFrame { from: NodeId, to: NodeId, frame: Bytes },
+    Socket { socket: usize, direction: Direction },
+    Log { node: NodeId, life: u64 },
+    Flush { node: NodeId, life: u64 },
+    Job { node: NodeId, life: u64, job: Box<Job> },
+    DeviceSync { device: Dev, life: u64 },
+}
+
+/// What nodes and devices have in common.
+#[derive(Default)]
+struct Host {
+    life: u64,
+    is_powered_off: bool,
+    /// While paused, the steps that came due.
+    held: Option<Vec<Step>>,
+    next_turn: Option<Time>,
+    /// Turns in a row after which the core wanted another at once.
+    hurried_turns: u32,
+    monotonic_offset_us: u64,
+    wall_offset_s: i64,
+    /// Steps left until the process is killed.
+    fuse: Option<u32>,
+}
+
+const START_UNIX_S: u64 = 1_800_000_000;
+const PATIENCE: Duration = Duration::from_secs(60);
+const MAX_HURRIED_TURNS: u32 = 5_000;
+
+pub fn relay(seat: usize) -> RelayId {
+    RelayId::ALL[seat]
+}
+
+pub fn ms(milliseconds: u64) -> Duration {
+    Duration::from_millis(milliseconds)
+}
+
+impl Setup {
+    pub fn new(seed: u64) -> Setup {
+        let is_tracing = std::env::var_os("TESSELLATE_SIM_TRACE").is_some();
+        Setup { seed, owners: [1; RELAYS], gateways: [0; RELAYS], limits: Limits::default(), is_tracing }
+    }
+
+    fn nodes(&self, relay: RelayId) -> Vec<NodeInfo> {
+        let (owners, gateways) = (self.owners[relay.index()], self.gateways[relay.index()]);
+        let node = |index: usize| NodeInfo {
+            number: index as u16,
+            device_address: (gateways == 0 || index >= owners).then(|| "simulated:1".into()),
+            browser_url: None,
+            trunk_address: "simulated:2".into(),
+            shards: if index < owners { Federation::even_shards(index, owners) } else { 0..0 },
+            gained_at: 0,
+        };
+        (0..owners + gateways).map(node).collect()
+    }
+}
+
+impl World {
+    /// Five running relays of one node each.
+    pub fn new(seed: u64) -> World {
+        World::with(Setup::new(seed))
+    }
+
+    pub fn with(setup: Setup) -> World {
+        let mut rng = Rng::seed_from_u64(setup.seed);
+        let signers = RelayId::ALL.map(|relay| RelaySigner { relay, key: 0, secret: SecretKey::generate(&mut rng) });
+        let maker = SecretKey::generate(&mut rng);
+        let relays = signers.each_ref().map(|signer| Operator {
+            name: format!("r{}", signer.relay.index()),
+            keys: vec![signer.secret.public()],
+            map_version: 0,
+            nodes: setup.nodes(signer.relay),
+        });
+        let map_signatures = RelayId::ALL.map(|relay| signers[relay.index()].secret.sign(&relays[relay.index()].map()));
+        let federation = Federation { generation: 0, admission_key: maker.public(), relays };
+        let charter = Arc::new(Charter { federation, map_signatures, amendments: Vec::new() });
+        let federation = Arc::new(charter.federation.clone());
+        let mut device_config = tessellate_device::Config::new(federation.clone(), [0; 32]);
+        device_config.token = Some(AdmissionToken::issue(&maker, Grant { user: None, expires_unix_s: None }));
+        let mut world = World {
+            machines: federation.nodes().map(|(id, _)| (id, Machine::new(&mut rng))).collect(),
+            checks: Checks::new(federation.clone()),
+            rng,
+            device_config,
+            limits: setup.limits,
+            weather: Weather::default(),
+            now: Time(0),
+            agenda: BTreeMap::new(),
+            steps_scheduled: 0,
+            charter,
+            signers,
+            handsets: Vec::new(),
+            sockets: Vec::new(),
+            network: Network::default(),
+            is_tracing: setup.is_tracing,
+            history: DefaultHasher::new(),
+        };
+        world.nodes().into_iter().for_each(|node| world.start_node(node));
+        world
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn federation(&self) -> &Federation {
+        &self.charter.federation
+    }
+
+    /// A relay's key, to forge with. Call [`World::distrust`] first.
+    pub fn signer(&self, relay: RelayId) -> &RelaySigner {
+        &self.signers[relay.index()]
+    }
+
+    /// Stops holding the relay to what honest relays do.
+    pub fn distrust(&mut self, relay: RelayId) {
+        self.checks.liars.insert(relay);
+    }
+
+    /// For scenarios beyond the fault bounds: a fork is no longer a violation.
+    pub fn allow_forks(&mut self) {
+        self.checks.epochs.are_forks_allowed = true;
+    }
+
+    /// A hash of every frame so far and its time. Equal for two runs of one seed.
+    pub fn history(&self) -> u64 {
+        self.history.finish()
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_within(span, |_| false);
+    }
+
+    /// Runs until `is_done`, and panics, naming `what`, if that takes a virtual minute.
+    #[track_caller]
+    pub fn run_until(&mut self, what: &str, is_done: impl FnMut(&mut World) -> bool) {
+        assert!(self.run_within(PATIENCE, is_done), "no progress: waited {PATIENCE:?} until {what}");
+    }
+
+    /// Runs until `is_done`, which is asked after every turn, and returns whether that came within `limit`.
+    pub fn run_within(&mut self, limit: Duration, mut is_done: impl FnMut(&mut World) -> bool) -> bool {
+        let (end, mut may_be_done) = (self.now + limit, true);
+        while !(may_be_done && is_done(self)) {
+            let Some(entry) = self.agenda.first_entry().filter(|entry| entry.key().0 <= end) else {
+                self.now = self.now.max(end);
+                return is_done(self);
+            };
+            let ((time, _), step) = entry.remove_entry();
+            (self.now, may_be_done) = (time, matches!(step, Step::Turn(_)));
+            self.take(step);
+        }
+        true
+    }
+
+    /// Adds a line to the trace.
+    pub fn note(&self, line: fmt::Arguments) {
+        if self.is_tracing {
+            eprintln!("{:>10.3} {line}", self.now.0 as f64 / 1000.0);
+        }
+    }
+
+    fn take(&mut self, step: Step) {
+        let place = match &step {
+            Step::Turn(place) => *place,
+            Step::PeerFrame { to: node, .. }
+            | Step::Log { node, .. }
+            | Step::Flush { node, .. }
+            | Step::Job { node, .. } => Place::Node(*node),
+            Step::Socket { socket, direction } => self.sockets[*socket].ends(*direction).1,
+            Step::DeviceSync { device, .. } => Place::Device(*device),
+        };
+        let host = self.host(place);
+        if let Some(held) = &mut host.held {
+            return held.push(step);
+        }
+        let (current, next_turn) = (host.life, host.next_turn);
+        match step {
+            Step::Turn(place) if next_turn.is_some_and(|time| time <= self.now) => self.take_turn(place),
+            Step::PeerFrame { from, to, frame } => self.feed_node(to, |core| core.handle_peer_frame(from, &frame)),
+            Step::Socket { socket, direction } => self.pump(socket, direction),
+            Step::Log { node, life } if life == current => self.step_log(node),
+            Step::Flush { node, life } if life == current => self.step_flush(node),
+            Step::Job { node, life, job } if life == current => {
+                self.feed_node(node, |core| core.handle_job_done(job.run()));
+            }
+            Step::DeviceSync { device, life } if life == current => self.finish_sync(device),
+            _ => {}
+        }
+    }
+
+    fn take_turn(&mut self, place: Place) {
+        self.host(place).next_turn = None;
+        let deadline = match place {
+            Place::Node(node) => self.node_turn(node),
+            Place::Device(device) => self.device_turn(device),
+            Place::Relay(_) => unreachable!("a relay is not one machine"),
+        };
+        let Some(wait) = deadline.map(|deadline| deadline - self.clock(place).now) else { return };
+        let host = self.host(place);
+        host.hurried_turns = if wait.is_zero() { host.hurried_turns + 1 } else { 0 };
+        assert!(host.hurried_turns < MAX_HURRIED_TURNS, "{place:?} spins: its deadline stays in the past");
+        self.wake(place, wait);
+    }
+
+    /// A turn comes a little late, so that several inputs can share it.
+    fn wake(&mut self, place: Place, wait: Duration) {
+        let time = self.now + wait + self.jitter(10..300);
+        let host = self.host(place);
+        if host.next_turn.is_none_or(|next| time < next) {
+            host.next_turn = Some(time);
+            self.schedule(time, Step::Turn(place));
+        }
+    }
+
+    fn schedule(&mut self, time: Time, step: Step) {
+        self.steps_scheduled += 1;
+        self.agenda.insert((time, self.steps_scheduled), step);
+    }
+
+    fn schedule_in(&mut self, microseconds: Range<u64>, step: Step) {
+        let time = self.now + self.jitter(microseconds);
+        self.schedule(time, step);
+    }
+
+    fn jitter(&mut self, microseconds: Range<u64>) -> Duration {
+        Duration::from_micros(self.rng.random_range(microseconds))
+    }
+
+    fn host(&mut self, place: Place) -> &mut Host {
+        match place {
+            Place::Node(node) => &mut self.machine(node).host,
+            Place::Device(device) => &mut self.handsets[device.0].host,
+            Place::Relay(_) => unreachable!("a relay is not one machine"),
+        }
+    }
+
+    fn clock(&mut self, place: Place) -> Clock {
+        let (now, host) = (self.now.0, self.host(place));
+        let unix_s = (START_UNIX_S + now / 1_000_000).saturating_add_signed(host.wall_offset_s);
+        Clock { now: Time(now + host.monotonic_offset_us), unix_s }
+    }
+
+    /// Counts a step against the fuse, and kills the process if it was the last.
+    fn is_killed_now(&mut self, place: Place) -> bool {
+        let fuse = &mut self.host(place).fuse;
+        let is_spent = *fuse == Some(0);
+        *fuse = fuse.and_then(|steps| steps.checked_sub(1));
+        if is_spent {
+            self.kill(place);
+        }
+        is_spent
+    }
+}
+

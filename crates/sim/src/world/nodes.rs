@@ -1,0 +1,151 @@
+//! Drives the relay core as a node's process does.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use tessellate_relay::{Boot, Node, NodeConfig, Output, Status};
+use tessellate_storage::{SimDisk, SimStore, Store};
+use tessellate_wire::{NodeId, Rng, Time};
+
+use super::node_disk::WatchedStore;
+use super::{Host, Step, World};
+
+pub type Core = Node<WatchedStore>;
+
+pub struct Machine {
+    pub host: Host,
+    pub core: Option<Box<Core>>,
+    /// Current only while no process runs.
+    pub disk: SimDisk,
+    /// What a start would be told, by the rules of the real driver.
+    pub boot: Boot,
+    /// The disk's counter at the last sync that was reported.
+    pub proven: u64,
+    pub sync_time: Duration,
+    is_log_busy: bool,
+}
+
+impl Machine {
+    pub fn new(rng: &mut Rng) -> Machine {
+        let (host, disk) = (Host::default(), SimDisk::new(rng));
+        Machine { host, core: None, disk, boot: Boot::First, proven: 0, sync_time: Duration::ZERO, is_log_busy: false }
+    }
+}
+
+impl World {
+    pub fn nodes(&self) -> Vec<NodeId> {
+        self.machines.keys().copied().collect()
+    }
+
+    /// `None` while the node is down.
+    pub fn status(&self, node: NodeId) -> Option<Status> {
+        self.machines[&node].core.as_ref().map(|core| core.status())
+    }
+
+    /// A running node's store, to look into.
+    pub fn store(&mut self, node: NodeId) -> &dyn Store {
+        self.machine(node).core.as_mut().expect("the node is down").store_mut()
+    }
+
+    /// Calls the node's core, if it is running, and gives it a turn.
+    pub fn feed_node(&mut self, node: NodeId, input: impl FnOnce(&mut Core)) {
+        let clock = self.clock(node.into());
+        if let Some(core) = &mut self.machine(node).core {
+            core.set_clock(clock);
+            input(core);
+            self.wake(node.into(), Duration::ZERO);
+        }
+    }
+
+    pub(super) fn machine(&mut self, node: NodeId) -> &mut Machine {
+        self.machines.get_mut(&node).expect("no such node")
+    }
+
+    pub(super) fn start_node(&mut self, node: NodeId) {
+        let tail_bytes = 1 << self.rng.random_range(11..18);
+        let blank = SimDisk::new(&mut self.rng);
+        let machine = self.machine(node);
+        let recovered = SimStore::recover(machine.disk.clone(), tail_bytes);
+        let store = recovered.or_else(|_| SimStore::recover(blank, tail_bytes)).expect("a blank disk opens");
+        let is_empty = store.counter() == 0;
+        let is_old = machine.boot == Boot::Current && store.counter() < machine.proven;
+        if is_old || (is_empty && machine.boot != Boot::First) {
+            machine.boot = Boot::Lost;
+        }
+        let (boot, store) = (machine.boot, WatchedStore::new(store));
+        machine.is_log_busy = false;
+        self.note(format_args!("FAULT {:?} starts as {boot:?}", super::Place::from(node)));
+        self.checks.see_start(node, boot, store.contents());
+        let (charter, signer) = (self.charter.clone(), self.signer(node.relay).clone());
+        let config = NodeConfig { id: node, charter, signer, boot, limits: self.limits.clone(), seed: self.rng.random() };
+        let clock = self.clock(node.into());
+        self.machine(node).core = Some(Box::new(Node::new(config, store, clock)));
+        self.wake(node.into(), Duration::ZERO);
+        self.flush_later(node);
+    }
+
+    /// Returns the core's deadline.
+    pub(super) fn node_turn(&mut self, node: NodeId) -> Option<Time> {
+        let clock = self.clock(node.into());
+        let machine = self.machine(node);
+        let (life, core) = (machine.host.life, machine.core.as_mut()?);
+        core.set_clock(clock);
+        core.end_turn();
+        let outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
+        self.resume_log(node);
+        for output in outputs {
+            if self.is_killed_now(node.into()) {
+                return None;
+            }
+            match output {
+                Output::Device { session, frame } => self.send_down(node, session, Some(&frame)),
+                Output::Close { session } => self.send_down(node, session, None),
+                Output::Peer { to, lane, frame } => self.send_to_peer(node, to, lane, &frame),
+                Output::Job(job) => self.schedule_in(200..10_000, Step::Job { node, life, job: Box::new(job) }),
+            }
+        }
+        self.machine(node).core.as_ref().map(|core| core.deadline())
+    }
+
+    pub(super) fn step_log(&mut self, node: NodeId) {
+        let machine = self.machine(node);
+        let Some(store) = machine.core.as_mut().map(|core| core.store_mut()) else { return };
+        machine.is_log_busy = false;
+        let synced = store.inner.step_log().map(|ticket| (ticket, store.inner.counter(), store.take_synced(ticket)));
+        if self.is_killed_now(node.into()) {
+            return;
+        }
+        match synced {
+            Some((ticket, counter, written)) => {
+                let machine = self.machine(node);
+                (machine.boot, machine.proven) = (Boot::Current, counter);
+                self.checks.see_synced(node, written);
+                self.feed_node(node, |core| core.handle_synced(ticket));
+            }
+            None if self.rng.random_ratio(1, 4) => self.flush_later(node),
+            None => {}
+        }
+        self.resume_log(node);
+    }
+
+    pub(super) fn step_flush(&mut self, node: NodeId) {
+        if let Some(core) = &mut self.machine(node).core {
+            core.store_mut().inner.step_flush();
+        }
+    }
+
+    fn flush_later(&mut self, node: NodeId) {
+        let life = self.machine(node).host.life;
+        self.schedule_in(1_000..200_000, Step::Flush { node, life });
+    }
+
+    fn resume_log(&mut self, node: NodeId) {
+        let machine = self.machine(node);
+        let has_work = machine.core.as_mut().is_some_and(|core| core.store_mut().inner.has_log_work());
+        if has_work && !std::mem::replace(&mut machine.is_log_busy, true) {
+            // A write and a sync are a step each.
+            let (life, least) = (machine.host.life, machine.sync_time.as_micros() as u64 / 2);
+            self.schedule_in(least + 100..least + 1_000, Step::Log { node, life });
+        }
+    }
+}

@@ -1,0 +1,153 @@
+//! What must come true once faults stop.
+
+use tessellate_device::membership::{Authority, Status};
+use tessellate_device::{Document, EditState};
+use tessellate_wire::{GroupId, RelayId, Topic};
+
+use super::{Dev, PATIENCE, Place, World, ms};
+use crate::checks::{read_map, read_text};
+
+type Unmet = Result<(), String>;
+
+impl World {
+    /// Ends every fault but tampering, and runs until the system is at rest: every relay votes and holds the
+    /// same, every durable edit is saved or refused, and all members have one board with every saved edit.
+    /// Then searches for leaked secrets. Panics with what is missing if that takes a virtual minute.
+    #[track_caller]
+    pub fn settle(&mut self) {
+        self.end_faults();
+        let end = self.now + PATIENCE;
+        loop {
+            self.run_for(ms(250));
+            // A store may have failed just before the faults ended.
+            self.devices().into_iter().for_each(|device| self.start(device));
+            match self.unmet() {
+                Ok(()) => return self.probe_secrecy(),
+                Err(unmet) => assert!(self.now < end, "no progress: {PATIENCE:?} after the last fault, {unmet}"),
+            }
+        }
+    }
+
+    /// The devices in the group's newest epoch, by the word of one that has entered it.
+    pub fn members(&mut self, group: GroupId) -> Vec<Dev> {
+        let newest = self.checks.epochs.newest(group);
+        let is_informed = |device: &Dev| {
+            self.is_member(*device, group) && self.group(*device, group).map(|info| info.epoch) == newest
+        };
+        let Some(informed) = self.devices().into_iter().find(is_informed) else { return Vec::new() };
+        let users = self.act(informed, |core| core.with_membership(|groups, host| groups.members(host, group)));
+        let is_listed = |device: &Dev| users.iter().any(|user| user.devices.contains(&self.device_id(*device)));
+        self.devices().into_iter().filter(is_listed).collect()
+    }
+
+    fn unmet(&mut self) -> Unmet {
+        for node in self.nodes().into_iter().filter(|node| !self.checks.liars.contains(node.relay)) {
+            let status = self.status(node).expect("every node was started");
+            require(status.can_vote, || format!("{:?} cannot vote", Place::from(node)))?;
+            require(status.is_repaired, || format!("{:?} is not repaired", Place::from(node)))?;
+        }
+        for group in self.checks.epochs.groups() {
+            let members = self.members(group);
+            members.iter().for_each(|member| self.open(*member, group));
+            self.unmet_epochs(group, &members)?;
+            self.unmet_boards(group, &members)?;
+            self.unmet_copies(group)?;
+            members.first().into_iter().for_each(|member| self.check_removed_writers(group, *member));
+        }
+        Ok(())
+    }
+
+    fn unmet_epochs(&self, group: GroupId, members: &[Dev]) -> Unmet {
+        let newest = self.checks.epochs.newest(group);
+        for device in self.devices() {
+            let (info, place) = (self.group(device, group), device);
+            let state = info.map(|info| (info.status, info.epoch));
+            if members.contains(&device) {
+                let is_current = state == newest.map(|newest| (Status::Member, newest));
+                require(is_current, || format!("{place:?} is at {state:?} of {group:?}, not {newest:?}"))?;
+                let is_settled = self.device(device).membership().is_settled(group);
+                require(is_settled, || format!("{place:?} still has changes waiting in {group:?}"))?;
+            } else {
+                require(!self.is_member(device, group), || format!("{place:?} thinks it is in {group:?}: {state:?}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn unmet_boards(&self, group: GroupId, members: &[Dev]) -> Unmet {
+        let mut first = None;
+        for member in members {
+            let (core, place) = (self.device(*member), Place::from(*member));
+            let (status, document) = (core.board_status(group), core.document(group).expect("it was opened"));
+            require(status.is_synced && status.unsettled == 0, || format!("{place:?} has {status:?} of {group:?}"))?;
+            let text = read_text(document);
+            for made in self.checks.edits.made.iter().filter(|made| made.group == group) {
+                let is_held = text.contains(&made.mark);
+                let is_owed = made.state == Some(EditState::Saved);
+                require(is_held || !is_owed, || format!("{place:?} lacks the saved edit {made:?}"))?;
+            }
+            require(!document.is_missing_dependencies(), || format!("{place:?} has a gap in {group:?}"))?;
+            let board = (text, read_map(document));
+            let (other, theirs) = first.get_or_insert((place, board.clone()));
+            require(board == *theirs, || format!("{place:?} has {board:?} of {group:?}, and {other:?} {theirs:?}"))?;
+        }
+        for made in self.checks.edits.made.iter().filter(|made| made.group == group) {
+            if made.state == Some(EditState::Local) {
+                let state = self.device(made.device).edit_state(group, made.id);
+                require(matches!(state, Ok(EditState::Saved | EditState::Refused)), || format!("{made:?} is {state:?}"))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// An edit made after every honest relay knew that its author may not write gets into no board,
+    /// unless a writer who did not know merged it.
+    fn check_removed_writers(&mut self, group: GroupId, member: Dev) {
+        let text = read_text(self.device(member).document(group).expect("it was opened"));
+        let newest = self.checks.epochs.newest(group).unwrap_or(0);
+        let held = self.checks.edits.made.iter().filter(|made| made.group == group && text.contains(&made.mark));
+        for made in held.filter(|made| !made.was_merged_unknowingly).cloned().collect::<Vec<_>>() {
+            let could_write = self.act(member, |core| {
+                core.with_membership(|groups, host| {
+                    let mut epochs = made.enforced_epoch..=newest;
+                    epochs.any(|epoch| groups.authority(host, group, made.id.author, epoch) != Authority::Never)
+                })
+            });
+            assert!(could_write, "{member:?} holds a removed writer's {made:?}");
+        }
+    }
+
+    /// A liar's logs may be held under several names, so only the honest relays' logs are compared.
+    fn unmet_copies(&mut self, group: GroupId) -> Unmet {
+        let (liars, mut first) = (self.checks.liars, None);
+        for relay in RelayId::ALL.into_iter().filter(|relay| !liars.contains(*relay)) {
+            let owner = self.federation().owner(relay, group.shard());
+            let spans = self.store(owner).logs(&Topic::Board(group)).into_iter();
+            let heads = spans.filter(|span| !liars.contains(span.log.relay) && span.head.position > 0);
+            let heads: Vec<_> = heads.map(|span| (span.log, span.head)).collect();
+            let (other, theirs) = first.get_or_insert((Place::from(owner), heads.clone()));
+            let owner = Place::from(owner);
+            require(heads == *theirs, || format!("{owner:?} holds {heads:?} of {group:?}, and {other:?} {theirs:?}"))?;
+        }
+        Ok(())
+    }
+
+    fn probe_secrecy(&mut self) {
+        for node in self.nodes() {
+            let contents = self.copy_disk(node).contents();
+            contents.iter().for_each(|bytes| self.checks.secrecy.see_bytes(bytes, "a relay's disk"));
+        }
+        for group in self.checks.epochs.groups() {
+            for device in self.devices() {
+                if let Some(info) = self.group(device, group).filter(|info| info.status == Status::Removed) {
+                    let removal = self.checks.secrecy.removal(device, group).unwrap_or(info.epoch + 1);
+                    self.checks.secrecy.probe_removed(device, group, removal, self.disk_history(device));
+                }
+            }
+        }
+    }
+}
+
+fn require(is_met: bool, describe: impl FnOnce() -> String) -> Unmet {
+    if is_met { Ok(()) } else { Err(describe()) }
+}
