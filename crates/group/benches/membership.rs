@@ -7,6 +7,10 @@ use tessellate_group::*;
 use tessellate_wire::identity::Credential;
 use tessellate_wire::{DeviceId, Rng, SecretKey};
 
+/// As in the product. mls-rs copies the tree several times for each commit, so the allocator matters.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const REPEATS: usize = 5;
 
 struct Group {

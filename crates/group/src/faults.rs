@@ -34,3 +34,77 @@ fn with_last_bit_flipped(message: &[u8]) -> Vec<u8> {
     flipped.last_mut().into_iter().for_each(|byte| *byte ^= 1);
     flipped
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::SeedableRng;
+    use tessellate_wire::{Rng, SecretKey};
+
+    use super::*;
+    use crate::mls::{Keyed, TreeChanges};
+    use crate::value::Welcome;
+    use crate::{Action, Intent, Keyring, Member, Observer, PackageKind, Role};
+
+    /// A group of two, and its founder's proposal to remove the other member and add a third.
+    fn proposal() -> (Identity, Observer, EpochValue) {
+        let rng = &mut Rng::seed_from_u64(1);
+        let [founder, second, third] =
+            [(); 3].map(|()| Identity::derive(&SecretKey::generate(rng), PackageKind::LastResort));
+        let add = |(identity, keyring): &(Identity, Keyring)| Action::Add {
+            user: identity.user(),
+            role: Role::Editor,
+            packages: vec![keyring.last_resort().clone()],
+            revocations: Vec::new(),
+        };
+        let (mut member, genesis) = Member::create(&founder.0, vec![add(&second)], 0, rng).unwrap();
+        let intents = [Action::RemoveUser(second.0.user()), add(&third)]
+            .map(|action| Intent::sign(&founder.0, genesis.group(), 0, action, rng));
+        (founder.0, Observer::genesis(&genesis).unwrap().0, member.propose(&intents, 0, rng).unwrap())
+    }
+
+    #[test]
+    fn relays_refuse_a_signed_commit_that_differs_from_its_intents() {
+        let (committer, relay, value) = proposal();
+        assert!(relay.validate(&value.clone().signed_again(&committer)).is_ok());
+        let seed = committer.key.seed();
+        let commit_alone = |needs_path| {
+            let changes = TreeChanges { proposals: Vec::new(), needs_path };
+            Keyed::start(&committer, seed).unwrap().commit(&changes, seed).unwrap().message
+        };
+        let honest = || decode::<Body>(&value.body).unwrap();
+        for (body, error) in [
+            (
+                Body { commit: commit_alone(false), ..honest() },
+                "a commit has a path exactly when it removes or updates",
+            ),
+            (Body { commit: commit_alone(true), ..honest() }, "the commit's path does not fit the tree"),
+            (
+                Body { intents: honest().intents[1..].to_vec(), ..honest() },
+                "a commit has a path exactly when it removes or updates",
+            ),
+            (
+                Body { intents: [honest().intents, honest().intents].concat(), ..honest() },
+                "the intent is not waiting",
+            ),
+        ] {
+            let forged = EpochValue { body: encode(&body).into(), ..value.clone() }.signed_again(&committer);
+            assert_eq!(relay.validate(&forged).err(), Some(Error::Invalid(error)));
+        }
+    }
+
+    #[test]
+    fn relays_refuse_a_signed_welcome_that_would_mislead_a_newcomer() {
+        let (committer, relay, value) = proposal();
+        let honest = || value.open_welcome().unwrap();
+        let flipped = |part: &[u8]| with_last_bit_flipped(part).into();
+        for welcome in [
+            Welcome { tree: flipped(&honest().tree), ..honest() },
+            Welcome { roster: flipped(&honest().roster), ..honest() },
+            Welcome { group_info: flipped(&honest().group_info), ..honest() },
+            Welcome { history: Default::default(), ..honest() },
+        ] {
+            let forged = EpochValue { welcome: Some(encode(&welcome).into()), ..value.clone() };
+            assert!(matches!(relay.validate(&forged.signed_again(&committer)), Err(Error::Invalid(_))));
+        }
+    }
+}

@@ -27,6 +27,8 @@ impl Member {
         let joined = Keyed::join(identity, keyring.secrets(), &welcome.secrets, &welcome.tree).ok();
         let (mls, key) = match joined.filter(|(keyed, _)| has_key_of(keyed, value)) {
             Some((keyed, used)) => {
+                let has_no_strangers = keyed.leaves().devices().all(|device| roster.seat(device).is_some());
+                require(has_no_strangers, "the tree has a leaf that the roster does not show")?;
                 let key = keyed.content_key()?;
                 keyring.mark_used(&used);
                 (Mls::Keyed(Box::new(keyed)), Some(key))

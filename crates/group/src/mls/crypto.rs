@@ -17,20 +17,19 @@ use mls_rs_crypto_hpke::{dhkem::DhKem, hpke::Hpke};
 use mls_rs_crypto_rustcrypto::{RustCryptoProvider as Backend, aead::Aead, ecdh::Ecdh, kdf::Kdf};
 use mls_rs_crypto_traits::{DhType, KemId, SamplingMethod};
 use rand::{Rng as _, SeedableRng};
+use tessellate_wire::Rng;
 use tessellate_wire::crypto::Seed;
-use tessellate_wire::{Hash, Rng, Set};
 use zeroize::Zeroizing;
 
+use super::signatures::verifies;
+
 pub const CIPHER_SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
-const MAX_REMEMBERED_SIGNATURES: usize = 4 * crate::MAX_SEATS;
 
 type BackendSuite = <Backend as CryptoProvider>::CipherSuiteProvider;
 type Result<T> = std::result::Result<T, CryptoError>;
 
 thread_local! {
     static RANDOMNESS: RefCell<Option<Rng>> = const { RefCell::new(None) };
-    /// New leaves are checked one by one so that a bad one fails alone, then again by mls-rs.
-    static VERIFIED: RefCell<Set<Hash>> = RefCell::default();
 }
 
 /// Every MLS call that makes a key must run inside this.
@@ -39,31 +38,6 @@ pub fn with_seed<T>(seed: Seed, call: impl FnOnce() -> T) -> T {
     let result = call();
     RANDOMNESS.set(None);
     result
-}
-
-pub fn forget_signatures() {
-    VERIFIED.take();
-}
-
-/// One verifier on every platform, since Ed25519 libraries disagree about crafted signatures.
-#[must_use]
-pub fn verifies(key: &[u8], signature: &[u8], data: &[u8]) -> bool {
-    let (Ok(key), Ok(signature)) = (<&[u8; 32]>::try_from(key), <&[u8; 64]>::try_from(signature)) else {
-        return false;
-    };
-    let claim = Hash::of_parts(&[key, signature, data]);
-    VERIFIED.with_borrow_mut(|verified| {
-        if verified.len() >= MAX_REMEMBERED_SIGNATURES {
-            verified.clear();
-        }
-        let holds = verified.contains(&claim)
-            || ed25519_dalek::VerifyingKey::from_bytes(key)
-                .is_ok_and(|key| key.verify_strict(data, &signature.into()).is_ok());
-        if holds {
-            verified.insert(claim);
-        }
-        holds
-    })
 }
 
 #[derive(Clone)]
@@ -247,5 +221,18 @@ impl DhType for SeededDh {
 
     fn public_key_size(&self) -> usize {
         self.0.public_key_size()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_of_low_order_does_not_stop_a_commit() {
+        let suite = Crypto.cipher_suite_provider(CIPHER_SUITE).unwrap();
+        let planted = HpkePublicKey::from(vec![0; 32]);
+        assert!(suite.backend.hpke_seal(&planted, b"", None, b"path secret").is_err());
+        assert!(with_seed(Seed([1; 32]), || suite.hpke_seal(&planted, b"", None, b"path secret")).is_ok());
     }
 }

@@ -18,6 +18,7 @@ use tessellate_wire::{Hash, decode, encode};
 use super::crypto::{CIPHER_SUITE, Crypto, with_seed};
 use super::leaf::{Leaves, kind_extension};
 use super::policy::{Policy, TreeChanges, with_changes};
+use super::signatures::in_batch;
 use super::{Public, no_time, signing_identity};
 use crate::{ContentKey, Error, Identity, KeyPackage, KeyUpdate, PackageKind};
 
@@ -113,7 +114,8 @@ impl Keyed {
             .find(|secret| references.iter().any(|reference| reference[..] == secret.reference.0))
             .ok_or(Error::LockedOut)?;
         let (client, _) = secret.expand(identity);
-        let (group, _) = client.join_group(Some(ExportedTree::from_bytes(tree)?), &welcome, None)?;
+        let (group, _) =
+            in_batch(|| Ok(client.join_group(Some(ExportedTree::from_bytes(tree)?), &welcome, None)?))?;
         Ok((Keyed { group, storage: client.group_state_storage() }, *secret))
     }
 

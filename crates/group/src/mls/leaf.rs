@@ -10,8 +10,8 @@ use mls_rs::{CipherSuite, Extension, ExtensionList, MlsMessage, ProtocolVersion}
 use mls_rs_core::crypto::HpkePublicKey;
 use tessellate_wire::{DeviceId, Map, UserId, encode};
 
-use super::crypto::{self, CIPHER_SUITE};
-use super::{no_time, public, signing_identity};
+use super::crypto::CIPHER_SUITE;
+use super::{no_time, public, signatures, signing_identity};
 use crate::{KeyPackage, KeyUpdate, PackageKind};
 
 /// From the range that RFC 9420 leaves for private use.
@@ -61,6 +61,10 @@ impl<'a> Leaves<'a> {
         let indexes =
             self.indexes.get_or_init(|| self.iter().map(|(index, device, _)| (device, index)).collect());
         indexes.get(&device).copied()
+    }
+
+    pub fn devices(&self) -> impl Iterator<Item = DeviceId> {
+        self.iter().map(|(_, device, _)| device)
     }
 
     pub fn owner(&self, key: &[u8; 32]) -> Option<DeviceId> {
@@ -140,7 +144,7 @@ pub fn is_signed(label: &str, encoded: &[u8], context: &[u8], signer: DeviceId) 
         return false;
     };
     let signed = (format!("MLS 1.0 {label}").into_bytes(), [fields, context].concat());
-    signed.mls_encode_to_vec().is_ok_and(|signed| crypto::verifies(&signer.0, signature, &signed))
+    signed.mls_encode_to_vec().is_ok_and(|signed| signatures::verifies(&signer.0, signature, &signed))
 }
 
 fn encryption_key(leaf: &LeafNode) -> Option<[u8; 32]> {

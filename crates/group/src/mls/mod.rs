@@ -6,6 +6,7 @@ mod keyed;
 mod leaf;
 mod policy;
 mod public;
+mod signatures;
 
 pub use keyed::{Keyed, PackageSecret};
 pub use leaf::{Leaves, NewLeaf};

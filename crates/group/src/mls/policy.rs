@@ -16,7 +16,7 @@ use mls_rs::{ExtensionList, IdentityProvider, MlsRules};
 use mls_rs_core::error::IntoAnyError;
 use mls_rs_core::identity::MemberValidationContext;
 
-use super::crypto;
+use super::signatures;
 
 /// What one commit does to the tree.
 #[derive(Clone, Default)]
@@ -36,7 +36,7 @@ pub fn with_changes<T>(changes: &TreeChanges, call: impl FnOnce() -> T) -> T {
     CHANGES.set(changes.clone());
     let result = call();
     CHANGES.take();
-    crypto::forget_signatures();
+    signatures::forget();
     result
 }
 

@@ -12,6 +12,7 @@ use tessellate_wire::{DeviceId, UserId};
 use super::crypto::Crypto;
 use super::leaf::{self, Leaves};
 use super::policy::{Policy, TreeChanges, with_changes};
+use super::signatures::in_batch;
 use super::{MESSAGE_PREFIX_BYTES, no_time};
 use crate::Error;
 use crate::error::require;
@@ -32,16 +33,17 @@ pub(super) fn client() -> ExternalClient<Config> {
 impl Public {
     /// A new group whose only leaf is the device's.
     pub fn start(group_info: &[u8], user: UserId, device: DeviceId) -> Result<Public, Error> {
-        let group = Public::observe(group_info, None)?;
+        let group = Public(client().observe_group(MlsMessage::from_bytes(group_info)?, None, None)?);
         let context = group.0.group_context();
         let is_new = context.epoch == 0 && context.group_id.len() == 32 && context.extensions.is_empty();
         require(is_new && group.leaves().is_only(user, device), "a new MLS group must hold its maker alone")?;
         Ok(group)
     }
 
+    /// For a tree that relays have validated.
     pub fn observe(group_info: &[u8], tree: Option<&[u8]>) -> Result<Public, Error> {
         let tree = tree.map(ExportedTree::from_bytes).transpose()?;
-        Ok(Public(client().observe_group(MlsMessage::from_bytes(group_info)?, tree, None)?))
+        in_batch(|| Ok(Public(client().observe_group(MlsMessage::from_bytes(group_info)?, tree, None)?)))
     }
 
     pub fn after(&self, commit: &MlsMessage, changes: &TreeChanges) -> Result<Public, Error> {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tessellate_wire::{DeviceId, Map, UserId};
 
-use super::{Access, AccessChange, Progress, Roster, SeatKind, Transition, WriteSpan};
+use super::{Access, AccessChange, Progress, Roster, Seat, SeatKind, Transition, WriteSpan};
 use crate::error::require;
 use crate::history::MAX_SHARED_LINKS;
 use crate::mls::{Leaves, NewLeaf, TreeChanges};
@@ -28,6 +28,7 @@ pub struct Draft<'a> {
     pub(super) added: BTreeMap<DeviceId, NewLeaf>,
     pub(super) updated: BTreeMap<DeviceId, (NewLeaf, KeyUpdate)>,
     new_keys: Map<[u8; 32], DeviceId>,
+    given_roles: BTreeSet<UserId>,
     is_committer_updating: bool,
     links: Vec<KeyLink>,
     outcomes: Vec<(IntentId, Outcome)>,
@@ -74,6 +75,7 @@ impl<'a> Draft<'a> {
             added: BTreeMap::new(),
             updated: BTreeMap::new(),
             new_keys: Map::default(),
+            given_roles: BTreeSet::new(),
             is_committer_updating: false,
             links: Vec::new(),
             outcomes: Vec::new(),
@@ -222,6 +224,7 @@ impl<'a> Draft<'a> {
             self.unseat(links.map(|(link, _)| link).collect());
         }
         self.roster.users.insert(user, role);
+        self.given_roles.insert(user);
         Ok(())
     }
 
@@ -311,7 +314,11 @@ impl<'a> Draft<'a> {
     fn record_access(&mut self) -> Vec<AccessChange> {
         let (old, epoch) = (self.before, self.before.epochs);
         let new = &self.roster;
-        let seats = old.seats().chain(new.seats().filter(|(device, _)| old.seat(*device).is_none()));
+        let is_touched = |(device, seat): &(DeviceId, &Seat)| {
+            new.is_deleted || self.dropped.contains(device) || self.given_roles.contains(&seat.user)
+        };
+        let newcomers = new.seats().filter(|(_, seat)| seat.joined == epoch);
+        let seats = old.seats().filter(is_touched).chain(newcomers);
         let changes = seats.filter_map(|(device, seat)| {
             let (before, after) = (old.access(device), new.access(device));
             let expires_unix_s = new.invites.get(&device).and_then(|invite| invite.expires_unix_s);
