@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use tessellate_wire::identity::AdmissionToken;
-use tessellate_wire::{Federation, RelayId};
+use tessellate_wire::{Charter, Federation, RelayId};
 
 use crate::membership::Settings;
 
 #[derive(Debug, Clone)]
 pub struct Config {
-    /// The device keeps any newer one that it has learned since.
     pub federation: Arc<Federation>,
+    /// The signed form of `federation`. With it, the device follows new keys and nodes, and remembers them.
+    pub charter: Option<Arc<Charter>>,
     pub token: Option<AdmissionToken>,
     /// Tried first. Without one, the device uses whichever relay answers first.
     pub preferred_relay: Option<RelayId>,
@@ -18,8 +19,8 @@ pub struct Config {
     pub watch_closed_boards: bool,
     /// Whether edits that piled up while offline or throttled may share a record.
     pub merge_backlog: bool,
-    /// A board gets a new snapshot after at least this many records. `None` never makes or confirms one.
-    pub snapshot_after_records: Option<u64>,
+    /// Whether to take and check snapshots when a relay asks.
+    pub takes_snapshots: bool,
     /// The size of a page of backfill.
     pub page_bytes: u32,
     pub membership: Settings,
@@ -31,11 +32,12 @@ impl Config {
     pub fn new(federation: Arc<Federation>, seed: [u8; 32]) -> Config {
         Config {
             federation,
+            charter: None,
             token: None,
             preferred_relay: None,
             watch_closed_boards: true,
             merge_backlog: true,
-            snapshot_after_records: Some(4096),
+            takes_snapshots: true,
             page_bytes: tessellate_wire::limits::MAX_PAGE_BYTES,
             membership: Settings::default(),
             seed,

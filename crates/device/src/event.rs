@@ -56,6 +56,12 @@ pub enum Event {
         epoch: u64,
         update: Bytes,
     },
+    /// Edits of others that this device had merged might not have counted for everyone, so it has made
+    /// their content an edit of its own.
+    Republished {
+        group: GroupId,
+        edits: Edits,
+    },
     /// The document took in a snapshot, which holds each of these streams from its start.
     SnapshotMerged {
         group: GroupId,
@@ -138,6 +144,12 @@ impl Edits {
         self.sequences().map(move |sequence| EditId { sequence, ..first })
     }
 
+    /// Without the edits before `sequence`.
+    pub(crate) fn starting_at(self, sequence: u64) -> Edits {
+        let count = self.sequences().end.saturating_sub(sequence);
+        Edits { first: EditId { sequence, ..self.first }, count }
+    }
+
     pub fn contains(&self, edit: EditId) -> bool {
         (edit.author, edit.stream) == (self.first.author, self.first.stream)
             && self.sequences().contains(&edit.sequence)
@@ -158,6 +170,8 @@ pub enum EditState {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct BoardStatus {
     pub is_open: bool,
+    /// The document holds all that the own relay held at the last sync, with or without a majority.
+    pub is_caught_up: bool,
     /// See [`Event::Synced`].
     pub is_synced: bool,
     /// Own edits that are not saved yet.

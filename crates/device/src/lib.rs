@@ -5,19 +5,33 @@
 //! and then drains [`Device::poll_output`] and [`Device::poll_event`]. It takes the next turn when something
 //! arrives or at [`Device::deadline`].
 
+mod agenda;
+mod blob;
+mod board;
 mod config;
+mod context;
+mod cursor;
 mod device;
 mod document;
 mod error;
 mod event;
+mod exchange;
+mod feed;
+mod link;
 pub mod membership;
+mod outbox;
+mod rows;
+mod sealing;
 mod store;
+mod subscriptions;
 
 pub use config::Config;
-pub use device::{Context, Device};
+pub use context::Context;
+pub use device::Device;
 #[cfg(feature = "yrs")]
 pub use document::YrsDocument;
 pub use document::{BadUpdate, Document};
 pub use error::Error;
 pub use event::{BoardStatus, ConnectionId, Connectivity, EditId, EditState, Edits, Event, Output};
-pub use store::{Batch, MemoryStore, Store, StoreError};
+pub use sealing::unseal;
+pub use store::{Batch, MemoryStore, Pair, Store, StoreError};

@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use yrs::updates::decoder::Decode;
 use yrs::{ClientID, Doc, ID, Options, ReadTxn, StateVector, Transact, TransactionMut, Update};
 
-use super::{BadUpdate, Document};
+use super::{BadUpdate, Document, apply_all};
 
 #[derive(Debug, Clone)]
 pub struct YrsDocument {
@@ -57,10 +57,10 @@ impl Document for YrsDocument {
         self.doc.transact().encode_diff_v1(&StateVector::default())
     }
 
-    fn is_rebuilt_by(&self, update: &[u8]) -> bool {
+    fn is_rebuilt_by(&self, updates: &[&[u8]]) -> bool {
         let mut scratch = YrsDocument::new(0);
-        scratch.apply(update).is_ok()
-            && !scratch.is_missing_dependencies()
+        apply_all(&mut scratch, updates);
+        !scratch.is_missing_dependencies()
             && scratch.doc.transact().snapshot() == self.doc.transact().snapshot()
     }
 

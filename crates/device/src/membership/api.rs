@@ -22,13 +22,25 @@ impl Default for Settings {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// Adds every device of each user.
-    Add { users: Vec<UserId>, role: Role },
-    Remove { user: UserId },
-    SetRole { user: UserId, role: Role },
-    SetTitle { title: String },
+    Add {
+        users: Vec<UserId>,
+        role: Role,
+    },
+    Remove {
+        user: UserId,
+    },
+    SetRole {
+        user: UserId,
+        role: Role,
+    },
+    SetTitle {
+        title: String,
+    },
     /// Replaces this device's keys in the group.
     Rotate,
-    RevokeInvite { invite: DeviceId },
+    RevokeInvite {
+        invite: DeviceId,
+    },
     /// No device can commit its own removal, so this waits until another member is online.
     Leave,
     Delete,

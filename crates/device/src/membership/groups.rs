@@ -68,9 +68,11 @@ impl Groups {
     }
 
     pub fn touch_where(&mut self, wanted: impl Fn(&Group) -> bool) -> impl Iterator<Item = &mut Group> {
-        self.all.values_mut().map(|entry| &mut entry.group).filter(move |group| wanted(group)).inspect(|group| {
-            self.touched.insert(group.id());
-        })
+        self.all.values_mut().map(|entry| &mut entry.group).filter(move |group| wanted(group)).inspect(
+            |group| {
+                self.touched.insert(group.id());
+            },
+        )
     }
 
     /// For questions, which change nothing but may load the group.

@@ -27,7 +27,9 @@ impl Membership {
     }
 
     pub fn handle_directory(&mut self, host: &mut impl Host, user: UserId, records: Records) {
-        let Some((groups, directory)) = self.shared.lookups.handle_answer(host, user, &records) else { return };
+        let Some((groups, directory)) = self.shared.lookups.handle_answer(host, user, &records) else {
+            return;
+        };
         for group in groups {
             if let Some(group) = self.groups.touch(group) {
                 group.handle_directory(user, directory.clone());
@@ -54,7 +56,13 @@ impl Membership {
     }
 
     /// A posted record is saved, or was refused and dropped. The host retries refusals that pass with time.
-    pub fn handle_posted(&mut self, host: &mut impl Host, topic: Topic, digest: Hash, result: Result<(), Refusal>) {
+    pub fn handle_posted(
+        &mut self,
+        host: &mut impl Host,
+        topic: Topic,
+        digest: Hash,
+        result: Result<(), Refusal>,
+    ) {
         let Topic::Intents(group) = topic else {
             return self.shared.events.extend(self.shared.changes.handle_posted(host, digest, result));
         };
@@ -64,9 +72,17 @@ impl Membership {
     }
 
     /// Every refusal of an `Epoch`, a `Lookup`, or a `Subscribe` to a board.
-    pub fn handle_refused(&mut self, host: &mut impl Host, topic: Topic, operation: Operation, refusal: Refusal) {
+    pub fn handle_refused(
+        &mut self,
+        host: &mut impl Host,
+        topic: Topic,
+        operation: Operation,
+        refusal: Refusal,
+    ) {
         // Whatever else was refused is asked again when its answer is late.
-        if let (Topic::Board(group), Operation::Subscribe, Refusal::NotMember { epoch }) = (topic, operation, refusal) {
+        if let (Topic::Board(group), Operation::Subscribe, Refusal::NotMember { epoch }) =
+            (topic, operation, refusal)
+        {
             self.handle_relay_epoch(host, group, epoch);
         }
     }

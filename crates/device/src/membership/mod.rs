@@ -85,10 +85,17 @@ impl Membership {
         self.shared.events.pop_front()
     }
 
-    fn start(host: &mut dyn Host, settings: Settings, account: Account, changes: Changes, groups: Groups) -> Membership {
+    fn start(
+        host: &mut dyn Host,
+        settings: Settings,
+        account: Account,
+        changes: Changes,
+        groups: Groups,
+    ) -> Membership {
         let unread = vec![account.keys_topic(), Topic::Inbox(account.identity().user())];
         unread.iter().for_each(|topic| host.follow(*topic));
-        let shared = Shared { settings, account, changes, lookups: Lookups::default(), events: VecDeque::new() };
+        let shared =
+            Shared { settings, account, changes, lookups: Lookups::default(), events: VecDeque::new() };
         Membership { shared, groups, unread, upkeep_at: Time::default(), is_connected: false }
     }
 

@@ -29,7 +29,12 @@ impl Membership {
     }
 
     /// Changes that concern the same user take effect in the order of the calls.
-    pub fn change(&mut self, host: &mut impl Host, group: GroupId, change: Change) -> Result<ChangeId, Error> {
+    pub fn change(
+        &mut self,
+        host: &mut impl Host,
+        group: GroupId,
+        change: Change,
+    ) -> Result<ChangeId, Error> {
         let goal = match change {
             Change::Add { users, role } => {
                 let users: BTreeSet<_> = users.into_iter().collect();
@@ -82,7 +87,9 @@ impl Membership {
     /// The user's other devices carry the revocation to any other groups.
     pub fn revoke_device(&mut self, host: &mut impl Host, device: DeviceId) -> Result<ChangeId, Error> {
         if device == self.identity().device() {
-            return Err(Error::Invalid("a device cannot revoke itself; use another of the user's devices".into()));
+            return Err(Error::Invalid(
+                "a device cannot revoke itself; use another of the user's devices".into(),
+            ));
         }
         let context = &mut self.shared.with(host);
         let revocation = context.account.revocation_of(device)?;
@@ -91,7 +98,8 @@ impl Membership {
             group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
         }
         let Context { host, account, changes, events, .. } = context;
-        let record = sign_mail(*host, account.identity(), account.keys_topic(), &Mail::Revocation(revocation));
+        let record =
+            sign_mail(*host, account.identity(), account.keys_topic(), &Mail::Revocation(revocation));
         account.publish(*host, changes, record, Some(change));
         events.push_back(super::Event::Devices);
         Ok(change)

@@ -19,8 +19,10 @@ impl Membership {
 
     pub fn members(&mut self, host: &mut impl Host, group: GroupId) -> Vec<MemberInfo> {
         let Some(roster) = self.roster(host, group) else { return Vec::new() };
-        let mut members: BTreeMap<UserId, MemberInfo> =
-            roster.users().map(|(user, role)| (user, MemberInfo { user, role, devices: Vec::new() })).collect();
+        let mut members: BTreeMap<UserId, MemberInfo> = roster
+            .users()
+            .map(|(user, role)| (user, MemberInfo { user, role, devices: Vec::new() }))
+            .collect();
         for (device, seat) in roster.seats().filter(|(_, seat)| seat.kind == SeatKind::Device) {
             members.entry(seat.user).and_modify(|member| member.devices.push(device));
         }
@@ -55,7 +57,13 @@ impl Membership {
         self.groups.consult(group)?.member(host, &self.shared.account)?.key(epoch)
     }
 
-    pub fn authority(&mut self, host: &mut impl Host, group: GroupId, author: DeviceId, epoch: u64) -> Authority {
+    pub fn authority(
+        &mut self,
+        host: &mut impl Host,
+        group: GroupId,
+        author: DeviceId,
+        epoch: u64,
+    ) -> Authority {
         let roster = self.roster(host, group).filter(|roster| epoch <= roster.epoch());
         match roster.map(|roster| roster.write_right(author, epoch)) {
             None => Authority::Unknown,

@@ -39,7 +39,10 @@ impl Table {
         host.get(&self.key(id)).ok_or_else(|| self.damaged("a row is missing"))
     }
 
-    pub fn all<Id: DeserializeOwned, T: DeserializeOwned>(self, host: &dyn Host) -> Result<Vec<(Id, T)>, Error> {
+    pub fn all<Id: DeserializeOwned, T: DeserializeOwned>(
+        self,
+        host: &dyn Host,
+    ) -> Result<Vec<(Id, T)>, Error> {
         let rows = host.scan(&[self as u8]).into_iter();
         let decoded = rows.map(|(key, value)| Ok((decode(&key[1..])?, decode(&value)?)));
         decoded.collect::<Result<_, tessellate_wire::Malformed>>().map_err(|error| self.damaged(error))

@@ -118,7 +118,8 @@ impl Group {
         catch_up.rumour?;
         if catch_up.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
             let fruitless = catch_up.retry.attempts() - 1;
-            if fruitless > 0 && fruitless.is_multiple_of(FETCHES_PER_RELAY) && fruitless < FETCHES_PER_RUMOUR {
+            if fruitless > 0 && fruitless.is_multiple_of(FETCHES_PER_RELAY) && fruitless < FETCHES_PER_RUMOUR
+            {
                 context.host.change_relay();
             }
             ask(context.host, group, EpochRequest::Fetch { from, leaf: None });
@@ -162,7 +163,9 @@ impl Group {
     }
 
     fn confirm_creation(&mut self, context: &mut Context, epoch: &Epoch) {
-        if is_certified(context.host.federation(), self.id(), epoch) && self.load(context.host, context.account).is_some() {
+        if is_certified(context.host.federation(), self.id(), epoch)
+            && self.load(context.host, context.account).is_some()
+        {
             Table::Genesis.delete(context.host, &self.id());
             self.take_seat(context, epoch, context.account.identity().device());
         }
@@ -190,7 +193,8 @@ impl Group {
             None => Status::Removed,
         };
         self.summarise(context, status);
-        let rumour = self.catch_up.rumour.filter(|heard| *heard > transition.epoch && status == Status::Member);
+        let rumour =
+            self.catch_up.rumour.filter(|heard| *heard > transition.epoch && status == Status::Member);
         self.catch_up = CatchUp { rumour, carried: self.catch_up.carried, ..CatchUp::default() };
         self.announce(context, transition.revokes());
         self.settle_wishes(context);

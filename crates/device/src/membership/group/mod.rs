@@ -83,8 +83,17 @@ impl Group {
     /// A group of which the device knows only the id.
     pub fn unknown(group: GroupId) -> Group {
         let (status, title) = (Status::Joining, String::new());
-        let info = GroupInfo { group, status, epoch: 0, fingerprint: Hash::ZERO, committer: None, title, role: None };
-        let summary = Summary { info, key: None, keyed_unix_s: 0, invited_unix_s: None, removed_unix_s: None };
+        let info = GroupInfo {
+            group,
+            status,
+            epoch: 0,
+            fingerprint: Hash::ZERO,
+            committer: None,
+            title,
+            role: None,
+        };
+        let summary =
+            Summary { info, key: None, keyed_unix_s: 0, invited_unix_s: None, removed_unix_s: None };
         Group { is_summary_stored: false, ..Group::new(summary) }
     }
 
@@ -112,7 +121,9 @@ impl Group {
         match self.info().status {
             Status::Creating => false,
             Status::Member => self.is_current() && self.nudge.is_none() && !self.is_committing(),
-            Status::Joining | Status::Removed => self.seeking.as_ref().is_none_or(|seeking| seeking.is_settled()),
+            Status::Joining | Status::Removed => {
+                self.seeking.as_ref().is_none_or(|seeking| seeking.is_settled())
+            }
             Status::Deleted | Status::Forked => true,
         }
     }
@@ -164,14 +175,18 @@ impl Group {
             EpochReply::Epochs { epochs, newest } => self.handle_epochs(context, &epochs, newest),
             EpochReply::Newest(epoch) => self.handle_relay_epoch(context, Some(epoch)),
             EpochReply::Welcome { epoch, newest } => self.handle_welcome(context, &epoch, newest),
-            EpochReply::Prompt { epoch, claim, intents } => self.handle_prompt(context, epoch, claim, &intents),
+            EpochReply::Prompt { epoch, claim, intents } => {
+                self.handle_prompt(context, epoch, claim, &intents)
+            }
             EpochReply::Dismissed { intents_waiting } => self.handle_dismissed(intents_waiting),
             EpochReply::Promise { promise, mark } => {
                 if let Some(replica) = self.acting_replica() {
                     replica.committer.handle_promise(context.host.federation(), promise, mark);
                 }
             }
-            EpochReply::Enforced { epoch, by } => context.events.push_back(Event::Enforced { group, epoch, by }),
+            EpochReply::Enforced { epoch, by } => {
+                context.events.push_back(Event::Enforced { group, epoch, by })
+            }
             EpochReply::Fork(certificates) => self.handle_fork(context, &certificates),
             EpochReply::Denied(Denial::NotMember { epoch }) => {
                 self.handle_relay_epoch(context, epoch);

@@ -59,7 +59,12 @@ impl Replica {
     }
 
     /// Enters the next epoch, and says who committed it. After an error nothing has changed.
-    pub fn enter(&mut self, federation: &Federation, keyring: &Keyring, epoch: &Epoch) -> Result<(DeviceId, Transition), Rejected> {
+    pub fn enter(
+        &mut self,
+        federation: &Federation,
+        keyring: &Keyring,
+        epoch: &Epoch,
+    ) -> Result<(DeviceId, Transition), Rejected> {
         let value = certified_value(federation, self.member.roster().group(), epoch)?;
         if value.header.previous != self.member.roster().fingerprint() {
             return Err(Rejected::Forked);
@@ -90,7 +95,11 @@ impl Replica {
     }
 }
 
-pub(super) fn certified_value(federation: &Federation, group: GroupId, epoch: &Epoch) -> Result<EpochValue, Rejected> {
+pub(super) fn certified_value(
+    federation: &Federation,
+    group: GroupId,
+    epoch: &Epoch,
+) -> Result<EpochValue, Rejected> {
     if !is_certified(federation, group, epoch) {
         return Err(Rejected::Uncertified);
     }

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use tessellate_group::{Action, KeyPackage, Role, Roster, SeatKind};
-use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::Time;
+use tessellate_wire::epoch::EpochRequest;
 
 use super::{Context, Goal, Group, ask};
 use crate::membership::Status;
@@ -58,9 +58,14 @@ impl Group {
     }
 
     pub(super) fn advance_upkeep(&mut self, context: &mut Context) {
-        let is_rejoining = || self.wishes.values().any(|wish| matches!(wish.goal, Goal::Act(Action::Rejoin(_))));
+        let is_rejoining =
+            || self.wishes.values().any(|wish| matches!(wish.goal, Goal::Act(Action::Rejoin(_))));
         if self.summary.key.is_none() && !is_rejoining() {
-            self.wish(context, Goal::Act(Action::Rejoin(context.account.keyring.last_resort().clone())), None);
+            self.wish(
+                context,
+                Goal::Act(Action::Rejoin(context.account.keyring.last_resort().clone())),
+                None,
+            );
         }
         if !self.is_current() || !std::mem::take(&mut self.upkeep.needs_review) {
             return;
@@ -69,7 +74,8 @@ impl Group {
         let mut chores = user_chores(context.account, member.roster());
         chores.extend(member.missing_links());
         for action in chores {
-            let is_wished = self.wishes.values().any(|wish| matches!(&wish.goal, Goal::Act(wished) if *wished == action));
+            let is_wished =
+                self.wishes.values().any(|wish| matches!(&wish.goal, Goal::Act(wished) if *wished == action));
             if !is_wished && !self.upkeep.asked.contains(&action) {
                 self.upkeep.asked.push(action.clone());
                 self.wish(context, Goal::Act(action), None);
@@ -94,14 +100,18 @@ impl Group {
             return Some(lockout.reset_at);
         }
         if lockout.packages.is_none() {
-            let unknown: Vec<_> = roster.users().filter(|(user, _)| !self.directories.contains_key(user)).collect();
+            let unknown: Vec<_> =
+                roster.users().filter(|(user, _)| !self.directories.contains_key(user)).collect();
             unknown.iter().for_each(|(user, _)| context.lookups.want(*user, group));
             if !unknown.is_empty() {
                 return None;
             }
-            lockout.packages = Some(self.directories.values().flat_map(|found| found.last_resort_packages()).collect());
+            lockout.packages =
+                Some(self.directories.values().flat_map(|found| found.last_resort_packages()).collect());
         }
-        if lockout.retry.fire(context.host, FIRST_RESET_RETRY, LONGEST_RESET_RETRY) && !replica.committer.has_turn() {
+        if lockout.retry.fire(context.host, FIRST_RESET_RETRY, LONGEST_RESET_RETRY)
+            && !replica.committer.has_turn()
+        {
             ask(context.host, group, EpochRequest::Volunteer { has_own_commit: true, leaf: None });
         }
         Some(lockout.retry.at())
@@ -120,13 +130,15 @@ fn user_chores(account: &Account, roster: &Roster) -> Vec<Action> {
     let (mut chores, revocations) = (Vec::new(), directory.revocations());
     if !revocations.is_empty() {
         let trusted = directory.devices();
-        let mut own_seats = roster.seats().filter(|(_, seat)| seat.user == user && seat.kind == SeatKind::Device);
+        let mut own_seats =
+            roster.seats().filter(|(_, seat)| seat.user == user && seat.kind == SeatKind::Device);
         if own_seats.any(|(device, _)| !trusted.contains(&device)) {
             chores.extend(revocations.into_iter().map(Action::Revoke));
         }
     }
     if roster.role(user) == Some(Role::Admin) {
-        let is_unseated = |package: &KeyPackage| package.device().is_some_and(|seat| roster.seat(seat).is_none());
+        let is_unseated =
+            |package: &KeyPackage| package.device().is_some_and(|seat| roster.seat(seat).is_none());
         chores.extend(directory.recovery_package().filter(is_unseated).map(Action::AddDevice));
     }
     chores

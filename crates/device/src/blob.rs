@@ -1,0 +1,170 @@
+//! Attachments, oversized edits and snapshots: sealed chunks in a topic of their own, read on demand.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessellate_wire::log::Run;
+use tessellate_wire::record::Kind;
+use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Refusal, StreamId, Topic};
+
+use crate::Store;
+use crate::context::{Context, Core, Errand};
+use crate::cursor::Cursor;
+use crate::feed::Feed;
+use crate::membership::Authority;
+use crate::rows::{Rows, Table};
+use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
+
+/// The largest attachment, edit or snapshot.
+pub const MAX_BLOB_BYTES: usize = 1 << 30;
+/// Useless answers in a row after which a blob is taken not to exist.
+const PATIENCE: u32 = 24;
+pub(crate) const ABSENT_FOR: Duration = Duration::from_secs(30);
+
+/// Derived from the author, so that no other writer can supply a chunk.
+pub(crate) fn id(author: DeviceId, stream: StreamId) -> BlobId {
+    BlobId(*Hash::of("tessellate blob", &(author, stream)).0.first_chunk().expect("32 bytes"))
+}
+
+/// Each chunk's index, the number of chunks, and its data. An empty blob has one.
+pub(crate) fn chunks(content: &Bytes) -> impl Iterator<Item = (u64, u64, Bytes)> {
+    let count = content.len().div_ceil(PLAINTEXT_BYTES).max(1);
+    (0..count).map(move |index| {
+        let start = index * PLAINTEXT_BYTES;
+        (index as u64, count as u64, content.slice(start..content.len().min(start + PLAINTEXT_BYTES)))
+    })
+}
+
+/// A blob's own row, beside its numbered chunks, says that all of them are there.
+pub(crate) fn is_stored<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
+    rows.get_bytes(&Table::Chunk.of_topic(topic)).is_some()
+}
+
+pub(crate) enum Availability {
+    Stored(Vec<u8>),
+    Fetching,
+    NotFound,
+}
+
+/// Reads the blob from the store, or has it fetched. Its board is attended to when that ends.
+pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Availability {
+    if is_stored(&context.rows, topic) {
+        let chunks = context.rows.scan_bytes(&Table::Chunk.of_topic(topic));
+        return Availability::Stored(chunks.iter().map(|(_, data)| &data[..]).collect::<Vec<_>>().concat());
+    }
+    let now = context.now();
+    context.absent_blobs.retain(|_, until| *until > now);
+    if context.absent_blobs.contains_key(&topic) {
+        return Availability::NotFound;
+    }
+    context.errands.push_back(Errand::Download(topic));
+    Availability::Fetching
+}
+
+pub(crate) fn store<S: Store>(rows: &mut Rows<S>, topic: Topic, content: &Bytes) {
+    chunks(content)
+        .for_each(|(index, _, data)| rows.put_bytes(Table::Chunk.numbered(topic, index), data.into()));
+    rows.put(Table::Chunk.of_topic(topic), &());
+}
+
+pub(crate) fn delete<S: Store>(rows: &mut Rows<S>, topic: Topic) {
+    rows.delete_all(&Table::Chunk.of_topic(topic));
+}
+
+/// A blob on its way into the store. Each page is stored with the cursor, so it resumes after a restart.
+pub(crate) struct Download {
+    pub is_attachment: bool,
+    feed: Feed,
+    held: BTreeSet<u64>,
+    count: Option<u64>,
+    failures: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Progress {
+    Fetching,
+    Stored,
+    NotFound,
+}
+
+impl Download {
+    pub fn resume<S: Store>(context: &Context<S>, topic: Topic) -> Download {
+        let (heads, held, count) = context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default();
+        Download {
+            is_attachment: false,
+            feed: Feed::new(topic, Cursor::at(heads, false)),
+            held,
+            count,
+            failures: 0,
+        }
+    }
+
+    pub fn restart(&mut self) {
+        self.feed.restart();
+    }
+
+    pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, runs: &[Run]) {
+        let before = self.feed.cursor.heads();
+        let (arrivals, _) = self.feed.handle_page(runs);
+        let opened = arrivals.iter().map(|arrival| self.take_chunk(core, group, &arrival.record));
+        let has_keys = opened.filter(|has_key| !has_key).count() == 0;
+        if !has_keys {
+            self.feed.cursor = Cursor::at(before, false);
+        }
+        let has_helped = has_keys && !arrivals.is_empty();
+        self.failures = if has_helped { 0 } else { self.failures + 1 };
+        self.feed.end_fetch(&mut core.context, has_helped, None);
+        let progress = (self.feed.cursor.heads(), &self.held, self.count);
+        core.context.rows.put(Table::Cursor.of_topic(self.feed.topic), &progress);
+    }
+
+    pub fn handle_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
+        self.failures += u32::from(matches!(refusal, Refusal::NotMember { .. }));
+        self.feed.end_fetch(context, false, Some(refusal));
+    }
+
+    pub fn advance<S: Store>(&mut self, context: &mut Context<S>) -> Progress {
+        let topic = self.feed.topic;
+        let is_complete = self.count == Some(self.held.len() as u64);
+        if is_complete {
+            context.rows.put(Table::Chunk.of_topic(topic), &());
+        } else if self.failures >= PATIENCE {
+            delete(&mut context.rows, topic);
+            context.absent_blobs.insert(topic, context.clock.now + ABSENT_FOR);
+        } else {
+            self.feed.fetch(context, None);
+            return Progress::Fetching;
+        }
+        context.rows.delete(Table::Cursor.of_topic(topic));
+        if is_complete { Progress::Stored } else { Progress::NotFound }
+    }
+
+    /// Returns `false` if the chunk must be read again, once its epoch's key is here.
+    fn take_chunk<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, record: &[u8]) -> bool {
+        let topic = self.feed.topic;
+        let Some((record, Some(count))) =
+            parse_authored(record).map(|record| (record.clone(), count_of(&record)))
+        else {
+            return true;
+        };
+        let header = record.header;
+        let is_wanted = header.kind == Kind::Chunk
+            && topic == Topic::Blob(group, id(header.author, header.stream))
+            && header.sequence < count
+            && count <= MAX_BLOB_BYTES.div_ceil(PLAINTEXT_BYTES) as u64
+            && self.count.is_none_or(|known| known == count)
+            && !self.held.contains(&header.sequence);
+        if !is_wanted || !record.is_signed_for(&topic) || core.authority(group, &header) == Authority::Never {
+            return true;
+        }
+        core.hear_of_epoch(group, header.epoch);
+        let Some(key) = core.content_key(group, header.epoch) else { return false };
+        if let Some(data) = unseal(&topic, &record, &key) {
+            core.context.rows.put_bytes(Table::Chunk.numbered(topic, header.sequence), data);
+            self.held.insert(header.sequence);
+            self.count = Some(count);
+        }
+        true
+    }
+}

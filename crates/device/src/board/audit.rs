@@ -1,0 +1,127 @@
+//! Checking another device's snapshot before relays trim what it covers.
+//!
+//! The device plays the newcomer: it starts from the snapshot, reads the records after it, and confirms
+//! only if that leads to the board that it holds itself.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessellate_wire::log::Run;
+use tessellate_wire::record::SnapshotNotice;
+use tessellate_wire::{Time, Topic};
+
+use super::content::Content;
+use super::replica::Replica;
+use super::snapshot::{Fetched, Snapshot};
+use crate::context::Core;
+use crate::cursor::Cursor;
+use crate::{Document, Store};
+
+/// From having the snapshot. A right one matches as soon as the device's own edits have come back.
+const MATCH_WITHIN: Duration = Duration::from_secs(30);
+
+pub(super) struct Audit {
+    pub notice: SnapshotNotice,
+    newcomer: Option<Newcomer>,
+}
+
+struct Newcomer {
+    cursor: Cursor,
+    replica: Replica,
+    updates: Vec<Bytes>,
+    has_matched: bool,
+    expiry: Time,
+}
+
+pub(super) enum Finding {
+    Pending,
+    /// It matches, but a majority has yet to show that it holds the covered records.
+    NeedsWitnesses,
+    Sound,
+    Unsound,
+}
+
+impl Audit {
+    pub fn new(notice: SnapshotNotice) -> Audit {
+        Audit { notice, newcomer: None }
+    }
+
+    /// The newcomer's cursor, while it is behind `own`.
+    pub fn lagging_cursor(&self, own: &Cursor) -> Option<&Cursor> {
+        let newcomer = self.newcomer.as_ref().filter(|newcomer| !newcomer.has_matched)?;
+        (newcomer.cursor.distance_to(&own.heads()) > 0).then_some(&newcomer.cursor)
+    }
+
+    /// Returns whether the run took the newcomer any further.
+    pub fn handle_run<S: Store>(&mut self, core: &mut Core<S>, topic: &Topic, run: &Run) -> bool {
+        let Some(newcomer) = self.newcomer.as_mut().filter(|newcomer| !newcomer.has_matched) else {
+            return false;
+        };
+        let mut arrivals = Vec::new();
+        let has_helped = newcomer.cursor.read(topic, run, &mut arrivals).is_ok() && !arrivals.is_empty();
+        let accepted = arrivals.into_iter().filter_map(|arrival| newcomer.replica.offer(core, arrival));
+        newcomer.updates.extend(accepted.map(|accepted| accepted.update));
+        has_helped
+    }
+
+    pub fn advance<S: Store, D: Document>(
+        &mut self,
+        core: &mut Core<S>,
+        own: &Content<D>,
+        cursor: &Cursor,
+    ) -> Finding {
+        let newcomer = match &mut self.newcomer {
+            Some(newcomer) => newcomer,
+            None => match Snapshot::fetch(core, own.group, &self.notice) {
+                Fetched::Ready(snapshot)
+                    if self.notice.releases.iter().all(|blob| snapshot.pending.spent.contains(blob)) =>
+                {
+                    let mut replica = Replica::new(own.group);
+                    replica.absorb(&snapshot.streams, snapshot.pending);
+                    let (cursor, updates) = (Cursor::at(snapshot.covers, true), vec![snapshot.state]);
+                    let expiry = core.context.now() + MATCH_WITHIN;
+                    self.newcomer.insert(Newcomer { cursor, replica, updates, has_matched: false, expiry })
+                }
+                Fetched::NotYet => return Finding::Pending,
+                Fetched::Ready(_) | Fetched::Unusable => return Finding::Unsound,
+            },
+        };
+        if core.context.is_due(Topic::Board(own.group), newcomer.expiry) {
+            return Finding::Unsound;
+        }
+        if !newcomer.has_matched {
+            let accepted = newcomer.replica.retry(core, &newcomer.cursor);
+            newcomer.updates.extend(accepted.into_iter().map(|accepted| accepted.update));
+            if !own.is_whole() || !newcomer.is_level_with(own, cursor) {
+                return Finding::Pending;
+            }
+            let updates: Vec<&[u8]> = newcomer.updates.iter().map(|update| &update[..]).collect();
+            if !own.document.is_rebuilt_by(&updates) || !newcomer.has_evidence_of(own, cursor) {
+                return Finding::Unsound;
+            }
+            (newcomer.has_matched, newcomer.updates) = (true, Vec::new());
+        }
+        let is_confirmed =
+            self.notice.covers.iter().all(|(log, head)| cursor.is_confirmed((*log, head.position)));
+        if is_confirmed && !own.kept.has_doubts() { Finding::Sound } else { Finding::NeedsWitnesses }
+    }
+}
+
+impl Newcomer {
+    /// Equal chain hashes here also show that the snapshot's cursor lies on the device's own logs.
+    fn is_level_with<D>(&self, own: &Content<D>, cursor: &Cursor) -> bool {
+        let (ours, theirs) = (cursor.heads(), self.cursor.heads());
+        let (own, other) = (&own.replica, &self.replica);
+        ours.len() == theirs.len()
+            && ours.iter().all(|head| theirs.contains(head))
+            && own.streams == other.streams
+            && own.pending.waiting.keys().all(|key| other.pending.waiting.contains_key(key))
+            && other.pending.spent.iter().all(|blob| own.pending.spent.contains(blob))
+    }
+
+    fn has_evidence_of<D>(&self, own: &Content<D>, cursor: &Cursor) -> bool {
+        let mut needed = own.replica.pending.evidence.clone();
+        needed.prune(&Cursor::at(cursor.heads(), false), &own.replica.waiting_places().collect::<Vec<_>>());
+        self.replica.pending.evidence.includes(&needed)
+    }
+}

@@ -1,0 +1,229 @@
+//! An open board's document, and the records on their way into it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngExt;
+use tessellate_wire::{GroupId, Set, Time, Topic};
+
+use super::journal::Journal;
+use super::kept::Kept;
+use super::replica::{Accepted, Replica, stream_of};
+use crate::context::{Core, Standing};
+use crate::cursor::{Arrival, Cursor};
+use crate::document::apply_all;
+use crate::membership::Authority;
+use crate::outbox::Outbox;
+use crate::rows::Table;
+use crate::sealing::parse_authored;
+use crate::{Document, Edits, Event, Store};
+
+/// What was only read can be read again, so it is stored in batches.
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
+/// During backfill, updates that would only wait inside the document are gathered up to this much.
+const GATHER_BYTES: usize = 16 << 20;
+
+pub(super) struct Content<D> {
+    pub group: GroupId,
+    pub document: D,
+    pub replica: Replica,
+    pub kept: Kept,
+    /// The document holds edits that no other member will merge.
+    pub is_tainted: bool,
+    journal: Journal,
+    unapplied: Vec<(Edits, u64, Bytes)>,
+    unapplied_bytes: usize,
+    checkpoint_at: Option<Time>,
+    /// Whether anything has arrived since doubtful records were last searched for a missing dependency.
+    may_need_doubtful: bool,
+}
+
+impl<D: Document> Content<D> {
+    pub fn load<S: Store>(
+        core: &mut Core<S>,
+        outbox: &Outbox,
+        group: GroupId,
+        document: D,
+    ) -> (Content<D>, Cursor) {
+        let (journal, cursor, replica, updates) = Journal::load(&core.context.rows, group);
+        let mut content = Content {
+            group,
+            document,
+            replica,
+            kept: Kept::load(core, group, &cursor),
+            is_tainted: core.context.rows.get_bytes(&Table::Tainted.of_group(group)).is_some(),
+            journal,
+            unapplied: Vec::new(),
+            unapplied_bytes: 0,
+            checkpoint_at: None,
+            may_need_doubtful: true,
+        };
+        apply_all(&mut content.document, &updates.iter().map(|update| &update[..]).collect::<Vec<_>>());
+        // Edits that were made while the board was closed are only in the outbox.
+        for (edits, update, _) in outbox.own_edits(group) {
+            if content.replica.next(&stream_of(&edits)) < edits.sequences().end {
+                apply_all(&mut content.document, &[update]);
+                content.note_own(&edits, update.clone());
+            }
+        }
+        (content, cursor)
+    }
+
+    /// Forgets the board, to read it afresh without what does not count.
+    pub fn rebuild<S: Store>(mut self, core: &mut Core<S>, outbox: &Outbox) -> (Content<D>, Cursor) {
+        Journal::erase(&mut core.context.rows, self.group);
+        self.document.reset(core.context.rng.random());
+        core.context.emit(Event::Rebuilt { group: self.group });
+        Content::load(core, outbox, self.group, self.document)
+    }
+
+    /// Whether everything that was read and counts is in the document.
+    pub fn is_complete(&self) -> bool {
+        self.unapplied.is_empty() && !self.replica.is_blocked
+    }
+
+    /// Whether the document's state stands for exactly what the streams say.
+    pub fn is_whole(&self) -> bool {
+        self.unapplied.is_empty() && !self.document.is_missing_dependencies()
+    }
+
+    /// It is stored this turn, together with all that it may build on.
+    pub fn note_own(&mut self, edits: &Edits, update: Bytes) {
+        self.replica.note_own(edits);
+        self.note_applied(update);
+    }
+
+    pub fn note_applied(&mut self, update: Bytes) {
+        self.journal.push(update);
+        self.checkpoint_at = Some(Time(0));
+    }
+
+    pub fn handle_arrival<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor, arrival: Arrival) {
+        self.kept.relocate(&arrival);
+        self.checkpoint_at.get_or_insert(core.context.now() + CHECKPOINT_EVERY);
+        self.may_need_doubtful = true;
+        if let Some(accepted) = self.replica.offer(core, arrival) {
+            let arrival = self.take(accepted);
+            self.kept.push(cursor, arrival);
+        }
+    }
+
+    pub fn handle_confirmed(&mut self, cursor: &Cursor) {
+        self.kept.prune_confirmed(cursor);
+        self.checkpoint_at = Some(Time(0));
+    }
+
+    /// Merges whatever can be. `is_behind` says that more is about to arrive.
+    pub fn merge<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor, is_behind: bool) {
+        loop {
+            for accepted in self.replica.retry(core, cursor) {
+                self.checkpoint_at.get_or_insert(core.context.now() + CHECKPOINT_EVERY);
+                self.may_need_doubtful = true;
+                let arrival = self.take(accepted);
+                let authority =
+                    parse_authored(&arrival.record).map(|record| core.authority(self.group, &record.header));
+                if authority == Some(Authority::Holds) && !cursor.is_confirmed(arrival.place) {
+                    self.kept.push(cursor, arrival);
+                }
+            }
+            let is_stuck = is_behind && self.document.is_missing_dependencies();
+            if !is_stuck || self.unapplied_bytes > GATHER_BYTES {
+                self.apply(core);
+            }
+            if is_behind || !self.take_needed(core) {
+                return;
+            }
+        }
+    }
+
+    /// Deals with merged records that the other members may never merge.
+    pub fn settle_doubts<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        cursor: &Cursor,
+        is_synced: bool,
+    ) {
+        let give_up_at = self.kept.weigh(cursor, &self.replica.pending.evidence, core.context.now());
+        if give_up_at.is_some_and(|at| core.context.is_due(Topic::Board(self.group), at)) {
+            match core.standing(self.group) {
+                Standing::Writer => self.republish(core, outbox),
+                Standing::Reader => self.is_tainted |= is_synced,
+                _ => {}
+            }
+        }
+    }
+
+    pub fn checkpoint_if_due<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
+        if self.checkpoint_at.is_some_and(|at| core.context.is_due(Topic::Board(self.group), at)) {
+            self.checkpoint(core, cursor);
+        }
+    }
+
+    pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
+        let state = (self.journal.wants_folding() && self.is_whole()).then(|| self.document.encode_state());
+        if state.is_some() {
+            let unjudged: Vec<_> = self.replica.waiting_places().chain(self.kept.places()).collect();
+            self.replica.pending.evidence.prune(cursor, &unjudged);
+        }
+        self.journal.write(&mut core.context.rows, cursor, &mut self.replica, state);
+        self.kept.checkpoint(&mut core.context.rows);
+        self.checkpoint_at = None;
+    }
+
+    fn take(&mut self, Accepted { edits, epoch, update, arrival }: Accepted) -> Arrival {
+        self.journal.push(update.clone());
+        self.unapplied_bytes += update.len();
+        self.unapplied.push((edits, epoch, update));
+        arrival
+    }
+
+    fn apply<S: Store>(&mut self, core: &mut Core<S>) {
+        let unapplied = std::mem::take(&mut self.unapplied);
+        self.unapplied_bytes = 0;
+        apply_all(
+            &mut self.document,
+            &unapplied.iter().map(|(_, _, update)| &update[..]).collect::<Vec<_>>(),
+        );
+        for (edits, epoch, update) in unapplied {
+            core.context.emit(Event::Merged { group: self.group, edits, epoch, update });
+        }
+    }
+
+    /// A doubtful record counts if an edit that counts builds on it. Returns whether there was one.
+    fn take_needed<S: Store>(&mut self, core: &mut Core<S>) -> bool {
+        if !std::mem::take(&mut self.may_need_doubtful)
+            || self.replica.pending.waiting.is_empty()
+            || !self.document.is_missing_dependencies()
+        {
+            return false;
+        }
+        for accepted in self.replica.accept_needed(core, |update| self.document.supplies_missing(update)) {
+            self.take(accepted);
+            self.may_need_doubtful = true;
+        }
+        self.may_need_doubtful
+    }
+
+    /// Makes lost records count, by sending their updates as an own edit.
+    fn republish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
+        let (mut digests, mut updates, mut has_all) = (Set::default(), Vec::new(), true);
+        for (digest, record) in self.kept.lost(core.context.now()) {
+            let update = parse_authored(&record).and_then(|record| self.replica.open_inline(core, &record));
+            has_all &= update.is_some();
+            digests.insert(digest);
+            updates.extend(update.filter(|update| !update.is_empty()));
+        }
+        let merged = D::merge_updates(&updates.iter().map(|update| &update[..]).collect::<Vec<_>>());
+        let update: Bytes = match merged {
+            Ok(update) if has_all => update.into(),
+            _ if self.is_whole() => self.document.encode_state().into(),
+            _ => return,
+        };
+        self.kept.remove(&digests);
+        let (edits, blob) = outbox.push_edit(core, self.group, update.clone());
+        blob.into_iter().for_each(|blob| self.replica.spend(blob));
+        self.note_own(&edits, update);
+        core.context.emit(Event::Republished { group: self.group, edits });
+    }
+}

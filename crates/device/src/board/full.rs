@@ -1,0 +1,146 @@
+//! All that an open board does beyond reading its logs: the document, snapshots and presence.
+
+use std::time::Duration;
+
+use tessellate_wire::Time;
+use tessellate_wire::record::SnapshotNotice;
+
+use super::audit::{Audit, Finding};
+use super::content::Content;
+use super::presence::Presence;
+use super::snapshot::{Offers, Snapshot, Stance, parse_notice, post_notice};
+use super::witnesses::Witnesses;
+use crate::context::{Core, Standing};
+use crate::feed::Feed;
+use crate::outbox::Outbox;
+use crate::{Document, Store};
+
+/// Witnesses are asked early when this much is kept.
+const KEPT_BYTES: usize = 1 << 20;
+const SOON: Duration = Duration::from_millis(500);
+/// A record that waits this long suggests that the relay is missing something.
+const GAP_WITHIN: Duration = Duration::from_secs(2);
+
+pub(super) struct Full<D> {
+    pub content: Content<D>,
+    pub presence: Presence,
+    pub offers: Offers,
+    pub audit: Option<Box<Audit>>,
+    draft: Draft,
+    /// How many records were waiting at the last look, and when to see whether that has gone down.
+    waiting: usize,
+    gap_check: Option<(Time, usize)>,
+}
+
+enum Draft {
+    None,
+    Wanted,
+    Uploading(SnapshotNotice),
+}
+
+impl<D: Document> Full<D> {
+    pub fn new(content: Content<D>) -> Full<D> {
+        let (presence, offers, audit) = Default::default();
+        Full { content, presence, offers, audit, draft: Draft::None, waiting: 0, gap_check: None }
+    }
+
+    pub fn handle_snapshot_wanted(&mut self, confirm: Option<&[u8]>) {
+        match confirm.map(|record| parse_notice(self.content.group, record)) {
+            None if matches!(self.draft, Draft::None) => self.draft = Draft::Wanted,
+            Some(Some((_, notice))) if self.audit.as_ref().is_none_or(|audit| audit.notice != notice) => {
+                self.audit = Some(Box::new(Audit::new(notice)));
+            }
+            _ => {}
+        }
+    }
+
+    /// Call it before anything is read from where the cursor has stepped back to.
+    pub fn handle_retreat(&mut self, feed: &Feed, outbox: &mut Outbox) {
+        self.content.kept.handle_retreat(&feed.cursor);
+        self.audit = None;
+        if self.content.kept.has_orphans() && !outbox.starts_pass(feed.topic) {
+            outbox.rewind(feed.topic);
+        }
+    }
+
+    /// Returns whether the device is waiting for a snapshot, and so should fetch no records.
+    pub fn advance<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        feed: &mut Feed,
+        witnesses: &mut Witnesses,
+    ) -> bool {
+        let group = self.content.group;
+        let is_loading = self.offers.advance(core, &mut self.content, &mut feed.cursor);
+        self.content.merge(core, &feed.cursor, feed.is_behind());
+        if feed.is_caught_up() {
+            self.content.settle_doubts(core, outbox, &feed.cursor, witnesses.is_synced);
+        }
+        if witnesses.is_synced && !witnesses.is_asking() {
+            self.call_witnesses_early(core, feed, witnesses);
+        }
+        if core.standing(group) == Standing::Writer {
+            self.advance_draft(core, outbox, feed);
+            self.advance_audit(core, outbox, feed, witnesses);
+        } else {
+            (self.draft, self.audit) = (Draft::None, None);
+        }
+        if feed.is_subscribed() {
+            self.presence.advance(core, group);
+        }
+        is_loading
+    }
+
+    fn call_witnesses_early<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed, witnesses: &mut Witnesses) {
+        let (now, waiting) = (core.context.now(), self.content.replica.pending.waiting.len());
+        let before = std::mem::replace(&mut self.waiting, waiting);
+        if waiting > before {
+            self.gap_check.get_or_insert((now + GAP_WITHIN, before));
+        }
+        self.gap_check.take_if(|(_, before)| waiting <= *before);
+        if self.gap_check.take_if(|(at, _)| core.context.is_due(feed.topic, *at)).is_some() {
+            witnesses.ask_by(now);
+        }
+        if self.content.kept.bytes > KEPT_BYTES {
+            witnesses.ask_by(now + SOON);
+        }
+    }
+
+    fn advance_draft<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
+        let content = &self.content;
+        match &self.draft {
+            Draft::Wanted
+                if feed.is_caught_up()
+                    && content.is_whole()
+                    && !content.kept.has_doubts()
+                    && !content.is_tainted =>
+            {
+                self.draft =
+                    Snapshot::take(core, outbox, content, &feed.cursor).map_or(Draft::None, Draft::Uploading);
+            }
+            Draft::Uploading(notice) if !outbox.is_uploading(content.group, notice.blob) => {
+                post_notice(core, outbox, content.group, notice, Stance::Proposes);
+                self.draft = Draft::None;
+            }
+            _ => {}
+        }
+    }
+
+    fn advance_audit<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        feed: &Feed,
+        witnesses: &mut Witnesses,
+    ) {
+        let Some(audit) = &mut self.audit else { return };
+        match audit.advance(core, &self.content, &feed.cursor) {
+            Finding::Pending => return,
+            Finding::NeedsWitnesses => return witnesses.ask_by(core.context.now() + SOON),
+            Finding::Sound => post_notice(core, outbox, self.content.group, &audit.notice, Stance::Confirms),
+            Finding::Unsound => tracing::warn!(group = ?self.content.group, "declined to confirm a snapshot"),
+        }
+        self.audit = None;
+    }
+}

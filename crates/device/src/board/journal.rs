@@ -1,0 +1,117 @@
+//! A board on the device's disk: a whole state, then the updates since, folded together now and then.
+//!
+//! The stored cursor is the confirmed one. Whatever was read beyond it is read again after a restart,
+//! which restores the chain hashes that fences and witnesses are checked against.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::log::Heads;
+use tessellate_wire::{GroupId, Topic, encode};
+
+use super::replica::{Replica, StreamKey};
+use crate::Store;
+use crate::cursor::Cursor;
+use crate::rows::{Rows, Table};
+
+/// Updates are folded in once they outweigh both this and the state before them.
+const FOLD_BYTES: usize = 64 * 1024;
+/// What a row costs a store, besides its value.
+const ROW_OVERHEAD_BYTES: usize = 96;
+
+pub(super) struct Journal {
+    group: GroupId,
+    unwritten: Vec<Bytes>,
+    rows: std::ops::Range<u64>,
+    first_row_bytes: usize,
+    later_bytes: usize,
+    stored_cursor: Heads,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Row {
+    updates: Vec<Bytes>,
+    streams: Vec<(StreamKey, u64)>,
+}
+
+impl Journal {
+    /// Also returns the stored updates, oldest first.
+    pub fn load<S: Store>(rows: &Rows<S>, group: GroupId) -> (Journal, Cursor, Replica, Vec<Bytes>) {
+        let stored_cursor: Heads = rows.get(&Table::Cursor.of_group(group)).unwrap_or_default();
+        let cursor = Cursor::at(stored_cursor.clone(), true);
+        let mut journal = Journal {
+            group,
+            unwritten: Vec::new(),
+            rows: 0..0,
+            first_row_bytes: 0,
+            later_bytes: 0,
+            stored_cursor,
+        };
+        let mut replica = Replica::new(group);
+        replica.pending = rows.get(&Table::Waiting.of_group(group)).unwrap_or_default();
+        let mut updates = Vec::new();
+        for (_, number, row) in rows.scan::<Row>(&Table::Journal.of_group(group)) {
+            journal.count(number, row.updates.iter().map(Bytes::len).sum());
+            replica.streams.extend(row.streams);
+            updates.extend(row.updates);
+        }
+        (journal, cursor, replica, updates)
+    }
+
+    pub fn erase<S: Store>(rows: &mut Rows<S>, group: GroupId) {
+        for table in [Table::Journal, Table::Cursor, Table::Waiting, Table::Kept, Table::Tainted] {
+            rows.delete_all(&table.of_group(group));
+        }
+    }
+
+    pub fn push(&mut self, update: Bytes) {
+        self.unwritten.extend(Some(update).filter(|update| !update.is_empty()));
+    }
+
+    pub fn wants_folding(&self) -> bool {
+        self.later_bytes > self.first_row_bytes.max(FOLD_BYTES)
+    }
+
+    /// With a `state`, that replaces every update so far.
+    pub fn write<S: Store>(
+        &mut self,
+        rows: &mut Rows<S>,
+        cursor: &Cursor,
+        replica: &mut Replica,
+        state: Option<Vec<u8>>,
+    ) {
+        let topic = Topic::Board(self.group);
+        let changed = std::mem::take(&mut replica.changed_streams);
+        let updates = std::mem::take(&mut self.unwritten);
+        let row = if let Some(state) = state {
+            self.rows.by_ref().for_each(|number| rows.delete(Table::Journal.numbered(topic, number)));
+            Row { updates: vec![state.into()], streams: replica.streams.clone().into_iter().collect() }
+        } else {
+            Row {
+                updates,
+                streams: changed.into_iter().map(|stream| (stream, replica.next(&stream))).collect(),
+            }
+        };
+        if !row.updates.is_empty() || !row.streams.is_empty() {
+            let (number, row) = (self.rows.end, encode(&row));
+            self.count(number, row.len());
+            rows.put_bytes(Table::Journal.numbered(topic, number), row);
+        }
+        if std::mem::take(&mut replica.has_pending_changed) {
+            rows.put(Table::Waiting.of_topic(topic), &replica.pending);
+        }
+        let confirmed = cursor.confirmed();
+        if confirmed != self.stored_cursor {
+            rows.put(Table::Cursor.of_topic(topic), &confirmed);
+            self.stored_cursor = confirmed;
+        }
+    }
+
+    fn count(&mut self, number: u64, bytes: usize) {
+        if self.rows.is_empty() {
+            (self.rows.start, self.first_row_bytes, self.later_bytes) = (number, bytes, 0);
+        } else {
+            self.later_bytes += bytes + ROW_OVERHEAD_BYTES;
+        }
+        self.rows.end = number + 1;
+    }
+}

@@ -1,0 +1,200 @@
+//! Records of others that the device merged before a majority of relays were known to hold them.
+//!
+//! Own edits may build on them. So they are handed in where they are missing, and if one turns out not to
+//! count, the board either makes it count or sheds it.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, Hash, Map, Set, Time, Topic};
+
+use super::evidence::Evidence;
+use crate::Store;
+use crate::context::Core;
+use crate::cursor::{Arrival, Cursor, Place};
+use crate::membership::Authority;
+use crate::rows::{Rows, Table};
+use crate::sealing::parse_authored;
+
+/// Long enough for the fences of the relays that are up to arrive.
+const FENCES_WITHIN: Duration = Duration::from_secs(3);
+/// Long enough for a record that the relay lacks to be copied or handed in.
+const COPY_WITHIN: Duration = Duration::from_secs(20);
+
+type Row = Vec<(Bytes, Option<Place>)>;
+
+pub(super) struct Kept {
+    group: GroupId,
+    records: VecDeque<Merged>,
+    /// The serial numbers of the records that the own relay has not delivered.
+    orphans: Map<Hash, u64>,
+    /// Since when the own relay is known to lack them.
+    missed_at: Option<Time>,
+    /// Whether any record's author has lost the right to write, and since when the device has known.
+    doubted_at: Option<Time>,
+    next_serial: u64,
+    /// Rows are named by the serial number after their last record.
+    rows: VecDeque<u64>,
+    pub bytes: usize,
+}
+
+struct Merged {
+    serial: u64,
+    record: Bytes,
+    digest: Hash,
+    place: Option<Place>,
+    lost_in: Option<u64>,
+}
+
+impl Kept {
+    pub fn load<S: Store>(core: &mut Core<S>, group: GroupId, cursor: &Cursor) -> Kept {
+        let (records, orphans, missed_at, doubted_at, rows) = Default::default();
+        let mut kept =
+            Kept { group, records, orphans, missed_at, doubted_at, next_serial: 0, rows, bytes: 0 };
+        for (topic, end, row) in core.context.rows.scan::<Row>(&Table::Kept.of_group(group)) {
+            kept.next_serial = end.saturating_sub(row.len() as u64);
+            row.into_iter()
+                .for_each(|(record, place)| kept.add(cursor, Record::digest(&topic, &record), record, place));
+            kept.rows.push_back(end);
+        }
+        kept.review_authors(core);
+        kept.prune_confirmed(cursor);
+        kept
+    }
+
+    /// The stored records of a board that is not open.
+    pub fn stored<S: Store>(rows: &Rows<S>, group: GroupId) -> Vec<Bytes> {
+        let rows = rows.scan::<Row>(&Table::Kept.of_group(group)).into_iter();
+        rows.flat_map(|(_, _, row)| row).map(|(record, _)| record).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        self.doubted_at.is_some() || self.has_orphans()
+    }
+
+    pub fn has_orphans(&self) -> bool {
+        !self.orphans.is_empty()
+    }
+
+    pub fn places(&self) -> impl Iterator<Item = Place> {
+        self.records.iter().filter_map(|merged| merged.place)
+    }
+
+    pub fn push(&mut self, cursor: &Cursor, arrival: Arrival) {
+        self.add(cursor, arrival.digest, arrival.record, Some(arrival.place));
+    }
+
+    /// A record that was merged earlier may have been delivered again.
+    pub fn relocate(&mut self, arrival: &Arrival) {
+        if self.has_orphans()
+            && let Some(serial) = self.orphans.remove(&arrival.digest)
+            && let Ok(index) = self.records.binary_search_by_key(&serial, |merged| merged.serial)
+        {
+            self.records[index].place = Some(arrival.place);
+        }
+    }
+
+    pub fn handle_retreat(&mut self, cursor: &Cursor) {
+        for merged in &mut self.records {
+            if merged.place.take_if(|(log, position)| *position > cursor.position(*log)).is_some() {
+                self.orphans.insert(merged.digest, merged.serial);
+                self.missed_at = None;
+            }
+        }
+    }
+
+    /// The records that the own relay lacks and would take.
+    pub fn missing(&self) -> Vec<Bytes> {
+        let orphans = self.records.iter().filter(|merged| merged.place.is_none() && merged.lost_in.is_none());
+        orphans.map(|merged| merged.record.clone()).collect()
+    }
+
+    /// Call it on entering an epoch that revokes, before witnesses of that epoch confirm anything.
+    pub fn review_authors<S: Store>(&mut self, core: &mut Core<S>) {
+        for merged in &mut self.records {
+            let authority =
+                parse_authored(&merged.record).map(|record| core.authority(self.group, &record.header));
+            if let Some(Authority::LostIn(epoch)) = authority
+                && merged.lost_in.replace(epoch).is_none()
+            {
+                self.doubted_at = Some(core.context.now());
+            }
+        }
+    }
+
+    /// Drops the records that a majority holds. Of those, two honest relays will put them under a fence.
+    pub fn prune_confirmed(&mut self, cursor: &Cursor) {
+        self.retain(|merged| {
+            merged.lost_in.is_some() || !merged.place.is_some_and(|place| cursor.is_confirmed(place))
+        });
+    }
+
+    /// Drops the doubtful records that turn out to count. Returns when to give up on the rest.
+    /// Only call it while the device has read all that its relay holds.
+    pub fn weigh(&mut self, cursor: &Cursor, evidence: &Evidence, now: Time) -> Option<Time> {
+        if self.doubted_at.is_some() {
+            self.retain(|Merged { digest, place, lost_in, .. }| {
+                !lost_in.is_some_and(|epoch| evidence.vouches_for(cursor, digest, place.as_slice(), epoch))
+            });
+        }
+        self.missed_at = self.has_orphans().then(|| self.missed_at.unwrap_or(now));
+        let copied_by = self.missed_at.map(|since| since + COPY_WITHIN);
+        self.doubted_at.map(|since| since + FENCES_WITHIN).into_iter().chain(copied_by).min()
+    }
+
+    /// The records that other members may never merge.
+    pub fn lost(&self, now: Time) -> Vec<(Hash, Bytes)> {
+        let are_orphans_lost = self.missed_at.is_some_and(|since| since + COPY_WITHIN <= now);
+        let is_lost =
+            |merged: &&Merged| merged.lost_in.is_some() || (are_orphans_lost && merged.place.is_none());
+        self.records.iter().filter(is_lost).map(|merged| (merged.digest, merged.record.clone())).collect()
+    }
+
+    pub fn remove(&mut self, digests: &Set<Hash>) {
+        self.retain(|merged| !digests.contains(&merged.digest));
+    }
+
+    pub fn checkpoint<S: Store>(&mut self, rows: &mut Rows<S>) {
+        let topic = Topic::Board(self.group);
+        let stored = self.rows.back().copied().unwrap_or(0);
+        let fresh = self.records.range(self.records.partition_point(|merged| merged.serial < stored)..);
+        let row: Row = fresh.map(|merged| (merged.record.clone(), merged.place)).collect();
+        if !row.is_empty() {
+            rows.put(Table::Kept.numbered(topic, self.next_serial), &row);
+            self.rows.push_back(self.next_serial);
+        }
+        let oldest = self.records.front().map_or(u64::MAX, |merged| merged.serial);
+        while let Some(end) = self.rows.pop_front_if(|end| *end <= oldest) {
+            rows.delete(Table::Kept.numbered(topic, end));
+        }
+    }
+
+    fn add(&mut self, cursor: &Cursor, digest: Hash, record: Bytes, place: Option<Place>) {
+        let place = place.filter(|(log, position)| *position <= cursor.position(*log));
+        if place.is_none() {
+            self.orphans.insert(digest, self.next_serial);
+        }
+        self.bytes += record.len();
+        self.records.push_back(Merged { serial: self.next_serial, record, digest, place, lost_in: None });
+        self.next_serial += 1;
+    }
+
+    fn retain(&mut self, stays: impl Fn(&Merged) -> bool) {
+        self.records.retain(|merged| {
+            let stays = stays(merged);
+            if !stays {
+                self.bytes -= merged.record.len();
+                self.orphans.remove(&merged.digest);
+            }
+            stays
+        });
+        self.records.shrink_to(2 * self.records.len());
+        self.doubted_at.take_if(|_| self.records.iter().all(|merged| merged.lost_in.is_none()));
+    }
+}

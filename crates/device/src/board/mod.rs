@@ -1,0 +1,269 @@
+//! An open board: reads its logs, merges what counts, and knows when it has everything.
+
+mod audit;
+mod content;
+mod evidence;
+mod full;
+mod journal;
+mod kept;
+#[cfg(feature = "light")]
+mod light;
+mod presence;
+mod replica;
+mod snapshot;
+mod witnesses;
+
+use bytes::Bytes;
+use tessellate_wire::log::{Heads, Records, Run};
+use tessellate_wire::receipt::Witness;
+use tessellate_wire::{BlobId, GroupId, Refusal, Time, Topic};
+
+use self::content::Content;
+use self::full::Full;
+use self::kept::Kept;
+pub use self::presence::MAX_PRESENCE_STATE_BYTES;
+use self::snapshot::Offers;
+use self::witnesses::{ASK_EVERY, Witnesses};
+use crate::agenda::jittered;
+use crate::blob::ABSENT_FOR;
+use crate::context::{Context, Core, Standing};
+use crate::cursor::{Arrival, Cursor};
+use crate::feed::Feed;
+use crate::outbox::Outbox;
+use crate::rows::Rows;
+use crate::{Document, Edits, Event, Store};
+
+pub(crate) struct Board<D> {
+    group: GroupId,
+    feed: Feed,
+    witnesses: Witnesses,
+    /// `None` on a light board.
+    full: Option<Box<Full<D>>>,
+    #[cfg(feature = "light")]
+    tally: light::Tally,
+    is_caught_up: bool,
+    /// When to subscribe again, to hear of snapshots that replace what the relay no longer has.
+    renew_at: Option<Time>,
+}
+
+impl<D: Document> Board<D> {
+    pub fn open<S: Store>(core: &mut Core<S>, outbox: &Outbox, group: GroupId, document: D) -> Board<D> {
+        Board::with(group, Some(Content::load(core, outbox, group, document)))
+    }
+
+    #[cfg(feature = "light")]
+    pub fn open_light(group: GroupId) -> Board<D> {
+        Board::with(group, None)
+    }
+
+    /// The records that own edits on a closed board may build on.
+    pub fn stored_kept<S: Store>(rows: &Rows<S>, group: GroupId) -> Vec<Bytes> {
+        Kept::stored(rows, group)
+    }
+
+    pub fn document(&self) -> Option<&D> {
+        self.full.as_ref().map(|full| &full.content.document)
+    }
+
+    pub fn is_synced(&self) -> bool {
+        self.witnesses.is_synced
+    }
+
+    pub fn is_caught_up(&self) -> bool {
+        self.is_caught_up
+    }
+
+    /// Goes with a new subscription.
+    pub fn resync(&mut self) {
+        self.feed.restart();
+        self.witnesses.resync();
+        self.is_caught_up = false;
+    }
+
+    pub fn note_own(&mut self, edits: &Edits, update: Bytes, spends: Option<BlobId>) {
+        if let Some(full) = &mut self.full {
+            full.content.note_own(edits, update);
+            spends.into_iter().for_each(|blob| full.content.replica.spend(blob));
+        }
+    }
+
+    pub fn set_presence(&mut self, state: Vec<u8>) {
+        if let Some(full) = &mut self.full {
+            full.presence.unsent = Some(state);
+        }
+    }
+
+    pub fn taint(&mut self) {
+        self.full.iter_mut().for_each(|full| full.content.is_tainted = true);
+    }
+
+    pub fn needs_rebuilding<S: Store>(&self, core: &Core<S>) -> bool {
+        self.full.as_ref().is_some_and(|full| full.content.is_tainted)
+            && matches!(core.standing(self.group), Standing::Reader | Standing::Writer | Standing::Creator)
+    }
+
+    /// The caller subscribes again.
+    pub fn rebuild<S: Store>(self, core: &mut Core<S>, outbox: &Outbox) -> Board<D> {
+        Board::with(self.group, self.full.map(|full| full.content.rebuild(core, outbox)))
+    }
+
+    pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>) {
+        self.full.iter_mut().for_each(|full| full.content.checkpoint(core, &self.feed.cursor));
+    }
+
+    /// `None` until the board knows which of the records that it has merged the relay lacks.
+    pub fn missing_at_relay(&self) -> Option<Vec<Bytes>> {
+        match self.full.as_ref().map(|full| &full.content.kept).filter(|kept| kept.has_orphans()) {
+            Some(kept) => self.feed.is_caught_up().then(|| kept.missing()),
+            None => Some(Vec::new()),
+        }
+    }
+
+    pub fn handle_heads(&mut self, outbox: &mut Outbox, heads: Heads, trimmed: Heads, snapshots: Records) {
+        self.feed.handle_heads(heads);
+        self.notice_retreat(outbox);
+        #[cfg(feature = "light")]
+        if self.full.is_none() && self.feed.cursor.distance_to(&trimmed) > 0 {
+            self.feed.cursor.skip_to(&trimmed);
+            self.tally = light::Tally::after_skip();
+        }
+        if let Some(full) = &mut self.full {
+            full.offers = Offers::new(snapshots, trimmed);
+        }
+    }
+
+    pub fn handle_run<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, run: Run) {
+        core.context.link.note_activity(core.context.clock.now);
+        self.show_to_audit(core, &run);
+        let arrivals = self.feed.handle_run(run);
+        self.take(core, outbox, arrivals);
+    }
+
+    pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, runs: &[Run]) {
+        let is_for_audit =
+            !self.feed.is_behind() && self.full.as_ref().is_some_and(|full| full.audit.is_some());
+        let (arrivals, do_all_fit) = self.feed.handle_page(runs);
+        let has_helped = runs.iter().filter(|run| self.show_to_audit(core, run)).count() > 0
+            || !arrivals.is_empty()
+            || self.feed.has_retreated
+            || !(self.feed.is_behind() || is_for_audit);
+        self.feed.end_fetch(&mut core.context, has_helped && do_all_fit, None);
+        if !do_all_fit {
+            self.renew_at = Some(core.context.retry_time(None, 0));
+        }
+        self.take(core, outbox, arrivals);
+    }
+
+    pub fn handle_fetch_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
+        self.feed.end_fetch(context, false, Some(refusal));
+    }
+
+    pub fn handle_witness<S: Store>(&mut self, core: &mut Core<S>, witness: Witness) {
+        self.witnesses.handle_witness(core, self.group, witness, self.full.is_none());
+    }
+
+    pub fn handle_witnesses_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
+        self.witnesses.handle_refused(context.retry_time(Some(refusal), 2));
+    }
+
+    pub fn handle_presence<S: Store>(&mut self, core: &mut Core<S>, record: &[u8]) {
+        self.full.as_mut().and_then(|full| full.presence.handle_record(core, self.group, record));
+    }
+
+    pub fn handle_snapshot_wanted(&mut self, confirm: Option<&[u8]>) {
+        self.full.iter_mut().for_each(|full| full.handle_snapshot_wanted(confirm));
+    }
+
+    pub fn handle_revocation<S: Store>(&mut self, core: &mut Core<S>) {
+        self.full.iter_mut().for_each(|full| full.content.kept.review_authors(core));
+    }
+
+    /// Returns whether to subscribe again.
+    pub fn advance<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) -> bool {
+        let (feed, witnesses) = (&mut self.feed, &mut self.witnesses);
+        let is_loading = self.full.as_mut().is_some_and(|full| full.advance(core, outbox, feed, witnesses));
+        let is_complete = !is_loading && self.full.as_ref().is_none_or(|full| full.content.is_complete());
+        self.fetch(core, is_loading);
+        self.is_caught_up |= is_complete
+            && self.feed.is_caught_up()
+            && core.epoch(self.group).is_some()
+            && core.membership.is_current(self.group);
+
+        let was_synced = self.witnesses.is_synced;
+        if self.witnesses.advance(core, self.group, &mut self.feed, is_complete) {
+            self.is_caught_up = true;
+            self.full.iter_mut().for_each(|full| full.content.handle_confirmed(&self.feed.cursor));
+            if !was_synced {
+                core.context.emit(Event::Synced { group: self.group });
+            }
+            if self.full.as_ref().is_some_and(|full| !full.content.kept.is_empty()) {
+                self.plan_witnesses(&mut core.context);
+            }
+            core.context.agenda.touch(self.feed.topic);
+        }
+        if let Some(full) = &mut self.full {
+            full.content.checkpoint_if_due(core, &self.feed.cursor);
+            if full.content.replica.lacks_blob {
+                self.renew_at.get_or_insert(core.context.now() + ABSENT_FOR / 4);
+            }
+        }
+        self.renew_at.take_if(|at| core.context.is_due(self.feed.topic, *at)).is_some()
+    }
+
+    fn with(group: GroupId, content: Option<(Content<D>, Cursor)>) -> Board<D> {
+        let (content, cursor) = content.unzip();
+        let mut board = Board {
+            group,
+            feed: Feed::new(Topic::Board(group), cursor.unwrap_or_default()),
+            witnesses: Witnesses::default(),
+            full: content.map(|content| Box::new(Full::new(content))),
+            #[cfg(feature = "light")]
+            tally: light::Tally::default(),
+            is_caught_up: false,
+            renew_at: None,
+        };
+        board.resync();
+        board
+    }
+
+    fn fetch<S: Store>(&mut self, core: &mut Core<S>, is_loading: bool) {
+        let audit = self.full.as_ref().and_then(|full| full.audit.as_ref());
+        if self.feed.is_behind() && !is_loading {
+            self.feed.fetch(&mut core.context, None);
+        } else if let Some(cursor) = audit.and_then(|audit| audit.lagging_cursor(&self.feed.cursor)) {
+            self.feed.fetch(&mut core.context, Some(cursor));
+        }
+    }
+
+    fn show_to_audit<S: Store>(&mut self, core: &mut Core<S>, run: &Run) -> bool {
+        let audit = self.full.as_mut().and_then(|full| full.audit.as_mut());
+        audit.is_some_and(|audit| audit.handle_run(core, &self.feed.topic, run))
+    }
+
+    fn notice_retreat(&mut self, outbox: &mut Outbox) {
+        if std::mem::take(&mut self.feed.has_retreated) {
+            self.full.iter_mut().for_each(|full| full.handle_retreat(&self.feed, outbox));
+        }
+    }
+
+    fn take<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, arrivals: Vec<Arrival>) {
+        self.notice_retreat(outbox);
+        if !arrivals.is_empty() {
+            self.plan_witnesses(&mut core.context);
+        }
+        if let Some(full) = &mut self.full {
+            arrivals
+                .into_iter()
+                .for_each(|arrival| full.content.handle_arrival(core, &self.feed.cursor, arrival));
+        } else {
+            #[cfg(feature = "light")]
+            arrivals.iter().for_each(|arrival| self.tally.handle_record(core, self.group, &arrival.record));
+        }
+    }
+
+    fn plan_witnesses<S: Store>(&mut self, context: &mut Context<S>) {
+        if !self.witnesses.is_planned() {
+            self.witnesses.ask_by(context.clock.now + jittered(ASK_EVERY, &mut context.rng));
+        }
+    }
+}

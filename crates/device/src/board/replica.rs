@@ -1,0 +1,294 @@
+//! Turns a board's records, in any order and with repeats, into each stream's updates in order, once.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::record::{Authored, Kind, Record};
+use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic, decode};
+
+use super::evidence::Evidence;
+use crate::blob::{self, Availability};
+use crate::context::Core;
+use crate::cursor::{Arrival, Cursor, Place};
+use crate::membership::{Authority, ContentKey};
+use crate::sealing::{Payload, edits_of, parse_authored, unseal};
+use crate::{Edits, Store};
+
+pub(super) type StreamKey = (DeviceId, StreamId);
+type WaitingKey = (StreamKey, u64, Hash);
+
+pub(super) struct Replica {
+    group: GroupId,
+    /// Each stream's next sequence number.
+    pub streams: Map<StreamKey, u64>,
+    pub pending: Pending,
+    /// What has changed since the last checkpoint.
+    pub changed_streams: Set<StreamKey>,
+    pub has_pending_changed: bool,
+    /// Whether a record that counts is waiting for a key or a blob that is on its way.
+    pub is_blocked: bool,
+    /// Whether one is waiting for a blob that relays no longer have.
+    pub lacks_blob: bool,
+}
+
+/// What a reader carries besides the document and the streams.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Pending {
+    /// Signed records that are read but not merged.
+    pub waiting: BTreeMap<WaitingKey, Waiting>,
+    pub evidence: Evidence,
+    /// Blobs that the document has made redundant.
+    pub spent: Vec<BlobId>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Waiting {
+    record: Bytes,
+    places: Vec<Place>,
+}
+
+/// A record whose turn has come.
+pub(super) struct Accepted {
+    pub edits: Edits,
+    pub epoch: u64,
+    /// Empty if the body was of no use. Every member skips it alike.
+    pub update: Bytes,
+    pub arrival: Arrival,
+}
+
+struct Opened {
+    edits: Edits,
+    epoch: u64,
+    update: Bytes,
+    spends: Option<BlobId>,
+}
+
+pub(super) fn stream_of(edits: &Edits) -> StreamKey {
+    (edits.first.author, edits.first.stream)
+}
+
+impl Replica {
+    pub fn new(group: GroupId) -> Replica {
+        let (streams, pending, changed_streams) = Default::default();
+        let (has_pending_changed, is_blocked, lacks_blob) = Default::default();
+        Replica { group, streams, pending, changed_streams, has_pending_changed, is_blocked, lacks_blob }
+    }
+
+    pub fn next(&self, stream: &StreamKey) -> u64 {
+        self.streams.get(stream).copied().unwrap_or(0)
+    }
+
+    /// Own edits are in the document before they come back from a relay.
+    pub fn note_own(&mut self, edits: &Edits) {
+        if edits.first.sequence <= self.next(&stream_of(edits)) {
+            self.advance_stream(stream_of(edits), edits.sequences().end);
+        }
+    }
+
+    pub fn absorb(&mut self, streams: &[(StreamKey, u64)], other: Pending) {
+        streams.iter().for_each(|(stream, next)| self.advance_stream(*stream, *next));
+        for (key, waiting) in other.waiting {
+            waiting.places.iter().for_each(|place| self.hold(key, &waiting.record, *place));
+        }
+        self.pending.evidence.absorb(other.evidence);
+        other.spent.into_iter().for_each(|blob| self.spend(blob));
+        self.has_pending_changed = true;
+    }
+
+    pub fn spend(&mut self, blob: BlobId) {
+        if !self.pending.spent.contains(&blob) {
+            self.pending.spent.push(blob);
+            self.has_pending_changed = true;
+        }
+    }
+
+    pub fn waiting_places(&self) -> impl Iterator<Item = Place> {
+        self.pending.waiting.values().flat_map(|waiting| waiting.places.iter().copied())
+    }
+
+    /// Returns the record if it can be merged at once. Otherwise it may come out of [`Replica::retry`].
+    pub fn offer<S: Store>(&mut self, core: &mut Core<S>, arrival: Arrival) -> Option<Accepted> {
+        let federation = &core.context.config.federation;
+        match Record::parse(&arrival.record).ok()? {
+            Record::Fence(fence) if fence.statement.group == self.group && fence.is_valid(federation) => {
+                self.pending.evidence.add_fence(fence.relay, fence.statement);
+                self.has_pending_changed = true;
+            }
+            Record::Proof(proof) => {
+                self.pending.evidence.add_proved(proof.saved_digests(federation));
+                self.has_pending_changed = true;
+            }
+            Record::Authored(record) if record.header.kind == Kind::Edit => {
+                let edits = edits_of(&record)?;
+                let (stream, sequence) = (stream_of(&edits), edits.first.sequence);
+                let next = self.next(&stream);
+                if edits.sequences().end <= next || !record.is_signed_for(&Topic::Board(self.group)) {
+                    return None;
+                }
+                match core.authority(self.group, &record.header) {
+                    Authority::Never => return None,
+                    Authority::Unknown => core.hear_of_epoch(self.group, record.header.epoch),
+                    Authority::Holds if sequence <= next => {
+                        if let Some(opened) = self.open(core, &record, edits) {
+                            return Some(self.accept(core, opened, arrival));
+                        }
+                    }
+                    Authority::Holds | Authority::LostIn(_) => {}
+                }
+                self.hold((stream, sequence, arrival.digest), &arrival.record, arrival.place);
+            }
+            _ => {}
+        }
+        None
+    }
+
+    /// Accepts the waiting records whose predecessor, epoch, key, blob or evidence has arrived.
+    pub fn retry<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) -> Vec<Accepted> {
+        (self.is_blocked, self.lacks_blob) = (false, false);
+        let (mut accepted, mut after) = (Vec::new(), Bound::Unbounded);
+        while let Some((&key, waiting)) = self.pending.waiting.range((after, Bound::Unbounded)).next() {
+            let (stream, sequence, digest) = key;
+            let next = self.next(&stream);
+            if sequence > next {
+                after = Bound::Excluded((stream, u64::MAX, Hash([u8::MAX; 32])));
+                continue;
+            }
+            after = Bound::Excluded(key);
+            let Waiting { record: bytes, places } = waiting.clone();
+            let Some((record, edits)) = parse_edit(&bytes).filter(|(_, edits)| edits.sequences().end > next)
+            else {
+                self.release(&key);
+                continue;
+            };
+            let counts = match core.authority(self.group, &record.header) {
+                Authority::Holds => true,
+                Authority::LostIn(epoch) => {
+                    self.pending.evidence.vouches_for(cursor, &digest, &places, epoch)
+                }
+                Authority::Unknown => false,
+                Authority::Never => {
+                    self.release(&key);
+                    false
+                }
+            };
+            if counts && let Some(opened) = self.open(core, &record, edits) {
+                accepted.extend(self.accept_waiting(core, &key, opened));
+            }
+        }
+        accepted
+    }
+
+    /// Finds a doubtful record that a counting edit builds on, and accepts its stream up to there.
+    pub fn accept_needed<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        is_needed: impl Fn(&[u8]) -> bool,
+    ) -> Vec<Accepted> {
+        let mut chain: Vec<(WaitingKey, Opened)> = Vec::new();
+        for (key, waiting) in self.pending.waiting.clone() {
+            let (stream, sequence, _) = key;
+            chain.retain(|(link, _)| link.0 == stream);
+            let next = chain.last().map_or(self.next(&stream), |(_, link)| link.edits.sequences().end);
+            if sequence <= next
+                && let Some((record, edits)) = parse_edit(&waiting.record)
+                && edits.sequences().end > next
+                && matches!(core.authority(self.group, &record.header), Authority::LostIn(_))
+                && let Some(opened) = self.open(core, &record, edits)
+            {
+                let ends_chain = is_needed(&opened.update);
+                chain.push((key, opened));
+                if ends_chain {
+                    return chain
+                        .into_iter()
+                        .filter_map(|(key, opened)| self.accept_waiting(core, &key, opened))
+                        .collect();
+                }
+            }
+        }
+        Vec::new()
+    }
+
+    /// The update of a record that was merged earlier, unless it came in a blob.
+    pub fn open_inline<S: Store>(&self, core: &mut Core<S>, record: &Authored) -> Option<Bytes> {
+        match self.payload(record, &core.content_key(self.group, record.header.epoch)?) {
+            Some(Payload::Update(update)) => Some(update),
+            Some(Payload::Blob(_)) => None,
+            Some(Payload::Release(_)) | None => Some(Bytes::new()),
+        }
+    }
+
+    fn payload(&self, record: &Authored, key: &ContentKey) -> Option<Payload> {
+        decode(&unseal(&Topic::Board(self.group), record, key)?).ok()
+    }
+
+    /// `None` while the key or the blob is missing.
+    fn open<S: Store>(&mut self, core: &mut Core<S>, record: &Authored, edits: Edits) -> Option<Opened> {
+        let epoch = record.header.epoch;
+        let key = core.content_key(self.group, epoch);
+        self.is_blocked |= key.is_none();
+        let (update, spends) = match self.payload(record, &key?) {
+            None => (Bytes::new(), None),
+            Some(Payload::Update(update)) => (update, None),
+            Some(Payload::Release(blob)) => (Bytes::new(), Some(blob)),
+            Some(Payload::Blob(blob)) => {
+                match blob::request(&mut core.context, Topic::Blob(self.group, blob)) {
+                    Availability::Stored(update) => (update.into(), Some(blob)),
+                    absence => {
+                        self.is_blocked |= matches!(absence, Availability::Fetching);
+                        self.lacks_blob |= matches!(absence, Availability::NotFound);
+                        return None;
+                    }
+                }
+            }
+        };
+        Some(Opened { edits, epoch, update, spends })
+    }
+
+    fn accept<S: Store>(&mut self, core: &mut Core<S>, opened: Opened, arrival: Arrival) -> Accepted {
+        let Opened { edits, epoch, update, spends } = opened;
+        let edits = edits.starting_at(self.next(&stream_of(&edits)));
+        self.advance_stream(stream_of(&edits), edits.sequences().end);
+        if let Some(blob) = spends {
+            blob::delete(&mut core.context.rows, Topic::Blob(self.group, blob));
+            self.spend(blob);
+        }
+        Accepted { edits, epoch, update, arrival }
+    }
+
+    fn accept_waiting<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        key: &WaitingKey,
+        opened: Opened,
+    ) -> Option<Accepted> {
+        let Waiting { record, places } = self.release(key)?;
+        Some(self.accept(core, opened, Arrival { record, digest: key.2, place: *places.last()? }))
+    }
+
+    fn advance_stream(&mut self, stream: StreamKey, next: u64) {
+        let known = self.streams.entry(stream).or_default();
+        *known = next.max(*known);
+        self.changed_streams.insert(stream);
+    }
+
+    fn hold(&mut self, key: WaitingKey, record: &[u8], place: Place) {
+        let new = || Waiting { record: Bytes::copy_from_slice(record), places: Vec::new() };
+        let places = &mut self.pending.waiting.entry(key).or_insert_with(new).places;
+        if !places.contains(&place) {
+            places.push(place);
+            self.has_pending_changed = true;
+        }
+    }
+
+    fn release(&mut self, key: &WaitingKey) -> Option<Waiting> {
+        self.has_pending_changed = true;
+        self.pending.waiting.remove(key)
+    }
+}
+
+fn parse_edit(record: &[u8]) -> Option<(Authored<'_>, Edits)> {
+    let record = parse_authored(record)?;
+    edits_of(&record).map(|edits| (record, edits))
+}

@@ -1,0 +1,189 @@
+//! A board's state at a cursor, as one blob: taking one, and starting from one.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::log::{Heads, Records};
+use tessellate_wire::record::{Header, Kind, SnapshotNotice};
+use tessellate_wire::{BlobId, GroupId, Topic, decode, encode};
+
+use super::content::Content;
+use super::replica::{Pending, StreamKey};
+use crate::blob::{self, Availability, MAX_BLOB_BYTES};
+use crate::context::Core;
+use crate::cursor::Cursor;
+use crate::document::apply_all;
+use crate::membership::Authority;
+use crate::outbox::{Cargo, Outbox};
+use crate::sealing::parse_authored;
+use crate::{Document, EditId, Edits, Event, Store};
+
+const VERSION: u8 = 1;
+/// Reading a record takes about as long as loading this much of a snapshot.
+const BYTES_PER_RECORD: u64 = 256;
+/// Keeps a notice well within one record.
+const MAX_RELEASES: usize = 1024;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Snapshot {
+    pub covers: Heads,
+    pub streams: Vec<(StreamKey, u64)>,
+    /// Records under `covers` that are not merged travel along, so trimming cannot lose them.
+    pub pending: Pending,
+    pub state: Bytes,
+}
+
+pub(super) enum Fetched {
+    Ready(Box<Snapshot>),
+    NotYet,
+    Unusable,
+}
+
+/// A notice's sequence number, which tells a sole writer's two notices apart.
+#[derive(Clone, Copy)]
+pub(super) enum Stance {
+    Proposes = 0,
+    Confirms = 1,
+}
+
+impl Snapshot {
+    /// Starts the upload. The notice is for posting once that is settled.
+    pub fn take<S: Store, D: Document>(
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        content: &Content<D>,
+        cursor: &Cursor,
+    ) -> Option<SnapshotNotice> {
+        let (covers, mut pending) = (cursor.heads(), content.replica.pending.clone());
+        let unjudged: Vec<_> = content.replica.waiting_places().collect();
+        pending.evidence.prune(&Cursor::at(covers.clone(), false), &unjudged);
+        let releases = pending.spent.iter().rev().take(MAX_RELEASES).copied().collect();
+        let streams = content.replica.streams.clone().into_iter().collect();
+        let snapshot = Snapshot { covers, streams, pending, state: content.document.encode_state().into() };
+        let bytes = Bytes::from(encode(&(VERSION, &snapshot)));
+        let blob = (bytes.len() <= MAX_BLOB_BYTES).then(|| outbox.push_blob(core, content.group, &bytes))?;
+        Some(SnapshotNotice { blob, bytes: bytes.len() as u64, covers: snapshot.covers, releases })
+    }
+
+    pub fn fetch<S: Store>(core: &mut Core<S>, group: GroupId, notice: &SnapshotNotice) -> Fetched {
+        let topic = Topic::Blob(group, notice.blob);
+        let bytes = match blob::request(&mut core.context, topic) {
+            Availability::Stored(bytes) => bytes,
+            Availability::Fetching => return Fetched::NotYet,
+            Availability::NotFound => return Fetched::Unusable,
+        };
+        blob::delete(&mut core.context.rows, topic);
+        match bytes.split_first().map(|(version, rest)| (*version, decode::<Snapshot>(rest))) {
+            Some((VERSION, Ok(snapshot))) if snapshot.covers == notice.covers => {
+                Fetched::Ready(Box::new(snapshot))
+            }
+            unusable => {
+                let version = unusable.map(|(version, _)| version);
+                tracing::warn!(?group, version, supported = VERSION, "cannot read a snapshot");
+                Fetched::Unusable
+            }
+        }
+    }
+
+    fn merge_into<S: Store, D: Document>(
+        self,
+        core: &mut Core<S>,
+        content: &mut Content<D>,
+        cursor: &mut Cursor,
+    ) {
+        apply_all(&mut content.document, &[&self.state]);
+        content.note_applied(self.state);
+        content.replica.absorb(&self.streams, self.pending);
+        cursor.skip_to(&self.covers);
+        content.handle_confirmed(cursor);
+        let streams = (self.streams.into_iter())
+            .map(|((author, stream), count)| Edits { first: EditId { author, stream, sequence: 0 }, count });
+        core.context.emit(Event::SnapshotMerged { group: content.group, streams: streams.collect() });
+    }
+}
+
+pub(super) fn post_notice<S: Store>(
+    core: &mut Core<S>,
+    outbox: &mut Outbox,
+    group: GroupId,
+    notice: &SnapshotNotice,
+    stance: Stance,
+) {
+    let Some(epoch) = core.epoch(group) else { return };
+    let (topic, stream) = (Topic::Board(group), core.context.stream);
+    let header = Header { kind: Kind::Snapshot, epoch, author: core.id, stream, sequence: stance as u64 };
+    let record = core.sign(&topic, header, &encode(notice));
+    outbox.push(&mut core.context, topic, Cargo::Record(record));
+}
+
+/// A notice with a good signature, and who signed it.
+pub(super) fn parse_notice(group: GroupId, record: &[u8]) -> Option<(Header, SnapshotNotice)> {
+    let record = parse_authored(record).filter(|record| record.header.kind == Kind::Snapshot)?;
+    record.is_signed_for(&Topic::Board(group)).then_some((record.header, decode(record.body).ok()?))
+}
+
+/// The snapshots that the relay has offered, and which of them the device is loading.
+#[derive(Default)]
+pub(super) struct Offers {
+    notices: Records,
+    trimmed: Heads,
+    tried: BTreeSet<BlobId>,
+    loading: Option<SnapshotNotice>,
+}
+
+impl Offers {
+    pub fn new(notices: Records, trimmed: Heads) -> Offers {
+        Offers { notices, trimmed, tried: BTreeSet::new(), loading: None }
+    }
+
+    /// Loads the snapshots that are needed or save time. Returns whether the device is waiting for one.
+    pub fn advance<S: Store, D: Document>(
+        &mut self,
+        core: &mut Core<S>,
+        content: &mut Content<D>,
+        cursor: &mut Cursor,
+    ) -> bool {
+        while !self.notices.0.is_empty() {
+            if self.loading.is_none() {
+                if core.epoch(content.group).is_none() || !core.membership.is_current(content.group) {
+                    return true;
+                }
+                self.loading = self.choose(core, content, cursor);
+            }
+            let Some(notice) = &self.loading else {
+                *self = Offers::default();
+                break;
+            };
+            match Snapshot::fetch(core, content.group, notice) {
+                Fetched::Ready(snapshot) => snapshot.merge_into(core, content, cursor),
+                Fetched::NotYet => return true,
+                Fetched::Unusable => {}
+            }
+            self.tried.extend(self.loading.take().map(|notice| notice.blob));
+        }
+        false
+    }
+
+    fn choose<S: Store, D>(
+        &self,
+        core: &mut Core<S>,
+        content: &Content<D>,
+        cursor: &Cursor,
+    ) -> Option<SnapshotNotice> {
+        let is_trimmed = cursor.distance_to(&self.trimmed) > 0;
+        let notices = self.notices.iter().filter_map(|record| parse_notice(content.group, record));
+        let usable = notices.filter(|(header, notice)| {
+            let saves = cursor.distance_to(&notice.covers);
+            let is_needed = (is_trimmed && saves > 0) || content.replica.lacks_blob;
+            // A writer that has been removed could sign a notice in an old epoch, so its word is a last resort.
+            !self.tried.contains(&notice.blob)
+                && match core.authority(content.group, header) {
+                    Authority::Holds => is_needed || saves.saturating_mul(BYTES_PER_RECORD) > notice.bytes,
+                    Authority::LostIn(_) => is_needed,
+                    Authority::Never | Authority::Unknown => false,
+                }
+        });
+        usable.map(|(_, notice)| notice).max_by_key(|notice| cursor.distance_to(&notice.covers))
+    }
+}

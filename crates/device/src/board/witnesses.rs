@@ -1,0 +1,165 @@
+//! Asking other relays what they hold, so that the own relay cannot withhold records unnoticed.
+
+use std::time::Duration;
+
+use rand::RngExt;
+use rand::seq::SliceRandom;
+use tessellate_wire::device::Request;
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::receipt::Witness;
+use tessellate_wire::{GroupId, RelayId, RelaySet, Time, Topic};
+
+use crate::Store;
+use crate::agenda::{doubled, jittered};
+use crate::context::Core;
+use crate::feed::Feed;
+use crate::membership::Host;
+
+/// On a board that is in use. Each answer costs a relay a signature.
+pub(super) const ASK_EVERY: Duration = Duration::from_secs(16);
+/// A saved edit may be at only two relays, so a sync waits this much longer for all that are reachable.
+const STRAGGLERS_WITHIN: Duration = Duration::from_millis(700);
+/// For answers, and for the own relay to deliver what they name. It starts again while pages arrive.
+const DELIVERY_WITHIN: Duration = Duration::from_millis(2500);
+
+#[derive(Default)]
+pub(super) struct Witnesses {
+    pub is_synced: bool,
+    round: Option<Box<Round>>,
+    next_round: Option<Time>,
+    failures: u32,
+}
+
+struct Round {
+    nonce: u64,
+    asked: RelaySet,
+    answers: Vec<Witness>,
+    majority_at: Option<Time>,
+    expiry: Time,
+}
+
+impl Witnesses {
+    /// Starts over, with every relay, as soon as there is a subscription.
+    pub fn resync(&mut self) {
+        *self = Witnesses { next_round: Some(Time(0)), ..Witnesses::default() };
+    }
+
+    /// Makes sure that a round starts by then.
+    pub fn ask_by(&mut self, at: Time) {
+        self.next_round = Some(self.next_round.map_or(at, |planned| planned.min(at)));
+    }
+
+    pub fn is_planned(&self) -> bool {
+        self.next_round.is_some()
+    }
+
+    pub fn is_asking(&self) -> bool {
+        self.round.is_some()
+    }
+
+    pub fn handle_witness<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        group: GroupId,
+        witness: Witness,
+        is_light: bool,
+    ) {
+        let Some(round) = self.round.as_mut().filter(|round| round.nonce == witness.statement.nonce) else {
+            return;
+        };
+        if round.answers.iter().any(|known| known.relay == witness.relay)
+            || !(is_light || witness.is_current(core.context.federation()))
+        {
+            return;
+        }
+        witness.statement.epoch.into_iter().for_each(|epoch| core.hear_of_epoch(group, epoch));
+        round.answers.push(witness);
+        if round.answers.len() == MAJORITY {
+            round.majority_at = Some(core.context.now());
+        }
+    }
+
+    /// The own relay will not ask for now.
+    pub fn handle_refused(&mut self, retry_at: Time) {
+        self.round = None;
+        self.ask_by(retry_at);
+    }
+
+    /// `is_complete` says that everything read is merged. Returns whether a round has just succeeded.
+    pub fn advance<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        group: GroupId,
+        feed: &mut Feed,
+        is_complete: bool,
+    ) -> bool {
+        let Some(epoch) = core.epoch(group).filter(|_| feed.is_subscribed()) else { return false };
+        let has_succeeded = self.conclude(core, epoch, feed, is_complete);
+        if self.round.is_none() && self.next_round.is_some_and(|at| core.context.is_due(feed.topic, at)) {
+            self.ask(core, feed.topic);
+        }
+        has_succeeded
+    }
+
+    fn ask<S: Store>(&mut self, core: &mut Core<S>, topic: Topic) {
+        let context = &mut core.context;
+        let Some(own) = context.relay() else { return };
+        let mut others: Vec<RelayId> = own.others().collect();
+        let reachable = context.link.reachable();
+        if self.is_synced && self.failures == 0 && reachable.len() >= MAJORITY {
+            others.retain(|relay| reachable.contains(*relay));
+            others.shuffle(&mut context.rng);
+            others.truncate(MAJORITY - 1);
+        }
+        let (nonce, asked) = (context.rng.random(), others.into_iter().chain([own]).collect());
+        let expiry = context.now() + DELIVERY_WITHIN;
+        context.send(Request::AskWitnesses { topic, nonce, relays: asked });
+        context.agenda.wake(topic, expiry);
+        self.round = Some(Box::new(Round { nonce, asked, answers: Vec::new(), majority_at: None, expiry }));
+        self.next_round = None;
+    }
+
+    fn conclude<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        epoch: u64,
+        feed: &mut Feed,
+        is_complete: bool,
+    ) -> bool {
+        let Some(round) = &mut self.round else { return false };
+        let (context, topic) = (&mut core.context, feed.topic);
+        let covered: Vec<&Witness> = (round.answers.iter())
+            .filter(|witness| witness.statement.epoch <= Some(epoch))
+            .filter(|witness| feed.cursor.covers(witness.relay, &witness.statement.heads))
+            .collect();
+        let uncovered = round.answers.len() - covered.len();
+        if !is_complete || (feed.is_behind() && uncovered > 0) {
+            round.expiry = context.now() + DELIVERY_WITHIN;
+        }
+        let is_expired = context.is_due(topic, round.expiry);
+        let reachable = context.link.reachable();
+        if covered.len() >= MAJORITY && is_complete {
+            let has_answered = |relay| round.answers.iter().any(|witness| witness.relay == relay);
+            let has_all = round.asked.iter().all(|relay| has_answered(relay) || !reachable.contains(relay));
+            let has_waited =
+                has_all || round.majority_at.is_some_and(|at| context.is_due(topic, at + STRAGGLERS_WITHIN));
+            // One relay alone may be lying about what it holds, so it can delay a sync but not prevent it.
+            if (uncovered == 0 && has_waited) || (uncovered == 1 && is_expired) {
+                let heads: Vec<_> = covered.iter().map(|witness| &witness.statement.heads).collect();
+                feed.cursor.confirm(&heads, MAJORITY);
+                (self.round, self.failures, self.is_synced) = (None, 0, true);
+                return true;
+            }
+        }
+        if is_expired {
+            context.link.probe();
+            if reachable.len() >= MAJORITY && (uncovered > 1 || self.failures > 0) {
+                context.change_relay();
+            }
+            let wait = doubled(STRAGGLERS_WITHIN / 2, self.failures);
+            (self.round, self.failures) = (None, self.failures.saturating_add(1));
+            self.ask_by(context.now() + jittered(wait, &mut context.rng));
+        }
+        false
+    }
+}

@@ -1,0 +1,220 @@
+//! What every part of a device shares: the clock, the store, the link and the event queue.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessellate_wire::crypto::random_bytes;
+use tessellate_wire::device::Request;
+use tessellate_wire::record::Header;
+use tessellate_wire::{
+    Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId, Rng, StreamId, Time, Topic,
+};
+
+use crate::agenda::{Agenda, doubled, jittered};
+use crate::link::Link;
+use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
+use crate::rows::{Rows, Table, Ticket};
+use crate::{Config, Event, Store};
+
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+/// No relay is obeyed for longer.
+const LONGEST_RETRY: Duration = Duration::from_secs(10);
+
+/// The device, as the [`Host`] of its [`Membership`].
+pub struct Context<S> {
+    pub(crate) config: Config,
+    pub(crate) clock: Clock,
+    pub(crate) rng: Rng,
+    pub(crate) rows: Rows<S>,
+    pub(crate) link: Link,
+    pub(crate) agenda: Agenda,
+    pub(crate) events: VecDeque<Event>,
+    pub(crate) errands: VecDeque<Errand>,
+    /// Requests that wait for the disk.
+    pub(crate) held: VecDeque<(Ticket, Request)>,
+    /// Blobs that no relay would supply, and when to believe that no longer.
+    pub(crate) absent_blobs: Map<Topic, Time>,
+    pub(crate) stream: StreamId,
+}
+
+/// Work for a part of the device that the asker cannot reach. It is done in the same turn.
+pub(crate) enum Errand {
+    Post(Topic, Bytes),
+    Withdraw(Topic, Hash),
+    Follow(Topic),
+    Watch(GroupId),
+    Unwatch(GroupId),
+    /// Fetches a blob that a board is waiting for.
+    Download(Topic),
+    /// The board's document holds edits that were refused.
+    Taint(GroupId),
+}
+
+impl<S: Store> Context<S> {
+    pub(crate) fn now(&self) -> Time {
+        self.clock.now
+    }
+
+    pub(crate) fn emit(&mut self, event: Event) {
+        self.events.push_back(event);
+    }
+
+    /// Whether `at` has come. If not, the topic is attended to then.
+    pub(crate) fn is_due(&mut self, topic: Topic, at: Time) -> bool {
+        self.agenda.is_due(topic, at, self.clock.now)
+    }
+
+    /// Takes from a relay's charter whatever it proves to be newer.
+    pub(crate) fn follow_charter(&mut self, theirs: &Charter) {
+        if let Some(Ok(Some(merged))) = self.config.charter.as_ref().map(|own| own.merge(theirs)) {
+            self.rows.put(Table::Charter.key(), &merged);
+            self.config.federation = Arc::new(merged.federation.clone());
+            self.config.charter = Some(Arc::new(merged));
+        }
+    }
+
+    pub(crate) fn new_stream(&mut self) -> StreamId {
+        StreamId(random_bytes(&mut self.rng))
+    }
+
+    /// When to try again after this many earlier failures, or when the relay said to.
+    pub(crate) fn retry_time(&mut self, refusal: Option<&Refusal>, failures: u32) -> Time {
+        let wait = match refusal {
+            Some(Refusal::TooFast { retry_ms } | Refusal::Later { retry_ms }) => {
+                Duration::from_millis((*retry_ms).max(5).into()).min(LONGEST_RETRY)
+            }
+            Some(Refusal::Quota(_) | Refusal::TooLarge { .. } | Refusal::Malformed(_)) => LONGEST_RETRY,
+            _ => doubled(FIRST_RETRY, failures),
+        };
+        self.clock.now + jittered(wait, &mut self.rng)
+    }
+}
+
+impl<S: Store> Host for Context<S> {
+    fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    fn rng(&mut self) -> &mut Rng {
+        &mut self.rng
+    }
+
+    fn federation(&self) -> &Arc<Federation> {
+        &self.config.federation
+    }
+
+    fn stream(&self) -> StreamId {
+        self.stream
+    }
+
+    fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.rows.get_bytes(key)
+    }
+
+    fn scan(&self, prefix: &[u8]) -> Vec<(Bytes, Bytes)> {
+        self.rows.scan_bytes(prefix)
+    }
+
+    fn put(&mut self, key: &[u8], value: Bytes) {
+        self.rows.put_bytes(key.to_vec(), value.into());
+    }
+
+    fn delete(&mut self, key: &[u8]) {
+        self.rows.delete(key.to_vec());
+    }
+
+    fn relay(&self) -> Option<RelayId> {
+        self.link.relay()
+    }
+
+    fn change_relay(&mut self) {
+        self.link.change_relay(self.clock.now);
+    }
+
+    fn send(&mut self, request: Request) {
+        self.link.send(request, self.clock.now);
+    }
+
+    fn send_when_durable(&mut self, request: Request) {
+        if self.relay().is_some() {
+            self.held.push_back((self.rows.ticket(), request));
+        }
+    }
+
+    fn post(&mut self, topic: Topic, record: Bytes) {
+        self.errands.push_back(Errand::Post(topic, record));
+    }
+
+    fn withdraw(&mut self, topic: Topic, digest: Hash) {
+        self.errands.push_back(Errand::Withdraw(topic, digest));
+    }
+
+    fn follow(&mut self, topic: Topic) {
+        self.errands.push_back(Errand::Follow(topic));
+    }
+
+    fn watch(&mut self, group: GroupId) {
+        self.errands.push_back(Errand::Watch(group));
+    }
+
+    fn unwatch(&mut self, group: GroupId) {
+        self.errands.push_back(Errand::Unwatch(group));
+    }
+}
+
+/// What boards and outboxes work with: the context, and what membership knows.
+pub(crate) struct Core<S> {
+    pub context: Context<S>,
+    pub membership: Membership,
+    pub id: DeviceId,
+}
+
+/// This device's place in a group, as far as its board is concerned.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Standing {
+    /// The group is not certified yet. Edits are taken, and wait.
+    Creator,
+    Writer,
+    Reader,
+    /// Removed, or the group was deleted.
+    Out,
+    /// Not joined yet, or stopped by a fork.
+    Unknown,
+}
+
+impl<S: Store> Core<S> {
+    pub fn standing(&self, group: GroupId) -> Standing {
+        match self.membership.group(group).map(|info| (info.status, info.role)) {
+            Some((Status::Creating, _)) => Standing::Creator,
+            Some((Status::Member, Some(Role::Editor | Role::Admin))) => Standing::Writer,
+            Some((Status::Member, _)) => Standing::Reader,
+            Some((Status::Removed | Status::Deleted, _)) => Standing::Out,
+            _ => Standing::Unknown,
+        }
+    }
+
+    /// The newest epoch that this device has entered, while it is a member.
+    pub fn epoch(&self, group: GroupId) -> Option<u64> {
+        self.membership.group(group).filter(|info| info.status == Status::Member).map(|info| info.epoch)
+    }
+
+    /// `None` while the device has heard of an epoch that it has not entered.
+    pub fn sealing_key(&mut self, group: GroupId) -> Option<(u64, ContentKey)> {
+        let epoch = self.epoch(group).filter(|_| self.membership.is_current(group))?;
+        Some((epoch, self.content_key(group, epoch)?))
+    }
+
+    pub fn content_key(&mut self, group: GroupId, epoch: u64) -> Option<ContentKey> {
+        self.membership.content_key(&mut self.context, group, epoch)
+    }
+
+    pub fn authority(&mut self, group: GroupId, header: &Header) -> Authority {
+        self.membership.authority(&mut self.context, group, header.author, header.epoch)
+    }
+
+    pub fn hear_of_epoch(&mut self, group: GroupId, epoch: u64) {
+        self.membership.handle_epoch_heard(&mut self.context, group, epoch);
+    }
+}

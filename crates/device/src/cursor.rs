@@ -1,0 +1,197 @@
+//! How far a device has read each log of a topic, by hashes that it computed itself.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tessellate_wire::log::{Head, Heads, LogId, Run};
+use tessellate_wire::record::Record;
+use tessellate_wire::{Hash, RelayId, Topic};
+
+/// Where a record lies: its log, and the number of records up to and including it.
+pub(crate) type Place = (LogId, u64);
+
+/// A record that the cursor has just passed.
+pub(crate) struct Arrival {
+    pub record: Bytes,
+    pub digest: Hash,
+    pub place: Place,
+}
+
+/// How a head that some relay names relates to what the device has read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Relation {
+    /// The device has read exactly that prefix.
+    Read,
+    /// It lies in the confirmed part of the log, whose hashes are forgotten.
+    Confirmed,
+    Ahead,
+    /// The device read other records up to that position.
+    Conflicts,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Cursor {
+    logs: Vec<Log>,
+    /// Whether hashes are kept until witnesses confirm them. If not, whatever is read counts as confirmed.
+    keeps_trail: bool,
+}
+
+#[derive(Debug)]
+struct Log {
+    id: LogId,
+    confirmed: Head,
+    /// The chain hash after each record beyond `confirmed`.
+    trail: VecDeque<Hash>,
+}
+
+impl Relation {
+    pub fn is_covered(self) -> bool {
+        matches!(self, Relation::Read | Relation::Confirmed)
+    }
+}
+
+impl Cursor {
+    pub fn at(heads: Heads, keeps_trail: bool) -> Cursor {
+        let logs = heads.into_iter().map(|(id, confirmed)| Log { id, confirmed, trail: VecDeque::new() });
+        Cursor { logs: logs.collect(), keeps_trail }
+    }
+
+    pub fn heads(&self) -> Heads {
+        self.logs.iter().map(|log| (log.id, log.head())).filter(|(_, head)| head.position > 0).collect()
+    }
+
+    pub fn confirmed(&self) -> Heads {
+        self.logs.iter().map(|log| (log.id, log.confirmed)).filter(|(_, head)| head.position > 0).collect()
+    }
+
+    pub fn position(&self, log: LogId) -> u64 {
+        self.log(log).map_or(0, |log| log.head().position)
+    }
+
+    pub fn is_confirmed(&self, (log, position): Place) -> bool {
+        self.log(log).is_some_and(|log| position <= log.confirmed.position)
+    }
+
+    pub fn relation(&self, log: LogId, head: Head) -> Relation {
+        match self.log(log) {
+            Some(log) => log.relation(head),
+            None if head.position == 0 => Relation::Read,
+            None => Relation::Ahead,
+        }
+    }
+
+    /// Whether the device has read all that `teller` holds, under whichever names its own relay uses.
+    pub fn covers(&self, teller: RelayId, heads: &Heads) -> bool {
+        heads.iter().all(|&(log, head)| {
+            self.relation(log, head).is_covered()
+                || self.relation(log.as_told_by(teller), head).is_covered()
+                || self.logs.iter().any(|log| log.relation(head) == Relation::Read)
+        })
+    }
+
+    /// How many records lie between the cursor and `heads`.
+    pub fn distance_to(&self, heads: &Heads) -> u64 {
+        let gaps = heads.iter().map(|(log, head)| head.position.saturating_sub(self.position(*log)));
+        gaps.fold(0, u64::saturating_add)
+    }
+
+    /// Passes the records of `run` that are new. Does nothing if the run is ahead or conflicts.
+    pub fn read(&mut self, topic: &Topic, run: &Run, arrivals: &mut Vec<Arrival>) -> Result<(), Relation> {
+        let start = self.relation(run.log, run.after);
+        if !start.is_covered() {
+            return Err(start);
+        }
+        let keeps_trail = self.keeps_trail;
+        let log = self.log_mut(run.log);
+        let mut head = run.after;
+        for record in run.records.iter() {
+            let digest = Record::digest(topic, record);
+            head = head.next(&digest);
+            match log.relation(head) {
+                Relation::Ahead if keeps_trail => log.trail.push_back(head.hash),
+                Relation::Ahead => log.confirmed = head,
+                Relation::Conflicts => return Err(Relation::Conflicts),
+                Relation::Read | Relation::Confirmed => continue,
+            }
+            let record = run.records.0.slice_ref(record);
+            arrivals.push(Arrival { record, digest, place: (run.log, head.position) });
+        }
+        Ok(())
+    }
+
+    /// Confirms each log as far as `quorum` of these witnesses hold it.
+    pub fn confirm(&mut self, witnessed: &[&Heads], quorum: usize) {
+        for log in &mut self.logs {
+            let furthest = |heads: &&Heads| {
+                let read = heads.iter().filter(|(_, head)| log.relation(*head) == Relation::Read);
+                read.map(|(_, head)| *head).max_by_key(|head| head.position)
+            };
+            let mut held: Vec<Head> = witnessed.iter().filter_map(furthest).collect();
+            held.sort_by_key(|head| std::cmp::Reverse(head.position));
+            if let Some(&head) = held.get(quorum - 1) {
+                log.trail.drain(..(head.position - log.confirmed.position) as usize);
+                log.trail.shrink_to(2 * log.trail.len());
+                log.confirmed = head;
+            }
+        }
+    }
+
+    /// Steps back to `heads`, but not into what is confirmed. Returns whether anything was unread.
+    pub fn retreat(&mut self, heads: &Heads) -> bool {
+        let mut has_moved = false;
+        for log in &mut self.logs {
+            let head = tessellate_wire::log::head_of(heads, log.id);
+            let length = head.position.saturating_sub(log.confirmed.position).min(log.trail.len() as u64);
+            has_moved |= length < log.trail.len() as u64;
+            log.trail.truncate(length as usize);
+        }
+        has_moved
+    }
+
+    /// Takes it on trust that the log is read up to `head`, which may be its start.
+    pub fn jump(&mut self, id: LogId, head: Head) {
+        *self.log_mut(id) = Log { id, confirmed: head, trail: VecDeque::new() };
+    }
+
+    /// Jumps in each log in which `heads` is ahead.
+    pub fn skip_to(&mut self, heads: &Heads) {
+        for &(log, head) in heads {
+            if self.relation(log, head) == Relation::Ahead {
+                self.jump(log, head);
+            }
+        }
+    }
+
+    fn log(&self, id: LogId) -> Option<&Log> {
+        self.logs.iter().find(|log| log.id == id)
+    }
+
+    fn log_mut(&mut self, id: LogId) -> &mut Log {
+        let index = self.logs.iter().position(|log| log.id == id).unwrap_or_else(|| {
+            self.logs.reserve_exact(1);
+            self.logs.push(Log { id, confirmed: Head::START, trail: VecDeque::new() });
+            self.logs.len() - 1
+        });
+        &mut self.logs[index]
+    }
+}
+
+impl Log {
+    fn head(&self) -> Head {
+        let position = self.confirmed.position.saturating_add(self.trail.len() as u64);
+        Head { position, hash: *self.trail.back().unwrap_or(&self.confirmed.hash) }
+    }
+
+    fn relation(&self, head: Head) -> Relation {
+        let own = match head.position.checked_sub(self.confirmed.position) {
+            None => return Relation::Confirmed,
+            Some(0) => Some(&self.confirmed.hash),
+            Some(beyond) => usize::try_from(beyond - 1).ok().and_then(|index| self.trail.get(index)),
+        };
+        match own {
+            None => Relation::Ahead,
+            Some(hash) if *hash == head.hash => Relation::Read,
+            Some(_) => Relation::Conflicts,
+        }
+    }
+}

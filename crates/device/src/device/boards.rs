@@ -1,0 +1,183 @@
+//! What an app does with boards.
+
+use bytes::Bytes;
+use tessellate_wire::{BlobId, GroupId, Topic};
+
+use super::Device;
+use crate::blob::{self, Availability, MAX_BLOB_BYTES};
+use crate::board::{Board, MAX_PRESENCE_STATE_BYTES};
+use crate::context::Standing;
+use crate::rows::Table;
+use crate::{BoardStatus, Document, EditId, EditState, Edits, Error, Store};
+
+impl<S: Store, D: Document> Device<S, D> {
+    /// Loads what the device has of the board into an empty `document`, and follows it live.
+    /// A board may be opened before the device has joined its group.
+    pub fn open_board(&mut self, group: GroupId, document: D) -> Result<(), Error> {
+        self.boards.get_mut(&group).into_iter().for_each(|board| board.checkpoint(&mut self.core));
+        let board = Board::open(&mut self.core, &self.outbox, group, document);
+        self.core.context.rows.check()?;
+        self.outbox.light.remove(&group);
+        self.follow_live(group, board);
+        Ok(())
+    }
+
+    /// Makes the board light: the same on the wire, but nothing that arrives is checked, decrypted,
+    /// merged or stored. `Merged` events have empty updates. Unless `is_live`, it is only written to.
+    #[cfg(feature = "light")]
+    pub fn open_light_board(&mut self, group: GroupId, is_live: bool) {
+        self.close_board(group);
+        self.outbox.light.insert(group);
+        if is_live {
+            self.follow_live(group, Board::open_light(group));
+        }
+    }
+
+    /// Edits in the outbox still go out.
+    pub fn close_board(&mut self, group: GroupId) {
+        if let Some(mut board) = self.boards.remove(&group) {
+            board.checkpoint(&mut self.core);
+            self.subscriptions.set_live(&mut self.core.context, Topic::Board(group), false);
+        }
+    }
+
+    /// Stores what open boards have read since they were last stored. Call it before the last turn.
+    pub fn checkpoint(&mut self) {
+        self.boards.values_mut().for_each(|board| board.checkpoint(&mut self.core));
+    }
+
+    pub fn document(&self, group: GroupId) -> Option<&D> {
+        self.boards.get(&group)?.document()
+    }
+
+    /// Asks the relays afresh what they hold of an open board. [`Event::Synced`](crate::Event::Synced) follows.
+    pub fn sync_board(&mut self, group: GroupId) {
+        if let Some(board) = self.boards.get_mut(&group) {
+            board.resync();
+            self.subscriptions.renew(&mut self.core.context, Topic::Board(group));
+        }
+    }
+
+    pub fn board_status(&self, group: GroupId) -> BoardStatus {
+        let board = self.boards.get(&group);
+        let mut status = BoardStatus {
+            is_open: board.is_some(),
+            is_caught_up: board.is_some_and(Board::is_caught_up),
+            is_synced: board.is_some_and(Board::is_synced),
+            ..BoardStatus::default()
+        };
+        for (edits, _, is_saved) in self.outbox.own_edits(group) {
+            status.unsettled += edits.count as usize;
+            status.unsaved += if is_saved { 0 } else { edits.count as usize };
+        }
+        status
+    }
+
+    /// Call it before changing the document.
+    pub fn check_writable(&self, group: GroupId) -> Result<(), Error> {
+        self.core.context.rows.check()?;
+        match self.core.standing(group) {
+            Standing::Creator | Standing::Writer => Ok(()),
+            Standing::Reader => Err(Error::ReadOnly),
+            Standing::Out | Standing::Unknown => Err(Error::NotMember),
+        }
+    }
+
+    /// Takes an update that is already in the board's document, if the board is open. It leaves this turn.
+    /// After an error the board is rebuilt without it.
+    pub fn submit_edit(&mut self, group: GroupId, update: Vec<u8>) -> Result<EditId, Error> {
+        if let Err(error) = self.check_writable(group).and(check_size("an edit", &update, MAX_BLOB_BYTES)) {
+            self.boards.get_mut(&group).map(Board::taint);
+            self.core.context.agenda.touch(Topic::Board(group));
+            return Err(error);
+        }
+        let update = Bytes::from(update);
+        let (edits, blob) = self.outbox.push_edit(&mut self.core, group, update.clone());
+        self.boards
+            .get_mut(&group)
+            .into_iter()
+            .for_each(|board| board.note_own(&edits, update.clone(), blob));
+        Ok(edits.first)
+    }
+
+    /// The state of an edit that this device made since it was opened, or had stored before that.
+    /// An edit counts as local from the moment that it is submitted.
+    pub fn edit_state(&self, group: GroupId, edit: EditId) -> Result<EditState, Error> {
+        if let Some((_, _, is_saved)) = self.outbox.own_edits(group).find(|(edits, ..)| edits.contains(edit))
+        {
+            return Ok(if is_saved { EditState::Saved } else { EditState::Local });
+        }
+        let is_refused = self.refused(group)?.iter().any(|(edits, _)| edits.contains(edit));
+        Ok(if is_refused { EditState::Refused } else { EditState::Saved })
+    }
+
+    /// The updates of own edits that were refused, for export. Edits that shared a record share an update.
+    pub fn refused_edits(&self, group: GroupId) -> Result<Vec<(EditId, Vec<u8>)>, Error> {
+        let refused = self.refused(group)?.into_iter().filter(|(_, update)| !update.is_empty());
+        Ok(refused.map(|(edits, update)| (edits.first, update.into())).collect())
+    }
+
+    /// Tells an open board's viewers this device's cursor or selection. Only the newest state is sent.
+    pub fn set_presence(&mut self, group: GroupId, state: Vec<u8>) -> Result<(), Error> {
+        check_size("a presence state", &state, MAX_PRESENCE_STATE_BYTES)?;
+        if let Some(board) = self.boards.get_mut(&group) {
+            board.set_presence(state);
+            self.core.context.agenda.touch(Topic::Board(group));
+        }
+        Ok(())
+    }
+
+    /// Stores and uploads an attachment. The app puts the id in the document.
+    pub fn add_attachment(&mut self, group: GroupId, content: &[u8]) -> Result<BlobId, Error> {
+        self.check_writable(group).and(check_size("an attachment", content, MAX_BLOB_BYTES))?;
+        let content = Bytes::copy_from_slice(content);
+        let blob = self.outbox.push_blob(&mut self.core, group, &content);
+        blob::store(&mut self.core.context.rows, Topic::Blob(group, blob), &content);
+        Ok(blob)
+    }
+
+    /// The attachment, if the device has it. If not, it is fetched and
+    /// [`Event::AttachmentReady`](crate::Event::AttachmentReady) follows.
+    pub fn attachment(&mut self, group: GroupId, blob: BlobId) -> Result<Option<Vec<u8>>, Error> {
+        let topic = Topic::Blob(group, blob);
+        if !self.downloads.contains_key(&topic) {
+            let availability = blob::request(&mut self.core.context, topic);
+            self.core.context.rows.check()?;
+            match availability {
+                Availability::Stored(content) => return Ok(Some(content)),
+                Availability::NotFound => return Err(Error::NoSuchAttachment),
+                Availability::Fetching => {}
+            }
+        }
+        self.download(topic).is_attachment = true;
+        Ok(None)
+    }
+
+    /// Says that the board no longer uses an attachment. Members drop their copies, and relays free theirs
+    /// after the next snapshot.
+    pub fn remove_attachment(&mut self, group: GroupId, blob: BlobId) -> Result<EditId, Error> {
+        self.check_writable(group)?;
+        blob::delete(&mut self.core.context.rows, Topic::Blob(group, blob));
+        let edits = self.outbox.push_release(&mut self.core, group, blob);
+        self.boards
+            .get_mut(&group)
+            .into_iter()
+            .for_each(|board| board.note_own(&edits, Bytes::new(), Some(blob)));
+        Ok(edits.first)
+    }
+
+    fn follow_live(&mut self, group: GroupId, board: Board<D>) {
+        self.boards.insert(group, board);
+        self.subscriptions.set_live(&mut self.core.context, Topic::Board(group), true);
+    }
+
+    fn refused(&self, group: GroupId) -> Result<Vec<(Edits, Bytes)>, Error> {
+        let rows = self.core.context.rows.scan(&Table::Refused.of_group(group));
+        self.core.context.rows.check()?;
+        Ok(rows.into_iter().map(|(_, _, refused)| refused).collect())
+    }
+}
+
+fn check_size(what: &'static str, bytes: &[u8], limit: usize) -> Result<(), Error> {
+    if bytes.len() <= limit { Ok(()) } else { Err(Error::TooLarge { what, limit }) }
+}

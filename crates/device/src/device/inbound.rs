@@ -1,0 +1,266 @@
+//! What arrives from relays, and which part of the device each message is for.
+
+use tessellate_wire::codec::messages;
+use tessellate_wire::device::{Hello, Operation, ToDevice, ToRelay};
+use tessellate_wire::identity::SessionProof;
+use tessellate_wire::limits::PROTOCOL_VERSION;
+use tessellate_wire::log::{Heads, Records, Run};
+use tessellate_wire::{NodeId, Refusal, Topic};
+
+use super::Device;
+use crate::board::Board;
+use crate::context::Standing;
+use crate::cursor::{Arrival, Cursor};
+use crate::link::dismissal;
+use crate::rows::Table;
+use crate::{ConnectionId, Document, Event, Store};
+
+impl<S: Store, D: Document> Device<S, D> {
+    pub fn handle_frame(&mut self, connection: ConnectionId, frame: &[u8]) {
+        self.core.context.link.handle_heard(connection, self.core.context.clock.now);
+        for message in messages::<ToDevice>(frame) {
+            let context = &mut self.core.context;
+            let Some(node) = context.link.node_of(connection).filter(|_| !self.has_failed) else { return };
+            let message = message.unwrap_or_else(|error| ToDevice::Goodbye(Refusal::Malformed(error.0)));
+            if let Some(refusal) = dismissal(&message) {
+                context.link.close(connection, context.clock.now, &mut context.rng);
+                return context.emit(Event::Dismissed { node, refusal });
+            }
+            let begins_session = match message {
+                ToDevice::Challenge { challenge, .. } => self.handle_challenge(connection, node, challenge),
+                ToDevice::Pong { reachable } => {
+                    context.link.handle_pong(connection, reachable, context.clock.now)
+                }
+                _ if !context.link.is_session(connection) => false,
+                ToDevice::Restart => {
+                    context.link.handle_restart(context.clock.now);
+                    true
+                }
+                message => {
+                    self.handle_message(message);
+                    false
+                }
+            };
+            if begins_session {
+                self.begin_session();
+            }
+        }
+    }
+
+    /// The connection or attempt failed or ended.
+    pub fn handle_closed(&mut self, connection: ConnectionId) {
+        let context = &mut self.core.context;
+        context.link.handle_closed(connection, context.clock.now, &mut context.rng);
+    }
+
+    fn handle_challenge(&mut self, connection: ConnectionId, node: NodeId, challenge: u128) -> bool {
+        let (context, identity) = (&mut self.core.context, self.core.membership.identity());
+        let hello = || {
+            ToRelay::Hello(Box::new(Hello {
+                version: PROTOCOL_VERSION,
+                credential: identity.credential.clone(),
+                signature: identity.key.sign(&SessionProof { relay: node.relay, challenge }),
+                token: context.config.token.clone(),
+                edition: context.config.federation.edition(),
+            }))
+        };
+        let begins_session = context.link.handle_challenge(connection, hello, context.clock.now);
+        context.rows.put(Table::Distances.key(), &context.link.distances);
+        begins_session
+    }
+
+    /// Nothing that was asked of the last session will be answered.
+    fn begin_session(&mut self) {
+        let context = &mut self.core.context;
+        context.held.clear();
+        self.boards.values_mut().for_each(Board::resync);
+        self.mailboxes.values_mut().for_each(|feed| feed.restart());
+        for (topic, download) in &mut self.downloads {
+            download.restart();
+            context.agenda.touch(*topic);
+        }
+        self.subscriptions.restart(context);
+        self.outbox.restart(context);
+        self.core.membership.handle_connected(context);
+    }
+
+    fn handle_message(&mut self, message: ToDevice) {
+        let core = &mut self.core;
+        match message {
+            ToDevice::Heads { topic, epoch, heads, trimmed, snapshots } => {
+                self.handle_heads(topic, epoch, heads, trimmed, snapshots);
+            }
+            ToDevice::Run { topic, run } => self.handle_run(topic, run),
+            ToDevice::Page { topic, runs, .. } => self.handle_page(topic, &runs),
+            ToDevice::Changed { topic } => self.handle_changed(topic),
+            ToDevice::Saved(proof) => self.outbox.handle_saved(core, proof),
+            ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),
+            ToDevice::Witness(witness) => {
+                let topic = witness.statement.topic;
+                if let Topic::Board(group) = topic
+                    && let Some(board) = self.boards.get_mut(&group)
+                {
+                    board.handle_witness(core, witness);
+                    core.context.agenda.touch(topic);
+                }
+            }
+            ToDevice::Presence { group, record } => {
+                self.boards
+                    .get_mut(&group)
+                    .into_iter()
+                    .for_each(|board| board.handle_presence(core, &record));
+            }
+            ToDevice::SnapshotWanted { group, confirm } => {
+                if let Some(board) =
+                    self.boards.get_mut(&group).filter(|_| core.context.config.takes_snapshots)
+                {
+                    board.handle_snapshot_wanted(confirm.as_deref());
+                    core.context.agenda.touch(Topic::Board(group));
+                }
+            }
+            ToDevice::Directory { user, records } => {
+                core.membership.handle_directory(&mut core.context, user, records)
+            }
+            ToDevice::Epoch { group, reply } => {
+                core.membership.handle_reply(&mut core.context, group, reply);
+                core.context.agenda.touch(Topic::Board(group));
+            }
+            ToDevice::Refused { topic, operation, refusal } => self.handle_refused(topic, operation, refusal),
+            ToDevice::Charter(charter) => core.context.follow_charter(&charter),
+            ToDevice::Challenge { .. } | ToDevice::Goodbye(_) | ToDevice::Pong { .. } | ToDevice::Restart => {
+            }
+        }
+    }
+
+    fn handle_heads(
+        &mut self,
+        topic: Topic,
+        epoch: Option<u64>,
+        heads: Heads,
+        trimmed: Heads,
+        snapshots: Records,
+    ) {
+        let core = &mut self.core;
+        self.subscriptions.handle_heads(topic);
+        core.context.agenda.touch(topic);
+        let Topic::Board(group) = topic else {
+            return self
+                .mailboxes
+                .get_mut(&topic)
+                .into_iter()
+                .for_each(|feed| feed.handle_heads(heads.clone()));
+        };
+        core.membership.handle_relay_epoch(&mut core.context, group, epoch);
+        self.outbox.touch_uploads(&mut core.context);
+        if let Some(board) = self.boards.get_mut(&group) {
+            board.handle_heads(&mut self.outbox, heads, trimmed, snapshots);
+        } else if core.context.config.watch_closed_boards && !heads.is_empty() {
+            let read = core.context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default();
+            if Cursor::at(read, false).distance_to(&heads) > 0 {
+                core.context.emit(Event::Changed { group });
+            }
+        }
+    }
+
+    fn handle_run(&mut self, topic: Topic, run: Run) {
+        self.core.context.agenda.touch(topic);
+        if let Topic::Board(group) = topic
+            && let Some(board) = self.boards.get_mut(&group)
+        {
+            board.handle_run(&mut self.core, &mut self.outbox, run);
+        } else if let Some(feed) = self.mailboxes.get_mut(&topic) {
+            let arrivals = feed.handle_run(run);
+            self.deliver_mail(topic, arrivals);
+        }
+    }
+
+    fn handle_page(&mut self, topic: Topic, runs: &[Run]) {
+        let core = &mut self.core;
+        core.context.agenda.touch(topic);
+        match topic {
+            Topic::Board(group) => self
+                .boards
+                .get_mut(&group)
+                .into_iter()
+                .for_each(|board| board.handle_page(core, &mut self.outbox, runs)),
+            Topic::Blob(group, _) => {
+                self.downloads
+                    .get_mut(&topic)
+                    .into_iter()
+                    .for_each(|download| download.handle_page(core, group, runs));
+            }
+            _ => {
+                let Some(feed) = self.mailboxes.get_mut(&topic) else { return };
+                let (arrivals, _) = feed.handle_page(runs);
+                feed.end_fetch(&mut core.context, !arrivals.is_empty() || !feed.is_behind(), None);
+                self.deliver_mail(topic, arrivals);
+            }
+        }
+    }
+
+    fn deliver_mail(&mut self, topic: Topic, arrivals: Vec<Arrival>) {
+        let core = &mut self.core;
+        let Some(feed) = self.mailboxes.get(&topic).filter(|_| !arrivals.is_empty()) else { return };
+        arrivals
+            .iter()
+            .for_each(|arrival| core.membership.handle_mail(&mut core.context, topic, &arrival.record));
+        core.context.rows.put(Table::Cursor.of_topic(topic), &feed.cursor.heads());
+    }
+
+    fn handle_changed(&mut self, topic: Topic) {
+        let context = &mut self.core.context;
+        match topic {
+            Topic::Board(group) if !self.boards.contains_key(&group) => {
+                if context.config.watch_closed_boards {
+                    context.emit(Event::Changed { group });
+                }
+            }
+            // The device read too slowly, and catches up from the logs.
+            _ => self.subscriptions.renew(context, topic),
+        }
+    }
+
+    fn handle_refused(&mut self, topic: Topic, operation: Operation, refusal: Refusal) {
+        let core = &mut self.core;
+        core.context.agenda.touch(topic);
+        let board = match topic {
+            Topic::Board(group) => self.boards.get_mut(&group),
+            _ => None,
+        };
+        match (operation, board) {
+            (Operation::Submit, _) => self.outbox.handle_refused(core, topic, refusal.clone()),
+            (Operation::Subscribe, board) => {
+                board.map(Board::resync);
+                let is_outsider =
+                    |group| !matches!(core.standing(group), Standing::Writer | Standing::Reader);
+                let is_expected =
+                    matches!(refusal, Refusal::NotMember { .. }) && topic.group().is_none_or(is_outsider);
+                self.subscriptions.handle_refused(&mut core.context, topic, &refusal, is_expected);
+            }
+            (Operation::Fetch, Some(board)) => board.handle_fetch_refused(&mut core.context, &refusal),
+            (Operation::Fetch, None) => {
+                if let Some(download) = self.downloads.get_mut(&topic) {
+                    download.handle_refused(&mut core.context, &refusal);
+                } else if let Some(feed) = self.mailboxes.get_mut(&topic) {
+                    feed.end_fetch(&mut core.context, false, Some(&refusal));
+                }
+            }
+            (Operation::AskWitnesses, Some(board)) => {
+                board.handle_witnesses_refused(&mut core.context, &refusal)
+            }
+            _ => {}
+        }
+        match (operation, topic, &refusal) {
+            (Operation::Epoch | Operation::Lookup, ..) | (Operation::Subscribe, Topic::Board(_), _) => {
+                core.membership.handle_refused(&mut core.context, topic, operation, refusal);
+            }
+            (_, Topic::Board(group), &Refusal::NotMember { epoch }) => {
+                core.membership.handle_relay_epoch(&mut core.context, group, epoch);
+            }
+            (_, Topic::Board(group), &Refusal::ReadOnly { epoch }) => {
+                core.membership.handle_relay_epoch(&mut core.context, group, Some(epoch));
+            }
+            _ => {}
+        }
+    }
+}

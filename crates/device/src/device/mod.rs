@@ -1,0 +1,151 @@
+//! One device: its connection, groups and boards.
+
+mod boards;
+mod inbound;
+mod turn;
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use tessellate_wire::crypto::random_bytes;
+use tessellate_wire::{Clock, DeviceId, Federation, GroupId, Map, RelayId, Rng, StreamId, Topic, UserId};
+
+use crate::blob::Download;
+use crate::board::Board;
+use crate::context::{Context, Core};
+use crate::feed::Feed;
+use crate::link::Link;
+use crate::membership::{Enrolment, Membership};
+use crate::outbox::Outbox;
+use crate::rows::{Rows, Table};
+use crate::subscriptions::Subscriptions;
+use crate::{Config, Connectivity, Document, Error, Store};
+
+const STORE_VERSION: u32 = 1;
+
+pub struct Device<S, D> {
+    core: Core<S>,
+    outbox: Outbox,
+    subscriptions: Subscriptions,
+    boards: Map<GroupId, Board<D>>,
+    /// The user's `Keys` and `Inbox` topics.
+    mailboxes: Map<Topic, Feed>,
+    downloads: Map<Topic, Download>,
+    reported: Connectivity,
+    has_failed: bool,
+}
+
+impl<S: Store, D: Document> Device<S, D> {
+    /// Sets up a new device in an empty store. It is durable after the first [`Output::Sync`](crate::Output::Sync).
+    pub fn create(config: Config, store: S, enrolment: Enrolment, clock: Clock) -> Result<Self, Error> {
+        let (mut context, version) = Self::start(config, store, clock)?;
+        if version.is_some() {
+            return Err(Error::AlreadySetUp);
+        }
+        context.rows.put(Table::Version.key(), &STORE_VERSION);
+        let settings = context.config.membership.clone();
+        let membership = Membership::enrol(&mut context, settings, enrolment);
+        context.rows.ticket();
+        Self::assemble(context, membership)
+    }
+
+    /// Resumes the device that the store holds.
+    pub fn open(config: Config, store: S, clock: Clock) -> Result<Self, Error> {
+        let (mut context, version) = Self::start(config, store, clock)?;
+        match version.ok_or(Error::NotSetUp)? {
+            STORE_VERSION => {}
+            found => return Err(Error::StoreVersion { found, supported: STORE_VERSION }),
+        }
+        let settings = context.config.membership.clone();
+        let membership = Membership::open(&mut context, settings);
+        context.rows.check()?;
+        Self::assemble(context, membership?)
+    }
+
+    pub fn id(&self) -> DeviceId {
+        self.core.id
+    }
+
+    pub fn user(&self) -> UserId {
+        self.core.membership.identity().user()
+    }
+
+    /// Where to look up the nodes named by [`Output::Connect`](crate::Output::Connect).
+    pub fn federation(&self) -> &Arc<Federation> {
+        &self.core.context.config.federation
+    }
+
+    pub fn store(&self) -> &S {
+        &self.core.context.rows.store
+    }
+
+    pub fn store_mut(&mut self) -> &mut S {
+        &mut self.core.context.rows.store
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.core.membership
+    }
+
+    /// For the calls on [`Membership`] that need a host.
+    pub fn with_membership<T>(&mut self, call: impl FnOnce(&mut Membership, &mut Context<S>) -> T) -> T {
+        call(&mut self.core.membership, &mut self.core.context)
+    }
+
+    pub fn connectivity(&self) -> Connectivity {
+        self.core.context.link.connectivity()
+    }
+
+    /// Moves to this relay as soon as it answers, and tries it first from now on.
+    pub fn prefer_relay(&mut self, relay: Option<RelayId>) {
+        self.core.context.link.prefer(relay);
+    }
+
+    /// The network has changed: dials now instead of backing off.
+    pub fn reconnect_now(&mut self) {
+        self.core.context.link.hurry();
+        self.core.context.link.probe();
+    }
+
+    fn start(config: Config, store: S, clock: Clock) -> Result<(Context<S>, Option<u32>), Error> {
+        let rows = Rows::new(store);
+        let version = rows.get(&Table::Version.key());
+        rows.check()?;
+        let mut rng = Rng::from_seed(config.seed);
+        let context = Context {
+            link: Link::new(config.preferred_relay),
+            stream: StreamId(random_bytes(&mut rng)),
+            agenda: Default::default(),
+            events: Default::default(),
+            errands: Default::default(),
+            held: Default::default(),
+            absent_blobs: Default::default(),
+            config,
+            clock,
+            rng,
+            rows,
+        };
+        Ok((context, version))
+    }
+
+    fn assemble(mut context: Context<S>, membership: Membership) -> Result<Self, Error> {
+        let id = membership.identity().device();
+        context.link.distances = context.rows.get(&Table::Distances.key()).unwrap_or_default();
+        context.link.spread_by(id);
+        if let Some(learned) = context.rows.get(&Table::Charter.key()) {
+            context.follow_charter(&learned);
+        }
+        let outbox = Outbox::load(&mut context);
+        context.rows.check()?;
+        Ok(Device {
+            core: Core { context, membership, id },
+            outbox,
+            subscriptions: Subscriptions::default(),
+            boards: Map::default(),
+            mailboxes: Map::default(),
+            downloads: Map::default(),
+            reported: Connectivity::Offline,
+            has_failed: false,
+        })
+    }
+}

@@ -1,0 +1,205 @@
+//! The end of a turn: every part does what is due, and the results are stored and sent together.
+
+use tessellate_wire::{Clock, GroupId, Time, Topic};
+
+use super::Device;
+use crate::blob::{Download, Progress};
+use crate::board::Board;
+use crate::context::{Errand, Standing};
+use crate::cursor::Cursor;
+use crate::feed::Feed;
+use crate::membership::{self, Host};
+use crate::outbox::{Cargo, Permit};
+use crate::rows::Table;
+use crate::{Document, Event, Output, Store};
+
+impl<S: Store, D: Document> Device<S, D> {
+    pub fn set_clock(&mut self, clock: Clock) {
+        self.core.context.clock = clock;
+    }
+
+    /// Answers [`Output::Sync`].
+    pub fn handle_synced(&mut self) {
+        let context = &mut self.core.context;
+        context.rows.handle_synced();
+        self.outbox.handle_synced(context);
+    }
+
+    /// Runs what is due, writes one batch to the store and queues the outputs.
+    pub fn end_turn(&mut self) {
+        if self.has_failed {
+            return;
+        }
+        let now = self.core.context.now();
+        while self.work(now) {}
+
+        let context = &mut self.core.context;
+        context.link.advance(&context.config.federation, now, &mut context.rng);
+        context.link.flush(now);
+        if context.rows.flush() {
+            context.link.outputs.push_back(Output::Sync);
+        }
+        let connectivity = context.link.connectivity();
+        if connectivity != std::mem::replace(&mut self.reported, connectivity) {
+            context.emit(Event::Connectivity(connectivity));
+        }
+        if let Err(error) = context.rows.check() {
+            // What this turn did may rest on rows that could not be read or written.
+            self.has_failed = true;
+            context.link.shut_down();
+            context.events = [Event::Failed(error)].into();
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.core.context.link.outputs.pop_front()
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        let events = &mut self.core.context.events;
+        if events.is_empty() {
+            events.shrink_to(8);
+        }
+        events.pop_front()
+    }
+
+    /// When to take a turn even if nothing arrives.
+    pub fn deadline(&self) -> Option<Time> {
+        let context = &self.core.context;
+        let deadlines = [
+            context.link.deadline(context.now()),
+            context.agenda.deadline(),
+            self.core.membership.deadline(),
+        ];
+        deadlines.into_iter().flatten().min().filter(|_| !self.has_failed)
+    }
+
+    pub(super) fn download(&mut self, topic: Topic) -> &mut Download {
+        let context = &mut self.core.context;
+        self.downloads.entry(topic).or_insert_with(|| {
+            context.agenda.touch(topic);
+            Download::resume(context, topic)
+        })
+    }
+
+    /// One pass over everything that needs attention. Returns whether there was anything.
+    fn work(&mut self, now: Time) -> bool {
+        self.core.membership.end_turn(&mut self.core.context);
+        let mut has_worked = false;
+        while let Some(event) = self.core.membership.poll_event() {
+            self.handle_membership_event(event);
+            has_worked = true;
+        }
+        while let Some(errand) = self.core.context.errands.pop_front() {
+            self.run_errand(errand);
+        }
+        for topic in self.core.context.agenda.take_due(now) {
+            self.attend_to(topic);
+            has_worked = true;
+        }
+        let context = &mut self.core.context;
+        while let Some((_, request)) =
+            context.held.pop_front_if(|(ticket, _)| context.rows.is_durable(*ticket))
+        {
+            context.send(request);
+        }
+        has_worked
+    }
+
+    fn handle_membership_event(&mut self, event: membership::Event) {
+        use membership::Event::{Epoch, Joined, Removed};
+        let core = &mut self.core;
+        if let Joined { group } | Epoch { group, .. } | Removed { group, .. } = event {
+            let topic = Topic::Board(group);
+            core.context.agenda.touch(topic);
+            self.outbox.touch_uploads(&mut core.context);
+            if matches!(event, Joined { .. }) && !self.subscriptions.knows_epoch(topic) {
+                self.subscriptions.renew(&mut core.context, topic);
+            }
+            if matches!(event, Joined { .. } | Epoch { revokes: true, .. }) {
+                self.boards.get_mut(&group).into_iter().for_each(|board| board.handle_revocation(core));
+            }
+        }
+        core.context.emit(Event::Membership(event));
+    }
+
+    fn run_errand(&mut self, errand: Errand) {
+        let context = &mut self.core.context;
+        match errand {
+            Errand::Post(topic, record) => self.outbox.push(context, topic, Cargo::Record(record)),
+            Errand::Withdraw(topic, digest) => self.outbox.withdraw(context, topic, digest),
+            Errand::Follow(topic) => {
+                let read = || {
+                    Cursor::at(context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default(), false)
+                };
+                self.mailboxes.entry(topic).or_insert_with(|| Feed::new(topic, read()));
+                self.subscriptions.set_live(context, topic, true);
+            }
+            Errand::Watch(group) => self.subscriptions.set_watched(context, Topic::Board(group), true),
+            Errand::Unwatch(group) => self.subscriptions.set_watched(context, Topic::Board(group), false),
+            Errand::Download(topic) => {
+                self.download(topic);
+            }
+            Errand::Taint(group) => self.boards.get_mut(&group).into_iter().for_each(Board::taint),
+        }
+    }
+
+    fn attend_to(&mut self, topic: Topic) {
+        let mut permit = Permit { may_seal: false, missing: Vec::new() };
+        match topic {
+            Topic::Board(group) => {
+                self.attend_to_board(group);
+                permit = self.permit(group);
+            }
+            Topic::Blob(group, blob) => {
+                permit.may_seal = self.subscriptions.knows_epoch(Topic::Board(group));
+                let context = &mut self.core.context;
+                let progress = self.downloads.get_mut(&topic).map(|download| download.advance(context));
+                if progress.is_some_and(|progress| progress != Progress::Fetching) {
+                    context.agenda.touch(Topic::Board(group));
+                    let is_attachment =
+                        self.downloads.remove(&topic).is_some_and(|download| download.is_attachment);
+                    if is_attachment && progress == Some(Progress::Stored) {
+                        context.emit(Event::AttachmentReady { group, blob });
+                    }
+                }
+            }
+            _ => match self.mailboxes.get_mut(&topic) {
+                Some(feed) if feed.is_behind() => feed.fetch(&mut self.core.context, None),
+                Some(feed) if feed.is_caught_up() => self.core.membership.handle_mail_read(topic),
+                _ => {}
+            },
+        }
+        self.subscriptions.advance(&mut self.core.context, topic);
+        self.outbox.advance::<S, D>(&mut self.core, topic, permit);
+    }
+
+    fn attend_to_board(&mut self, group: GroupId) {
+        let Some(board) = self.boards.get_mut(&group) else { return };
+        let mut renews = board.advance(&mut self.core, &mut self.outbox);
+        if board.needs_rebuilding(&self.core)
+            && let Some(board) = self.boards.remove(&group)
+        {
+            self.boards.insert(group, board.rebuild(&mut self.core, &self.outbox));
+            renews = true;
+        }
+        if renews {
+            self.subscriptions.renew(&mut self.core.context, Topic::Board(group));
+        }
+    }
+
+    fn permit(&mut self, group: GroupId) -> Permit {
+        let topic = Topic::Board(group);
+        let missing = match self.boards.get(&group) {
+            _ if !self.subscriptions.knows_epoch(topic) => None,
+            _ if !self.outbox.starts_pass(topic) => Some(Vec::new()),
+            Some(board) => board.missing_at_relay(),
+            None if self.outbox.has_entries(topic) => {
+                Some(Board::<D>::stored_kept(&self.core.context.rows, group))
+            }
+            None => None,
+        };
+        let is_writer = self.core.standing(group) == Standing::Writer;
+        Permit { may_seal: missing.is_some(), missing: missing.filter(|_| is_writer).unwrap_or_default() }
+    }
+}

@@ -1,0 +1,57 @@
+//! A request that is repeated until it is answered.
+
+use std::time::Duration;
+
+use tessellate_wire::{Refusal, Time, Topic};
+
+use crate::Store;
+use crate::agenda::doubled;
+use crate::context::Context;
+use crate::membership::Host;
+
+const TIMEOUT: Duration = Duration::from_secs(3);
+/// Failures in a row after which another relay is tried.
+const PATIENCE: u32 = 8;
+/// A timeout counts as this many refusals.
+const TIMEOUT_WEIGHT: u32 = 4;
+
+#[derive(Debug, Default, Clone, Copy)]
+pub(crate) struct Exchange {
+    /// When to ask, or to give up on the answer.
+    due: Time,
+    is_asked: bool,
+    failures: u32,
+}
+
+impl Exchange {
+    /// Whether to send the request now. If so, it counts as sent.
+    pub fn should_ask<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) -> bool {
+        if context.relay().is_none() || !context.is_due(topic, self.due) {
+            return false;
+        }
+        if self.is_asked {
+            context.link.probe();
+            self.fail(context, TIMEOUT_WEIGHT);
+        }
+        self.is_asked = true;
+        self.due = context.now() + doubled(TIMEOUT, self.failures / TIMEOUT_WEIGHT);
+        context.agenda.wake(topic, self.due);
+        true
+    }
+
+    /// The relay refused, or its answer was of no use.
+    pub fn retry_later<S: Store>(&mut self, context: &mut Context<S>, refusal: Option<&Refusal>) {
+        self.is_asked = false;
+        self.due = context.retry_time(refusal, self.failures);
+        if !matches!(refusal, Some(Refusal::TooFast { .. })) {
+            self.fail(context, 1);
+        }
+    }
+
+    fn fail<S: Store>(&mut self, context: &mut Context<S>, weight: u32) {
+        self.failures = self.failures.saturating_add(weight);
+        if self.failures >= PATIENCE {
+            context.change_relay();
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Reading a topic without gaps: live runs where they fit, and pages to close the distance.
+
+use tessellate_wire::device::Request;
+use tessellate_wire::log::{Head, Heads, Run};
+use tessellate_wire::{Refusal, Topic};
+
+use crate::Store;
+use crate::context::Context;
+use crate::cursor::{Arrival, Cursor, Relation};
+use crate::exchange::Exchange;
+use crate::membership::Host;
+
+/// Live runs that wait for backfill. Beyond this they are dropped, and fetched in their turn.
+const EARLY_BYTES: usize = 1 << 20;
+
+pub(crate) struct Feed {
+    pub topic: Topic,
+    pub cursor: Cursor,
+    /// Whether the cursor has stepped back since this was last cleared.
+    pub has_retreated: bool,
+    /// What the relay is known to hold. `None` until it has answered the subscription.
+    target: Option<Heads>,
+    early: Vec<Run>,
+    early_bytes: usize,
+    fetch: Exchange,
+}
+
+impl Feed {
+    pub fn new(topic: Topic, cursor: Cursor) -> Feed {
+        let fetch = Exchange::default();
+        Feed { topic, cursor, has_retreated: false, target: None, early: Vec::new(), early_bytes: 0, fetch }
+    }
+
+    /// Forgets what the last session said.
+    pub fn restart(&mut self) {
+        (self.target, self.early, self.early_bytes, self.fetch) = Default::default();
+    }
+
+    pub fn is_subscribed(&self) -> bool {
+        self.target.is_some()
+    }
+
+    pub fn is_behind(&self) -> bool {
+        self.target.as_ref().is_some_and(|target| self.cursor.distance_to(target) > 0)
+    }
+
+    /// Whether the device has read all that its relay has spoken of.
+    pub fn is_caught_up(&self) -> bool {
+        self.is_subscribed() && !self.is_behind()
+    }
+
+    pub fn handle_heads(&mut self, heads: Heads) {
+        for &(log, head) in &heads {
+            if self.cursor.relation(log, head) == Relation::Conflicts {
+                self.cursor.jump(log, Head::START);
+                self.has_retreated = true;
+            }
+        }
+        // What this relay lacks may be lost everywhere. It is read again if it turns up.
+        self.has_retreated |= self.cursor.retreat(&heads);
+        self.target = Some(heads);
+    }
+
+    pub fn handle_run(&mut self, run: Run) -> Vec<Arrival> {
+        let mut arrivals = Vec::new();
+        if let Some(target) = &mut self.target
+            && run.after.position != self.cursor.position(run.log)
+        {
+            // Only positions are compared from here on, so the end's hash need not be computed.
+            let position = run.after.position.saturating_add(run.records.iter().count() as u64);
+            target.retain(|(log, _)| *log != run.log);
+            target.push((run.log, Head { position, ..run.after }));
+        }
+        if !self.read(&run, &mut arrivals) && self.early_bytes < EARLY_BYTES {
+            self.early_bytes += run.records.0.len() + size_of::<Run>();
+            self.early.push(run);
+        }
+        arrivals
+    }
+
+    /// Also returns whether every run fitted. If not, the relay has trimmed what the cursor needs.
+    pub fn handle_page(&mut self, runs: &[Run]) -> (Vec<Arrival>, bool) {
+        let mut arrivals = Vec::new();
+        let misfits = runs.iter().filter(|run| !self.read(run, &mut arrivals)).count();
+        let mut early = std::mem::take(&mut self.early);
+        early.retain(|run| !self.read(run, &mut arrivals));
+        self.early_bytes = early.iter().map(|run| run.records.0.len() + size_of::<Run>()).sum();
+        self.early = early;
+        (arrivals, misfits == 0)
+    }
+
+    /// A page that helped is followed by the next at once.
+    pub fn end_fetch<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        has_helped: bool,
+        refusal: Option<&Refusal>,
+    ) {
+        if has_helped {
+            self.fetch = Exchange::default();
+        } else {
+            self.fetch.retry_later(context, refusal);
+        }
+    }
+
+    /// Asks for the page after the cursor, or after `other`, unless one is on its way.
+    pub fn fetch<S: Store>(&mut self, context: &mut Context<S>, other: Option<&Cursor>) {
+        if self.fetch.should_ask(context, self.topic) {
+            let cursor = other.unwrap_or(&self.cursor).heads();
+            context.send(Request::Fetch { topic: self.topic, cursor, max_bytes: context.config.page_bytes });
+        }
+    }
+
+    /// Returns `false` if the run is ahead of the cursor.
+    fn read(&mut self, run: &Run, arrivals: &mut Vec<Arrival>) -> bool {
+        match self.cursor.read(&self.topic, run, arrivals) {
+            Err(Relation::Conflicts) => {
+                self.cursor.jump(run.log, Head::START);
+                self.has_retreated = true;
+                if let Some(target) = &mut self.target {
+                    target.push((run.log, Head { position: run.after.position.max(1), ..run.after }));
+                }
+                true
+            }
+            result => result.is_ok(),
+        }
+    }
+}

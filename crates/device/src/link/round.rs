@@ -1,0 +1,150 @@
+//! A round of dialling: which relays to try, in what order, and why.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
+
+use super::{Link, SEEK_HOME_EVERY, SEEK_MAJORITY_EVERY};
+use crate::agenda::{doubled, jittered};
+use crate::{ConnectionId, Output};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+const PREFERRED_HEAD_START: Duration = Duration::from_millis(1500);
+/// Between relays whose distances are known. Unknown ones are raced, which measures them.
+const STAGGER: Duration = Duration::from_millis(300);
+/// A relay must be this much nearer to be worth moving to.
+const WORTH_MOVING: Duration = Duration::from_millis(40);
+
+/// What is wrong with the present session, most pressing first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Goal {
+    /// There is none, or it is silent or useless. The first relay to answer is taken.
+    Session,
+    /// Its relay hears from no majority.
+    Majority,
+    /// It is not at the preferred or the nearest relay.
+    Home,
+}
+
+pub(super) struct Round {
+    goal: Goal,
+    dials: VecDeque<(Time, RelayId)>,
+}
+
+pub(super) struct Attempt {
+    pub connection: ConnectionId,
+    pub node: NodeId,
+    pub goal: Goal,
+    pub started: Time,
+    pub is_greeted: bool,
+    patience: Duration,
+}
+
+impl Round {
+    pub fn next_dial(&self) -> Option<Time> {
+        self.dials.front().map(|(at, _)| *at)
+    }
+}
+
+impl Attempt {
+    pub fn expiry(&self) -> Time {
+        self.started + self.patience
+    }
+}
+
+impl Link {
+    pub(super) fn goal(&self, now: Time) -> Option<Goal> {
+        match &self.session {
+            Some(session) if !session.is_unwanted && !session.is_suspect(now) => {
+                if self.reachable().len() < MAJORITY {
+                    Some(Goal::Majority)
+                } else {
+                    self.home().filter(|home| *home != session.node.relay).map(|_| Goal::Home)
+                }
+            }
+            _ => Some(Goal::Session),
+        }
+    }
+
+    pub(super) fn advance_round(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
+        let goal = self.goal(now);
+        self.round.take_if(|round| Some(round.goal) != goal);
+        let Some(goal) = goal else { return };
+        if self.round.is_none() && self.next_round[goal as usize] <= now {
+            self.round = Some(Round { goal, dials: self.plan(goal, now) });
+        }
+        while let Some(round) = &mut self.round {
+            let is_idle = self.attempts.iter().all(|attempt| attempt.goal != goal);
+            match round.dials.front() {
+                Some(&(at, relay)) if at <= now || is_idle => {
+                    // When the relays ahead have failed already, the rest move up together.
+                    let early = at - now;
+                    round.dials.pop_front();
+                    round.dials.iter_mut().for_each(|(at, _)| *at = now + (*at - now).saturating_sub(early));
+                    self.dial(federation, relay, goal, now);
+                }
+                None if is_idle => self.give_up(goal, now, rng),
+                _ => break,
+            }
+        }
+    }
+
+    fn home(&self) -> Option<RelayId> {
+        let distance = |relay: RelayId| self.distances[relay.index()];
+        self.preferred.or_else(|| {
+            let (least, nearest) =
+                RelayId::ALL.into_iter().filter_map(|at| Some((distance(at)?, at))).min()?;
+            (distance(self.relay()?)? > least + WORTH_MOVING).then_some(nearest)
+        })
+    }
+
+    fn plan(&self, goal: Goal, now: Time) -> VecDeque<(Time, RelayId)> {
+        let is_shunned = |relay: RelayId| self.shunned_until[relay.index()] > now;
+        let mut relays: Vec<RelayId> = match goal {
+            Goal::Home => self.home().into_iter().filter(|home| !is_shunned(*home)).collect(),
+            _ => RelayId::ALL.into_iter().filter(|relay| Some(*relay) != self.relay()).collect(),
+        };
+        let distance = |relay: RelayId| self.distances[relay.index()];
+        relays.sort_by_key(|&relay| {
+            (is_shunned(relay), Some(relay) != self.preferred, distance(relay).unwrap_or(Duration::MAX))
+        });
+        let mut at = now;
+        let mut dials = VecDeque::new();
+        for (index, &relay) in relays.iter().enumerate() {
+            dials.push_back((at, relay));
+            let next_is_shunned = relays.get(index + 1).is_some_and(|next| is_shunned(*next));
+            if Some(relay) == self.preferred && !is_shunned(relay) && self.session.is_none() {
+                at = at + PREFERRED_HEAD_START;
+            } else if distance(relay).is_some() || next_is_shunned {
+                at = at + STAGGER;
+            }
+        }
+        dials
+    }
+
+    fn dial(&mut self, federation: &Federation, relay: RelayId, goal: Goal, now: Time) {
+        let nodes = &federation.operator(relay).nodes;
+        let gateways: Vec<_> = nodes.iter().filter(|node| node.device_address.is_some()).collect();
+        let Some(choice) = self.gateway_choice[relay.index()].checked_rem(gateways.len()) else { return };
+        self.connections += 1;
+        let connection = ConnectionId(self.connections);
+        let node = NodeId { relay, number: gateways[choice].number };
+        let patience = doubled(HANDSHAKE_TIMEOUT, (self.failures / 4).min(2));
+        self.attempts.push(Attempt { connection, node, goal, started: now, is_greeted: false, patience });
+        self.outputs.push_back(Output::Connect { connection, node });
+    }
+
+    fn give_up(&mut self, goal: Goal, now: Time, rng: &mut Rng) {
+        self.round = None;
+        self.is_cut_off |= goal == Goal::Majority;
+        self.session.iter_mut().for_each(|session| session.is_unwanted = false);
+        let wait = match goal {
+            Goal::Session => self.back_off(rng),
+            Goal::Majority => jittered(SEEK_MAJORITY_EVERY, rng),
+            Goal::Home => jittered(SEEK_HOME_EVERY, rng),
+        };
+        self.next_round[goal as usize] = now + wait;
+    }
+}

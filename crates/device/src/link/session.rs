@@ -1,0 +1,132 @@
+//! An open session, and when to doubt that its relay is still there.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tessellate_wire::codec::encode_into;
+use tessellate_wire::device::ToRelay;
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::{NodeId, RelaySet, Time};
+
+use crate::{ConnectionId, Output};
+
+/// Silence after a request, before a ping. Above the time that "saved" takes across an ocean.
+const PING_AFTER_REQUEST: Duration = Duration::from_millis(500);
+/// Silence before a ping grows from the first to the second as the last activity recedes.
+const PING_WHEN_ACTIVE: Duration = Duration::from_secs(1);
+const PING_WHEN_IDLE: Duration = Duration::from_secs(45);
+/// While the relay lacks a majority, so that its return is noticed.
+const PING_WHEN_CUT_OFF: Duration = Duration::from_secs(2);
+/// Silence after a ping, beyond the usual round trip, before other relays are dialled.
+const SUSPECT_AFTER: Duration = Duration::from_millis(500);
+/// Assumed until a ping has been timed, and the most that is ever allowed for.
+const SLOWEST_ROUND_TRIP: Duration = Duration::from_secs(1);
+const DEAD_AFTER: Duration = Duration::from_secs(6);
+/// A frame is cut here, so that a large upload is not one message.
+const FRAME_BYTES: usize = 256 * 1024;
+
+pub(super) struct Session {
+    pub connection: ConnectionId,
+    pub node: NodeId,
+    /// From the last pong.
+    pub reachable: Option<RelaySet>,
+    pub active_at: Time,
+    pub wants_probe: bool,
+    pub is_unwanted: bool,
+    frame: Vec<u8>,
+    heard_at: Time,
+    /// The first request since anything was heard.
+    asked_at: Option<Time>,
+    pinged_at: Time,
+    awaits_pong: bool,
+    round_trip: Duration,
+}
+
+impl Session {
+    /// A ping has just left, behind the hello.
+    pub fn new(connection: ConnectionId, node: NodeId, now: Time) -> Session {
+        Session {
+            connection,
+            node,
+            reachable: None,
+            active_at: now,
+            wants_probe: false,
+            is_unwanted: false,
+            frame: Vec::new(),
+            heard_at: now,
+            asked_at: None,
+            pinged_at: now,
+            awaits_pong: true,
+            round_trip: SLOWEST_ROUND_TRIP,
+        }
+    }
+
+    pub fn send(&mut self, message: &ToRelay, now: Time, outputs: &mut VecDeque<Output>) {
+        if self.frame.len() >= FRAME_BYTES {
+            self.flush(now, outputs);
+        }
+        encode_into(message, &mut self.frame);
+    }
+
+    pub fn expect_answer(&mut self, now: Time) {
+        self.asked_at.get_or_insert(now);
+    }
+
+    pub fn flush(&mut self, now: Time, outputs: &mut VecDeque<Output>) {
+        if !self.awaits_pong && self.ping_due() <= now {
+            encode_into(&ToRelay::Ping, &mut self.frame);
+            (self.pinged_at, self.awaits_pong, self.wants_probe) = (now, true, false);
+        }
+        if !self.frame.is_empty() {
+            outputs.push_back(Output::Send {
+                connection: self.connection,
+                frame: std::mem::take(&mut self.frame),
+            });
+        }
+    }
+
+    pub fn handle_heard(&mut self, now: Time) {
+        (self.heard_at, self.asked_at) = (now, None);
+    }
+
+    pub fn handle_pong(&mut self, reachable: RelaySet, now: Time) {
+        self.round_trip = (now - self.pinged_at).min(SLOWEST_ROUND_TRIP);
+        (self.reachable, self.awaits_pong) = (Some(reachable), false);
+    }
+
+    pub fn is_suspect(&self, now: Time) -> bool {
+        self.awaits_pong && self.suspect_at() <= now
+    }
+
+    pub fn is_dead(&self, now: Time) -> bool {
+        self.awaits_pong && self.silent_since() + DEAD_AFTER <= now
+    }
+
+    pub fn deadline(&self, now: Time) -> Time {
+        if !self.awaits_pong {
+            self.ping_due()
+        } else if self.is_suspect(now) {
+            self.silent_since() + DEAD_AFTER
+        } else {
+            self.suspect_at()
+        }
+    }
+
+    /// A pong may be queued behind other traffic, which is proof of life too.
+    fn silent_since(&self) -> Time {
+        self.pinged_at.max(self.heard_at)
+    }
+
+    fn suspect_at(&self) -> Time {
+        self.silent_since() + self.round_trip + SUSPECT_AFTER
+    }
+
+    fn ping_due(&self) -> Time {
+        let quiet = self.heard_at + (self.heard_at - self.active_at).clamp(PING_WHEN_ACTIVE, PING_WHEN_IDLE);
+        let lacks_majority = self.reachable.is_some_and(|reachable| reachable.len() < MAJORITY);
+        let routine = self.pinged_at + if lacks_majority { PING_WHEN_CUT_OFF } else { PING_WHEN_IDLE };
+        let unanswered = self.asked_at.map(|at| at + PING_AFTER_REQUEST);
+        let probe = self.wants_probe.then(|| self.pinged_at + PING_AFTER_REQUEST);
+        unanswered.into_iter().chain(probe).fold(quiet.min(routine), Time::min)
+    }
+}

@@ -1,0 +1,109 @@
+//! One thing that waits to be saved, and the record that carries it.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::limits::SETTLED_RELAYS;
+use tessellate_wire::record::{Header, Kind, Record};
+use tessellate_wire::{BlobId, Hash, RelaySet, StreamId, Time, Topic, encode};
+
+use crate::context::Core;
+use crate::membership::ContentKey;
+use crate::rows::Ticket;
+use crate::sealing::Payload;
+use crate::{Edits, Store};
+
+/// The outbox holds plaintext, so that each attempt can be sealed in the newest epoch.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) enum Cargo {
+    /// With a `blob`, the update travels in that and the record only points to it. A blob without
+    /// an update is an attachment that is released.
+    Edits {
+        edits: Edits,
+        update: Bytes,
+        blob: Option<BlobId>,
+    },
+    Chunk {
+        stream: StreamId,
+        index: u64,
+        count: u64,
+        data: Bytes,
+    },
+    /// Signed already, and sent as it is.
+    Record(Bytes),
+}
+
+pub(super) struct Entry {
+    /// The numbers of its rows. Edits that were merged have several.
+    pub rows: Range<u64>,
+    pub cargo: Cargo,
+    pub ticket: Ticket,
+    pub parcel: Option<Parcel>,
+    pub sent_at: Time,
+    /// Stays set when the entry is sealed anew.
+    pub is_saved: bool,
+}
+
+/// An entry as it was last sealed. Retries in the same epoch repeat it, so late receipts still count.
+pub(super) struct Parcel {
+    pub epoch: u64,
+    pub record: Bytes,
+    pub digest: Hash,
+    pub signers: RelaySet,
+}
+
+impl Entry {
+    pub fn new(row: u64, cargo: Cargo, ticket: Ticket) -> Entry {
+        Entry { rows: row..row + 1, cargo, ticket, parcel: None, sent_at: Time(0), is_saved: false }
+    }
+
+    pub fn edits(&self) -> Option<Edits> {
+        match self.cargo {
+            Cargo::Edits { edits, .. } => Some(edits),
+            _ => None,
+        }
+    }
+
+    pub fn is_verbatim(&self) -> bool {
+        matches!(self.cargo, Cargo::Record(_))
+    }
+
+    pub fn is_settled(&self) -> bool {
+        self.parcel.as_ref().is_some_and(|parcel| parcel.signers.len() >= SETTLED_RELAYS)
+    }
+
+    pub fn record_bytes(&self) -> usize {
+        self.parcel.as_ref().map_or(0, |parcel| parcel.record.len())
+    }
+
+    /// A fresh parcel, unless the last one will do. Only verbatim records can do without a `key`.
+    pub fn repack<S: Store>(
+        &self,
+        core: &mut Core<S>,
+        topic: &Topic,
+        key: Option<&(u64, ContentKey)>,
+    ) -> Option<Parcel> {
+        let epoch = key.filter(|_| !self.is_verbatim()).map_or(0, |(epoch, _)| *epoch);
+        if self.parcel.as_ref().is_some_and(|parcel| parcel.epoch == epoch) {
+            return None;
+        }
+        let author = core.id;
+        let header = |kind, stream, sequence| Header { kind, epoch, author, stream, sequence };
+        let record = match &self.cargo {
+            Cargo::Record(record) => record.clone(),
+            Cargo::Edits { edits: Edits { first, count }, update, blob } => {
+                let payload = encode(&match *blob {
+                    None => Payload::Update(update.clone()),
+                    Some(blob) if update.is_empty() => Payload::Release(blob),
+                    Some(blob) => Payload::Blob(blob),
+                });
+                core.seal(topic, header(Kind::Edit, first.stream, first.sequence), *count, &payload, &key?.1)
+            }
+            Cargo::Chunk { stream, index, count, data } => {
+                core.seal(topic, header(Kind::Chunk, *stream, *index), *count, data, &key?.1)
+            }
+        };
+        Some(Parcel { epoch, digest: Record::digest(topic, &record), record, signers: RelaySet::default() })
+    }
+}

@@ -1,0 +1,338 @@
+//! Everything that the device has written and three relays have yet to sign for.
+
+mod entry;
+mod queue;
+mod receipts;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use tessellate_wire::receipt::SavedProof;
+use tessellate_wire::record::Record;
+use tessellate_wire::{BlobId, GroupId, Hash, Map, Refusal, Set, Topic};
+
+pub(crate) use self::entry::Cargo;
+use self::queue::{Awaited, Clearance, Queue};
+use crate::context::{Context, Core, Errand, Standing};
+use crate::membership::Host;
+use crate::rows::Table;
+use crate::sealing::PLAINTEXT_BYTES;
+use crate::{Document, EditId, EditState, Edits, Event, Store, blob};
+
+/// Unsaved bytes in flight for one topic.
+const WINDOW_BYTES: usize = 1 << 20;
+/// The same for all blobs together. It bounds what a small edit can find ahead of it in the socket.
+const UPLOAD_WINDOW_BYTES: usize = 256 * 1024;
+/// Refusals in a row after which another relay is tried.
+const PATIENCE: u32 = 6;
+
+#[derive(Default)]
+pub(crate) struct Outbox {
+    /// Groups whose edits are neither stored nor checked against signatures.
+    pub light: Set<GroupId>,
+    queues: Map<Topic, Queue>,
+    awaited: Awaited,
+    /// By batch root, to match later receipts and to prove what was saved.
+    proofs: Map<Hash, Vec<SavedProof>>,
+    /// Blobs with unsettled chunks, and whether all of those are saved.
+    uploads: BTreeMap<Topic, bool>,
+    awaiting_disk: Set<Topic>,
+}
+
+/// What a topic's queue may do this turn.
+pub(crate) struct Permit {
+    /// The relay has named its newest epoch, and the board knows which merged records the relay lacks.
+    pub may_seal: bool,
+    /// Those records, if it is their turn.
+    pub missing: Vec<Bytes>,
+}
+
+impl Outbox {
+    pub fn load<S: Store>(context: &mut Context<S>) -> Outbox {
+        let mut outbox = Outbox::default();
+        for (topic, row, cargo) in context.rows.scan(&Table::Outbox.key()) {
+            outbox.enqueue(context, topic, row, cargo);
+        }
+        outbox
+    }
+
+    pub fn push<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, cargo: Cargo) {
+        let row = self.queues.get(&topic).map_or(0, |queue| queue.next_row);
+        if !self.is_light(topic) {
+            context.rows.put(Table::Outbox.numbered(topic, row), &cargo);
+        }
+        self.enqueue(context, topic, row, cargo);
+    }
+
+    /// Also returns the blob that carries the update, if it needs one.
+    pub fn push_edit<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        group: GroupId,
+        update: Bytes,
+    ) -> (Edits, Option<BlobId>) {
+        let blob = (update.len() > PLAINTEXT_BYTES).then(|| self.push_blob(core, group, &update));
+        (self.push_in_stream(core, group, update, blob), blob)
+    }
+
+    pub fn push_release<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, blob: BlobId) -> Edits {
+        self.push_in_stream(core, group, Bytes::new(), Some(blob))
+    }
+
+    fn push_in_stream<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        group: GroupId,
+        update: Bytes,
+        blob: Option<BlobId>,
+    ) -> Edits {
+        let topic = Topic::Board(group);
+        let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
+        let (stream, sequence) = queue.stream.get_or_insert_with(|| (core.context.new_stream(), 0));
+        let edits =
+            Edits { first: EditId { author: core.id, stream: *stream, sequence: *sequence }, count: 1 };
+        *sequence += 1;
+        self.push(&mut core.context, topic, Cargo::Edits { edits, update, blob });
+        core.context.link.note_activity(core.context.clock.now);
+        edits
+    }
+
+    pub fn push_blob<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
+        let stream = core.context.new_stream();
+        let blob = blob::id(core.id, stream);
+        for (index, count, data) in blob::chunks(content) {
+            self.push(
+                &mut core.context,
+                Topic::Blob(group, blob),
+                Cargo::Chunk { stream, index, count, data },
+            );
+        }
+        blob
+    }
+
+    pub fn withdraw<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, digest: Hash) {
+        let Some(queue) = self.queues.get_mut(&topic) else { return };
+        queue.remove(
+            context,
+            &mut self.awaited,
+            |entry| matches!(&entry.cargo, Cargo::Record(record) if Record::digest(&topic, record) == digest),
+        );
+        context.agenda.touch(topic);
+    }
+
+    /// Each unsettled own edit with its update, and whether it is saved.
+    pub fn own_edits(&self, group: GroupId) -> impl Iterator<Item = (Edits, &Bytes, bool)> {
+        self.queues.get(&Topic::Board(group)).into_iter().flat_map(Queue::own_edits)
+    }
+
+    pub fn is_uploading(&self, group: GroupId, blob: BlobId) -> bool {
+        self.uploads.contains_key(&Topic::Blob(group, blob))
+    }
+
+    pub fn has_entries(&self, topic: Topic) -> bool {
+        self.queues.get(&topic).is_some_and(|queue| !queue.entries.is_empty())
+    }
+
+    /// Whether the next submission starts from the first unsettled record.
+    pub fn starts_pass(&self, topic: Topic) -> bool {
+        self.queues.get(&topic).is_none_or(Queue::starts_pass)
+    }
+
+    pub fn rewind(&mut self, topic: Topic) {
+        self.queues.get_mut(&topic).map(Queue::rewind);
+    }
+
+    /// A session has begun, and knows nothing of what was sent before.
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>) {
+        for queue in self.queues.values_mut() {
+            queue.rewind();
+            (queue.paused_until, queue.failures) = (context.now(), queue.failures.min(1));
+            if !queue.entries.is_empty() {
+                context.agenda.touch(queue.topic);
+            }
+        }
+    }
+
+    pub fn handle_synced<S: Store>(&mut self, context: &mut Context<S>) {
+        self.awaiting_disk.drain().for_each(|topic| context.agenda.touch(topic));
+    }
+
+    /// The group's epoch, or what the relay has said of it, has changed.
+    pub fn touch_uploads<S: Store>(&self, context: &mut Context<S>) {
+        self.uploads.keys().for_each(|topic| context.agenda.touch(*topic));
+    }
+
+    pub fn handle_refused<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, refusal: Refusal) {
+        let Some(queue) = self.queues.get_mut(&topic) else { return };
+        let own_epoch = topic.group().and_then(|group| core.epoch(group));
+        let is_lasting = match refusal {
+            Refusal::NotMember { epoch } => epoch.is_some() && epoch >= own_epoch,
+            Refusal::ReadOnly { epoch } => Some(epoch) >= own_epoch,
+            Refusal::Malformed(_) | Refusal::TooLarge { .. } | Refusal::Quota(_) | Refusal::BadCredential => {
+                true
+            }
+            _ => false,
+        };
+        let culprit = queue.first_unsaved().filter(|entry| is_lasting && entry.is_verbatim());
+        if let Some((row, digest)) =
+            culprit.and_then(|entry| Some((entry.rows.start, entry.parcel.as_ref()?.digest)))
+        {
+            if std::mem::replace(&mut queue.is_careful, true) {
+                queue.remove(&mut core.context, &mut self.awaited, |entry| {
+                    entry.rows.start == row || entry.is_saved && entry.is_verbatim()
+                });
+                if !matches!(topic, Topic::Board(_)) {
+                    core.membership.handle_posted(&mut core.context, topic, digest, Err(refusal));
+                }
+            }
+        } else {
+            queue.paused_until = core.context.retry_time(Some(&refusal), queue.failures);
+            queue.failures +=
+                u32::from(!matches!(refusal, Refusal::TooFast { .. }) && queue.failures < PATIENCE);
+            if refusal == Refusal::DiskFull || (queue.failures == PATIENCE && !is_lasting) {
+                core.context.change_relay();
+            }
+            if let Topic::Board(group) | Topic::Blob(group, _) = topic
+                && !matches!(refusal, Refusal::NotMember { .. } | Refusal::ReadOnly { .. })
+            {
+                core.context.emit(Event::Throttled { group, refusal });
+            }
+        }
+        queue.rewind();
+    }
+
+    pub fn advance<S: Store, D: Document>(&mut self, core: &mut Core<S>, topic: Topic, permit: Permit) {
+        if !self.has_entries(topic) && permit.missing.is_empty() {
+            return self.tidy(core, topic);
+        }
+        if let Topic::Board(group) | Topic::Blob(group, _) = topic
+            && matches!(core.standing(group), Standing::Reader | Standing::Out)
+        {
+            self.give_up_writing(core, topic, group);
+        }
+        let (window, barrier) = (self.window(topic), self.barrier(topic));
+        let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
+        queue.drop_settled(&mut core.context, &mut self.awaited);
+        if queue.report_local(&mut core.context) {
+            self.awaiting_disk.insert(topic);
+        }
+        if core.context.relay().is_some() {
+            queue.check_receipts(&mut core.context);
+            if (queue.has_unsent() || !permit.missing.is_empty())
+                && core.context.is_due(topic, queue.paused_until)
+            {
+                let key = topic.group().filter(|_| permit.may_seal).and_then(|group| core.sealing_key(group));
+                if key.is_some() {
+                    queue.hand_in(&mut core.context, &permit.missing);
+                    if queue.has_backlog && core.context.config.merge_backlog {
+                        queue.merge_backlog::<D>();
+                    }
+                }
+                queue.send(core, Clearance { key, window, barrier, awaited: &mut self.awaited });
+                queue.check_receipts(&mut core.context);
+            }
+        }
+        queue.has_backlog = queue.has_unsent();
+        self.tidy(core, topic);
+    }
+
+    fn enqueue<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, row: u64, cargo: Cargo) {
+        let ticket = if self.is_light(topic) { 0 } else { context.rows.ticket() };
+        self.queues.entry(topic).or_insert_with(|| Queue::new(topic)).push(row, cargo, ticket);
+        if matches!(topic, Topic::Blob(..)) {
+            self.uploads.insert(topic, false);
+        }
+        context.agenda.touch(topic);
+    }
+
+    fn is_light(&self, topic: Topic) -> bool {
+        matches!(topic, Topic::Board(group) if self.light.contains(&group))
+    }
+
+    fn window(&self, topic: Topic) -> usize {
+        if !matches!(topic, Topic::Blob(..)) {
+            return WINDOW_BYTES;
+        }
+        let others = self.uploads.keys().filter(|other| **other != topic);
+        UPLOAD_WINDOW_BYTES
+            .saturating_sub(others.filter_map(|other| Some(self.queues.get(other)?.in_flight)).sum())
+    }
+
+    /// An edit that points to a blob must not be saved before the blob is.
+    fn barrier(&self, topic: Topic) -> u64 {
+        let (Topic::Board(group), Some(queue), false) =
+            (topic, self.queues.get(&topic), self.uploads.is_empty())
+        else {
+            return u64::MAX;
+        };
+        let is_unsaved = |blob| self.uploads.get(&Topic::Blob(group, blob)) == Some(&false);
+        let mut entries = queue.entries.iter();
+        let blocked = entries
+            .find(|entry| matches!(entry.cargo, Cargo::Edits { blob: Some(blob), .. } if is_unsaved(blob)));
+        blocked.map_or(u64::MAX, |entry| entry.rows.start)
+    }
+
+    /// Reports finished uploads, and frees what an empty queue no longer needs.
+    fn tidy<S: Store>(&mut self, core: &mut Core<S>, topic: Topic) {
+        let Some(queue) = self.queues.get(&topic) else { return };
+        if let Topic::Blob(group, blob) = topic {
+            let is_saved = queue.first_unsaved().is_none();
+            let was_saved = self.uploads.insert(topic, is_saved) == Some(true);
+            if is_saved
+                && !was_saved
+                && core.standing(group) == Standing::Writer
+                && blob::is_stored(&core.context.rows, topic)
+            {
+                core.context.emit(Event::AttachmentSaved { group, blob });
+            }
+            if is_saved {
+                core.context.agenda.touch(Topic::Board(group));
+            }
+            if is_saved && !was_saved {
+                self.touch_uploads(&mut core.context);
+            }
+        }
+        if queue.entries.is_empty() {
+            if queue.stream.is_none() && !matches!(topic, Topic::Board(_)) {
+                self.queues.remove(&topic);
+                self.uploads.remove(&topic);
+            }
+            if self.awaited.is_empty() {
+                (self.awaited, self.proofs) = Default::default();
+            }
+        }
+    }
+
+    /// The device may no longer write. Unsaved edits are set aside, and saved ones are proved to others.
+    fn give_up_writing<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, group: GroupId) {
+        let Some(queue) =
+            self.queues.get(&topic).filter(|queue| queue.entries.iter().any(|entry| !entry.is_verbatim()))
+        else {
+            return;
+        };
+        let context = &mut core.context;
+        let mut number = context.rows.scan_bytes(&Table::Refused.of_group(group)).len() as u64;
+        let mut saved = Vec::new();
+        for entry in &queue.entries {
+            let Cargo::Edits { edits, update, .. } = &entry.cargo else { continue };
+            if entry.is_saved {
+                saved.extend(entry.parcel.as_ref().map(|parcel| parcel.digest));
+                continue;
+            }
+            context.rows.put(Table::Refused.numbered(topic, number), &(edits, update));
+            context.rows.put(Table::Tainted.of_group(group), &());
+            context.errands.push_back(Errand::Taint(group));
+            context.emit(Event::Edits { group, edits: *edits, state: EditState::Refused });
+            number += 1;
+        }
+        let proofs = self.proofs_of(&saved);
+        if let Some(queue) = self.queues.get_mut(&topic) {
+            queue.remove(context, &mut self.awaited, |entry| !entry.is_verbatim());
+            queue.rewind();
+            // Readers may never get the end of this stream, so later edits start another.
+            queue.stream = None;
+        }
+        proofs.into_iter().for_each(|proof| self.push(context, topic, proof));
+        context.agenda.touch(topic);
+    }
+}

@@ -1,0 +1,300 @@
+//! One topic's unsettled records, sent in order and sent again until relays have signed for them.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessellate_wire::device::Request;
+use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
+use tessellate_wire::log::Records;
+use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
+
+use super::entry::{Cargo, Entry};
+use crate::agenda::doubled;
+use crate::context::{Context, Core};
+use crate::membership::{ContentKey, Host};
+use crate::rows::{Table, Ticket};
+use crate::sealing::PLAINTEXT_BYTES;
+use crate::{Document, EditState, Edits, Event, Store};
+
+const PROBE_AFTER: Duration = Duration::from_millis(800);
+const RESEND_AFTER: Duration = Duration::from_secs(2);
+/// Third receipts are lazy.
+const SETTLE_WITHIN: Duration = Duration::from_secs(8);
+const SUBMIT_BYTES: usize = 128 * 1024;
+
+/// Which entry each record in flight belongs to, by the number of its first row.
+pub(super) type Awaited = Map<Hash, (Topic, u64)>;
+
+pub(super) struct Queue {
+    pub topic: Topic,
+    pub entries: VecDeque<Entry>,
+    /// The id of the next own edit.
+    pub stream: Option<(StreamId, u64)>,
+    pub next_row: u64,
+    /// Bytes sent in this pass and not saved yet.
+    pub in_flight: usize,
+    pub paused_until: Time,
+    /// Timeouts and refusals since anything was saved.
+    pub failures: u32,
+    /// After a refusal that names no record, they go one at a time to find the culprit.
+    pub is_careful: bool,
+    /// Whether edits had to wait, and so may be merged.
+    pub has_backlog: bool,
+    /// Entries before this index have been sent in this pass.
+    sent: usize,
+    /// Entries before this index are saved.
+    saved: usize,
+    /// Rows before this number have been reported as local.
+    reported: u64,
+    starts_pass: bool,
+    progress_at: Time,
+}
+
+/// What the rest of the device allows a queue to send this turn.
+pub(super) struct Clearance<'a> {
+    /// `None` holds back everything but verbatim records.
+    pub key: Option<(u64, ContentKey)>,
+    pub window: usize,
+    /// Entries from this row on must wait.
+    pub barrier: u64,
+    pub awaited: &'a mut Awaited,
+}
+
+impl Queue {
+    pub fn new(topic: Topic) -> Queue {
+        Queue {
+            topic,
+            entries: VecDeque::new(),
+            stream: None,
+            next_row: 0,
+            in_flight: 0,
+            paused_until: Time(0),
+            failures: 0,
+            is_careful: false,
+            has_backlog: false,
+            sent: 0,
+            saved: 0,
+            reported: 0,
+            starts_pass: true,
+            progress_at: Time(0),
+        }
+    }
+
+    pub fn push(&mut self, row: u64, cargo: Cargo, ticket: Ticket) {
+        self.next_row = row + 1;
+        self.entries.push_back(Entry::new(row, cargo, ticket));
+    }
+
+    pub fn has_unsent(&self) -> bool {
+        self.sent < self.entries.len()
+    }
+
+    pub fn first_unsaved(&self) -> Option<&Entry> {
+        self.entries.get(self.saved)
+    }
+
+    /// The epoch in which the entry with this row was last sealed.
+    pub fn sealed_epoch(&self, row: u64) -> Option<u64> {
+        let entry = &self.entries[self.entries.binary_search_by_key(&row, |entry| entry.rows.start).ok()?];
+        entry.parcel.as_ref().filter(|_| !entry.is_verbatim()).map(|parcel| parcel.epoch)
+    }
+
+    /// Starts a new pass from the first unsettled record.
+    pub fn rewind(&mut self) {
+        (self.sent, self.in_flight, self.starts_pass) = (0, 0, true);
+    }
+
+    /// Takes entries out, with their rows.
+    pub fn remove<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        awaited: &mut Awaited,
+        is_doomed: impl Fn(&Entry) -> bool,
+    ) -> Vec<Entry> {
+        let mut removed = Vec::new();
+        let (mut sent, mut index) = (0, 0);
+        for entry in std::mem::take(&mut self.entries) {
+            if is_doomed(&entry) {
+                self.in_flight -= if index < self.sent && !entry.is_saved { entry.record_bytes() } else { 0 };
+                self.forget(context, awaited, &entry);
+                removed.push(entry);
+            } else {
+                sent += usize::from(index < self.sent);
+                self.entries.push_back(entry);
+            }
+            index += 1;
+        }
+        self.sent = sent;
+        self.saved = self.entries.iter().take_while(|entry| entry.is_saved).count();
+        removed
+    }
+
+    /// Returns the entry if these signers are the ones that make it saved.
+    pub fn credit(&mut self, row: u64, signers: RelaySet, now: Time) -> Option<&Entry> {
+        let index = self.entries.binary_search_by_key(&row, |entry| entry.rows.start).ok()?;
+        let entry = &mut self.entries[index];
+        let parcel = entry.parcel.as_mut()?;
+        parcel.signers = parcel.signers.iter().chain(signers.iter()).collect();
+        if entry.is_saved || parcel.signers.len() < SAVED_RELAYS {
+            return None;
+        }
+        entry.is_saved = true;
+        self.in_flight -= if index < self.sent { entry.record_bytes() } else { 0 };
+        while self.entries.get(self.saved).is_some_and(|entry| entry.is_saved) {
+            (self.saved, self.progress_at, self.failures) = (self.saved + 1, now, 0);
+        }
+        Some(&self.entries[index])
+    }
+
+    /// Only from the front, so that what a crash leaves of a stream has no holes.
+    pub fn drop_settled<S: Store>(&mut self, context: &mut Context<S>, awaited: &mut Awaited) {
+        while let Some(entry) = self.entries.pop_front_if(|entry| entry.is_settled()) {
+            self.forget(context, awaited, &entry);
+            (self.sent, self.saved) = (self.sent.saturating_sub(1), self.saved.saturating_sub(1));
+        }
+        if self.entries.is_empty() {
+            (self.entries, self.is_careful) = (VecDeque::new(), false);
+        }
+    }
+
+    /// Reports the edits that have reached the disk. Returns whether any entry has yet to.
+    pub fn report_local<S: Store>(&mut self, context: &mut Context<S>) -> bool {
+        let first = self.entries.partition_point(|entry| entry.rows.end <= self.reported);
+        for entry in self.entries.range(first..) {
+            if !context.rows.is_durable(entry.ticket) {
+                return true;
+            }
+            self.reported = entry.rows.end;
+            if let (Topic::Board(group), Some(edits), false) = (self.topic, entry.edits(), entry.is_saved) {
+                context.emit(Event::Edits { group, edits, state: EditState::Local });
+            }
+        }
+        false
+    }
+
+    /// Starts a new pass if receipts are overdue, and leaves a relay that keeps failing to bring them.
+    pub fn check_receipts<S: Store>(&mut self, context: &mut Context<S>) {
+        let Some(oldest) = self.entries.front().filter(|_| self.sent > 0) else { return };
+        let reachable = context.link.reachable().len();
+        let mut is_overdue =
+            context.is_due(self.topic, oldest.sent_at + doubled(SETTLE_WITHIN, self.failures));
+        if is_overdue && reachable < SETTLED_RELAYS {
+            is_overdue = false;
+            context.agenda.wake(self.topic, context.now() + SETTLE_WITHIN);
+        }
+        if let Some(unsaved) = self.first_unsaved().filter(|_| self.saved < self.sent) {
+            let since = unsaved.sent_at.max(self.progress_at);
+            if context.is_due(self.topic, since + PROBE_AFTER) {
+                context.link.probe();
+            }
+            is_overdue |= context.is_due(self.topic, since + doubled(RESEND_AFTER, self.failures));
+        }
+        if is_overdue {
+            if self.failures > 0 && reachable >= SAVED_RELAYS {
+                context.change_relay();
+            }
+            self.failures = self.failures.saturating_add(1);
+            self.rewind();
+        }
+    }
+
+    /// Merges runs of edits that have never been sealed. Each keeps its id, and its own row.
+    pub fn merge_backlog<D: Document>(&mut self) {
+        let first = self.entries.iter().rposition(|entry| entry.parcel.is_some()).map_or(0, |last| last + 1);
+        let mut backlog = self.entries.split_off(first);
+        while let Some(mut entry) = backlog.pop_front() {
+            if let Cargo::Edits { edits, update, blob: None } = &mut entry.cargo {
+                let mut updates = vec![&update[..]];
+                let (mut merged, mut bytes, mut last) =
+                    (*edits, update.len(), (entry.rows.end, entry.ticket));
+                for next in &backlog {
+                    let Cargo::Edits { edits, update, blob: None } = &next.cargo else { break };
+                    bytes += update.len();
+                    if edits.first.stream != merged.first.stream || bytes > PLAINTEXT_BYTES / 2 {
+                        break;
+                    }
+                    updates.push(update);
+                    (merged.count, last) = (merged.count + edits.count, (next.rows.end, next.ticket));
+                }
+                if updates.len() > 1
+                    && let Ok(union) = D::merge_updates(&updates)
+                    && union.len() <= PLAINTEXT_BYTES
+                {
+                    backlog.drain(..updates.len() - 1);
+                    (*edits, *update, (entry.rows.end, entry.ticket)) = (merged, union.into(), last);
+                }
+            }
+            self.entries.push_back(entry);
+        }
+    }
+
+    /// Submits records of others that this relay lacks. Whatever follows may build on them.
+    pub fn hand_in<S: Store>(&mut self, context: &mut Context<S>, records: &[Bytes]) {
+        let mut buffer = Vec::new();
+        for (index, record) in records.iter().enumerate() {
+            Records::push(&mut buffer, record);
+            if buffer.len() >= SUBMIT_BYTES || (index + 1) % MAX_BATCH_RECORDS == 0 {
+                self.submit(context, &mut buffer);
+            }
+        }
+        self.submit(context, &mut buffer);
+    }
+
+    pub fn starts_pass(&self) -> bool {
+        self.starts_pass
+    }
+
+    pub fn send<S: Store>(&mut self, core: &mut Core<S>, clearance: Clearance) {
+        let (mut buffer, mut count) = (Vec::new(), 0);
+        while let Some(entry) = self.entries.get_mut(self.sent) {
+            let is_ready = match entry.is_verbatim() {
+                true => core.context.rows.is_durable(entry.ticket),
+                false => clearance.key.is_some() && entry.rows.start < clearance.barrier,
+            };
+            if !is_ready || self.in_flight >= if self.is_careful { 1 } else { clearance.window } {
+                break;
+            }
+            self.sent += 1;
+            entry.sent_at = core.context.now();
+            if let Some(parcel) = entry.repack(core, &self.topic, clearance.key.as_ref()) {
+                clearance.awaited.insert(parcel.digest, (self.topic, entry.rows.start));
+                entry.parcel.replace(parcel).map(|old| clearance.awaited.remove(&old.digest));
+            }
+            let Some(parcel) = &entry.parcel else { continue };
+            self.in_flight += if entry.is_saved { 0 } else { parcel.record.len() };
+            if let (Topic::Board(group), Some(edits)) = (self.topic, entry.edits()) {
+                core.context.emit(Event::Sent { group, edits, epoch: parcel.epoch });
+            }
+            // A verbatim record goes alone, since relays take a proof only that way.
+            let (record, is_alone) = (parcel.record.clone(), entry.is_verbatim());
+            if is_alone || buffer.len() >= SUBMIT_BYTES || count == MAX_BATCH_RECORDS {
+                self.submit(&mut core.context, &mut buffer);
+                count = 0;
+            }
+            Records::push(&mut buffer, &record);
+            count = if is_alone { MAX_BATCH_RECORDS } else { count + 1 };
+        }
+        self.submit(&mut core.context, &mut buffer);
+    }
+
+    pub fn own_edits(&self) -> impl Iterator<Item = (Edits, &Bytes, bool)> {
+        self.entries.iter().filter_map(|entry| match &entry.cargo {
+            Cargo::Edits { edits, update, .. } => Some((*edits, update, entry.is_saved)),
+            _ => None,
+        })
+    }
+
+    fn submit<S: Store>(&mut self, context: &mut Context<S>, buffer: &mut Vec<u8>) {
+        if !buffer.is_empty() {
+            let (records, resend) = (Records(std::mem::take(buffer).into()), self.starts_pass);
+            self.starts_pass = false;
+            context.send(Request::Submit { topic: self.topic, records, resend });
+        }
+    }
+
+    fn forget<S: Store>(&self, context: &mut Context<S>, awaited: &mut Awaited, entry: &Entry) {
+        entry.rows.clone().for_each(|row| context.rows.delete(Table::Outbox.numbered(self.topic, row)));
+        entry.parcel.as_ref().map(|parcel| awaited.remove(&parcel.digest));
+    }
+}

@@ -1,0 +1,97 @@
+//! Checking what relays signed, so that the own relay cannot fake "saved".
+
+use tessellate_wire::receipt::{Receipt, SavedProof};
+use tessellate_wire::record::Record;
+use tessellate_wire::{Federation, Hash, RelaySet, Topic, encode};
+
+use super::Outbox;
+use super::entry::Cargo;
+use crate::context::Core;
+use crate::{EditState, Event, Store};
+
+impl Outbox {
+    pub fn handle_saved<S: Store>(&mut self, core: &mut Core<S>, mut proof: SavedProof) {
+        let Some(root) = proof.records.root().filter(|_| self.is_awaited(&proof)) else { return };
+        let receipts = std::mem::take(&mut proof.receipts);
+        let mut genuine = Vec::new();
+        for receipt in receipts.into_iter().take(tessellate_wire::ids::RELAYS) {
+            if receipt.statement.root == root
+                && self.is_genuine(&core.context.config.federation, &proof, &receipt)
+            {
+                genuine.push(receipt);
+            }
+        }
+        proof.receipts = genuine;
+        self.credit(core, &proof);
+        if self.proofs.len() > 2 * self.awaited.len() + 4 {
+            self.forget_settled_proofs();
+        }
+        self.proofs.entry(root).or_default().push(proof);
+    }
+
+    pub fn handle_receipt<S: Store>(&mut self, core: &mut Core<S>, receipt: Receipt) {
+        let root = receipt.statement.root;
+        let Some(mut proofs) = self.proofs.remove(&root) else { return };
+        for proof in &mut proofs {
+            if self.is_awaited(proof) && self.is_genuine(&core.context.config.federation, proof, &receipt) {
+                proof
+                    .receipts
+                    .retain(|older| older.statement != receipt.statement || older.relay != receipt.relay);
+                proof.receipts.push(receipt.clone());
+                self.credit(core, proof);
+            }
+        }
+        self.proofs.insert(root, proofs);
+    }
+
+    pub(super) fn forget_settled_proofs(&mut self) {
+        let mut proofs = std::mem::take(&mut self.proofs);
+        proofs.retain(|_, proofs| {
+            proofs.retain(|proof| self.is_awaited(proof));
+            !proofs.is_empty()
+        });
+        self.proofs = proofs;
+    }
+
+    /// Records that show other members which of these own records were saved.
+    pub(super) fn proofs_of(&self, digests: &[Hash]) -> Vec<Cargo> {
+        let names_any =
+            |proof: &&SavedProof| proof.records.leaves.iter().any(|(_, leaf)| digests.contains(leaf));
+        let proofs = self.proofs.values().flatten().filter(names_any);
+        proofs.map(|proof| Cargo::Record(encode(&Record::Proof(proof.clone())).into())).collect()
+    }
+
+    fn is_awaited(&self, proof: &SavedProof) -> bool {
+        proof.records.leaves.iter().any(|(_, digest)| self.awaited.contains_key(digest))
+    }
+
+    fn is_genuine(&self, federation: &Federation, proof: &SavedProof, receipt: &Receipt) -> bool {
+        let mut topics = proof.records.leaves.iter().filter_map(|(_, digest)| self.awaited.get(digest));
+        topics.all(|(topic, _)| self.is_light(*topic)) || receipt.is_current(federation)
+    }
+
+    /// The proof's receipts are genuine and for its root.
+    fn credit<S: Store>(&mut self, core: &mut Core<S>, proof: &SavedProof) {
+        for (leaf, digest) in &proof.records.leaves {
+            let Some(&(topic, row)) = self.awaited.get(digest) else { continue };
+            let Some(queue) = self.queues.get_mut(&topic) else { continue };
+            let covering = proof.receipts.iter().filter(|receipt| !receipt.statement.except.contains(leaf));
+            let signers: RelaySet = covering.map(|receipt| receipt.relay).collect();
+            core.context.agenda.touch(topic);
+            if let Some(group) = topic.group()
+                && proof.receipts.iter().any(|receipt| receipt.statement.stale.contains(leaf))
+                && let Some(epoch) = queue.sealed_epoch(row)
+            {
+                core.hear_of_epoch(group, epoch + 1);
+            }
+            let Some(entry) = queue.credit(row, signers, core.context.now()) else { continue };
+            match (topic, entry.edits()) {
+                (Topic::Board(group), Some(edits)) => {
+                    core.context.emit(Event::Edits { group, edits, state: EditState::Saved });
+                }
+                (Topic::Board(_) | Topic::Blob(..), _) => {}
+                _ => core.membership.handle_posted(&mut core.context, topic, *digest, Ok(())),
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The store as the rest of the device sees it: typed rows, written as one batch a turn.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessellate_wire::{GroupId, Topic, decode, encode};
+
+use crate::{Batch, Store, StoreError};
+
+/// The first byte of a row's key. Upper-case letters belong to membership.
+#[derive(Clone, Copy)]
+#[repr(u8)]
+pub(crate) enum Table {
+    /// A board's merged updates, by group and number.
+    Journal = b'b',
+    /// Where to resume reading, by topic.
+    Cursor = b'c',
+    /// A blob's chunks, by topic and index.
+    Chunk = b'd',
+    Charter = b'f',
+    /// Merged records that few relays may hold, by group and number.
+    Kept = b'k',
+    /// How near each relay is.
+    Distances = b'n',
+    /// By topic and number.
+    Outbox = b'o',
+    /// Own edits that were refused, by group and number.
+    Refused = b'r',
+    Version = b'v',
+    /// Records that are read but not merged, by group.
+    Waiting = b'w',
+    /// Marks a board whose document holds refused edits.
+    Tainted = b'x',
+}
+
+impl Table {
+    pub fn key(self) -> Vec<u8> {
+        vec![self as u8]
+    }
+
+    pub fn of_topic(self, topic: Topic) -> Vec<u8> {
+        [&[self as u8][..], &topic.key()].concat()
+    }
+
+    pub fn of_group(self, group: GroupId) -> Vec<u8> {
+        self.of_topic(Topic::Board(group))
+    }
+
+    pub fn numbered(self, topic: Topic, number: u64) -> Vec<u8> {
+        [&[self as u8][..], &topic.key(), &number.to_be_bytes()].concat()
+    }
+}
+
+/// The topic and number in a key made by [`Table::numbered`].
+pub(crate) fn parse_numbered(key: &[u8]) -> Option<(Topic, u64)> {
+    let (topic, number) = key.get(1..)?.split_last_chunk()?;
+    Some((Topic::from_key(topic)?, u64::from_be_bytes(*number)))
+}
+
+/// Counts batches. Everything written before a ticket was taken is durable once the ticket is.
+pub(crate) type Ticket = u64;
+
+/// The first failure is latched, reads then find nothing, and the device stops before anything from that
+/// turn leaves it. So callers need no error paths of their own.
+pub(crate) struct Rows<S> {
+    pub store: S,
+    unwritten: Batch,
+    written: Ticket,
+    wanted: Ticket,
+    syncing: Option<Ticket>,
+    durable: Ticket,
+    failure: std::cell::OnceCell<StoreError>,
+}
+
+impl<S: Store> Rows<S> {
+    pub fn new(store: S) -> Rows<S> {
+        // What an earlier process wrote may still be in the page cache, so it is the first batch.
+        let (unwritten, failure) = Default::default();
+        Rows { store, unwritten, written: 1, wanted: 0, syncing: None, durable: 0, failure }
+    }
+
+    pub fn get_bytes(&self, key: &[u8]) -> Option<Bytes> {
+        let value = self.unwritten.get(key).cloned().unwrap_or_else(|| self.latch(self.store.get(key))?);
+        value.map(Bytes::from)
+    }
+
+    pub fn scan_bytes(&self, prefix: &[u8]) -> Vec<(Bytes, Bytes)> {
+        let stored = self.latch(self.store.scan(prefix)).unwrap_or_default();
+        let mut rows: Batch = stored.into_iter().map(|(key, value)| (key, Some(value))).collect();
+        let newer = self.unwritten.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix));
+        rows.extend(newer.map(|(key, value)| (key.clone(), value.clone())));
+        rows.into_iter().filter_map(|(key, value)| Some((key.into(), value?.into()))).collect()
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Option<T> {
+        self.decode(&self.get_bytes(key)?)
+    }
+
+    /// Rows with keys made by [`Table::numbered`].
+    pub fn scan<T: DeserializeOwned>(&self, prefix: &[u8]) -> Vec<(Topic, u64, T)> {
+        let rows = self.scan_bytes(prefix).into_iter().filter_map(|(key, value)| {
+            let (topic, number) = parse_numbered(&key)?;
+            Some((topic, number, self.decode(&value)?))
+        });
+        rows.collect()
+    }
+
+    pub fn put_bytes(&mut self, key: Vec<u8>, value: Vec<u8>) {
+        self.unwritten.insert(key, Some(value));
+    }
+
+    pub fn put(&mut self, key: Vec<u8>, value: &impl Serialize) {
+        self.put_bytes(key, encode(value));
+    }
+
+    pub fn delete(&mut self, key: Vec<u8>) {
+        self.unwritten.insert(key, None);
+    }
+
+    pub fn delete_all(&mut self, prefix: &[u8]) {
+        for (key, _) in self.scan_bytes(prefix) {
+            self.delete(key.into());
+        }
+    }
+
+    /// Asks for everything written so far to be made durable.
+    pub fn ticket(&mut self) -> Ticket {
+        self.wanted = self.written + u64::from(!self.unwritten.is_empty());
+        self.wanted
+    }
+
+    pub fn is_durable(&self, ticket: Ticket) -> bool {
+        ticket <= self.durable
+    }
+
+    /// Writes the turn's batch. Returns whether the driver should start a sync.
+    pub fn flush(&mut self) -> bool {
+        if self.check().is_ok() && !self.unwritten.is_empty() {
+            let result = self.store.write(std::mem::take(&mut self.unwritten));
+            self.latch(result);
+            self.written += 1;
+        }
+        let starts_sync = self.syncing.is_none() && self.wanted > self.durable;
+        if starts_sync {
+            self.syncing = Some(self.written);
+        }
+        starts_sync
+    }
+
+    pub fn handle_synced(&mut self) {
+        self.durable = self.syncing.take().unwrap_or(self.durable);
+    }
+
+    pub fn check(&self) -> Result<(), StoreError> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
+    }
+
+    fn decode<T: DeserializeOwned>(&self, value: &[u8]) -> Option<T> {
+        self.latch(decode(value).map_err(|error| StoreError(format!("a row is damaged ({})", error.0))))
+    }
+
+    fn latch<T>(&self, result: Result<T, StoreError>) -> Option<T> {
+        result.map_err(|error| self.failure.get_or_init(|| error)).ok()
+    }
+}

@@ -1,0 +1,109 @@
+//! The topics that the device wants to hear about, kept across sessions.
+
+use tessellate_wire::device::{Interest, Request};
+use tessellate_wire::{Map, Refusal, Topic};
+
+use crate::Store;
+use crate::context::Context;
+use crate::exchange::Exchange;
+use crate::membership::Host;
+
+#[derive(Default)]
+pub(crate) struct Subscriptions {
+    by_topic: Map<Topic, Subscription>,
+}
+
+#[derive(Default)]
+struct Subscription {
+    is_live: bool,
+    /// Whether membership needs it even while the board is closed.
+    is_watched: bool,
+    /// `None` once the relay has answered, if only by putting the device on its waiting list.
+    request: Option<Exchange>,
+    /// Whether the relay has named its newest epoch in this session.
+    knows_epoch: bool,
+}
+
+impl Subscriptions {
+    pub fn set_live<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, is_live: bool) {
+        self.change(context, topic, |subscription| subscription.is_live = is_live);
+    }
+
+    pub fn set_watched<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, is_watched: bool) {
+        self.change(context, topic, |subscription| subscription.is_watched = is_watched);
+    }
+
+    pub fn renew<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
+        self.change(context, topic, |_| ());
+    }
+
+    /// A device that has been away must not seal for members that were removed meanwhile.
+    pub fn knows_epoch(&self, topic: Topic) -> bool {
+        self.by_topic.get(&topic).is_some_and(|subscription| subscription.knows_epoch)
+    }
+
+    pub fn contains(&self, topic: Topic) -> bool {
+        self.by_topic.contains_key(&topic)
+    }
+
+    /// Subscribes afresh, open boards first.
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>) {
+        let mut topics: Vec<_> = self.by_topic.iter().map(|(topic, one)| (!one.is_live, *topic)).collect();
+        topics.sort_unstable();
+        for (_, topic) in topics {
+            self.change(context, topic, |subscription| subscription.knows_epoch = false);
+            self.advance(context, topic);
+        }
+    }
+
+    pub fn handle_heads(&mut self, topic: Topic) {
+        if let Some(subscription) = self.by_topic.get_mut(&topic) {
+            (subscription.request, subscription.knows_epoch) = (None, true);
+        }
+    }
+
+    /// `is_expected` says that the device is no member, and so waits for its Welcome.
+    pub fn handle_refused<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        topic: Topic,
+        refusal: &Refusal,
+        is_expected: bool,
+    ) {
+        let Some(subscription) = self.by_topic.get_mut(&topic) else { return };
+        subscription.knows_epoch = false;
+        if is_expected {
+            subscription.request = None;
+        } else {
+            subscription.request.get_or_insert_default().retry_later(context, Some(refusal));
+        }
+    }
+
+    pub fn advance<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
+        if let Some(Subscription { request: Some(request), is_live, .. }) = self.by_topic.get_mut(&topic)
+            && request.should_ask(context, topic)
+        {
+            let interest = if *is_live { Interest::Live } else { Interest::Hint };
+            context.send(Request::Subscribe { topic, interest });
+        }
+    }
+
+    fn change<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        topic: Topic,
+        change: impl FnOnce(&mut Subscription),
+    ) {
+        let was_subscribed = self.contains(topic);
+        let subscription = self.by_topic.entry(topic).or_default();
+        change(subscription);
+        subscription.request = Some(Exchange::default());
+        context.agenda.touch(topic);
+        if !subscription.is_live && !subscription.is_watched {
+            self.by_topic.remove(&topic);
+            if was_subscribed {
+                context.send(Request::Unsubscribe { topic });
+            }
+        }
+    }
+}
