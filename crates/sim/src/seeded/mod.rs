@@ -45,7 +45,6 @@ fn build_world(seed: u64, is_tracing: bool, rng: &mut Rng) -> World {
     setup.limits.trim_grace_s = pick(rng, &[0, 2]);
     setup.limits.read_bytes_per_turn = pick(rng, &[500, 512 << 10]);
     let mut world = World::with(setup);
-    world.device_config.snapshot_after_records = Some(snapshot_after_records);
     world.device_config.page_bytes = pick(rng, &[300, 2_000, 256 << 10]);
     world.device_config.merge_backlog = rng.random();
     world.note(format_args!("snapshots after {snapshot_after_records} records; {:?}", world.limits));
