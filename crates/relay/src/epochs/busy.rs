@@ -87,6 +87,7 @@ impl<H: Host> Group<'_, H> {
         self.tend_merging();
         self.tend_voting();
         self.tend_release();
+        self.tend_welcomes();
         self.tend_turns();
     }
 
@@ -133,7 +134,8 @@ impl<H: Host> Group<'_, H> {
         let old = std::mem::replace(&mut self.row.acceptor, acceptor);
         let store = self.host.store();
         for vote in old.state().voted.iter().map(|vote| vote.choice) {
-            let is_voted = self.busy.row.acceptor.state().voted.iter().any(|kept| kept.choice.value == vote.value);
+            let is_voted =
+                self.busy.row.acceptor.state().voted.iter().any(|kept| kept.choice.value == vote.value);
             let certificate = || rows::CERTIFICATES.get(store, self.id, &vote.slot);
             if !is_voted && certificate().is_none_or(|chosen| chosen.choice.value != vote.value) {
                 rows::delete_value(store, self.id, &vote.value);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tessellate_consensus::is_certified;
 use tessellate_group::{Access, EpochValue, Error, Observer, Roster, Transition};
 use tessellate_wire::epoch::{Epoch, Value};
-use tessellate_wire::{Federation, GroupId, NodeId, encode};
+use tessellate_wire::{DeviceId, Federation, GroupId, NodeId, encode};
 
 use super::Standing;
 
@@ -39,11 +39,17 @@ pub enum Work {
 
 /// The state after some epochs, with its rows ready to write.
 pub struct Advance {
-    pub steps: Vec<(Transition, Standing)>,
+    pub steps: Vec<Step>,
     pub observer: Arc<Observer>,
     pub roster: Arc<Roster>,
     pub observer_row: Bytes,
     pub roster_row: Bytes,
+}
+
+pub struct Step {
+    pub transition: Transition,
+    pub standing: Standing,
+    pub reset_by: Option<DeviceId>,
 }
 
 impl Job {
@@ -79,11 +85,12 @@ fn advance(group: GroupId, base: Base, work: &Work) -> Result<Advance, Error> {
         let value = EpochValue::from_wire(value)?;
         let (next, transition) = match (&observer, work) {
             (None, Work::Validate(_)) => Observer::genesis(&value)?,
-(None, Work::Apply { .. }) => Observer::start(&value)?,
+            (None, Work::Apply { .. }) => Observer::start(&value)?,
             (Some(observer), Work::Validate(_)) => observer.validate(&value)?,
             (Some(observer), Work::Apply { .. }) => observer.apply(&value)?,
         };
-        steps.push((transition, standing(next.roster())));
+        let reset_by = value.header.is_reset.then_some(value.header.committer);
+        steps.push(Step { transition, standing: standing(next.roster()), reset_by });
         observer = Some(Arc::new(next));
     }
     let observer = observer.expect("a job has at least one value");

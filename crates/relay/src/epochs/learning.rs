@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessellate_consensus::{Tally, is_fork};
+use tessellate_consensus::{Tally, is_certified, is_fork};
 use tessellate_group::{Access, Observer};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{Ballot, Certificate, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
 use tessellate_wire::{GroupId, Hash, NodeId, RelayId, Time};
 
 use super::busy::Group;
-use super::job::{self, Advance, Base, Job, JobDone, Work};
+use super::job::{self, Advance, Base, Job, JobDone, Step, Work};
 use super::rows::{self, SeatRow, Welcomes};
 use super::{Host, Learned};
 
@@ -79,6 +79,7 @@ impl<H: Host> Group<'_, H> {
 
     /// From a peer, or carried here by a device, in which case `from` is this node.
     pub fn handle_epochs(&mut self, from: NodeId, mut epochs: Vec<Epoch>, newest: u64) {
+        self.note_holder(from.relay, newest);
         self.expect(from, newest.saturating_add(1));
         let slot = self.slot();
         for held in epochs.extract_if(.., |epoch| epoch.number() < slot) {
@@ -86,7 +87,9 @@ impl<H: Host> Group<'_, H> {
         }
         let is_next =
             !epochs.is_empty() && epochs.iter().zip(slot..).all(|(epoch, next)| epoch.number() == next);
-        if is_next && self.learner.fetched.as_ref().is_none_or(|(_, held)| held.len() < epochs.len()) {
+        let is_longest = self.learner.fetched.as_ref().is_none_or(|(_, held)| held.len() < epochs.len());
+        // Checking the first here keeps forgeries from taking up the group's one job.
+        if is_next && is_longest && is_certified(self.host.federation(), self.id, &epochs[0]) {
             self.learner.fetched = Some((from, epochs));
         }
     }
@@ -163,8 +166,11 @@ impl<H: Host> Group<'_, H> {
                 self.learner.ahead.remove(&source.relay);
                 // If the two have forked, the peer finds out from this.
                 self.tell_newest(source);
-                let slot = self.slot();
-                self.learner.tally.forget_below(slot + 1);
+                if source == self.host.id() {
+                    // Otherwise the same votes would start the same job again.
+                    let slot = self.slot();
+                    self.learner.tally.forget_below(slot + 1);
+                }
                 self.probe();
             }
         }
@@ -238,10 +244,10 @@ impl<H: Host> Group<'_, H> {
     }
 
     fn install(&mut self, epochs: Vec<Epoch>, advance: Advance) {
-        let id = self.id;
+        let (id, unix_s) = (self.id, self.host.clock().unix_s);
         let chosen_under = epochs.last().map_or(Ballot::ZERO, |epoch| epoch.certificate.choice.ballot);
         let mut acceptor = self.row.acceptor.clone();
-        for (epoch, (transition, standing)) in epochs.into_iter().zip(advance.steps) {
+        for (epoch, Step { transition, standing, reset_by }) in epochs.into_iter().zip(advance.steps) {
             let store = self.host.store();
             let choice = epoch.certificate.choice;
             if !acceptor.state().voted.iter().any(|vote| vote.choice.value == choice.value) {
@@ -249,6 +255,7 @@ impl<H: Host> Group<'_, H> {
             }
             rows::CERTIFICATES.put(store, id, &choice.slot, &epoch.certificate);
             rows::STANDING.put(store, id, &(), &standing);
+            reset_by.iter().for_each(|device| rows::RESETS.put(store, id, device, &unix_s));
             for change in &transition.access {
                 let stays = change.before != Access::None && change.after != Access::None;
                 let seat = stays.then(|| rows::SEATS.get(store, id, &change.device)).flatten();
@@ -291,7 +298,7 @@ impl<H: Host> Group<'_, H> {
             && job::is_complete(&epoch.value)
         {
             rows::put_value(self.host.store(), self.id, &hash, &epoch.value);
-            self.send_missing_welcomes(epoch.number());
+            self.audience.note_welcome(epoch.number());
         }
     }
 

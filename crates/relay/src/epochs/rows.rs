@@ -27,6 +27,8 @@ pub const OBSERVERS: Table<(), Bytes> = Table::new(b'O');
 /// Present while intents wait or after a fork, so that a subscription to any other group costs one read.
 pub const ATTENTION: Table<(), ()> = Table::new(b'P');
 pub const ROSTERS: Table<(), Roster> = Table::new(b'R');
+/// When each device last reset the group, by this node's clock.
+pub const RESETS: Table<DeviceId, u64> = Table::new(b'S');
 /// Chosen values, and those voted for in the open slot. A vote's row becomes the epoch's without a copy.
 const BODIES: Table<Hash, Bytes> = Table::new(b'V');
 pub const WELCOMES: Table<Hash, Bytes> = Table::new(b'W');
@@ -130,7 +132,12 @@ pub enum Welcomes {
 }
 
 /// A page of the epochs in `numbers`: as many as fit the limits, and at least one if the first is held.
-pub fn epochs(store: &dyn Store, group: GroupId, numbers: std::ops::Range<u64>, welcomes: Welcomes) -> Vec<Epoch> {
+pub fn epochs(
+    store: &dyn Store,
+    group: GroupId,
+    numbers: std::ops::Range<u64>,
+    welcomes: Welcomes,
+) -> Vec<Epoch> {
     const PAGE_EPOCHS: usize = 128;
     const PAGE_BYTES: usize = 1 << 20;
     let read = |number| {

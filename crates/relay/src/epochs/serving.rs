@@ -3,12 +3,12 @@
 //! An epoch that takes rights away is withheld until every relay that answers holds it. Whatever a device
 //! sends after hearing of a removal then meets only relays that enforce it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tessellate_group::{Access, Transition};
 use tessellate_wire::device::Interest;
-use tessellate_wire::epoch::{Denial, EpochPeerMessage, EpochReply, EpochRequest, LeafProof};
+use tessellate_wire::epoch::{Denial, Epoch, EpochPeerMessage, EpochReply, EpochRequest, LeafProof};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{DeviceId, RelayId, Set, Time};
 
@@ -21,6 +21,8 @@ const LONGEST_WITHHOLDING: Duration = Duration::from_millis(2000);
 const WITHHOLDING_POLL: Duration = Duration::from_millis(100);
 /// After this long, a peer's word that it holds the epoch may have been lost.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// A large group's Welcome is megabytes, and thousands may be owed it at once.
+const WELCOME_BYTES_PER_MS: usize = 256 * 1024;
 
 pub struct Audience {
     /// Devices may be told of the epochs below this one.
@@ -31,8 +33,11 @@ pub struct Audience {
     holders: [Option<u64>; RELAYS],
     /// Sessions that are owed epochs, subscribed or not: the first, and the end of what they may read.
     followers: BTreeMap<u64, (u64, u64)>,
-    /// Sessions that are owed the Welcome of an epoch.
-    joiners: BTreeMap<u64, u64>,
+    /// Each epoch whose Welcome is owed, with the session.
+    joiners: BTreeSet<(u64, u64)>,
+    /// The same, while the Welcome is being fetched from a peer.
+    unwelcomed: BTreeSet<(u64, u64)>,
+    welcomes_resume_at: Time,
     /// Sessions that asked who enforces an epoch.
     askers: BTreeMap<u64, u64>,
 }
@@ -51,7 +56,9 @@ impl Audience {
             in_use: None,
             holders: [None; RELAYS],
             followers: BTreeMap::new(),
-            joiners: BTreeMap::new(),
+            joiners: BTreeSet::new(),
+            unwelcomed: BTreeSet::new(),
+            welcomes_resume_at: Time::default(),
             askers: BTreeMap::new(),
         }
     }
@@ -59,7 +66,11 @@ impl Audience {
     pub fn note_learned(&mut self, transition: &Transition, now: Time) {
         let moves = transition.access.iter().filter(|change| change.before.min(change.after) == Access::None);
         let seated_or_removed = moves.map(|change| change.device).collect();
-        self.unreleased.push_back(Unreleased { revokes: transition.revokes(), seated_or_removed, learned_at: now });
+        self.unreleased.push_back(Unreleased {
+            revokes: transition.revokes(),
+            seated_or_removed,
+            learned_at: now,
+        });
     }
 
     pub fn note_in_use(&mut self, epoch: u64) {
@@ -75,7 +86,11 @@ impl Audience {
     }
 
     pub fn lacks_welcome(&self, epoch: u64) -> bool {
-        self.joiners.values().any(|wanted| *wanted == epoch)
+        self.unwelcomed.iter().any(|(wanted, _)| *wanted == epoch)
+    }
+
+    pub fn note_welcome(&mut self, epoch: u64) {
+        self.joiners.extend(self.unwelcomed.extract_if(.., |(wanted, _)| *wanted == epoch));
     }
 
     pub fn drop_followers(&mut self) -> Vec<u64> {
@@ -121,12 +136,16 @@ impl<H: Host> Group<'_, H> {
             }
             EpochRequest::FetchWelcome { leaf } => {
                 let (_, seat) = self.current_seat(caller, leaf)?;
-                self.welcome(session, seat.since);
+                self.audience.joiners.insert((seat.since, session));
             }
             EpochRequest::Carry(epoch) => {
                 // It vouches for itself, and the device may be a member only by this very epoch.
                 let number = epoch.number();
-                self.handle_epochs(self.host.id(), vec![*epoch], number);
+                self.handle_epochs(
+                    self.host.id(),
+                    vec![Epoch { value: epoch.value.without_welcome(), ..*epoch }],
+                    number,
+                );
                 if number > self.slot() {
                     self.probe();
                 }
@@ -156,7 +175,11 @@ impl<H: Host> Group<'_, H> {
         seat.map(|seat| (device, seat)).ok_or_else(|| self.not_member())
     }
 
-    fn current_seat(&mut self, caller: Caller, leaf: Option<LeafProof>) -> Result<(DeviceId, SeatRow), Denial> {
+    fn current_seat(
+        &mut self,
+        caller: Caller,
+        leaf: Option<LeafProof>,
+    ) -> Result<(DeviceId, SeatRow), Denial> {
         let (device, seat) = self.seat(caller, leaf)?;
         if seat.access == Access::None { Err(self.not_member()) } else { Ok((device, seat)) }
     }
@@ -181,24 +204,34 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    /// Sends the epoch with its Welcome as soon as it has been released and the Welcome is here.
-    fn welcome(&mut self, session: u64, number: u64) {
+    /// Sends the Welcomes that are owed and released, a share at a time.
+    pub fn tend_welcomes(&mut self) {
         let released = self.audience.released;
-        if number < released {
-            let epoch = rows::epochs(self.host.store(), self.id, number..number + 1, Welcomes::With).pop();
-            // The creator is seated by epoch 0, which then may have no Welcome at all.
-            let epoch = epoch.filter(|epoch| number == 0 || !epoch.value.welcome.is_empty());
-            if let Some(epoch) = epoch {
-                return self.reply(session, EpochReply::Welcome { epoch: Box::new(epoch), newest: released - 1 });
-            }
-            self.tell_peers(&EpochPeerMessage::Fetch { group: self.id, from: number });
+        let Some(&(number, _)) = self.audience.joiners.first().filter(|(number, _)| *number < released)
+        else {
+            return;
+        };
+        if !self.is_due(self.audience.welcomes_resume_at) {
+            return;
         }
-        self.audience.joiners.insert(session, number);
-    }
-
-    pub fn send_missing_welcomes(&mut self, number: u64) {
-        let owed: Vec<_> = self.audience.joiners.extract_if(.., |_, wanted| *wanted == number).collect();
-        owed.into_iter().for_each(|(session, _)| self.welcome(session, number));
+        self.wake_by(self.now);
+        let owed = self.busy.audience.joiners.extract_if(..(number + 1, 0), |_| true);
+        let epoch = rows::epochs(self.host.store(), self.id, number..number + 1, Welcomes::With).pop();
+        // The creator is seated by epoch 0, which then may have no Welcome at all.
+        let Some(epoch) = epoch.filter(|epoch| number == 0 || !epoch.value.welcome.is_empty()) else {
+            self.busy.audience.unwelcomed.extend(owed);
+            return self.tell_peers(&EpochPeerMessage::Fetch { group: self.id, from: number });
+        };
+        let sessions: Vec<u64> = owed
+            .take(WELCOME_BYTES_PER_MS.div_ceil(epoch.value.size()))
+            .map(|(_, session)| session)
+            .collect();
+        let spent =
+            Duration::from_micros((1000 * sessions.len() * epoch.value.size() / WELCOME_BYTES_PER_MS) as u64);
+        self.audience.welcomes_resume_at = self.now + spent;
+        for session in sessions {
+            self.reply(session, EpochReply::Welcome { epoch: Box::new(epoch.clone()), newest: released - 1 });
+        }
     }
 
     pub fn note_holder(&mut self, relay: RelayId, epoch: u64) {
@@ -226,7 +259,9 @@ impl<H: Host> Group<'_, H> {
         let first = self.audience.released;
         let mut moved = Set::default();
         while self.may_release_next() {
-            moved.extend(self.audience.unreleased.pop_front().into_iter().flat_map(|next| next.seated_or_removed));
+            moved.extend(
+                self.audience.unreleased.pop_front().into_iter().flat_map(|next| next.seated_or_removed),
+            );
             self.audience.released += 1;
         }
         if self.audience.released > first {
@@ -271,14 +306,15 @@ impl<H: Host> Group<'_, H> {
                 self.follow(session, from, end);
             }
         }
-        let mut joiners: BTreeMap<u64, u64> = std::mem::take(&mut self.audience.joiners);
+
         for caller in self.host.waiting(self.id).into_iter().filter(|caller| moved.contains(&caller.device)) {
             match rows::SEATS.get(self.host.store(), self.id, &caller.device) {
-                Some(SeatRow { access: Access::None, since, .. }) => self.follow(caller.session, first, since + 1),
-                Some(seat) => joiners.extend([(caller.session, seat.since)]),
+                Some(SeatRow { access: Access::None, since, .. }) => {
+                    self.follow(caller.session, first, since + 1)
+                }
+                Some(seat) => self.audience.joiners.extend([(seat.since, caller.session)]),
                 None => {}
             }
         }
-        joiners.into_iter().for_each(|(session, number)| self.welcome(session, number));
     }
 }

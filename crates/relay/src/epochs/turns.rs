@@ -20,7 +20,7 @@ use super::{Caller, Host};
 /// After its last step, a ballot is in use this long: new intents are left to its holder.
 const IN_USE: Duration = Duration::from_millis(1000);
 /// The holder's relay keeps the turn a little longer, for intents that are on their way to it.
-const KEEP_IDLE_TURN: Duration = Duration::from_millis(1500);
+const KEEP_IDLE_TURN: Duration = Duration::from_millis(1800);
 /// How long a committer has for each step. It doubles with each committer that fails in a row.
 const PATIENCE: Duration = Duration::from_millis(1200);
 const PATIENCE_PER_INTENT: Duration = Duration::from_millis(1);

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use tessellate_consensus::{Rejection, is_justified, is_signed_prepare, is_valid_claim};
+use tessellate_group::EpochValue;
 use tessellate_wire::epoch::{
-    Accept, Ballot, Choice, Claim, Denial, EpochPeerMessage, EpochReply, Prepare, Promise, Reached, RoundMark,
-    Value, Voted,
+    Accept, Ballot, Choice, Claim, Denial, EpochPeerMessage, EpochReply, Prepare, Promise, Reached,
+    RoundMark, Value, Voted,
 };
 use tessellate_wire::limits::MAX_FRAME_BYTES;
-use tessellate_wire::{Hash, NodeId, RelayId};
+use tessellate_wire::{DeviceId, Hash, NodeId, RelayId};
 
 use super::busy::Group;
 use super::job::{self, Work};
@@ -17,6 +18,8 @@ use super::{Caller, Host, rows};
 
 /// Leaves room in a frame for the promises or certificate that travel with a value.
 const MAX_VALUE_BYTES: usize = MAX_FRAME_BYTES - 64 * 1024;
+/// A reset re-keys every member, so each device may make only so many.
+const RESET_INTERVAL_S: u64 = 10;
 
 /// Requests that wait for a validation, an earlier epoch or recovery. Each relay has room for one of each
 /// kind, so that a liar displaces only its own.
@@ -90,14 +93,19 @@ impl<H: Host> Group<'_, H> {
         if choice.slot < self.slot() {
             return;
         }
+        if value.as_ref().is_some_and(|own| self.resets_too_soon(choice.ballot.device, own)) {
+            return self.fail_turn();
+        }
         let value = value.or_else(|| self.voter.value(&choice.value).cloned());
         let value = value.or_else(|| rows::value(self.host.store(), self.id, &choice.value));
-        let Some(value) = value.filter(|value| choice.group == self.id && value.size() <= MAX_VALUE_BYTES) else {
+        let Some(value) = value.filter(|value| choice.group == self.id && value.size() <= MAX_VALUE_BYTES)
+        else {
             return self.deny_value(caller.session, choice.slot, "its value is missing or too large");
         };
         for peer in self.peers() {
             if !self.learner.tally.has_vote(peer.relay, &choice) {
-                self.host.send(peer, EpochPeerMessage::Accept { accept: accept.clone(), value: value.clone() });
+                self.host
+                    .send(peer, EpochPeerMessage::Accept { accept: accept.clone(), value: value.clone() });
             }
         }
         self.handle_accept(self.host.id(), accept, value);
@@ -118,6 +126,14 @@ impl<H: Host> Group<'_, H> {
             }
             self.reply(session, EpochReply::Promise { promise, mark });
         }
+    }
+
+    /// This holds back a proposal and never judges a value, since validity must not depend on a clock.
+    fn resets_too_soon(&mut self, device: DeviceId, value: &Value) -> bool {
+        let unix_s = self.host.clock().unix_s;
+        let last = rows::RESETS.get(self.host.store(), self.id, &device);
+        last.is_some_and(|last| last.abs_diff(unix_s) < RESET_INTERVAL_S)
+            && EpochValue::from_wire(value).is_ok_and(|value| value.header.is_reset)
     }
 
     fn deny_value(&mut self, session: u64, slot: u64, reason: &str) {
@@ -147,9 +163,12 @@ impl<H: Host> Group<'_, H> {
         let choice = accept.proposal.choice;
         self.expect(from, choice.slot);
         let order = |choice: Choice| (choice.slot, choice.ballot);
-        let held = self.voter.accepts.get(&from.relay).map(|pending| order(pending.request.0.proposal.choice));
+        let held =
+            self.voter.accepts.get(&from.relay).map(|pending| order(pending.request.0.proposal.choice));
         if choice.slot > 0 && held <= Some(order(choice)) && value.hash() == choice.value {
-            self.voter.accepts.insert(from.relay, Pending { from, request: (accept, value), is_checked: false });
+            self.voter
+                .accepts
+                .insert(from.relay, Pending { from, request: (accept, value), is_checked: false });
         }
     }
 
@@ -166,7 +185,7 @@ impl<H: Host> Group<'_, H> {
         }
         if let Some((from, value)) = self.voter.creation.take().filter(|_| self.slot() == 0) {
             let choice = Choice { group: self.id, slot: 0, ballot: Ballot::ZERO, value: Hash(self.id.0) };
-            if self.is_valid(choice.value, &value) && self.is_recovered() {
+            if self.is_recovered() && self.is_valid(choice.value, &value) {
                 self.cast(choice, &value);
             } else {
                 self.voter.creation = Some((from, value));
@@ -244,7 +263,7 @@ impl<H: Host> Group<'_, H> {
             }
             return true;
         }
-        if !self.is_valid(choice.value, value) || !self.is_recovered() {
+        if !self.is_recovered() || !self.is_valid(choice.value, value) {
             return false;
         }
         self.set_acceptor(acceptor);

@@ -143,6 +143,18 @@ fn an_invalid_value_is_denied_and_another_member_commits() {
 }
 
 #[test]
+fn a_device_must_wait_between_resets() {
+    let mut world = World::new(16, 1);
+    world.devices[0].conduct = Conduct::Resets;
+    let first = world.submit(0, add(&Device::new(&mut world.rng.clone())));
+    world.await_outcome(0, &first).unwrap();
+    let second = world.submit(0, Action::RevokeInvite(first.author()));
+    assert_eq!(world.await_outcome(0, &second), None);
+    world.clock.unix_s += 10;
+    assert!(world.await_outcome(0, &second).is_some());
+}
+
+#[test]
 fn a_member_elsewhere_commits_a_leave_at_once() {
     let mut world = World::new(11, 5);
     let intent = world.submit(4, Action::Leave);
@@ -155,7 +167,8 @@ fn two_admins_who_remove_each_other_get_one_outcome() {
     let intents = [world.remove(0, 1), world.remove(1, 0)];
     world.run_for(ms(10_000));
     let members = world.devices.iter().map(|device| device.member.as_ref().unwrap());
-    let survivors: Vec<_> = members.enumerate().filter(|(_, member)| member.status() == Status::Active).collect();
+    let survivors: Vec<_> =
+        members.enumerate().filter(|(_, member)| member.status() == Status::Active).collect();
     assert_eq!(survivors.len(), 1);
     assert!(intents.iter().all(|intent| world.knows_outcome(survivors[0].0, intent)));
 }
@@ -230,7 +243,9 @@ fn burst(world: &mut World, fault: impl Fn(&mut World)) -> Duration {
         if tick == 60 {
             fault(world);
         }
-        open.retain(|(who, intent, _)| world.devices[*who].node.is_some() && !world.knows_outcome(*who, intent));
+        open.retain(|(who, intent, _)| {
+            world.devices[*who].node.is_some() && !world.knows_outcome(*who, intent)
+        });
         slowest = open.iter().map(|(.., since)| world.clock.now - *since).fold(slowest, Duration::max);
     }
     slowest

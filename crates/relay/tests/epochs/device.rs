@@ -28,6 +28,8 @@ pub enum Conduct {
     Censors,
     /// Proposes values that break the rules.
     Spoils,
+    /// Makes every commit a reset, keyed for nobody else.
+    Resets,
 }
 
 impl Device {
@@ -64,7 +66,13 @@ impl Device {
         self.proposer.iter_mut().for_each(Proposer::stop);
     }
 
-    pub fn handle(&mut self, federation: &Federation, group: GroupId, reply: EpochReply, rng: &mut Rng) -> Option<EpochRequest> {
+    pub fn handle(
+        &mut self,
+        federation: &Federation,
+        group: GroupId,
+        reply: EpochReply,
+        rng: &mut Rng,
+    ) -> Option<EpochRequest> {
         self.heard.push(reply.clone());
         match reply {
             EpochReply::Epochs { epochs, newest } => {
@@ -79,14 +87,17 @@ impl Device {
             }
             EpochReply::Prompt { epoch, claim, intents } => {
                 if let Some(claim) = claim {
-                    let fresh = || Proposer::new(group, self.identity.key.clone(), StreamId(random_bytes(rng)));
+                    let fresh =
+                        || Proposer::new(group, self.identity.key.clone(), StreamId(random_bytes(rng)));
                     self.proposer.get_or_insert_with(fresh).begin(federation, claim);
                     self.prompted.clear();
                 }
                 self.prompted.extend(intents.iter().map(|record| Intent::parse(group, record).unwrap()));
                 return self.fetch_up_to(epoch);
             }
-            EpochReply::Promise { promise, mark } => self.proposer.as_mut()?.handle_promise(federation, promise, mark),
+            EpochReply::Promise { promise, mark } => {
+                self.proposer.as_mut()?.handle_promise(federation, promise, mark)
+            }
             EpochReply::Dismissed { .. } => {
                 self.proposer.as_mut()?.stop();
                 let insists = EpochRequest::Volunteer { has_own_commit: true, leaf: None };
@@ -111,7 +122,11 @@ impl Device {
             Step::Accept(accept) => accept,
             Step::Choose => {
                 if self.offered.as_ref().is_none_or(|(offered, _)| *offered != slot) {
-                    let Ok(value) = member.propose(&self.prompted, clock.unix_s, rng) else {
+                    let built = match self.conduct {
+                        Conduct::Resets => member.propose_reset(&[], &self.prompted, clock.unix_s, rng),
+                        _ => member.propose(&self.prompted, clock.unix_s, rng),
+                    };
+                    let Ok(value) = built else {
                         proposer.stop();
                         return Some(EpochRequest::Decline);
                     };
@@ -131,7 +146,8 @@ impl Device {
 
     fn enter(&mut self, federation: &Federation, group: GroupId, epoch: &Epoch) {
         assert!(is_certified(federation, group, epoch));
-        let is_next = |member: &&mut Member| member.epoch() + 1 == epoch.number() && member.status() != Status::Removed;
+        let is_next =
+            |member: &&mut Member| member.epoch() + 1 == epoch.number() && member.status() != Status::Removed;
         if let Some(member) = self.member.as_mut().filter(is_next) {
             member.process(&self.keyring, &EpochValue::from_wire(&epoch.value).unwrap()).unwrap();
         }

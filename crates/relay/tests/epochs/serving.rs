@@ -91,6 +91,23 @@ fn a_relay_takes_no_carried_epoch_without_a_full_certificate() {
 }
 
 #[test]
+fn a_stranger_cannot_hold_up_commits_by_carrying_forgeries() {
+    let mut world = World::new(10, 5);
+    let mut forged = newest_epoch(&world, 0);
+    forged.certificate.choice.slot = 1;
+    for seat in 0..5 {
+        world.devices.push(Device::new(&mut world.rng));
+        world.connect(5 + seat, node(seat));
+    }
+    let intent = world.update_key(0);
+    for _ in 0..100 {
+        (5..10).for_each(|who| world.request(who, EpochRequest::Carry(Box::new(forged.clone()))));
+        world.run_for(ms(5));
+    }
+    assert!(world.knows_outcome(0, &intent));
+}
+
+#[test]
 fn a_deleted_group_tells_its_members_and_then_goes_idle() {
     let mut world = World::new(8, 5);
     world.submit(0, Action::Delete);
