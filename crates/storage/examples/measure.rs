@@ -65,6 +65,13 @@ fn main() {
     println!("{:.2} bytes written a byte", written as f64 / (record_count * RECORD_BYTES) as f64);
     println!("peak memory +{} MiB", (proc_field("status", "VmHWM:") - rss_before) / 1024);
 
+    for _ in 0..25 {
+        store.put(b"tick", Default::default());
+        store.commit();
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    println!("memory when idle +{} MiB", proc_field("status", "VmRSS:").saturating_sub(rss_before) / 1024);
+
     drop(store);
     let began = Instant::now();
     let store = DiskStore::open(dir.path(), options, drop).unwrap().store;

@@ -11,7 +11,7 @@ use rand::RngExt;
 use tessellate_wire::Rng;
 
 use crate::engine::backend::{Backend, Failure, LogFiles, Outcome, Sink, Table, Work};
-use crate::engine::flush::flush;
+use crate::engine::flush::{RecentSpans, flush};
 use crate::engine::layout::Checkpoint;
 use crate::engine::tail::Tail;
 use crate::engine::wal::{Recovered, Wal};
@@ -35,6 +35,7 @@ pub struct Stepped {
     written: Option<Ticket>,
     to_flush: Option<(Arc<Tail>, Checkpoint)>,
     is_flushing: bool,
+    recent: RecentSpans,
 }
 
 #[derive(Clone, Default)]
@@ -54,7 +55,7 @@ impl SimDisk {
     pub fn new(rng: &mut Rng) -> SimDisk {
         let table = SimTable::default();
         let checkpoint = Checkpoint { disk_id: rng.random(), generation: 0, frame: 0 };
-        flush(&table, &Tail::default(), checkpoint).expect("memory does not fail");
+        flush(&table, &Tail::default(), checkpoint, &mut Default::default()).expect("memory does not fail");
         SimDisk { files: SimFiles::default(), table }
     }
 
@@ -94,7 +95,16 @@ impl SimStore {
         let sealed = to_flush.as_ref().map(|(tail, _)| tail.clone());
         let (table, work, is_flushing) = (disk.table, VecDeque::new(), sealed.is_some());
         Ok(Engine::new(
-            Stepped { wal, table, tail_bytes, work, written: None, to_flush, is_flushing },
+            Stepped {
+                wal,
+                table,
+                tail_bytes,
+                work,
+                written: None,
+                to_flush,
+                is_flushing,
+                recent: RecentSpans::default(),
+            },
             sealed,
             active,
         ))
@@ -138,7 +148,8 @@ impl SimStore {
     /// Flushes the sealed tail, if one is ready.
     pub fn step_flush(&mut self) {
         if let Some((tail, checkpoint)) = self.backend.to_flush.take() {
-            flush(&self.backend.table, &tail, checkpoint).expect("memory does not fail");
+            flush(&self.backend.table, &tail, checkpoint, &mut self.backend.recent)
+                .expect("memory does not fail");
             self.backend.is_flushing = false;
         }
     }

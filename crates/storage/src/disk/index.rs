@@ -5,7 +5,9 @@
 
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
+use fjall::compaction::Leveled;
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
 use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, Slice};
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
@@ -37,7 +39,10 @@ impl Index {
         // With more workers, the first spins while it passes compactions on to the others.
         let database = builder.worker_threads(1).open()?;
         let keyspace = database.keyspace("index", || {
+            let compaction = Leveled::default().with_l0_threshold(8).with_table_target_size(16 << 20);
             KeyspaceCreateOptions::default()
+                // Every flush spans all keys, so merging fewer times, in smaller levels, halves the cost.
+                .compaction_strategy(Arc::new(compaction))
                 // Records are ciphertext and keys are hashes.
                 .data_block_compression_policy(CompressionPolicy::disabled())
                 // A whole file's filter is too large for the cache, and would be read again for each key.

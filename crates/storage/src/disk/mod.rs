@@ -168,7 +168,7 @@ fn load(home: &Path, options: &Options) -> Result<(DiskTable, Recovered<Files>),
 fn create(home: &Path, options: &Options) -> Outcome<(DiskTable, Recovered<Files>)> {
     let table = DiskTable::open(&home.join("table"), options.cache_bytes)?;
     let checkpoint = Checkpoint { disk_id: RandomState::new().hash_one(home), generation: 0, frame: 0 };
-    flush(&table, &Tail::default(), checkpoint)?;
+    flush(&table, &Tail::default(), checkpoint, &mut Default::default())?;
     let recovered = Wal::recover(Files::open(home, true)?, checkpoint)?;
     write_durably(home, "format", &format!("{FORMAT_NAME}{VERSION}\n"))?;
     Ok((table, recovered))

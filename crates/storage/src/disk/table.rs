@@ -17,7 +17,7 @@ use super::index::{Index, Version};
 use crate::engine::backend::{Outcome, Sink, Table};
 
 /// Smaller chunks stay in the index, where compaction brings a quiet topic's together.
-const HEAP_VALUE_BYTES: usize = 1024;
+const HEAP_VALUE_BYTES: usize = 384;
 /// How much one step of reclaiming moves, and so how long it can hold up a flush.
 const MOVE_BYTES: u64 = 16 << 20;
 

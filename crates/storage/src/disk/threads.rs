@@ -14,7 +14,7 @@ use super::files::Files;
 use super::table::DiskTable;
 use super::{DAMAGE_NOTE, DiskStore, Event, Options, upkeep, write_durably};
 use crate::engine::backend::{Backend, Failure, Outcome, Work};
-use crate::engine::flush::flush;
+use crate::engine::flush::{RecentSpans, flush};
 use crate::engine::layout::Checkpoint;
 use crate::engine::tail::Tail;
 use crate::engine::wal::{Recovered, Wal};
@@ -209,11 +209,12 @@ impl Shared {
     }
 
     fn flush_tails(&self, work: Receiver<FlushWork>, upkeep: Sender<u64>) -> Outcome<()> {
+        let mut recent = RecentSpans::default();
         for item in work {
             match item {
                 FlushWork::Flush(tail, checkpoint) => {
                     self.await_compaction();
-                    let freed = flush(&self.table, &tail, checkpoint)?;
+                    let freed = flush(&self.table, &tail, checkpoint, &mut recent)?;
                     drop(tail);
                     self.is_flushing.store(false, Release);
                     _ = upkeep.send(freed);
@@ -222,6 +223,9 @@ impl Shared {
                     // A quiet node gives the memory back instead.
                     let tail = Arc::into_inner(tail).filter(|tail| tail.bytes() >= self.options.tail_bytes);
                     let spare = tail.map(Tail::emptied);
+                    if spare.is_none() {
+                        recent = RecentSpans::default();
+                    }
                     *self.spare.lock().expect("nothing panics under this lock") = spare;
                 }
             }

@@ -1,17 +1,32 @@
 //! Moves a sealed tail into the table, as a few large chunks for each log.
 
 use tessellate_wire::log::Head;
-use tessellate_wire::{Topic, codec};
+use tessellate_wire::{Map, Topic, codec};
 
 use super::backend::{Outcome, Sink, Table};
 use super::layout::{self, CHECKPOINT, CHUNK, Checkpoint, Chunk, ROW, SPANS};
 use super::tail::{LogTail, Tail};
+use crate::LogSpan;
 
 /// A read that starts inside a chunk hashes the records before it, so this bounds that cost.
 const CHUNK_BYTES: usize = 32 * 1024;
 
+const REMEMBERED_TOPICS: usize = 57_000;
+
+/// The spans that recent flushes wrote. Reading them back is the dearest part of a flush.
+#[derive(Default)]
+pub struct RecentSpans {
+    newer: Map<Topic, Vec<LogSpan>>,
+    older: Map<Topic, Vec<LogSpan>>,
+}
+
 /// Writes the tail and its checkpoint at once. Returns the bytes that trims and removals freed.
-pub fn flush(table: &impl Table, tail: &Tail, checkpoint: Checkpoint) -> Outcome<u64> {
+pub fn flush(
+    table: &impl Table,
+    tail: &Tail,
+    checkpoint: Checkpoint,
+    recent: &mut RecentSpans,
+) -> Outcome<u64> {
     let mut topics: Vec<_> = tail.topics.iter().collect();
     topics.sort_by_cached_key(|(topic, _)| topic.key());
     let mut freed = 0;
@@ -28,15 +43,31 @@ pub fn flush(table: &impl Table, tail: &Tail, checkpoint: Checkpoint) -> Outcome
         tail.rows.iter().try_for_each(|(key, value)| sink(&layout::key(ROW, key), value.as_deref()))?;
         let mut value = Vec::new();
         for (topic, changes) in &topics {
-            let mut spans = layout::load_spans(table, topic)?;
+            let mut spans = recent.take(topic).map_or_else(|| layout::load_spans(table, topic), Ok)?;
             changes.apply(&mut spans);
             value.clear();
             codec::encode_into(&spans, &mut value);
             sink(&layout::key(SPANS, &topic.key()), (!spans.is_empty()).then_some(&value))?;
+            recent.remember(**topic, spans);
         }
         Ok(())
     })?;
     Ok(freed)
+}
+
+impl RecentSpans {
+    fn take(&mut self, topic: &Topic) -> Option<Vec<LogSpan>> {
+        self.newer.remove(topic).or_else(|| self.older.remove(topic))
+    }
+
+    fn remember(&mut self, topic: Topic, mut spans: Vec<LogSpan>) {
+        if self.newer.len() >= REMEMBERED_TOPICS {
+            std::mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
+        }
+        spans.shrink_to_fit();
+        self.newer.insert(topic, spans);
+    }
 }
 
 struct Flush<'a, T> {
