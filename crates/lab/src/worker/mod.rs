@@ -115,7 +115,7 @@ impl Run {
         // Every edit is a record of its own, so that a throttled writer cannot make the load lighter.
         config.merge_backlog = false;
         config.watch_closed_boards = workload.devices.watch_closed_boards;
-        config.snapshot_after_records = config.snapshot_after_records.filter(|_| workload.devices.snapshots);
+        config.takes_snapshots = workload.devices.snapshots;
         let timeline = workload.timeline();
         Run {
             network: Arc::new(Network::new(&workload.links, &timeline)),

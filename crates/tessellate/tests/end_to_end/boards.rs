@@ -139,7 +139,6 @@ async fn a_newcomer_reads_a_long_history_with_every_author_gone() {
     let relays = Relays::start();
     let options = [0, 1].map(|relay| {
         let mut options = relays.options(relay);
-        options.config.snapshot_after_records = Some(100);
         options.config.merge_backlog = false;
         options
     });
