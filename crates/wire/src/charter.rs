@@ -82,6 +82,9 @@ impl Charter {
             if operator.keys.iter().any(is_shared) {
                 return Err(CharterError::Seat { seat, problem: "another relay has the same key".into() });
             }
+            if seat.others().any(|other| relays[other.index()].name == operator.name) {
+                return Err(CharterError::Seat { seat, problem: "another relay has the same name".into() });
+            }
         }
         let later_keys: usize = relays.iter().map(|operator| operator.keys.len() - 1).sum();
         let adds_up =

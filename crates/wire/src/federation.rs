@@ -71,6 +71,12 @@ impl Federation {
     }
 }
 
+impl NodeInfo {
+    pub fn owns_all(&self, shards: &Range<u16>) -> bool {
+        self.shards.start <= shards.start && shards.end <= self.shards.end
+    }
+}
+
 impl Operator {
     pub fn current_key(&self) -> PublicKey {
         *self.keys.last().expect("a seat has a key")

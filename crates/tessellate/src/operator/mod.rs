@@ -1,6 +1,12 @@
 //! Commands for those who run relays.
 
+mod amending;
 mod cluster;
+mod description;
+mod forming;
+mod maps;
+mod seat;
+mod status;
 
 use std::path::PathBuf;
 
@@ -20,6 +26,21 @@ pub enum Command {
     /// Run all five relays on this machine
     #[command(subcommand)]
     Cluster(cluster::Command),
+    /// Form a federation, change it, and look after its nodes
+    #[command(subcommand)]
+    Operator(Task),
+}
+
+#[derive(Subcommand)]
+pub enum Task {
+    #[command(flatten)]
+    Forming(forming::Command),
+    /// Show a node's health, its peers' lag, and whether it is safe to restart
+    Status(status::Arguments),
+    #[command(flatten)]
+    Maps(maps::Command),
+    #[command(flatten)]
+    Amending(amending::Command),
 }
 
 impl Command {
@@ -33,6 +54,10 @@ impl Command {
                 tessellate_node::run(&config)
             }
             Command::Cluster(command) => command.run(),
+            Command::Operator(Task::Forming(command)) => command.run(),
+            Command::Operator(Task::Status(arguments)) => arguments.run(),
+            Command::Operator(Task::Maps(command)) => command.run(),
+            Command::Operator(Task::Amending(command)) => command.run(),
         }
     }
 }

@@ -1,0 +1,155 @@
+//! Changing a seat's key: one operator proposes, a majority endorse, and anyone applies the result.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use clap::Subcommand;
+use serde::{Deserialize, Serialize};
+use tessellate_node::files;
+use tessellate_trust::{FederationFile, toml_file};
+use tessellate_wire::charter::{Amendment, Endorsed};
+use tessellate_wire::federation::Operator;
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::{Charter, Federation, RelayId};
+
+use super::description::{Description, VERSION};
+use super::seat::{Seat, SeatFiles, save_federation};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Print a proposal to move your seat to the key that you made with `keygen --add`
+    ProposeKey {
+        #[command(flatten)]
+        seat: SeatFiles,
+    },
+    /// Print a proposal to give a relay's seat to a new operator
+    ProposeOperator {
+        /// The federation file
+        #[arg(long)]
+        federation: PathBuf,
+        /// The name of the relay that leaves
+        #[arg(long)]
+        replace: String,
+        /// The newcomer's description
+        description: PathBuf,
+    },
+    /// Add your signature to a proposal
+    Endorse {
+        #[command(flatten)]
+        seat: SeatFiles,
+        proposal: PathBuf,
+    },
+    /// Apply a proposal that three operators have endorsed to a federation file
+    Amend {
+        /// The federation file
+        #[arg(long)]
+        federation: PathBuf,
+        proposal: PathBuf,
+    },
+    /// Bring a federation file up to date with whatever another copy proves to be newer
+    Merge {
+        /// The federation file
+        #[arg(long)]
+        federation: PathBuf,
+        /// The other copy, such as a node's federation.learned.toml
+        other: PathBuf,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Proposal {
+    version: u32,
+    change: Endorsed,
+    /// The seat as it will be.
+    description: Description,
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Command::ProposeKey { seat } => {
+                let seat = Seat::open(seat)?;
+                seat.ensure_current()?;
+                let (operator, key) = (seat.operator(), seat.keys.newest());
+                ensure!(
+                    key.public() != operator.current_key(),
+                    "make the new key first, with `keygen --add`"
+                );
+                propose(
+                    &seat.file.charter.federation,
+                    seat.signer.relay,
+                    Description::sign(operator.clone(), key)?,
+                )
+            }
+            Command::ProposeOperator { federation, replace, description } => {
+                let federation = FederationFile::load_signed(&federation)?.charter.federation;
+                let seat = RelayId::ALL.into_iter().find(|seat| federation.operator(*seat).name == replace);
+                let seat = seat.with_context(|| format!("no relay is called {replace:?}"))?;
+                propose(&federation, seat, Description::load(&description)?)
+            }
+            Command::Endorse { seat, proposal } => endorse(&Seat::open(seat)?, &proposal),
+            Command::Amend { federation, proposal } => {
+                update(&federation, |charter| Proposal::load(&proposal, &charter.federation)?.apply(charter))
+            }
+            Command::Merge { federation, other } => {
+                update(&federation, |_| Ok(FederationFile::load(&other)?.charter))
+            }
+        }
+    }
+}
+
+impl Proposal {
+    fn load(path: &Path, federation: &Federation) -> anyhow::Result<Proposal> {
+        let proposal: Proposal = toml_file::read(path, |text| toml_file::parse_versioned(text, VERSION))?;
+        let Amendment { follows, key, .. } = proposal.change.amendment;
+        ensure!(follows == federation.keys_hash(), "the proposal is for another federation or generation");
+        ensure!(key == proposal.description.clone().checked()?.key, "the proposal names two keys");
+        Ok(proposal)
+    }
+
+    fn apply(self, charter: &Charter) -> anyhow::Result<Charter> {
+        let (mut amended, seat) = (charter.clone(), self.change.amendment.seat.index());
+        amended.amend(self.change)?;
+        let keys = amended.federation.relays[seat].keys.clone();
+        amended.federation.relays[seat] = Operator { keys, ..self.description.operator() };
+        amended.map_signatures[seat] = self.description.map_signature;
+        Ok(amended)
+    }
+}
+
+fn propose(federation: &Federation, seat: RelayId, description: Description) -> anyhow::Result<()> {
+    let is_used = federation.relays.iter().any(|operator| operator.keys.contains(&description.key));
+    ensure!(!is_used, "that key has been in the federation before");
+    let amendment = Amendment { follows: federation.keys_hash(), seat, key: description.key };
+    let change = Endorsed { amendment, endorsements: Vec::new() };
+    print!("{}", toml::to_string(&Proposal { version: VERSION, change, description })?);
+    Ok(())
+}
+
+fn endorse(seat: &Seat, path: &Path) -> anyhow::Result<()> {
+    let federation = &seat.file.charter.federation;
+    let mut proposal = Proposal::load(path, federation)?;
+    let change = &mut proposal.change;
+    change.endorsements.retain(|(relay, _)| *relay != seat.signer.relay);
+    change.endorsements.push((seat.signer.relay, seat.endorse(&change.amendment)?));
+    let (old, endorsers) =
+        (&federation.operator(change.amendment.seat).name, change.endorsers(federation).len());
+    files::replace(path, toml::to_string(&proposal)?.as_bytes())?;
+    let Description { name, key, .. } = proposal.description;
+    println!(
+        "the seat of {old} goes to {name} with key {key}: {endorsers} of the {MAJORITY} endorsements needed"
+    );
+    Ok(())
+}
+
+/// Takes only what a node or a device would, and prints the fingerprint.
+fn update(path: &Path, offer: impl FnOnce(&Charter) -> anyhow::Result<Charter>) -> anyhow::Result<()> {
+    let mut file = FederationFile::load_signed(path)?;
+    if let Some(merged) = file.charter.merge(&offer(&file.charter)?)? {
+        file.charter = merged;
+        save_federation(path, &file)?;
+    }
+    println!("{}", file.charter.federation.keys_hash());
+    Ok(())
+}

@@ -1,0 +1,206 @@
+//! From five key pairs to a running federation. Secret keys never leave the folder they are made in.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, anyhow, ensure};
+use clap::Subcommand;
+use tessellate_node::NodeFile;
+use tessellate_node::config::Listen;
+use tessellate_node::files::{self, KeyFile};
+use tessellate_trust::{FederationFile, token_text};
+use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_wire::identity::{AdmissionToken, Grant};
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::{Charter, Federation, PublicKey, UserId};
+
+use super::description::{Description, parse_node};
+use super::seat::{Seat, SeatFiles, save_federation};
+
+#[derive(Subcommand)]
+pub enum Command {
+    /// Make a secret key for an operator or an app maker, and print its public key
+    Keygen {
+        /// The file to create
+        #[arg(long)]
+        keys: PathBuf,
+        /// Add a key to an existing file, to rotate to
+        #[arg(long)]
+        add: bool,
+    },
+    /// Print your signed public description, for whoever assembles the federation
+    Describe {
+        /// Your secret keys
+        #[arg(long)]
+        keys: PathBuf,
+        /// Your relay's name
+        #[arg(long)]
+        name: String,
+        /// Each node's public address, for TCP and UDP. The nodes share the shards evenly
+        #[arg(long = "node", required = true, value_name = "HOST:PORT[,BROWSER_URL]", value_parser = parse_node)]
+        nodes: Vec<NodeInfo>,
+    },
+    /// Write the federation file from five descriptions, and print its fingerprint
+    Assemble {
+        /// The file to create
+        #[arg(long)]
+        federation: PathBuf,
+        /// The app maker's public key, which signs admission tokens
+        #[arg(long)]
+        admission_key: PublicKey,
+        #[arg(required = true)]
+        descriptions: Vec<PathBuf>,
+    },
+    /// Print a federation's fingerprint, keys and nodes
+    Show {
+        /// The federation file
+        #[arg(long)]
+        federation: PathBuf,
+    },
+    /// Write node.toml for one of your nodes
+    InitNode {
+        #[command(flatten)]
+        seat: SeatFiles,
+        /// The node's number in your map
+        #[arg(long)]
+        number: u16,
+        /// The node's folder
+        #[arg(long)]
+        dir: PathBuf,
+        /// The federation has never run. Never use this for a node that is added or rebuilt later
+        #[arg(long)]
+        first_boot: bool,
+    },
+    /// As the app's maker, print an admission token
+    Token {
+        /// The maker's secret keys
+        #[arg(long)]
+        keys: PathBuf,
+        /// Admit only this user [default: whoever holds the token]
+        #[arg(long)]
+        user: Option<UserId>,
+        /// [default: for ever]
+        #[arg(long)]
+        valid_days: Option<u32>,
+    },
+}
+
+impl Command {
+    pub fn run(self) -> anyhow::Result<()> {
+        match self {
+            Command::Keygen { keys, add } => println!("{}", generate(&keys, add)?),
+            Command::Describe { keys, name, mut nodes } => {
+                let count = nodes.len();
+                for (index, node) in nodes.iter_mut().enumerate() {
+                    (node.number, node.shards) = (index.try_into()?, Federation::even_shards(index, count));
+                }
+                let operator = Operator { name, keys: Vec::new(), map_version: 1, nodes };
+                print!("{}", toml::to_string(&Description::sign(operator, KeyFile::load(&keys)?.newest())?)?);
+            }
+            Command::Assemble { federation, admission_key, descriptions } => {
+                ensure_new(&federation)?;
+                let file = FederationFile { charter: assemble(admission_key, &descriptions)?, token: None };
+                save_federation(&federation, &file)?;
+                println!("{}", file.charter.federation.keys_hash());
+            }
+            Command::Show { federation } => {
+                show(&FederationFile::load_signed(&federation)?.charter.federation)
+            }
+            Command::InitNode { seat, number, dir, first_boot } => init_node(seat, number, &dir, first_boot)?,
+            Command::Token { keys, user, valid_days } => {
+                let now = SystemTime::UNIX_EPOCH.elapsed()?;
+                let expiry = valid_days.map(|days| (now + Duration::from_hours(24) * days).as_secs());
+                let grant = Grant { user, expires_unix_s: expiry };
+                println!("{}", token_text(&AdmissionToken::issue(KeyFile::load(&keys)?.newest(), grant)));
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn show_nodes(operator: &Operator) {
+    for NodeInfo { number, trunk_address, shards, .. } in &operator.nodes {
+        let duty = if shards.is_empty() { "gateway only".into() } else { format!("shards {shards:?}") };
+        println!("  {}-{number}  {trunk_address}  {duty}", operator.name);
+    }
+}
+
+fn generate(path: &Path, add: bool) -> anyhow::Result<PublicKey> {
+    let secret = files::new_secret();
+    let mut file = KeyFile::new(secret.clone());
+    if add {
+        file.secrets.splice(..0, KeyFile::load(path)?.secrets);
+    } else {
+        ensure_new(path)?;
+    }
+    file.save(path)?;
+    Ok(secret.public())
+}
+
+fn assemble(admission_key: PublicKey, paths: &[PathBuf]) -> anyhow::Result<Charter> {
+    let descriptions =
+        paths.iter().map(|path| Description::load(path)).collect::<anyhow::Result<Vec<_>>>()?;
+    let descriptions = <[Description; RELAYS]>::try_from(descriptions)
+        .map_err(|given| anyhow!("a federation has {RELAYS} relays, not {}", given.len()))?;
+    let relays = descriptions.each_ref().map(Description::operator);
+    let charter = Charter {
+        federation: Federation { generation: 0, admission_key, relays },
+        map_signatures: descriptions.map(|description| description.map_signature),
+        amendments: Vec::new(),
+    };
+    charter.check_shape()?;
+    Ok(charter)
+}
+
+fn show(federation: &Federation) {
+    println!("fingerprint {}\ngeneration {}", federation.keys_hash(), federation.generation);
+    println!("admission key {}", federation.admission_key);
+    for operator in &federation.relays {
+        println!("{}  key {}  map version {}", operator.name, operator.current_key(), operator.map_version);
+        show_nodes(operator);
+    }
+}
+
+fn init_node(paths: SeatFiles, number: u16, dir: &Path, is_first_boot: bool) -> anyhow::Result<()> {
+    let (federation, keys) = (std::path::absolute(&paths.federation)?, std::path::absolute(&paths.keys)?);
+    let (seat, path) = (Seat::open(paths)?, dir.join(files::NODE_CONFIG));
+    ensure_new(&path)?;
+    let operator = seat.operator();
+    let node = operator.nodes.iter().find(|node| node.number == number);
+    let node = node.with_context(|| format!("{} has no node {number}", operator.name))?;
+    let is_founding = node.gained_at == 0 && operator.keys.len() == 1;
+    ensure!(
+        !is_first_boot || is_founding,
+        "this node joins a federation that has run; leave out --first-boot"
+    );
+    let trunks = listen_address(&node.trunk_address)?;
+    let listen = Listen {
+        devices: node.device_address.as_deref().map(listen_address).transpose()?,
+        trunks,
+        admin: (Ipv4Addr::LOCALHOST, trunks.port().wrapping_add(1)).into(),
+    };
+    NodeFile { keys, ..NodeFile::new(number, federation, listen) }.save(&path)?;
+    if is_first_boot {
+        files::replace(&dir.join(files::FIRST_BOOT), b"")?;
+    }
+    if node.browser_url.is_some() {
+        eprintln!("This node serves browsers: add a [browsers] section with its certificate to the file.");
+    }
+    println!("{}", path.display());
+    Ok(())
+}
+
+/// A public address may belong to a router, so the node listens on all of its own.
+fn listen_address(advertised: &str) -> anyhow::Result<SocketAddr> {
+    Ok(match advertised.parse::<SocketAddr>() {
+        Ok(address) if address.ip().is_loopback() => address,
+        Ok(SocketAddr::V6(address)) => (Ipv6Addr::UNSPECIFIED, address.port()).into(),
+        _ => (Ipv4Addr::UNSPECIFIED, advertised.rsplit(':').next().unwrap_or_default().parse()?).into(),
+    })
+}
+
+fn ensure_new(path: &Path) -> anyhow::Result<()> {
+    ensure!(!path.exists(), "{} exists already", path.display());
+    Ok(())
+}

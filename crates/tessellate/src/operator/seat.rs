@@ -1,0 +1,126 @@
+//! An operator at work on its copy of the federation file.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use tessellate_node::files::{self, KeyFile};
+use tessellate_trust::{FederationFile, toml_file};
+use tessellate_wire::charter::Amendment;
+use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_wire::{RelaySigner, Signature};
+
+use super::description::VERSION;
+
+#[derive(clap::Args)]
+pub struct SeatFiles {
+    /// The federation file
+    #[arg(long)]
+    pub federation: PathBuf,
+    /// Your secret keys
+    #[arg(long)]
+    pub keys: PathBuf,
+}
+
+pub struct Seat {
+    pub file: FederationFile,
+    pub keys: KeyFile,
+    pub signer: RelaySigner,
+    paths: SeatFiles,
+}
+
+/// What the keys have signed. It lies beside them, and stops an out-of-date federation file from leading
+/// to two maps of one version, or two amendments of one generation.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Ledger {
+    version: u32,
+    map_version: u64,
+    endorsed: Vec<Amendment>,
+}
+
+impl Seat {
+    pub fn open(paths: SeatFiles) -> anyhow::Result<Seat> {
+        let (file, keys) = (FederationFile::load_signed(&paths.federation)?, KeyFile::load(&paths.keys)?);
+        let signer = keys.signer(&file.charter.federation).with_context(|| {
+            format!(
+                "no key in {} is a relay's current key in {}",
+                paths.keys.display(),
+                paths.federation.display()
+            )
+        })?;
+        Ok(Seat { file, keys, signer, paths })
+    }
+
+    pub fn operator(&self) -> &Operator {
+        self.file.charter.federation.operator(self.signer.relay)
+    }
+
+    /// Signs `nodes` as the next map, and writes the federation file.
+    pub fn publish(&mut self, mut nodes: Vec<NodeInfo>) -> anyhow::Result<()> {
+        let mut ledger = self.current_ledger()?;
+        let (charter, seat) = (&mut self.file.charter, self.signer.relay);
+        let operator = &mut charter.federation.relays[seat.index()];
+        operator.map_version += 1;
+        for node in nodes.iter_mut().filter(|node| !node.shards.is_empty()) {
+            let before = operator.nodes.iter().find(|before| before.number == node.number);
+            if !before.is_some_and(|before| before.owns_all(&node.shards)) {
+                node.gained_at = operator.map_version;
+            }
+        }
+        (operator.nodes, ledger.map_version) = (nodes, operator.map_version);
+        charter.check_shape()?;
+        charter.sign_map(seat, &self.signer.secret);
+        save_federation(&self.paths.federation, &self.file)?;
+        self.save(&ledger)
+    }
+
+    pub fn endorse(&self, amendment: &Amendment) -> anyhow::Result<Signature> {
+        let mut ledger = self.ledger()?;
+        if let Some(earlier) = ledger.endorsed.iter().find(|earlier| earlier.follows == amendment.follows) {
+            ensure!(
+                earlier == amendment,
+                "you have endorsed another change to these keys, and only one may pass"
+            );
+        } else {
+            ledger.endorsed.push(amendment.clone());
+            self.save(&ledger)?;
+        }
+        Ok(self.signer.secret.sign(amendment))
+    }
+
+    /// Fails if these keys have signed a later map than the file has.
+    pub fn ensure_current(&self) -> anyhow::Result<()> {
+        self.current_ledger().map(drop)
+    }
+
+    fn current_ledger(&self) -> anyhow::Result<Ledger> {
+        let (ledger, found) = (self.ledger()?, self.operator().map_version);
+        ensure!(
+            ledger.map_version <= found,
+            "{} has version {found} of your map, and you have signed version {}; `operator merge` the newer file first",
+            self.paths.federation.display(),
+            ledger.map_version
+        );
+        Ok(ledger)
+    }
+
+    fn ledger(&self) -> anyhow::Result<Ledger> {
+        if !self.ledger_path().exists() {
+            return Ok(Ledger { version: VERSION, map_version: 0, endorsed: Vec::new() });
+        }
+        Ok(toml_file::read(&self.ledger_path(), |text| toml_file::parse_versioned(text, VERSION))?)
+    }
+
+    fn save(&self, ledger: &Ledger) -> anyhow::Result<()> {
+        files::replace(&self.ledger_path(), toml::to_string(ledger)?.as_bytes())
+    }
+
+    fn ledger_path(&self) -> PathBuf {
+        self.paths.keys.with_added_extension("signed")
+    }
+}
+
+pub fn save_federation(path: &Path, file: &FederationFile) -> anyhow::Result<()> {
+    files::replace(path, file.to_toml().as_bytes())
+}

@@ -1,0 +1,140 @@
+//! `tessellate operator status`.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail};
+use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressStyle};
+use tessellate_node::{NodeFile, Report};
+
+const POLL: Duration = Duration::from_millis(200);
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The node's node.toml
+    #[arg(long)]
+    config: PathBuf,
+    #[arg(long)]
+    json: bool,
+    /// First wait, for at most this long, until the node and its peers can all vote and have caught up
+    #[arg(long, value_name = "SECONDS")]
+    wait: Option<u32>,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        let admin = NodeFile::load(&self.config)?.listen.admin;
+        let report = match self.wait {
+            Some(seconds) => wait(|| Report::fetch(admin), Duration::from_secs(seconds.into()))?,
+            None => Report::fetch(admin).context("is the node running?")?,
+        };
+        if self.json {
+            let mut json = serde_json::to_value(&report)?;
+            json["safe_to_restart"] = report.unready_peers.is_empty().into();
+            println!("{json:#}");
+        } else {
+            print_node(&report);
+            print_peers(&report);
+        }
+        Ok(())
+    }
+}
+
+/// Draws a bar if standard error is a terminal.
+fn wait(fetch: impl Fn() -> anyhow::Result<Report>, longest: Duration) -> anyhow::Result<Report> {
+    let style = ProgressStyle::with_template("{spinner} {bar:30} {pos}/{len} topics  {elapsed}  {msg}")?;
+    let (bar, start) = (
+        ProgressBar::new(0).with_style(style).with_finish(indicatif::ProgressFinish::AndClear),
+        Instant::now(),
+    );
+    loop {
+        let obstacle = match fetch() {
+            Ok(report) => {
+                let left = report.core.topics_to_repair as u64;
+                bar.set_length(bar.length().unwrap_or(0).max(left));
+                bar.set_position(bar.length().unwrap_or(0) - left);
+                let Some(obstacle) = obstacle(&report) else { return Ok(report) };
+                obstacle
+            }
+            Err(error) => format!("{error:#}"),
+        };
+        if start.elapsed() >= longest {
+            bail!("after {} s: {obstacle}", longest.as_secs());
+        }
+        bar.set_message(obstacle);
+        std::thread::sleep(POLL);
+    }
+}
+
+fn obstacle(report: &Report) -> Option<String> {
+    if !report.is_ready() {
+        Some(state(report).into())
+    } else if !report.core.is_repaired {
+        Some(repair(report))
+    } else {
+        (!report.unready_peers.is_empty()).then(|| format!("waiting for {}", report.unready_peers.join(", ")))
+    }
+}
+
+fn state(report: &Report) -> &'static str {
+    match (report.is_draining, report.core.can_vote) {
+        (true, _) => "stopping",
+        (false, true) => "ready",
+        (false, false) => "cannot vote until three other relays have answered",
+    }
+}
+
+fn repair(report: &Report) -> String {
+    let core = &report.core;
+    let left = if core.is_repaired {
+        "done".into()
+    } else {
+        format!("{} topics known to be left", core.topics_to_repair)
+    };
+    format!("{left}, {} records fetched", core.records_repaired)
+}
+
+fn print_node(report: &Report) {
+    let full = if report.is_disk_nearly_full { ", below the reserve: refusing edits" } else { "" };
+    let (stored, free) = (HumanBytes(report.stored_bytes), HumanBytes(report.disk_free_bytes));
+    let safe = match &report.unready_peers[..] {
+        [] => "yes".into(),
+        peers => format!("no, wait for {}", peers.join(", ")),
+    };
+    let rows = [
+        ("node", format!("{}, shards {:?}", report.name, report.shards)),
+        ("state", state(report).into()),
+        (
+            "running",
+            format!("for {}, pid {}, boot {}", HumanDuration(report.uptime), report.pid, report.boot),
+        ),
+        (
+            "federation",
+            format!("generation {}, maps {:?}", report.edition.generation, report.edition.map_versions),
+        ),
+        ("devices", report.core.sessions.to_string()),
+        ("disk", format!("{stored} stored, {free} free{full}")),
+        ("repair", repair(report)),
+        ("safe to restart", safe),
+    ];
+    rows.into_iter().for_each(|(label, value)| println!("{label:17}{value}"));
+}
+
+fn print_peers(report: &Report) {
+    let width = report.peer_names.iter().map(String::len).fold(15, usize::max);
+    let time = |time: Option<Duration>| time.map_or("-".into(), |time| format!("{} ms", time.as_millis()));
+    println!("\n{:width$}  {:10} {:>10} {:>10} {:>8}", "peer", "state", "round trip", "lag", "loss");
+    for (name, peer) in report.peer_names.iter().zip(&report.core.peers) {
+        let state = match (peer.is_up, peer.can_vote, peer.is_repaired) {
+            (false, ..) => "down",
+            (true, false, _) => "recovering",
+            (true, true, false) => "repairing",
+            (true, true, true) => "up",
+        };
+        let trunk = report.trunks.iter().find(|trunk| trunk.node == peer.node);
+        let loss = trunk.map(|trunk| 100.0 * trunk.lost_packets as f64 / trunk.sent_packets as f64);
+        let (round_trip, lag) = (time(trunk.map(|trunk| trunk.round_trip)), time(peer.lag));
+        let loss = loss.map_or("-".into(), |percent| format!("{percent:.2}%"));
+        println!("{name:width$}  {state:10} {round_trip:>10} {lag:>10} {loss:>8}");
+    }
+}
