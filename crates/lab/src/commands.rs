@@ -39,6 +39,8 @@ pub enum Command {
         #[command(flatten)]
         options: LocalOptions,
     },
+    /// Runs the deterministic simulator.
+    Sim(tessellate_sim::Command),
     /// For many machines: writes the cluster's folder, the same wherever it is run. Its keys are no secret.
     Layout {
         #[command(flatten)]
@@ -139,6 +141,7 @@ impl Command {
                 }
                 return Report::new(&workload, tally).publish(&report);
             }
+            Command::Sim(command) => return Ok(command.run()),
             Command::Check { workload, histories } => return check(&workload, &histories),
             Command::Layout { workload: arguments, dir, hosts, first_port } => {
                 let workload = arguments.load()?;
