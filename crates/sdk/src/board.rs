@@ -31,7 +31,7 @@ impl Board {
         self.shared().act(|state| {
             state.device.check_writable(self.id())?;
             let ((), update) = self.document(&state.device)?.edit(change);
-            update.map(|update| self.submit(&mut state.device, update)).transpose()
+            Ok(update.map(|update| state.device.submit_edit(self.id(), update)).transpose()?)
         })
     }
 
@@ -43,7 +43,7 @@ impl Board {
                 // A clone is a handle to the same document.
                 document.clone().apply(&update)?;
             }
-            self.submit(&mut state.device, update)
+            Ok(state.device.submit_edit(self.id(), update)?)
         })
     }
 
@@ -109,6 +109,12 @@ impl Board {
         }
     }
 
+    /// Says that the board no longer uses an attachment. Members drop their copies, and relays free theirs
+    /// after the next snapshot.
+    pub fn remove_attachment(&self, blob: BlobId) -> Result<EditId> {
+        self.shared().act(|state| Ok(state.device.remove_attachment(self.id(), blob)?))
+    }
+
     /// Calls `load` unless the board has another handle.
     pub(crate) fn open(group: Group, load: impl FnOnce(&mut Core) -> Result<()>) -> Result<Board> {
         group.client.shared.act(|state| {
@@ -119,10 +125,6 @@ impl Board {
             Ok(())
         })?;
         Ok(Board { group })
-    }
-
-    fn submit(&self, device: &mut Core, update: Vec<u8>) -> Result<EditId> {
-        Ok(device.submit_edit(self.id(), update)?)
     }
 
     fn document<'a>(&self, device: &'a Core) -> Result<&'a YrsDocument> {

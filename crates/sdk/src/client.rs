@@ -82,10 +82,11 @@ impl Client {
         self.shared.read(|state| Ok(state.device.connectivity()))
     }
 
-    /// `false` drops the connection and makes no other until this is called with `true`.
+    /// `false` drops the connection and makes no other until this is called with `true`, which dials at once.
     pub fn set_online(&self, is_online: bool) -> Result<()> {
         self.shared.act(|state| {
             state.is_online = is_online;
+            state.device.reconnect_now();
             Ok(())
         })
     }

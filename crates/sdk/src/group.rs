@@ -88,6 +88,15 @@ impl Group {
         self.change(Change::Remove { user })
     }
 
+    /// Asks which relays already hold an epoch, and so enforce its removals.
+    /// [`MembershipEvent::Enforced`](crate::MembershipEvent::Enforced) answers.
+    pub fn ask_enforced(&self, epoch: u64) -> Result<()> {
+        self.client.with_membership(|membership, host| {
+            membership.ask_enforced(host, self.id, epoch);
+            Ok(())
+        })
+    }
+
     pub fn set_role(&self, user: UserId, role: Role) -> Result<Pending> {
         self.change(Change::SetRole { user, role })
     }
@@ -102,6 +111,7 @@ impl Group {
         self.change(Change::Rotate)
     }
 
+    /// Commits once another member is online, since a device cannot make the keys that shut it out.
     pub fn leave(&self) -> Result<Pending> {
         self.change(Change::Leave)
     }

@@ -20,6 +20,7 @@ pub struct Options {
 }
 
 impl Options {
+    /// Without a [`Config::charter`], the device does not follow changes to the federation.
     pub fn new(federation: Arc<Federation>) -> Options {
         Options { config: Config::new(federation, [0; 32]), dialer: None, observer: None }
     }
@@ -51,7 +52,8 @@ impl Options {
 
 impl From<FederationFile> for Options {
     fn from(file: FederationFile) -> Options {
-        let mut options = Options::new(Arc::new(file.charter.federation));
+        let mut options = Options::new(Arc::new(file.charter.federation.clone()));
+        options.config.charter = Some(Arc::new(file.charter));
         options.config.token = file.token;
         options
     }

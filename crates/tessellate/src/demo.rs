@@ -35,6 +35,9 @@ pub async fn run() -> anyhow::Result<()> {
         signal(pid, Signal::TERM)?;
     }
     relays.wait().await?;
+    if let Ok(cluster) = Cluster::open(&folder.path().join("cluster")) {
+        cluster.forget_proofs()?;
+    }
     folder.close()?;
     result.inspect(|()| println!("\nDone. The relays are stopped and their files are deleted."))
 }

@@ -83,5 +83,6 @@ async fn remove(session: &Session, group: GroupId, attachment: BlobId) -> anyhow
         board.read(|document| entries(document, MAP))??.contains_key(&id),
         "the board has no such attachment"
     );
+    board.remove_attachment(attachment)?;
     save(session, &board, |edit| _ = edit.get_or_insert_map(MAP).remove(edit, &id)).await
 }

@@ -171,7 +171,7 @@ impl Session {
     /// Without a majority no sync can end, and the device's own relay has all that can be had.
     async fn read_without_majority(&self, board: &Board) -> Result<(), Error> {
         while !(matches!(self.client.connectivity()?, Connectivity::CutOff { .. })
-            && board.status()?.is_synced)
+            && board.status()?.is_caught_up)
         {
             sleep(POLL_INTERVAL).await;
         }

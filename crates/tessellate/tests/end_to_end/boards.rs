@@ -136,7 +136,10 @@ async fn a_download_cut_at_nine_tenths_resumes_while_edits_flow() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_newcomer_reads_a_long_history_with_every_author_gone() {
-    let relays = Relays::start();
+    let relays = Relays::start_with(1, |node| {
+        node.limits.snapshot_after_records = 100;
+        node.limits.trim_grace_s = 1;
+    });
     let options = [0, 1].map(|relay| {
         let mut options = relays.options(relay);
         options.config.merge_backlog = false;

@@ -56,12 +56,14 @@ fn a_cluster_of_two_nodes_a_relay_serves_and_resumes_from_its_folder() {
     groups.iter().for_each(|group| alice.set(group, "id", group));
 
     drop(cluster);
-    let _cluster = ClusterUp::start(&relays);
+    let cluster = ClusterUp::start(&relays);
     for group in &groups {
         assert_eq!(bob.board(group), json!({ "id": group }));
         bob.ok(&["group", "rotate", group]);
         assert_eq!(alice.status(group), bob.status(group));
     }
+    drop(cluster);
+    tessellate_node::cluster::Cluster::open(&relays).unwrap().forget_proofs().unwrap();
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Five relays, each node a child process.
 
 use std::fs::OpenOptions;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Child;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -29,9 +29,7 @@ impl Relays {
         let mut cluster =
             Layout::local(nodes_per_relay).unwrap().create(&folder.path().join("relays")).unwrap();
         for node in &mut cluster.nodes {
-            node.config.disk.memory = node.dir.join("memory");
             node.config.disk.faults_file = Some("faults.toml".into());
-            std::fs::create_dir(&node.config.disk.memory).unwrap();
             configure(&mut node.config);
             node.save().unwrap();
         }
@@ -110,12 +108,13 @@ impl Relays {
 
     /// Empties a stopped node's disk.
     pub fn wipe(&self, node: usize) {
-        empty(&self.node(node).data_dir());
+        std::fs::remove_dir_all(self.node(node).data_dir()).unwrap();
+        std::fs::create_dir(self.node(node).data_dir()).unwrap();
     }
 
     /// Makes a stopped node forget what a machine forgets when it reboots.
     pub fn forget_memory(&self, node: usize) {
-        empty(&self.node(node).config.disk.memory);
+        self.cluster.forget_proof(self.node(node)).unwrap();
     }
 
     pub fn set_disk_full(&self, node: usize, is_full: bool) {
@@ -132,6 +131,7 @@ impl Relays {
 impl Drop for Relays {
     fn drop(&mut self) {
         self.kill(0..self.processes.len());
+        self.cluster.forget_proofs().unwrap();
         for node in 0..self.processes.len() {
             let log = std::fs::read_to_string(self.log(node)).unwrap_or_default();
             if std::thread::panicking() || log.contains("panicked") {
@@ -142,9 +142,4 @@ impl Drop for Relays {
             }
         }
     }
-}
-
-fn empty(folder: &Path) {
-    std::fs::remove_dir_all(folder).unwrap();
-    std::fs::create_dir(folder).unwrap();
 }
