@@ -121,7 +121,7 @@ impl Groups {
     /// Frees a quarter of the budget at once, so that the sort is rare.
     fn unload_oldest(&mut self) {
         let mut idle: Vec<&mut Entry> =
-            self.all.values_mut().filter(|entry| entry.weight > 0 && entry.alarm.is_none()).collect();
+            self.all.values_mut().filter(|entry| entry.group.can_unload()).collect();
         idle.sort_by_key(|entry| entry.last_turn);
         for entry in idle {
             if self.loaded_weight <= MAX_LOADED_WEIGHT / 4 * 3 {

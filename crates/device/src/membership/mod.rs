@@ -120,7 +120,6 @@ impl Membership {
 
 impl Shared {
     fn with<'a>(&'a mut self, host: &'a mut dyn Host) -> Context<'a> {
-        let Shared { account, changes, lookups, events, .. } = self;
-        Context { host, account, changes, lookups, events }
+        let Shared { settings, account, changes, lookups, events } = self; Context { host, settings, account, changes, lookups, events }
     }
 }

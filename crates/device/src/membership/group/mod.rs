@@ -26,7 +26,7 @@ use super::account::{Account, sign_mail};
 use super::changes::Changes;
 use super::lookups::Lookups;
 use super::rows::Table;
-use super::{ChangeId, Event, GroupInfo, Host, Status};
+use super::{ChangeId, Event, GroupInfo, Host, Settings, Status};
 
 pub(super) struct Group {
     summary: Summary,
@@ -58,7 +58,8 @@ pub(super) struct Summary {
 /// The rest of the device, as a group sees it.
 pub(super) struct Context<'a> {
     pub host: &'a mut dyn Host,
-    pub account: &'a mut Account,
+    pub settings: &'a Settings,
+pub account: &'a mut Account,
     pub changes: &'a mut Changes,
     pub lookups: &'a mut Lookups,
     pub events: &'a mut VecDeque<Event>,
@@ -138,7 +139,11 @@ impl Group {
         self.replica.as_ref().map_or(0, |replica| replica.weight())
     }
 
-    pub fn unload(&mut self) {
+    pub fn can_unload(&self) -> bool {
+        self.replica.as_ref().is_some_and(|replica| !replica.committer.has_turn()) && self.wishes.is_empty()
+    }
+
+pub fn unload(&mut self) {
         self.replica = None;
     }
 
@@ -220,9 +225,9 @@ impl Group {
         let deadlines = match self.info().status {
             Status::Creating => vec![self.advance_creation(context)],
             Status::Member => {
-                self.advance_upkeep(context);
+                let upkeep = self.advance_upkeep(context);
                 let (catch_up, wishes) = (self.advance_catch_up(context), self.advance_wishes(context));
-                vec![catch_up, wishes, self.advance_reset(context), self.advance_commit(context)]
+                vec![upkeep, catch_up, wishes, self.advance_reset(context), self.advance_commit(context)]
             }
             Status::Joining | Status::Removed => vec![self.advance_joining(context)],
             Status::Deleted | Status::Forked => {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use tessellate_group::{Action, KeyPackage, Role, Roster, SeatKind};
+use tessellate_group::{Action, KeyPackage, Member, Role, Roster, SeatKind};
 use tessellate_wire::Time;
 use tessellate_wire::epoch::EpochRequest;
 
@@ -19,8 +19,15 @@ const RESET_STAGGER_PER_SEAT: Duration = Duration::from_millis(250);
 const FIRST_RESET_RETRY: Duration = Duration::from_millis(500);
 const LONGEST_RESET_RETRY: Duration = Duration::from_secs(30);
 
+/// A tree with many blank nodes makes commits large, and only a device that commits its own key update
+/// fills the nodes above it. So devices whose commits would be this wide take turns to rotate early.
+const WIDE_PATH_RECIPIENTS: usize = 128;
+/// Each waits at random up to this long for every seat, which makes about one rotation in this time.
+const FILL_INTERVAL: Duration = Duration::from_secs(10);
+
 #[derive(Default)]
 pub(super) struct Upkeep {
+ fill_at: Option<Time>,
     needs_review: bool,
     /// Each is asked for once while the store is open, so that a refusal starts no loop.
     asked: Vec<Action>,
@@ -57,7 +64,11 @@ impl Group {
         self.wish(context, Goal::Rotate, None);
     }
 
-    pub(super) fn advance_upkeep(&mut self, context: &mut Context) {
+    pub(super) fn advance_upkeep(&mut self, context: &mut Context) -> Option<Time> {
+        let is_fill_due = self.upkeep.fill_at.take_if(|at| context.host.clock().now >= *at).is_some();
+        if is_fill_due && self.wishes.is_empty() && self.member(context.host, context.account).is_some_and(has_wide_path) {
+            self.rotate_on_schedule(context);
+        }
         let is_rejoining =
             || self.wishes.values().any(|wish| matches!(wish.goal, Goal::Act(Action::Rejoin(_))));
         if self.summary.key.is_none() && !is_rejoining() {
@@ -67,12 +78,21 @@ impl Group {
                 None,
             );
         }
-        if !self.is_current() || !std::mem::take(&mut self.upkeep.needs_review) {
-            return;
+        if self.is_current() && std::mem::take(&mut self.upkeep.needs_review) {
+            self.find_chores(context);
         }
+        self.upkeep.fill_at
+    }
+
+    fn find_chores(&mut self, context: &mut Context) {
+        let may_fill = context.settings.rotate_after.is_some() && self.upkeep.fill_at.is_none();
         let Some(member) = self.member(context.host, context.account) else { return };
         let mut chores = user_chores(context.account, member.roster());
         chores.extend(member.missing_links());
+        if may_fill && has_wide_path(member) {
+            let wait = up_to(context, FILL_INTERVAL * member.roster().seats().count() as u32);
+            self.upkeep.fill_at = Some(context.host.clock().now + wait);
+        }
         for action in chores {
             let is_wished =
                 self.wishes.values().any(|wish| matches!(&wish.goal, Goal::Act(wished) if *wished == action));
@@ -93,7 +113,8 @@ impl Group {
         let (group, now, replica) = (self.id(), context.host.clock().now, self.replica.as_ref()?);
         let roster = replica.member.roster();
         let lockout = self.upkeep.lockout.get_or_insert_with(|| {
-            let reset_at = now + REJOIN_WAIT + stagger(context, roster);
+            let stagger = RESET_STAGGER_PER_SEAT * roster.seats().take(8).count() as u32;
+let reset_at = now + REJOIN_WAIT + up_to(context, stagger);
             Box::new(Lockout { reset_at, retry: Retry::default(), packages: None })
         });
         if now < lockout.reset_at {
@@ -118,9 +139,11 @@ impl Group {
     }
 }
 
-/// Up to two seconds at random, and less in a small group.
-fn stagger(context: &mut Context, roster: &Roster) -> Duration {
-    let longest = RESET_STAGGER_PER_SEAT * roster.seats().take(8).count() as u32;
+fn has_wide_path(member: &Member) -> bool {
+    member.path_recipients() > WIDE_PATH_RECIPIENTS
+}
+
+fn up_to(context: &mut Context, longest: Duration) -> Duration {
     longest.mul_f64(rand::RngExt::random(context.host.rng()))
 }
 

@@ -1,0 +1,73 @@
+//! Many proposers at once.
+
+use tessellate_device::membership::{Change, ChangeId, Role};
+use tessellate_sim::{Dev, World, ms};
+use tessellate_wire::GroupId;
+
+use crate::support::{Membership, seconds};
+
+struct Burst {
+    group: GroupId,
+    first_epoch: u64,
+    changes: Vec<(Dev, ChangeId)>,
+    /// Those that should be members afterwards.
+    staying: Vec<Dev>,
+}
+
+/// Within one second, `each` admins add a user, `each` remove one, and `each` members rotate their keys.
+fn start_burst(world: &mut World, each: usize) -> Burst {
+    let [owner] = world.add_users();
+    let [adders, removers, rotators, leaving, arriving] = [(); 5].map(|()| world.add_many(each));
+    let group = world.group_of(owner, &[]);
+    let users = adders.iter().chain(&removers).map(|admin| world.user(*admin)).collect();
+    world.commit(owner, group, Change::Add { users, role: Role::Admin });
+    world.commit(owner, group, world.adding(&[&rotators[..], &leaving].concat()));
+    world.assert_members(group, &[&[owner], &adders[..], &removers, &rotators, &leaving].concat());
+    world.run_for(seconds(3));
+
+    let (first_epoch, mut changes) = (world.epoch(owner, group), Vec::new());
+    for index in 0..each {
+        let asked = [
+            (adders[index], world.adding(&[arriving[index]])),
+            (removers[index], world.removing(leaving[index])),
+            (rotators[index], Change::Rotate),
+        ];
+        changes.extend(asked.map(|(device, change)| (device, world.change(device, group, change))));
+        world.run_for(ms(1000 / each as u64));
+    }
+    Burst { group, first_epoch, changes, staying: [vec![owner], adders, removers, rotators, arriving].concat() }
+}
+
+#[test]
+fn sixty_proposers_share_a_few_commits() {
+    let mut world = World::new(1);
+    let burst = start_burst(&mut world, 20);
+    for (device, change) in burst.changes {
+        let epoch = world.await_outcome(device, change).unwrap().epoch;
+        assert!(epoch <= burst.first_epoch + 6, "a change waited until epoch {epoch}");
+    }
+    world.assert_members(burst.group, &burst.staying);
+    world.settle();
+}
+
+#[test]
+fn another_member_takes_over_from_a_committer_that_dies_mid_burst() {
+    let mut world = World::new(2);
+    let Burst { group, first_epoch, mut changes, staying } = start_burst(&mut world, 20);
+    world.run_until("a commit is chosen", |world| world.epoch(staying[0], group) > first_epoch);
+    let seat = world.group(staying[0], group).unwrap().committer;
+    let committer = *staying.iter().find(|device| Some(world.device_id(**device)) == seat).unwrap();
+    assert!(changes.iter().any(|(device, change)| world.outcome(*device, *change).is_none()));
+    world.power_off(committer);
+
+    let own: Vec<_> = changes.extract_if(.., |(device, _)| *device == committer).collect();
+    for (device, change) in changes {
+        world.await_outcome(device, change).unwrap();
+    }
+    world.start(committer);
+    for (device, change) in own {
+        world.await_outcome(device, change).unwrap();
+    }
+    world.assert_members(group, &staying);
+    world.settle();
+}

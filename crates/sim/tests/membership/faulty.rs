@@ -1,0 +1,129 @@
+//! Members that misuse the turn. None can stall the group or keep its own seat.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tessellate_device::membership::{Change, Identity};
+use tessellate_group::{EpochValue, Error, Intent};
+use tessellate_sim::{Dev, Fate, Message, World, ms};
+use tessellate_wire::GroupId;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::epoch::{EpochReply, EpochRequest};
+
+use crate::support::{Membership, epoch_request, seconds};
+
+fn group_of_four(seed: u64) -> (World, GroupId, [Dev; 4]) {
+    let mut world = World::new(seed);
+    let [ann, bob, cat, eve] = world.add_users();
+    let group = world.group_of(ann, &[bob, cat, eve]);
+    world.save(ann, group, "before");
+    world.run_for(seconds(3));
+    (world, group, [ann, bob, cat, eve])
+}
+
+/// Has the device sign a spoilt value in place of each that it proposes, and counts them.
+fn spoil_commits(world: &mut World, device: Dev, spoil: fn(&EpochValue, &Identity) -> Result<EpochValue, Error>) -> Rc<Cell<u32>> {
+    let (identity, count) = (world.device(device).membership().identity().clone(), Rc::new(Cell::new(0)));
+    let counter = count.clone();
+    world.tamper(move |packet| {
+        if packet.from == device.into()
+            && let Some(EpochRequest::Accept { accept, value: Some(value) }) = epoch_request(packet)
+            && let Ok(spoilt) = spoil(&EpochValue::from_wire(value).unwrap(), &identity)
+        {
+            *value = spoilt.to_wire();
+            accept.proposal.choice.value = value.hash();
+            accept.proposal.signature = identity.key.sign(&accept.proposal.choice);
+            counter.set(counter.get() + 1);
+        }
+        Fate::Deliver
+    });
+    count
+}
+
+#[test]
+fn an_unusable_commit_is_reset_and_its_author_can_be_removed() {
+    for seed in 0..4 {
+        let (mut world, group, [ann, bob, cat, eve]) = group_of_four(seed);
+        let spoilt = spoil_commits(&mut world, eve, EpochValue::with_unusable_commit);
+        let epoch = world.epoch(ann, group);
+        world.change(eve, group, Change::Rotate);
+        world.run_until("the commit is chosen", |world| world.epoch(ann, group) > epoch);
+        assert!(spoilt.get() > 0 && !world.device(ann).membership().is_current(group));
+
+        let removal = world.change(ann, group, world.removing(eve));
+        world.set(bob, group, "during", "yes");
+        world.await_outcome(ann, removal).unwrap();
+        world.await_key(cat, group, "during");
+
+        let [new] = world.add_users();
+        world.commit(ann, group, world.adding(&[new]));
+        ["before", "during"].into_iter().for_each(|key| world.await_key(new, group, key));
+        world.assert_members(group, &[ann, bob, cat, new]);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_newcomer_whose_welcome_is_unusable_gets_another_leaf() {
+    let (mut world, group, [ann, bob, cat, eve]) = group_of_four(1);
+    let [new] = world.add_users();
+    let spoilt = spoil_commits(&mut world, ann, EpochValue::with_unusable_welcome);
+    world.commit(ann, group, world.adding(&[new]));
+    assert!(spoilt.get() > 0);
+    world.await_key(new, group, "before");
+    world.assert_members(group, &[ann, bob, cat, eve, new]);
+}
+
+#[test]
+fn a_member_that_hogs_the_ballot_cannot_put_off_its_removal() {
+    for seed in 0..3 {
+        let (mut world, group, [ann, bob, cat, eve]) = group_of_four(seed);
+        // Its phase 2 never leaves, so it keeps the turn, asks for it again, and commits nothing.
+        world.tamper(move |packet| match (packet.from == eve.into(), epoch_request(packet)) {
+            (true, Some(EpochRequest::Accept { .. } | EpochRequest::Decline)) => Fate::Drop,
+            _ => Fate::Deliver,
+        });
+        world.change(eve, group, Change::Rotate);
+        world.run_for(ms(500));
+        world.commit(ann, group, world.removing(eve));
+        world.assert_members(group, &[ann, bob, cat]);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_busy_committer_cannot_censor_an_intent() {
+    let (mut world, group, [ann, bob, cat, eve]) = group_of_four(1);
+    let (own_id, censored) = (world.device_id(eve), Rc::new(Cell::new(0)));
+    let counter = censored.clone();
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { intents, .. }, .. }) = &mut packet.message
+            && packet.to == eve.into()
+        {
+            let is_own = |record: &&[u8]| Intent::parse(group, record).unwrap().author() == own_id;
+            counter.set(counter.get() + intents.iter().filter(|record| !is_own(record)).count());
+            *intents = intents.iter().filter(is_own).collect();
+        }
+        Fate::Deliver
+    });
+    let flood: Vec<_> = (0..100).map(|_| world.change(eve, group, Change::Rotate)).collect();
+    world.await_outcome(eve, flood[1]).unwrap();
+    world.commit(ann, group, world.removing(cat));
+    assert!(censored.get() > 0);
+    assert_eq!(world.outcome(eve, flood[99]), None, "the removal had to wait for the flood to end");
+    world.assert_members(group, &[ann, bob, eve]);
+}
+
+#[test]
+fn word_of_an_epoch_that_does_not_exist_stops_edits_only_for_a_while() {
+    let (mut world, group, [ann, bob, ..]) = group_of_four(1);
+    let lie = |world: &mut World| {
+        world.act(ann, |core| core.with_membership(|membership, host| membership.handle_epoch_heard(host, group, 1 << 30)));
+    };
+    lie(&mut world);
+    assert!(!world.device(ann).membership().is_current(group));
+    world.save(ann, group, "late");
+    lie(&mut world);
+    assert!(world.device(ann).membership().is_current(group));
+    world.await_key(bob, group, "late");
+}

@@ -1,0 +1,99 @@
+//! Invite links.
+
+use tessellate_device::membership::{Change, ChangeId, InviteLink, Role};
+use tessellate_group::Reason;
+use tessellate_sim::{Dev, World, ms};
+use tessellate_wire::GroupId;
+
+use crate::support::{DAY_S, Membership, refused, seconds};
+
+/// Good for a day.
+fn invite(world: &mut World, admin: Dev, group: GroupId, role: Role) -> InviteLink {
+    let made = world.act(admin, |core| {
+        core.with_membership(|membership, host| {
+            let unix_s = tessellate_device::membership::Host::clock(host).unix_s;
+            membership.create_invite(host, group, role, unix_s + DAY_S as u64)
+        })
+    });
+    let (link, change) = made.unwrap();
+    world.await_outcome(admin, change).unwrap();
+    link
+}
+
+fn accept(world: &mut World, device: Dev, link: &InviteLink) -> ChangeId {
+    world.act(device, |core| core.with_membership(|membership, host| membership.accept_invite(host, link))).unwrap()
+}
+
+#[test]
+fn a_link_admits_several_holders_at_once_with_nobody_online() {
+    let mut world = World::new(1);
+    let [ann, bob, cat, dan] = world.add_users();
+    let phone = world.link_device(bob);
+    let group = world.group_of(ann, &[]);
+    let link = invite(&mut world, ann, group, Role::Viewer);
+    world.commit(ann, group, Change::Rotate);
+    world.save(ann, group, "hello");
+    world.kill(ann);
+
+    for (holder, change) in [bob, cat, dan].map(|holder| (holder, accept(&mut world, holder, &link))) {
+        world.await_outcome(holder, change).unwrap();
+        world.await_key(holder, group, "hello");
+        assert_eq!(world.group(holder, group).unwrap().role, Some(Role::Viewer));
+    }
+    world.start(ann);
+    world.assert_members(group, &[ann, bob, phone, cat, dan]);
+    world.settle();
+}
+
+#[test]
+fn a_holder_that_loses_power_at_any_moment_still_joins() {
+    for moment in (40..1200).step_by(110) {
+        let mut world = World::new(moment);
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[]);
+        let link = invite(&mut world, ann, group, Role::Editor);
+        world.run_for(seconds(2));
+        world.kill(ann);
+        let change = accept(&mut world, bob, &link);
+        world.run_for(ms(moment));
+        world.power_off(bob);
+        world.start(bob);
+        world.await_outcome(bob, change).unwrap();
+        world.start(ann);
+        world.assert_members(group, &[ann, bob]);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_revoked_or_expired_link_admits_nobody() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let [revoked, expired] = [(); 2].map(|()| invite(&mut world, ann, group, Role::Editor));
+    world.commit(ann, group, Change::RevokeInvite { invite: revoked.id() });
+    world.run_for(seconds(1));
+    let change = accept(&mut world, bob, &revoked);
+    assert_eq!(world.await_outcome(bob, change), refused(Reason::BadInvite));
+
+    // The holder's own clock does not count.
+    let others = world.places().into_iter().filter(|place| *place != bob.into());
+    others.for_each(|place| world.jump_clock(place, 2 * DAY_S, seconds(0)));
+    let change = accept(&mut world, bob, &expired);
+    assert!(world.await_outcome(bob, change).is_err());
+    world.assert_members(group, &[ann]);
+    assert_eq!(world.group(bob, group), None);
+}
+
+#[test]
+fn a_link_does_not_bring_back_a_removed_user() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let link = invite(&mut world, ann, group, Role::Editor);
+    world.commit(ann, group, world.removing(bob));
+    world.run_until("it hears of its removal", |world| !world.is_member(bob, group));
+    let change = accept(&mut world, bob, &link);
+    assert_eq!(world.await_outcome(bob, change), refused(Reason::Superseded));
+    world.assert_members(group, &[ann]);
+}

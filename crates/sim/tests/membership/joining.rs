@@ -1,0 +1,158 @@
+//! Being added while offline, with key packages that are old, spent or broken.
+
+use tessellate_device::membership::{Change, Role};
+use tessellate_group::{Mail, Reason};
+use tessellate_sim::{Dev, Fate, Message, World};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::epoch::EpochReply;
+use tessellate_wire::log::Records;
+use tessellate_wire::record::Record;
+use tessellate_wire::{Topic, UserId, decode, encode};
+
+use crate::support::{DAY_S, Membership, seconds};
+
+/// Makes lookups of the device's user return packages that `spoil` has changed and the device has signed.
+fn spoil_packages(world: &mut World, device: Dev, spoil: fn(&mut Vec<tessellate_group::KeyPackage>)) {
+    let identity = world.device(device).membership().identity().clone();
+    let respell = move |user: UserId, record: &[u8]| match Record::parse(record) {
+        Ok(Record::Authored(authored)) if authored.header.author == identity.device() => {
+            let Ok(Mail::Packages { generation, mut packages }) = decode(authored.body) else { unreachable!() };
+            spoil(&mut packages);
+            let body = encode(&Mail::Packages { generation, packages });
+            Record::author(&Topic::Keys(user), authored.header, &body, &identity.key)
+        }
+        _ => record.to_vec(),
+    };
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Directory { user, records }) = &mut packet.message {
+            *records = records.iter().map(|record| respell(*user, record)).collect::<Records>();
+        }
+        Fate::Deliver
+    });
+}
+
+#[test]
+fn a_user_added_while_offline_reads_everything_with_nobody_online() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.kill(bob);
+    world.save(ann, group, "before");
+    world.commit(ann, group, world.adding(&[bob]));
+    world.commit(ann, group, Change::Rotate);
+    world.save(ann, group, "after");
+    world.kill(ann);
+    world.start(bob);
+    ["before", "after"].into_iter().for_each(|key| world.await_key(bob, group, key));
+    world.settle();
+}
+
+#[test]
+fn a_user_added_to_twenty_groups_joins_all_though_one_welcome_outlasts_its_key_packages() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    world.kill(bob);
+    let groups: Vec<_> = (0..20).map(|_| world.group_of(ann, &[])).collect();
+    for group in &groups {
+        world.save(ann, *group, "hello");
+        world.commit(ann, *group, world.adding(&[bob]));
+    }
+    let late = groups[7];
+    world.tamper(move |packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { group, reply: EpochReply::Welcome { .. } }) if group == late => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.start(bob);
+    world.run_until("it is in the others", |world| groups.iter().all(|group| world.is_member(bob, *group) != (*group == late)));
+    for _rotation in 0..2 {
+        world.places().into_iter().for_each(|place| world.jump_clock(place, 70 * DAY_S, seconds(0)));
+        world.restart(bob);
+        world.run_for(seconds(15));
+    }
+    world.stop_tampering();
+    world.restart(bob);
+    world.run_until("it is in all twenty", |world| groups.iter().all(|group| world.is_member(bob, *group)));
+    groups.iter().for_each(|group| world.await_key(bob, *group, "hello"));
+    world.settle();
+}
+
+#[test]
+fn four_bad_key_packages_among_300_hold_up_nobody_and_their_devices_join_later() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    // Their packages are made 100 days before the add.
+    let mut stale = world.add_many(2);
+    stale.iter().for_each(|device| spoil_packages(&mut world, *device, |packages| drop(packages.remove(0))));
+    stale.iter().for_each(|device| world.kill(*device));
+    world.places().into_iter().for_each(|place| world.jump_clock(place, 100 * DAY_S, seconds(0)));
+    let mut good = world.add_many(298);
+    let broken = good.split_off(296);
+    for device in &broken {
+        spoil_packages(&mut world, *device, |packages| packages.iter_mut().for_each(|package| package.mls.truncate(40)));
+        world.kill(*device);
+    }
+
+    let all = [&good[..], &stale, &broken].concat();
+    let mut left_out = world.commit(ann, group, world.adding(&all)).left_out;
+    let reasons = [(&stale, Reason::ExpiredKeyPackage), (&broken, Reason::BadKeyPackage)];
+    let mut expected: Vec<_> = reasons
+        .iter()
+        .flat_map(|(devices, reason)| devices.iter().map(|device| (world.user(*device), reason.to_string())))
+        .collect();
+    left_out.sort();
+    expected.sort();
+    assert_eq!(left_out, expected);
+    world.run_until("the rest join", |world| good.iter().all(|device| world.is_member(*device, group)));
+
+    world.stop_tampering();
+    stale.extend(broken);
+    for device in stale {
+        assert!(world.members(ann, group).iter().any(|member| member.user == world.user(device) && member.devices.is_empty()));
+        world.start(device);
+        world.run_until("it joins", |world| world.is_member(device, group));
+    }
+    world.assert_members(group, &[&[ann], &all[..]].concat());
+}
+
+#[test]
+fn an_add_names_users_who_do_not_exist() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let (group, nobody) = (world.group_of(ann, &[]), UserId([7; 32]));
+    let alone = world.change(ann, group, Change::Add { users: vec![nobody], role: Role::Editor });
+    assert!(world.await_outcome(ann, alone).unwrap_err().0.contains(&nobody.to_string()));
+    let added = world.commit(ann, group, Change::Add { users: vec![nobody, world.user(bob)], role: Role::Editor });
+    assert_eq!(added.left_out.iter().map(|(user, _)| *user).collect::<Vec<_>>(), [nobody]);
+    world.assert_members(group, &[ann, bob]);
+}
+
+#[test]
+fn a_user_removed_and_added_again_while_offline_reads_what_it_missed() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.kill(bob);
+    world.commit(ann, group, world.removing(bob));
+    world.save(ann, group, "meanwhile");
+    world.commit(ann, group, world.adding(&[bob]));
+    world.kill(ann);
+    world.start(bob);
+    world.await_key(bob, group, "meanwhile");
+    world.settle();
+}
+
+#[test]
+fn keys_rotate_on_a_schedule() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let epoch = world.epoch(ann, group);
+    world.places().into_iter().for_each(|place| world.jump_clock(place, 8 * DAY_S, seconds(0)));
+    world.run_for(seconds(620));
+    let rotated = world.epoch(ann, group);
+    assert!(rotated > epoch);
+    world.run_for(seconds(620));
+    assert_eq!(world.epoch(ann, group), rotated);
+    world.assert_members(group, &[ann, bob]);
+}

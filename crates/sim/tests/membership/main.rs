@@ -1,0 +1,10 @@
+//! Membership on the whole system: real relays and devices, in virtual time.
+
+mod bursts;
+mod conflicts;
+mod crashes;
+mod devices;
+mod faulty;
+mod invites;
+mod joining;
+mod support;
