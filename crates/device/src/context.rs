@@ -105,10 +105,6 @@ impl<S: Store> Host for Context<S> {
         &self.config.federation
     }
 
-    fn stream(&self) -> StreamId {
-        self.stream
-    }
-
     fn get(&self, key: &[u8]) -> Option<Bytes> {
         self.rows.get_bytes(key)
     }
@@ -123,6 +119,10 @@ impl<S: Store> Host for Context<S> {
 
     fn delete(&mut self, key: &[u8]) {
         self.rows.delete(key.to_vec());
+    }
+
+    fn sync_rows(&mut self) {
+        self.rows.ticket();
     }
 
     fn relay(&self) -> Option<RelayId> {

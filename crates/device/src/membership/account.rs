@@ -97,11 +97,15 @@ impl Account {
         let code = LinkCode::issue(self.identity(), host.rng())?;
         self.stored.linked.push(code.device());
         Table::Account.put(host, &(), &self.stored);
+        host.sync_rows();
         Ok(code)
     }
 
     /// Spares every other device that is trusted now, since the lost one may have linked them.
     pub fn revocation_of(&self, device: DeviceId) -> Result<Revocation, Error> {
+        if !self.directory.trusts(&self.identity().credential) {
+            return Err(Error::Invalid("this device has been revoked".into()));
+        }
         let devices = self.devices();
         if devices.iter().all(|known| known.device != device) {
             return Err(Error::UnknownDevice);

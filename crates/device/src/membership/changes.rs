@@ -68,6 +68,7 @@ impl Changes {
     /// The caller adds at least one part in the same turn.
     pub fn start(&mut self, host: &mut dyn Host, group: Option<GroupId>) -> ChangeId {
         let change = ChangeId(self.next_id(host));
+        host.sync_rows();
         self.open.insert(change, Progress { group, ..Progress::default() });
         change
     }
@@ -87,6 +88,7 @@ impl Changes {
             return None;
         }
         Table::Changes.delete(host, &change);
+        host.sync_rows();
         let progress = self.open.remove(&change)?;
         Some(Event::Outcome { change, group: progress.group, result: progress.result() })
     }

@@ -4,14 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tessellate_wire::device::Request;
-use tessellate_wire::{Clock, Federation, GroupId, Hash, RelayId, Rng, StreamId, Topic};
+use tessellate_wire::{Clock, Federation, GroupId, Hash, RelayId, Rng, Topic};
 
 /// No method calls back into [`super::Membership`].
 pub trait Host {
     fn clock(&self) -> Clock;
     fn rng(&mut self) -> &mut Rng;
     fn federation(&self) -> &Arc<Federation>;
-    fn stream(&self) -> StreamId;
 
     /// Membership's keys begin with an upper-case ASCII letter. A write is readable at once.
     /// A crash keeps a prefix of the turns, each whole or not at all.
@@ -20,6 +19,8 @@ pub trait Host {
     fn scan(&self, prefix: &[u8]) -> Vec<(Bytes, Bytes)>;
     fn put(&mut self, key: &[u8], value: Bytes);
     fn delete(&mut self, key: &[u8]);
+    /// Starts making the rows written in this turn durable.
+    fn sync_rows(&mut self);
 
     /// `None` while the device has no session.
     fn relay(&self) -> Option<RelayId>;

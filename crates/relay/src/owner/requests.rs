@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use tessellate_storage::Store;
 use tessellate_wire::device::{Interest, Operation, Request, ToDevice};
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::{MAX_BATCH_RECORDS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
-use tessellate_wire::ids::RELAYS;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Kind, Record};
 use tessellate_wire::{GroupId, Refusal, Topic};
@@ -29,7 +29,9 @@ impl<S: Store> Owner<S> {
                 let caller = Caller { session: link.session(session), device, user };
                 let (topic, operation) = (request.topic(), request.operation());
                 if let Err(refusal) = self.handle_request(caller, request) {
-                    if operation == Operation::Submit && self.audiences.block(topic, caller.session) > MAX_BLOCKED_TOPICS {
+                    if operation == Operation::Submit
+                        && self.audiences.block(topic, caller.session) > MAX_BLOCKED_TOPICS
+                    {
                         return self.audiences.forget(caller.session);
                     }
                     self.refuse(caller.session, topic, operation, refusal);
@@ -91,7 +93,11 @@ impl<S: Store> Owner<S> {
         // Only a board's listeners are evicted on a removal, so a group's other topics give no more than hints.
         let is_live = interest == Interest::Live && !matches!(topic, Topic::Intents(_) | Topic::Blob(..));
         if verdict.is_ok() {
-            self.audiences.seat(topic, caller, if is_live { Seat::Live } else { Seat::Hint { is_told: false } });
+            self.audiences.seat(
+                topic,
+                caller,
+                if is_live { Seat::Live } else { Seat::Hint { is_told: false } },
+            );
             let snapshots = self.snapshot_notices(&topic);
             let state = self.topic(&topic);
             let heads = ToDevice::Heads {
@@ -158,7 +164,8 @@ impl<S: Store> Owner<S> {
         if bytes.len() > MAX_RECORD_BYTES {
             return Err(Refusal::TooLarge { what: "a record".into(), limit: MAX_RECORD_BYTES as u64 });
         }
-        let misplaced = || Refusal::Malformed("this device cannot put this kind of record in this topic".into());
+        let misplaced =
+            || Refusal::Malformed("this device cannot put this kind of record in this topic".into());
         let record = match (Record::parse(bytes).map_err(|error| Refusal::Malformed(error.0))?, topic) {
             (Record::Authored(record), _) => record,
             (Record::Proof(proof), Topic::Board(group)) => return self.check_proof(group, &proof),
@@ -173,7 +180,9 @@ impl<S: Store> Owner<S> {
             (Topic::Intents(group), Kind::Intent) => {
                 self.run_epochs(|epochs, host| epochs.admit_intent(host, caller, group, &record))
             }
-            (Topic::Keys(user), Kind::Mail) if is_own && user == caller.user => Ok(()),
+            (Topic::Keys(user), Kind::Mail) if is_own && user == caller.user => {
+                self.check_keys_mail(user, bytes)
+            }
             (Topic::Inbox(_), Kind::Mail) if is_own => Ok(()),
             _ => Err(misplaced()),
         }
@@ -181,7 +190,8 @@ impl<S: Store> Owner<S> {
 
     /// Needs no membership, since its author has been removed.
     fn check_proof(&mut self, group: GroupId, proof: &SavedProof) -> Result<(), Refusal> {
-        let had_removal = self.topic(&Topic::Board(group)).standing.is_some_and(|s| s.last_revocation > 0 && !s.is_deleted);
+        let had_removal =
+            self.topic(&Topic::Board(group)).standing.is_some_and(|s| s.last_revocation > 0 && !s.is_deleted);
         if !had_removal {
             return Err(Refusal::Later { retry_ms: 1000 });
         }

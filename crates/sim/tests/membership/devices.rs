@@ -7,7 +7,9 @@ use crate::support::{Membership, seconds};
 
 fn revoke(world: &mut World, by: Dev, lost: Dev) -> ChangeId {
     let lost = world.device_id(lost);
-    world.act(by, |core| core.with_membership(|membership, host| membership.revoke_device(host, lost))).unwrap()
+    world
+        .act(by, |core| core.with_membership(|membership, host| membership.revoke_device(host, lost)))
+        .unwrap()
 }
 
 #[test]
@@ -41,7 +43,7 @@ fn a_revoked_device_is_out_of_every_group_and_can_link_no_other() {
     for group in groups {
         assert_eq!(world.group(lost, group).unwrap().status, Status::Removed);
         assert!(!world.is_member(planted, group));
-        let own = world.members(kept, group).into_iter().find(|member| member.user == world.user(kept));
+        let own = world.roster(kept, group).into_iter().find(|member| member.user == world.user(kept));
         assert_eq!(own.unwrap().devices, [world.device_id(kept)]);
     }
     let later = world.group_of(bob, &[kept]);
@@ -56,11 +58,14 @@ fn a_revoked_device_cannot_revoke_the_one_that_revoked_it() {
     let lost = world.link_device(kept);
     let group = world.group_of(bob, &[kept]);
     world.assert_members(group, &[kept, lost, bob]);
+    world.run_for(seconds(1));
+    world.isolate(lost);
     let change = revoke(&mut world, kept, lost);
     world.await_outcome(kept, change).unwrap();
     world.run_for(seconds(2));
 
     let revenge = revoke(&mut world, lost, kept);
+    world.heal();
     assert!(world.await_outcome(lost, revenge).is_err());
     let later = world.group_of(bob, &[kept]);
     [group, later].into_iter().for_each(|group| world.assert_members(group, &[kept, bob]));
@@ -86,7 +91,9 @@ fn the_recovery_key_brings_back_an_admin_with_nobody_online() {
     world.await_key(found, joined, "old");
     world.run_for(seconds(5));
     world.start(lost);
-    world.run_until("the lost device is out", |world| !world.is_member(lost, own) && !world.is_member(lost, joined));
+    world.run_until("the lost device is out", |world| {
+        !world.is_member(lost, own) && !world.is_member(lost, joined)
+    });
     world.settle();
 }
 

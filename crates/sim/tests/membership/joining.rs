@@ -16,7 +16,9 @@ fn spoil_packages(world: &mut World, device: Dev, spoil: fn(&mut Vec<tessellate_
     let identity = world.device(device).membership().identity().clone();
     let respell = move |user: UserId, record: &[u8]| match Record::parse(record) {
         Ok(Record::Authored(authored)) if authored.header.author == identity.device() => {
-            let Ok(Mail::Packages { generation, mut packages }) = decode(authored.body) else { unreachable!() };
+            let Ok(Mail::Packages { generation, mut packages }) = decode(authored.body) else {
+                unreachable!()
+            };
             spoil(&mut packages);
             let body = encode(&Mail::Packages { generation, packages });
             Record::author(&Topic::Keys(user), authored.header, &body, &identity.key)
@@ -59,11 +61,15 @@ fn a_user_added_to_twenty_groups_joins_all_though_one_welcome_outlasts_its_key_p
     }
     let late = groups[7];
     world.tamper(move |packet| match packet.message {
-        Message::ToDevice(ToDevice::Epoch { group, reply: EpochReply::Welcome { .. } }) if group == late => Fate::Drop,
+        Message::ToDevice(ToDevice::Epoch { group, reply: EpochReply::Welcome { .. } }) if group == late => {
+            Fate::Drop
+        }
         _ => Fate::Deliver,
     });
     world.start(bob);
-    world.run_until("it is in the others", |world| groups.iter().all(|group| world.is_member(bob, *group) != (*group == late)));
+    world.run_until("it is in the others", |world| {
+        groups.iter().all(|group| world.is_member(bob, *group) != (*group == late))
+    });
     for _rotation in 0..2 {
         world.places().into_iter().for_each(|place| world.jump_clock(place, 70 * DAY_S, seconds(0)));
         world.restart(bob);
@@ -89,7 +95,9 @@ fn four_bad_key_packages_among_300_hold_up_nobody_and_their_devices_join_later()
     let mut good = world.add_many(298);
     let broken = good.split_off(296);
     for device in &broken {
-        spoil_packages(&mut world, *device, |packages| packages.iter_mut().for_each(|package| package.mls.truncate(40)));
+        spoil_packages(&mut world, *device, |packages| {
+            packages.iter_mut().for_each(|package| package.mls.truncate(40))
+        });
         world.kill(*device);
     }
 
@@ -108,7 +116,12 @@ fn four_bad_key_packages_among_300_hold_up_nobody_and_their_devices_join_later()
     world.stop_tampering();
     stale.extend(broken);
     for device in stale {
-        assert!(world.members(ann, group).iter().any(|member| member.user == world.user(device) && member.devices.is_empty()));
+        assert!(
+            world
+                .roster(ann, group)
+                .iter()
+                .any(|member| member.user == world.user(device) && member.devices.is_empty())
+        );
         world.start(device);
         world.run_until("it joins", |world| world.is_member(device, group));
     }
@@ -122,7 +135,8 @@ fn an_add_names_users_who_do_not_exist() {
     let (group, nobody) = (world.group_of(ann, &[]), UserId([7; 32]));
     let alone = world.change(ann, group, Change::Add { users: vec![nobody], role: Role::Editor });
     assert!(world.await_outcome(ann, alone).unwrap_err().0.contains(&nobody.to_string()));
-    let added = world.commit(ann, group, Change::Add { users: vec![nobody, world.user(bob)], role: Role::Editor });
+    let added =
+        world.commit(ann, group, Change::Add { users: vec![nobody, world.user(bob)], role: Role::Editor });
     assert_eq!(added.left_out.iter().map(|(user, _)| *user).collect::<Vec<_>>(), [nobody]);
     world.assert_members(group, &[ann, bob]);
 }

@@ -31,7 +31,7 @@ pub trait Membership {
     fn adding(&self, devices: &[Dev]) -> Change;
     fn removing(&self, device: Dev) -> Change;
     fn promote(&mut self, admin: Dev, group: GroupId, device: Dev);
-    fn members(&mut self, device: Dev, group: GroupId) -> Vec<MemberInfo>;
+    fn roster(&mut self, device: Dev, group: GroupId) -> Vec<MemberInfo>;
     fn epoch(&self, device: Dev, group: GroupId) -> u64;
     fn outcome_count(&self, device: Dev, change: ChangeId) -> usize;
     /// Makes an edit and waits until it is saved.
@@ -58,13 +58,14 @@ impl Membership for World {
     }
 
     fn promote(&mut self, admin: Dev, group: GroupId, device: Dev) {
-        let epoch = self.commit(admin, group, Change::SetRole { user: self.user(device), role: Role::Admin }).epoch;
+        let epoch =
+            self.commit(admin, group, Change::SetRole { user: self.user(device), role: Role::Admin }).epoch;
         self.run_until("it knows its role", |world| world.epoch(device, group) >= epoch);
         // The new admin seats its recovery key.
         self.run_for(seconds(4));
     }
 
-    fn members(&mut self, device: Dev, group: GroupId) -> Vec<MemberInfo> {
+    fn roster(&mut self, device: Dev, group: GroupId) -> Vec<MemberInfo> {
         self.act(device, |core| core.with_membership(|membership, host| membership.members(host, group)))
     }
 
@@ -86,16 +87,21 @@ impl Membership for World {
     #[track_caller]
     fn await_key(&mut self, device: Dev, group: GroupId, key: &str) {
         self.open(device, group);
-        self.run_until(&format!("{device:?} reads {key}"), |world| world.board(device, group).contains_key(key));
+        self.run_until(&format!("{device:?} reads {key}"), |world| {
+            world.board(device, group).contains_key(key)
+        });
     }
 
     #[track_caller]
     fn assert_members(&mut self, group: GroupId, devices: &[Dev]) {
         self.run_until("the members are in one epoch", |world| {
             let fingerprint = |device| world.group(device, group).map(|info| info.fingerprint);
-            devices.iter().all(|device| world.is_member(*device, group) && fingerprint(*device) == fingerprint(devices[0]))
+            devices.iter().all(|device| {
+                world.is_member(*device, group) && fingerprint(*device) == fingerprint(devices[0])
+            })
         });
-        let users: BTreeSet<UserId> = self.members(devices[0], group).iter().map(|member| member.user).collect();
+        let users: BTreeSet<UserId> =
+            self.roster(devices[0], group).iter().map(|member| member.user).collect();
         assert_eq!(users, devices.iter().map(|device| self.user(*device)).collect());
     }
 }

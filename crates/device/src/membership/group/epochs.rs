@@ -230,6 +230,7 @@ impl Group {
         let summary = self.summary_mut();
         (summary.info.status, summary.key) = (Status::Forked, None);
         self.seeking = None;
+        context.host.sync_rows();
         context.events.push_back(Event::Forked { group: self.id(), epoch });
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_group::{Action, Identity, Intent, InviteLink, Member, Reason};
+use tessellate_group::{Action, Error, Identity, Intent, InviteLink, Member, Reason};
 use tessellate_wire::epoch::{Epoch, EpochRequest};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Time, Topic};
@@ -18,7 +18,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(200);
 const LONGEST_RETRY: Duration = Duration::from_secs(600);
 /// While the app is waiting for the answer.
 const LONGEST_URGENT_RETRY: Duration = Duration::from_secs(2);
-/// An invitation is followed up for this long. A sync finds the Welcome at any later time too.
+/// After this long, an invitation is dropped if the relay still has no seat for the device.
 const INVITATION_KEPT_S: u64 = 30 * 24 * 3600;
 /// An invitation can overtake the removal before it, so a removed device keeps listening for a while.
 const REMOVAL_KEPT_S: u64 = 24 * 3600;
@@ -107,17 +107,19 @@ impl Group {
 
     pub(super) fn handle_welcome(&mut self, context: &mut Context, epoch: &Epoch, newest: u64) {
         let (group, status) = (self.id(), self.info().status);
-        let is_new =
-            status == Status::Joining || status == Status::Removed && epoch.number() > self.info().epoch;
-        if !is_new {
+        if self.seeking.is_none() {
             self.compare(context, epoch);
-            self.hear_of(newest);
-            // The Welcome to a seat that the device has since lost.
-            return self.handle_no_seat(context, Some(newest));
+            return self.hear_of(newest);
         }
         let Ok(value) = certified_value(context.host.federation(), group, epoch) else { return };
+        // An older Welcome is to a guest's seat, or to one that the device has since lost.
+        let is_new = status == Status::Joining || epoch.number() > self.info().epoch;
         let identity = context.account.identity().clone();
-        match Member::join(&identity, &mut context.account.keyring, &value) {
+        let joined = match is_new {
+            true => Member::join(&identity, &mut context.account.keyring, &value),
+            false => Err(Error::NotMember),
+        };
+        match joined {
             Ok(member) => {
                 context.account.handle_joined(context.host);
                 self.replica = Some(Box::new(Replica::new(member, &identity)));
@@ -161,8 +163,11 @@ impl Group {
         let (group, link, unix_s) = (self.id(), self.invite_link(), context.host.clock().unix_s);
         let is_within =
             |since: Option<u64>, limit| since.is_some_and(|since| unix_s.saturating_sub(since) < limit);
-        let is_invited = is_within(self.summary.invited_unix_s, INVITATION_KEPT_S);
         let seeking = self.seeking.get_or_insert_default();
+        let is_invited = is_within(
+            self.summary.invited_unix_s,
+            if seeking.is_turned_away() { INVITATION_KEPT_S } else { u64::MAX },
+        );
         seeking.is_urgent &= !seeking.is_turned_away();
         if let Some(link) = link.as_ref().filter(|_| seeking.guest.is_none()) {
             **seeking = Seeking {
