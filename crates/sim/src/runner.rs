@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use rayon::prelude::*;
 
-use crate::run_seed;
+use crate::seeded::{Plan, run_seed};
 
 /// Runs the deterministic simulator.
 #[derive(Debug, clap::Args)]
@@ -52,7 +52,10 @@ impl Command {
 fn check(seed: u64, is_tracing: bool) -> Option<Violation> {
     let panic = catch_unwind(|| run_seed(seed, is_tracing)).err()?;
     let text = panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref().copied());
-    Some(Violation { seed, what: text.unwrap_or("a panic").replace('\n', " ") })
+    Some(Violation {
+        seed,
+        what: format!("{} [{:?}]", text.unwrap_or("a panic").replace('\n', " "), Plan::of(seed)),
+    })
 }
 
 fn parse_seeds(text: &str) -> Result<Range<u64>, String> {

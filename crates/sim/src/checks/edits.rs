@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use tessellate_device::{Document, EditId, EditState, YrsDocument};
+use tessellate_wire::codec::decode_first;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::SavedProof;
-use tessellate_wire::record::{Kind, Record};
+use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{GroupId, Hash, Map, RelayId, RelaySet, Topic};
 use yrs::{GetString, Map as _, ReadTxn, Transact};
 
@@ -21,8 +22,8 @@ pub struct Edits {
     pub made: Vec<Made>,
     /// The relays that have ever synced each record.
     holders: Map<Hash, RelaySet>,
-    /// The same for each edit that starts a record, however often it was sealed.
-    edit_holders: BTreeMap<(GroupId, EditId), RelaySet>,
+    /// The same for each edit, however often it was sealed.
+    edit_holders: Map<(GroupId, EditId), RelaySet>,
     /// A hash of the board that each set of marks has made.
     boards: Map<(GroupId, Hash), (Dev, Hash)>,
 }
@@ -48,7 +49,15 @@ impl Edits {
 
     pub fn see_made(&mut self, device: Dev, group: GroupId, id: EditId, enforced_epoch: u64) {
         let mark = self.next_mark();
-        self.made.push(Made { device, group, id, mark, state: None, enforced_epoch, was_merged_unknowingly: false });
+        self.made.push(Made {
+            device,
+            group,
+            id,
+            mark,
+            state: None,
+            enforced_epoch,
+            was_merged_unknowingly: false,
+        });
     }
 
     pub fn see_merged(&mut self, group: GroupId, edits: &tessellate_device::Edits, mergers_epoch: u64) {
@@ -57,16 +66,10 @@ impl Edits {
         }
     }
 
-    pub fn see_submitted(&mut self, topic: &Topic, records: &Records) {
-        for edit in records.iter().filter_map(|record| edit_of(topic, record)) {
-            self.edit_holders.entry(edit).or_default();
-        }
-    }
-
     pub fn see_synced(&mut self, relay: RelayId, topic: &Topic, records: &Records) {
         for record in records.iter() {
             self.holders.entry(Record::digest(topic, record)).or_default().insert(relay);
-            if let Some(edit) = edit_of(topic, record) {
+            for edit in edits_in(topic, record).into_iter().flatten() {
                 self.edit_holders.entry(edit).or_default().insert(relay);
             }
         }
@@ -76,18 +79,30 @@ impl Edits {
         for (digest, signers) in proof.signers(|receipt| !liars.contains(receipt.relay)) {
             let holders = self.holders.get(&digest).copied().unwrap_or_default();
             for signer in signers.iter() {
-                assert!(holders.contains(signer), "{:?} signed for {digest:?} before syncing it", Place::from(signer));
+                assert!(
+                    holders.contains(signer),
+                    "{:?} signed for {digest:?} before syncing it",
+                    Place::from(signer)
+                );
             }
         }
     }
 
-    pub fn see_state(&mut self, group: GroupId, edits: &tessellate_device::Edits, state: EditState, liars: RelaySet) {
+    pub fn see_state(
+        &mut self,
+        group: GroupId,
+        edits: &tessellate_device::Edits,
+        state: EditState,
+        liars: RelaySet,
+    ) {
         for made in self.made.iter_mut().filter(|made| made.group == group && edits.contains(made.id)) {
             if state == EditState::Saved {
-                let stream = (group, EditId { sequence: 0, ..made.id })..=(group, made.id);
-                let record = self.edit_holders.range(stream).next_back();
-                let holders: RelaySet = record.into_iter().flat_map(|(_, by)| by.iter()).chain(liars.iter()).collect();
-                assert!(holders.len() >= SAVED_RELAYS, "shown as saved when only {holders:?} had synced: {made:?}");
+                let honest = self.edit_holders.get(&(group, made.id)).copied().unwrap_or_default();
+                let holders: RelaySet = honest.iter().chain(liars.iter()).collect();
+                assert!(
+                    holders.len() >= SAVED_RELAYS,
+                    "shown as saved when only {holders:?} had synced: {made:?}"
+                );
             }
             if made.state != Some(EditState::Saved) {
                 made.state = Some(state);
@@ -103,9 +118,13 @@ impl Edits {
         let mut marks: Vec<_> = text.split(' ').collect();
         marks.sort_unstable();
         let board = Hash::of("board", &(&text, read_map(document)));
-        let (other, theirs) = *self.boards.entry((group, Hash::of("marks", &marks))).or_insert((device, board));
+        let (other, theirs) =
+            *self.boards.entry((group, Hash::of("marks", &marks))).or_insert((device, board));
         let is_scripted = marks.len() == 1;
-        assert!(board == theirs || is_scripted, "{device:?} and {other:?} made different boards of the same edits: {text}");
+        assert!(
+            board == theirs || is_scripted,
+            "{device:?} and {other:?} made different boards of the same edits: {text}"
+        );
     }
 }
 
@@ -120,8 +139,10 @@ pub fn read_map(document: &YrsDocument) -> BTreeMap<String, String> {
     map.iter(&transaction).map(|(key, value)| (key.to_owned(), value.to_string(&transaction))).collect()
 }
 
-fn edit_of(topic: &Topic, record: &[u8]) -> Option<(GroupId, EditId)> {
-    let Ok(Record::Authored(tessellate_wire::record::Authored { header, .. })) = Record::parse(record) else { return None };
-    let id = EditId { author: header.author, stream: header.stream, sequence: header.sequence };
-    Some((topic.group()?, id)).filter(|_| header.kind == Kind::Edit)
+fn edits_in(topic: &Topic, record: &[u8]) -> Option<impl Iterator<Item = (GroupId, EditId)>> {
+    let Ok(Record::Authored(Authored { header, body, .. })) = Record::parse(record) else { return None };
+    let (group, (count, _)) =
+        (topic.group().filter(|_| header.kind == Kind::Edit)?, decode_first::<u16>(body).ok()?);
+    let first = EditId { author: header.author, stream: header.stream, sequence: header.sequence };
+    Some(tessellate_device::Edits { first, count: count.into() }.ids().map(move |id| (group, id)))
 }

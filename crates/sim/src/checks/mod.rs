@@ -37,19 +37,27 @@ impl Checks {
     /// A message as its core sent it. Even a liar's core is honest.
     pub fn see(&mut self, packet: &Packet) {
         match (&packet.message, packet.from) {
-            (Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, .. })), Place::Device(device)) => {
-                self.edits.see_submitted(topic, records);
+            (
+                Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, .. })),
+                Place::Device(device),
+            ) => {
                 self.secrecy.see_submitted(device, topic, records);
             }
-            (Message::ToDevice(ToDevice::Saved(proof)), Place::Node(node)) if !self.liars.contains(node.relay) => {
+            (Message::ToDevice(ToDevice::Saved(proof)), Place::Node(node))
+                if !self.liars.contains(node.relay) =>
+            {
                 self.edits.see_proof(proof, self.liars);
             }
             (Message::Peer(PeerMessage::Epoch(message)), Place::Node(node)) => match message {
-                EpochPeerMessage::Vote(vote) if vote.relay == node.relay => self.epochs.see_own_vote(node, vote),
+                EpochPeerMessage::Vote(vote) if vote.relay == node.relay => {
+                    self.epochs.see_own_vote(node, vote)
+                }
                 EpochPeerMessage::Promise { promise, .. } if promise.relay == node.relay => {
                     self.epochs.see_own_promise(node, promise);
                 }
-                EpochPeerMessage::Holds { group, epoch, .. } => self.epochs.see_holds(node.relay, *group, *epoch),
+                EpochPeerMessage::Holds { group, epoch, .. } => {
+                    self.epochs.see_holds(node.relay, *group, *epoch)
+                }
                 _ => {}
             },
             _ => {}

@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use memchr::memmem;
 use tessellate_device::membership::{ContentKey, Event};
+use tessellate_device::unseal;
 use tessellate_wire::log::Records;
-use tessellate_wire::record::{Kind, Record};
-use tessellate_wire::{DeviceId, GroupId, Map, Topic, encode};
+use tessellate_wire::record::{Authored, Kind, Record};
+use tessellate_wire::{DeviceId, GroupId, Map, Set, Topic, encode};
 
 use crate::{Dev, SimDevice};
 
@@ -19,6 +20,7 @@ pub struct Secrecy {
     /// The last epoch that each running device has reported as taking someone's rights.
     revocations: Map<(Dev, GroupId), (DeviceId, u64)>,
     removals: Map<(Dev, GroupId), u64>,
+    sealed: Set<(GroupId, Topic, Vec<u8>)>,
 }
 
 impl Secrecy {
@@ -47,12 +49,22 @@ impl Secrecy {
     }
 
     pub fn see_submitted(&mut self, device: Dev, topic: &Topic, records: &Records) {
-        let Some((id, revocation)) = topic.group().and_then(|group| self.revocations.get(&(device, group))) else { return };
-        for record in records.iter() {
-            let Ok(Record::Authored(record)) = Record::parse(record) else { continue };
-            let header = record.header;
-            let is_stale = header.kind == Kind::Edit && header.author == *id && header.epoch < *revocation;
-            assert!(!is_stale, "{:?} knows of the removal in epoch {revocation}, and sealed {header:?}", device);
+        let Some(group) = topic.group() else { return };
+        for bytes in records.iter() {
+            let Ok(Record::Authored(Authored { header, .. })) = Record::parse(bytes) else { continue };
+            if !matches!(header.kind, Kind::Edit | Kind::Chunk) {
+                continue;
+            }
+            // A record that was sent before may be handed in again as it is.
+            if self.sealed.insert((group, *topic, bytes.to_vec()))
+                && let Some((id, revocation)) = self.revocations.get(&(device, group))
+            {
+                let is_stale = header.author == *id && header.epoch < *revocation;
+                assert!(
+                    !is_stale,
+                    "{device:?} knows of the removal in epoch {revocation}, and sealed {header:?}"
+                );
+            }
         }
     }
 
@@ -60,11 +72,28 @@ impl Secrecy {
         self.removals.get(&(device, group)).copied()
     }
 
-    /// `stored` is every value that the device ever wrote.
+    /// Tries every key of an earlier epoch, and every later key found among the values that the device
+    /// ever `stored`, on all that was sealed from its removal on.
     pub fn probe_removed(&self, device: Dev, group: GroupId, removal: u64, stored: &[u8]) {
-        for ((_, epoch), key) in self.keys.range((group, removal)..=(group, u64::MAX)) {
-            let is_held = memmem::find(stored, &encode(key)[1..]).is_some();
-            assert!(!is_held, "{:?} was removed in epoch {removal}, and has the key of {epoch}", device);
+        let keys = self.keys.range((group, 0)..=(group, u64::MAX));
+        let held: Vec<_> = keys
+            .filter(|((_, epoch), key)| *epoch < removal || memmem::find(stored, &encode(key)).is_some())
+            .collect();
+        let newest = held.last().map(|((_, epoch), _)| *epoch);
+        assert!(
+            newest < Some(removal),
+            "{device:?} was removed in epoch {removal}, and has the key of {newest:?}"
+        );
+        for (_, topic, bytes) in self.sealed.iter().filter(|(of, ..)| *of == group) {
+            let Ok(Record::Authored(record)) = Record::parse(bytes) else { continue };
+            let header = record.header;
+            if header.epoch >= removal {
+                let is_open = held.iter().any(|(_, key)| unseal(topic, &record, key).is_some());
+                assert!(!is_open, "{device:?} was removed in epoch {removal}, and can open {header:?}");
+            }
+            if let Some(key) = self.keys.get(&(group, header.epoch)).filter(|_| header.kind == Kind::Edit) {
+                assert!(unseal(topic, &record, key).is_some(), "the right key does not open {header:?}");
+            }
         }
     }
 }

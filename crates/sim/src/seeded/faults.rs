@@ -1,8 +1,5 @@
-//! The faults of a seeded run. They stay within the bounds that the design states:
-//!
-//! - One relay at a time has lost data, and the next may lose some only once that one has recovered.
-//! - A run with a lying relay loses no disk, since "saved" may rest on the liar and one other.
-//! - While a relay lies about its votes, the honest relays are never late.
+//! The faults of a seeded run. One relay at a time has lost data: the next may lose some only once that
+//! one has recovered.
 
 use std::time::Duration;
 
@@ -11,8 +8,8 @@ use rand::seq::IndexedRandom;
 use tessellate_storage::SimDisk;
 use tessellate_wire::{NodeId, RelayId, Rng, Time};
 
-use super::{pick, some};
-use crate::{Lie, Place, Weather, World, ms};
+use super::{Plan, pick, some};
+use crate::{Place, Weather, World, ms};
 
 pub struct Faults {
     kinds: Vec<Fault>,
@@ -24,7 +21,7 @@ pub struct Faults {
 }
 
 #[derive(Debug, Clone, Copy)]
-enum Fault {
+pub enum Fault {
     Weather,
     Cut,
     Partition,
@@ -55,32 +52,20 @@ enum Repair {
 }
 
 impl Faults {
-    pub fn begin(world: &mut World, rng: &mut Rng) -> Faults {
-        use Fault::*;
-        use Lie::*;
-        let mut kinds = some(rng, &[CrashDevice, CutDevice, FailDeviceStore, ResetConnections], 0.5);
-        kinds.extend(some(rng, &[CopyDevice], 0.15));
-        let relay_faults = [Weather, Cut, Partition, Pause, Kill, KillMidStep, PowerOff, JumpClock, SlowDisk];
-        let lies = [FakeSaved, FakeChosen, Withhold, Replay, TwoStories, Corrupt, SwapKeyPackages, IgnoreRemovals];
-        let mut lies = some(rng, &lies, 0.3);
-        match rng.random_range(0..10) {
-            0 => lies.push(Equivocate),
-            1..4 => kinds.extend(some(rng, &relay_faults, 0.3)),
-            _ => {
-                lies.clear();
-                kinds.extend(some(rng, &relay_faults, 0.5));
-                kinds.extend(some(rng, &[PowerOffAll, FullDisk, Wipe, RollBack, FlipBit], 0.4));
-            }
-        }
-        if !lies.is_empty() {
-            let liar = pick(rng, &RelayId::ALL);
-            world.make_liar(liar, &lies, pick(rng, &[0.1, 0.5, 1.0]));
+    pub fn begin(plan: &Plan, world: &mut World, rng: &mut Rng) -> Faults {
+        if let Some(liar) = &plan.liar {
+            world.make_liar(liar.relay, &liar.lies, liar.chance);
             let victims = some(rng, &world.devices(), 0.5);
-            victims.into_iter().for_each(|device| world.prefer_relay(device, liar));
+            victims.into_iter().for_each(|device| world.prefer_relay(device, liar.relay));
         }
-        world.note(format_args!("faults {kinds:?}"));
         let chance = pick(rng, &[0.1, 0.25, 0.5]);
-        Faults { kinds, chance, repairs: Vec::new(), backups: Vec::new(), forgetful: None }
+        Faults {
+            kinds: plan.faults.clone(),
+            chance,
+            repairs: Vec::new(),
+            backups: Vec::new(),
+            forgetful: None,
+        }
     }
 
     pub fn step(&mut self, world: &mut World, rng: &mut Rng) {
@@ -104,15 +89,6 @@ impl Faults {
         }
     }
 
-    /// Half of the liars never stop: the others must get by without them.
-    pub fn end(self, world: &mut World, rng: &mut Rng) {
-        world.note(format_args!("FAULT the faults end"));
-        if rng.random() {
-            world.note(format_args!("FAULT any lying stops"));
-            world.stop_tampering();
-        }
-    }
-
     fn cause(&mut self, fault: Fault, world: &mut World, rng: &mut Rng) -> Vec<Repair> {
         let (node, device) = (pick(rng, &world.nodes()), pick(rng, &world.devices()));
         let server = pick(rng, &[Place::from(node), node.relay.into()]);
@@ -125,7 +101,8 @@ impl Faults {
                 return vec![Repair::ClearWeather];
             }
             Fault::Cut => {
-                for other in some(rng, &world.nodes(), 0.5).into_iter().filter(|other| !server.covers(*other)) {
+                for other in some(rng, &world.nodes(), 0.5).into_iter().filter(|other| !server.covers(*other))
+                {
                     let (from, to) = pick(rng, &[(server, other.into()), (other.into(), server)]);
                     world.cut_one_way(from, to);
                 }
@@ -133,7 +110,8 @@ impl Faults {
             }
             Fault::Partition => {
                 let relays = some(rng, &RelayId::ALL, 0.4).into_iter().map(Place::from);
-                let side: Vec<_> = relays.chain(some(rng, &world.devices(), 0.4).into_iter().map(Place::from)).collect();
+                let side: Vec<_> =
+                    relays.chain(some(rng, &world.devices(), 0.4).into_iter().map(Place::from)).collect();
                 world.partition(&side);
                 return vec![Repair::Heal];
             }

@@ -1,9 +1,7 @@
 //! One run drawn from a seed: a federation, some users, their work, and faults.
-//!
-//! Each seed enables only some kinds of fault and of work, since a mix of everything hides the bugs that
-//! need one thing to happen many times.
 
 mod faults;
+mod plan;
 mod work;
 
 use rand::seq::IndexedRandom;
@@ -11,6 +9,7 @@ use rand::{RngExt, SeedableRng};
 use tessellate_wire::Rng;
 
 use self::faults::Faults;
+pub use self::plan::Plan;
 use self::work::Work;
 use crate::{Setup, World, ms};
 
@@ -19,35 +18,34 @@ const STEPS: usize = 60;
 /// Plays the seed, and panics if a promise breaks. Returns [`World::history`].
 pub fn run_seed(seed: u64, is_tracing: bool) -> u64 {
     let rng = &mut Rng::seed_from_u64(!seed);
-    let mut world = build_world(seed, is_tracing, rng);
-    let mut work = Work::begin(&mut world, rng);
-    let mut faults = Faults::begin(&mut world, rng);
+    let plan = Plan::of(seed);
+    let mut world = build_world(&plan, seed, is_tracing, rng);
+    let mut work = Work::begin(&plan, &mut world);
+    let mut faults = Faults::begin(&plan, &mut world, rng);
     let longest_gap_ms = pick(rng, &[30, 150, 400]);
     for _ in 0..STEPS {
         faults.step(&mut world, rng);
         work.step(&mut world, rng);
         world.run_for(ms(if rng.random_ratio(1, 3) { 0 } else { rng.random_range(0..longest_gap_ms) }));
     }
-    faults.end(&mut world, rng);
+    world.note(format_args!("FAULT the faults end"));
+    if plan.liar.is_some_and(|liar| !liar.never_stops) {
+        world.stop_tampering();
+    }
     world.settle();
     work.finish(&mut world);
     world.history()
 }
 
-fn build_world(seed: u64, is_tracing: bool, rng: &mut Rng) -> World {
-    let mut setup = Setup { is_tracing, ..Setup::new(seed) };
-    if rng.random_ratio(1, 3) {
-        setup.owners = setup.owners.map(|_| pick(rng, &[1, 1, 2, 3]));
-        setup.gateways = setup.gateways.map(|_| pick(rng, &[0, 0, 0, 1]));
-    }
-    let snapshot_after_records = pick(rng, &[6, 15, 5_000, 5_000]);
-    setup.limits.snapshot_after_records = snapshot_after_records;
+fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World {
+    let mut setup = Setup { is_tracing, owners: plan.owners, gateways: plan.gateways, ..Setup::new(seed) };
+    setup.limits.snapshot_after_records = plan.snapshot_after_records;
     setup.limits.trim_grace_s = pick(rng, &[0, 2]);
     setup.limits.read_bytes_per_turn = pick(rng, &[500, 512 << 10]);
     let mut world = World::with(setup);
     world.device_config.page_bytes = pick(rng, &[300, 2_000, 256 << 10]);
     world.device_config.merge_backlog = rng.random();
-    world.note(format_args!("snapshots after {snapshot_after_records} records; {:?}", world.limits));
+    world.note(format_args!("{plan:?} {:?}", world.limits));
     world
 }
 

@@ -5,7 +5,7 @@ use rand::seq::IndexedRandom;
 use tessellate_device::membership::{Change, Role};
 use tessellate_wire::{GroupId, RelayId, Rng};
 
-use super::{pick, some};
+use super::{Plan, pick};
 use crate::checks::PLAINTEXT;
 use crate::{Dev, World};
 
@@ -20,7 +20,7 @@ pub struct Work {
 }
 
 #[derive(Debug, Clone, Copy)]
-enum Task {
+pub enum Task {
     Add,
     Remove,
     SetRole,
@@ -38,18 +38,18 @@ const MAX_DEVICES: usize = 7;
 const MAX_GROUPS: usize = 2;
 
 impl Work {
-    pub fn begin(world: &mut World, rng: &mut Rng) -> Work {
-        use Task::*;
+    pub fn begin(plan: &Plan, world: &mut World) -> Work {
         let [founder, second, third, outsider, latecomer] = world.add_users();
         // It has nothing to do until the end.
         world.kill(latecomer);
         let group = world.group_of(founder, &[second, third]);
-        let common = [Add, Add, Remove, Remove, SetRole, Rotate, Rotate, ChangeRelay, ChangeRelay];
-        let mut tasks = some(rng, &common, 0.6);
-        tasks.extend(some(rng, &[Leave, CreateGroup, LinkDevice, RevokeDevice, Reopen], 0.3));
-        tasks.extend(some(rng, &[PasteLargeEdit], 0.05));
-        world.note(format_args!("tasks {tasks:?}"));
-        Work { founder, users: vec![second, third, outsider], latecomer, groups: vec![group], tasks }
+        Work {
+            founder,
+            users: vec![second, third, outsider],
+            latecomer,
+            groups: vec![group],
+            tasks: plan.tasks.clone(),
+        }
     }
 
     pub fn step(&mut self, world: &mut World, rng: &mut Rng) {
@@ -67,7 +67,8 @@ impl Work {
 
     /// Every group must still take a newcomer and edits.
     pub fn finish(&self, world: &mut World) {
-        let groups: Vec<_> = self.groups.iter().filter(|group| world.is_member(self.founder, **group)).collect();
+        let groups: Vec<_> =
+            self.groups.iter().filter(|group| world.is_member(self.founder, **group)).collect();
         assert_eq!(groups.first(), self.groups.first().as_ref(), "the founder is out of the first group");
         for group in &groups {
             let users = vec![world.user(self.latecomer)];
@@ -76,14 +77,18 @@ impl Work {
             world.run_until("an edit after the faults is saved", |world| world.is_saved(edit));
         }
         world.settle();
-        assert!(groups.iter().all(|group| world.is_member(self.latecomer, **group)), "the latecomer is not in");
+        assert!(
+            groups.iter().all(|group| world.is_member(self.latecomer, **group)),
+            "the latecomer is not in"
+        );
     }
 
     fn perform(&mut self, task: Task, device: Dev, group: GroupId, world: &mut World, rng: &mut Rng) {
         let user = world.user(pick(rng, &self.users));
         let role = pick(rng, &[Role::Admin, Role::Editor, Role::Editor, Role::Viewer]);
         let is_founder = world.user(device) == world.user(self.founder);
-        let admin = if rng.random_ratio(2, 3) && world.is_awake(self.founder) { self.founder } else { device };
+        let admin =
+            if rng.random_ratio(2, 3) && world.is_awake(self.founder) { self.founder } else { device };
         // Refusals are part of the test.
         match task {
             Task::Add => _ = world.try_change(admin, group, Change::Add { users: vec![user], role }),
@@ -98,12 +103,16 @@ impl Work {
             Task::RevokeDevice => {
                 let is_sibling = |other: &Dev| {
                     world.user(*other) == world.user(device)
-                        && ![device, self.founder].map(|kept| world.device_id(kept)).contains(&world.device_id(*other))
+                        && ![device, self.founder]
+                            .map(|kept| world.device_id(kept))
+                            .contains(&world.device_id(*other))
                 };
                 if let Some(lost) = world.devices().into_iter().rfind(is_sibling) {
                     let lost = world.device_id(lost);
                     world.note(format_args!("{device:?} REVOKES {lost:?}"));
-                    _ = world.act(device, |core| core.with_membership(|groups, host| groups.revoke_device(host, lost)));
+                    _ = world.act(device, |core| {
+                        core.with_membership(|groups, host| groups.revoke_device(host, lost))
+                    });
                 }
             }
             Task::ChangeRelay => world.prefer_relay(device, pick(rng, &RelayId::ALL)),

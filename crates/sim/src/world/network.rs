@@ -54,6 +54,8 @@ type Tamperer = Box<dyn FnMut(&mut Packet) -> Fate>;
 
 #[derive(Default)]
 pub struct Network {
+    /// Frames so far that were more than heartbeats.
+    pub frames: u64,
     cuts: Vec<(Place, Place)>,
     tamperers: Vec<Tamperer>,
     /// When the last frame of each ordered lane arrives.
@@ -134,7 +136,9 @@ impl World {
         (self.now, frame).hash(&mut self.history);
         self.checks.secrecy.see_bytes(frame, "a frame");
         let (mut kept, mut delay, mut forged) = (Vec::with_capacity(frame.len()), Duration::ZERO, Vec::new());
-        for message in Message::decode_all(from, to, frame) {
+        let messages = Message::decode_all(from, to, frame);
+        self.network.frames += u64::from(!messages.iter().all(Message::is_heartbeat));
+        for message in messages {
             let mut packet = Packet { from, to, message };
             if self.is_tracing && !packet.message.is_heartbeat() {
                 let cut = if self.is_cut(from, to) { " (cut)" } else { "" };
@@ -173,7 +177,8 @@ impl World {
             Place::Relay(relay) | Place::Node(NodeId { relay, .. }) => (relay.index(), 0),
         };
         let ((from, first_mile), (to, last_mile)) = (region(from), region(to));
-        let straggle = if self.rng.random_bool(self.weather.straggling) { self.rng.random_range(16..23) } else { 10 };
+        let straggle =
+            if self.rng.random_bool(self.weather.straggling) { self.rng.random_range(16..23) } else { 10 };
         ms(first_mile + ROUND_TRIP_MS[from][to] / 2 + last_mile) + self.jitter(100..1 << straggle)
     }
 
@@ -219,4 +224,3 @@ impl Message {
         matches!(self, Message::Peer(PeerMessage::Ping { .. } | PeerMessage::Pong { .. }))
     }
 }
-

@@ -16,14 +16,19 @@ impl World {
     #[track_caller]
     pub fn settle(&mut self) {
         self.end_faults();
-        let end = self.now + PATIENCE;
+        let (end, frames) = (self.now + PATIENCE, self.network.frames);
         loop {
             self.run_for(ms(250));
             // A store may have failed just before the faults ended.
             self.devices().into_iter().for_each(|device| self.start(device));
             match self.unmet() {
                 Ok(()) => return self.probe_secrecy(),
-                Err(unmet) => assert!(self.now < end, "no progress: {PATIENCE:?} after the last fault, {unmet}"),
+                Err(unmet) if self.network.frames - frames > self.storm_frames() => {
+                    panic!("no progress: a storm of traffic after the last fault, and {unmet}")
+                }
+                Err(unmet) => {
+                    assert!(self.now < end, "no progress: {PATIENCE:?} after the last fault, {unmet}")
+                }
             }
         }
     }
@@ -35,9 +40,16 @@ impl World {
             self.is_member(*device, group) && self.group(*device, group).map(|info| info.epoch) == newest
         };
         let Some(informed) = self.devices().into_iter().find(is_informed) else { return Vec::new() };
-        let users = self.act(informed, |core| core.with_membership(|groups, host| groups.members(host, group)));
-        let is_listed = |device: &Dev| users.iter().any(|user| user.devices.contains(&self.device_id(*device)));
+        let users =
+            self.act(informed, |core| core.with_membership(|groups, host| groups.members(host, group)));
+        let is_listed =
+            |device: &Dev| users.iter().any(|user| user.devices.contains(&self.device_id(*device)));
         self.devices().into_iter().filter(is_listed).collect()
+    }
+
+    /// Far more than coming to rest takes. It ends a livelock early.
+    fn storm_frames(&self) -> u64 {
+        2_000 * self.places().len() as u64
     }
 
     fn unmet(&mut self) -> Unmet {
@@ -68,7 +80,9 @@ impl World {
                 let is_settled = self.device(device).membership().is_settled(group);
                 require(is_settled, || format!("{place:?} still has changes waiting in {group:?}"))?;
             } else {
-                require(!self.is_member(device, group), || format!("{place:?} thinks it is in {group:?}: {state:?}"))?;
+                require(!self.is_member(device, group), || {
+                    format!("{place:?} thinks it is in {group:?}: {state:?}")
+                })?;
             }
         }
         Ok(())
@@ -79,7 +93,9 @@ impl World {
         for member in members {
             let (core, place) = (self.device(*member), Place::from(*member));
             let (status, document) = (core.board_status(group), core.document(group).expect("it was opened"));
-            require(status.is_synced && status.unsettled == 0, || format!("{place:?} has {status:?} of {group:?}"))?;
+            require(status.is_synced && status.unsettled == 0, || {
+                format!("{place:?} has {status:?} of {group:?}")
+            })?;
             let text = read_text(document);
             for made in self.checks.edits.made.iter().filter(|made| made.group == group) {
                 let is_held = text.contains(&made.mark);
@@ -89,12 +105,16 @@ impl World {
             require(!document.is_missing_dependencies(), || format!("{place:?} has a gap in {group:?}"))?;
             let board = (text, read_map(document));
             let (other, theirs) = first.get_or_insert((place, board.clone()));
-            require(board == *theirs, || format!("{place:?} has {board:?} of {group:?}, and {other:?} {theirs:?}"))?;
+            require(board == *theirs, || {
+                format!("{place:?} has {board:?} of {group:?}, and {other:?} {theirs:?}")
+            })?;
         }
         for made in self.checks.edits.made.iter().filter(|made| made.group == group) {
             if made.state == Some(EditState::Local) {
                 let state = self.device(made.device).edit_state(group, made.id);
-                require(matches!(state, Ok(EditState::Saved | EditState::Refused)), || format!("{made:?} is {state:?}"))?;
+                require(matches!(state, Ok(EditState::Saved | EditState::Refused)), || {
+                    format!("{made:?} is {state:?}")
+                })?;
             }
         }
         Ok(())
@@ -105,12 +125,14 @@ impl World {
     fn check_removed_writers(&mut self, group: GroupId, member: Dev) {
         let text = read_text(self.device(member).document(group).expect("it was opened"));
         let newest = self.checks.epochs.newest(group).unwrap_or(0);
-        let held = self.checks.edits.made.iter().filter(|made| made.group == group && text.contains(&made.mark));
+        let held =
+            self.checks.edits.made.iter().filter(|made| made.group == group && text.contains(&made.mark));
         for made in held.filter(|made| !made.was_merged_unknowingly).cloned().collect::<Vec<_>>() {
             let could_write = self.act(member, |core| {
                 core.with_membership(|groups, host| {
                     let mut epochs = made.enforced_epoch..=newest;
-                    epochs.any(|epoch| groups.authority(host, group, made.id.author, epoch) != Authority::Never)
+                    epochs
+                        .any(|epoch| groups.authority(host, group, made.id.author, epoch) != Authority::Never)
                 })
             });
             assert!(could_write, "{member:?} holds a removed writer's {made:?}");
@@ -127,7 +149,9 @@ impl World {
             let heads: Vec<_> = heads.map(|span| (span.log, span.head)).collect();
             let (other, theirs) = first.get_or_insert((Place::from(owner), heads.clone()));
             let owner = Place::from(owner);
-            require(heads == *theirs, || format!("{owner:?} holds {heads:?} of {group:?}, and {other:?} {theirs:?}"))?;
+            require(heads == *theirs, || {
+                format!("{owner:?} holds {heads:?} of {group:?}, and {other:?} {theirs:?}")
+            })?;
         }
         Ok(())
     }

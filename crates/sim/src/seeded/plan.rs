@@ -1,0 +1,87 @@
+//! What a seed decides before its run begins.
+//!
+//! Each seed enables only some kinds of fault and of work, since a mix of everything hides the bugs that
+//! need one thing to happen many times.
+
+use rand::{RngExt, SeedableRng};
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::{RelayId, Rng};
+
+use super::faults::Fault;
+use super::work::Task;
+use super::{pick, some};
+use crate::Lie;
+
+#[derive(Debug)]
+pub struct Plan {
+    pub faults: Vec<Fault>,
+    pub liar: Option<Lying>,
+    pub tasks: Vec<Task>,
+    pub owners: [usize; RELAYS],
+    pub gateways: [usize; RELAYS],
+    pub snapshot_after_records: u64,
+}
+
+#[derive(Debug)]
+pub struct Lying {
+    pub relay: RelayId,
+    pub lies: Vec<Lie>,
+    pub chance: f64,
+    /// The others must then get by without it.
+    pub never_stops: bool,
+}
+
+impl Plan {
+    pub fn of(seed: u64) -> Plan {
+        let rng = &mut Rng::seed_from_u64(seed);
+        rng.set_stream(1);
+        let (faults, lies) = draw_faults(rng);
+        let liar = (!lies.is_empty()).then(|| Lying {
+            relay: pick(rng, &RelayId::ALL),
+            lies,
+            chance: pick(rng, &[0.1, 0.5, 1.0]),
+            never_stops: rng.random(),
+        });
+        let is_large = rng.random_ratio(1, 4);
+        Plan {
+            faults,
+            liar,
+            tasks: draw_tasks(rng),
+            owners: [(); RELAYS].map(|()| if is_large { pick(rng, &[1, 1, 2, 3]) } else { 1 }),
+            gateways: [(); RELAYS].map(|()| usize::from(is_large && rng.random_ratio(1, 4))),
+            snapshot_after_records: pick(rng, &[6, 15, 5_000, 5_000]),
+        }
+    }
+}
+
+/// A run with a liar loses no disk, since "saved" may rest on the liar and one other relay.
+/// While a relay lies about its votes, the honest ones are never late.
+fn draw_faults(rng: &mut Rng) -> (Vec<Fault>, Vec<Lie>) {
+    use Fault::*;
+    use Lie::*;
+    let mut faults = some(rng, &[CrashDevice, CutDevice, FailDeviceStore, ResetConnections], 0.5);
+    faults.extend(some(rng, &[CopyDevice], 0.15));
+    let of_relays = [Weather, Cut, Partition, Pause, Kill, KillMidStep, PowerOff, JumpClock, SlowDisk];
+    let lies =
+        [FakeSaved, FakeChosen, Withhold, Replay, TwoStories, Corrupt, SwapKeyPackages, IgnoreRemovals];
+    let mut lies = some(rng, &lies, 0.3);
+    match rng.random_range(0..10) {
+        0 => lies.push(Equivocate),
+        1..4 => faults.extend(some(rng, &of_relays, 0.3)),
+        _ => {
+            lies.clear();
+            faults.extend(some(rng, &of_relays, 0.5));
+            faults.extend(some(rng, &[PowerOffAll, FullDisk, Wipe, RollBack, FlipBit], 0.4));
+        }
+    }
+    (faults, lies)
+}
+
+fn draw_tasks(rng: &mut Rng) -> Vec<Task> {
+    use Task::*;
+    let mut tasks =
+        some(rng, &[Add, Add, Remove, Remove, SetRole, Rotate, Rotate, ChangeRelay, ChangeRelay], 0.6);
+    tasks.extend(some(rng, &[Leave, CreateGroup, LinkDevice, RevokeDevice, Reopen], 0.3));
+    tasks.extend(some(rng, &[PasteLargeEdit], 0.05));
+    tasks
+}
