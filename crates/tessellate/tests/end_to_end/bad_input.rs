@@ -110,12 +110,18 @@ async fn a_relay_turns_bad_devices_away_and_serves_on() {
         device.submit(Topic::Keys(device.hello.credential.user), Kind::Mail, &noise(MAX_RECORD_BYTES));
     let unauthorised = [
         device.submit(board, Kind::Edit, b"graffiti"),
-        device.submit(Topic::Keys(alice.user.parse().unwrap()), Kind::Mail, b"graffiti"),
         Request::Subscribe { topic: board, interest: Interest::Live },
         Request::Fetch { topic: board, cursor: Default::default(), max_bytes: u32::MAX },
     ];
     let refusal = device.refusal_of_request(oversized).await;
     assert!(matches!(refusal, Some(Refusal::TooLarge { .. })), "{refusal:?}");
+    let device = connect().await;
+    let misplaced = device.submit(Topic::Keys(alice.user.parse().unwrap()), Kind::Mail, b"graffiti");
+    let refusal = device.refusal_of_request(misplaced).await;
+    assert!(
+        matches!(&refusal, Some(Refusal::Malformed(cause)) if cause.contains("cannot put")),
+        "{refusal:?}"
+    );
     for request in unauthorised {
         let refusal = connect().await.refusal_of_request(request.clone()).await;
         assert!(matches!(refusal, Some(Refusal::NotMember { .. })), "{request:?} got {refusal:?}");

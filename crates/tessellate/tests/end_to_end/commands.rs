@@ -154,6 +154,6 @@ fn mistakes_exit_with_one_and_name_their_cause() {
     alice.refused(&["board", "set", &unknown, "a", "b"], "not a member");
     alice.refused(&["group", "add", &group, &unknown], &unknown);
     alice.refused(&["group", "remove", &group, &unknown], "member");
-    alice.refused(&["invite", "join", "tsl1-invite-00"], "mistyped");
+    alice.refused(&["invite", "join", "12ab"], "not a valid invite link");
     alice.assert_members(&group, &[&alice]);
 }

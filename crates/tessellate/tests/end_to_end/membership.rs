@@ -19,9 +19,9 @@ fn roles_decide_who_edits_and_who_manages() {
 
     alice.ok(&["group", "role", &group, &bob.user, "editor"]);
     bob.set(&group, "b", "2");
-    bob.refused(&["group", "remove", &group, &alice.user], "admin");
-    bob.refused(&["group", "role", &group, &bob.user, "admin"], "admin");
-    bob.refused(&["group", "delete", &group], "admin");
+    bob.refused(&["group", "remove", &group, &alice.user], "does not allow");
+    bob.refused(&["group", "role", &group, &bob.user, "admin"], "does not allow");
+    bob.refused(&["group", "delete", &group], "does not allow");
 
     alice.ok(&["group", "role", &group, &bob.user, "admin"]);
     bob.ok(&["group", "add", &group, &carol.user]);
