@@ -1,6 +1,7 @@
 //! Relays to break, and devices to watch them with.
 
 mod home;
+mod operator;
 mod relays;
 mod sdk;
 
@@ -8,6 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 pub use home::{Home, Outcome, tessellate};
+pub use operator::{operator, status_once_safe};
 pub use relays::Relays;
 pub use sdk::{contents, new_user, set, team};
 

@@ -33,6 +33,11 @@ impl Relays {
             configure(&mut node.config);
             node.save().unwrap();
         }
+        Relays::run(cluster, folder)
+    }
+
+    /// Starts a cluster that lies in `folder`.
+    pub fn run(cluster: Cluster, folder: TempDir) -> Relays {
         let mut relays = Relays { processes: cluster.nodes.iter().map(|_| None).collect(), cluster, folder };
         relays.restart(0..relays.processes.len());
         relays.wait_until_ready();
@@ -79,6 +84,23 @@ impl Relays {
         }
     }
 
+    /// Starts a node that has been set up in `dir` since the cluster was laid out, and returns its number.
+    pub fn adopt(&mut self, dir: PathBuf) -> usize {
+        let home = tessellate_node::Home::open(&dir.join("node.toml")).unwrap();
+        self.cluster.nodes.push(ClusterNode { id: home.id, name: home.name(), dir, config: home.config });
+        self.processes.push(None);
+        let node = self.processes.len() - 1;
+        self.restart([node]);
+        node
+    }
+
+    /// Waits for a node to end by itself.
+    #[track_caller]
+    pub fn exit_code(&mut self, node: usize) -> Option<i32> {
+        eventually(|| self.processes[node].as_mut().unwrap().try_wait().unwrap().is_some());
+        self.processes[node].take().unwrap().wait().unwrap().code()
+    }
+
     pub fn signal(&self, node: usize, signal: Signal) {
         kill_process(Pid::from_child(self.processes[node].as_ref().unwrap()), signal).unwrap();
     }
@@ -96,7 +118,7 @@ impl Relays {
     }
 
     #[track_caller]
-    fn wait_until(&mut self, condition: fn(&Report) -> bool) {
+    pub fn wait_until(&mut self, condition: impl Fn(&Report) -> bool) {
         for (node, process) in self.cluster.nodes.iter().zip(&mut self.processes) {
             let Some(process) = process else { continue };
             eventually(|| {
@@ -123,7 +145,7 @@ impl Relays {
         eventually(|| node.report().unwrap().is_disk_nearly_full == is_full);
     }
 
-    fn log(&self, node: usize) -> PathBuf {
+    pub fn log(&self, node: usize) -> PathBuf {
         self.node(node).dir.join("test.log")
     }
 }

@@ -1,0 +1,178 @@
+//! Watching, stopping and starting one node.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tessellate_node::config::{CertificateFiles, LogFormat};
+use tessellate_wire::device::ToDevice;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
+use tokio_tungstenite::tungstenite;
+
+use crate::harness::{
+    Outcome, Relays, copy_folder, eventually, files_under, noise, operator, status_once_safe, tessellate,
+};
+
+fn get(address: SocketAddr, path: &str) -> String {
+    let (mut stream, mut response) = (TcpStream::connect(address).unwrap(), String::new());
+    write!(stream, "GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+    stream.read_to_string(&mut response).unwrap();
+    response
+}
+
+fn is_challenged(stream: impl Read + Write) -> bool {
+    tungstenite::client("ws://localhost/", stream).is_ok_and(|(mut socket, _)| {
+        matches!(tessellate_wire::decode(&socket.read().unwrap().into_data()), Ok(ToDevice::Challenge { .. }))
+    })
+}
+
+#[test]
+fn status_says_when_a_restart_is_safe() {
+    let mut relays = Relays::start();
+    assert_eq!(status_once_safe(&relays, 0)["safe_to_restart"], true);
+    let dir = relays.node(0).dir.clone();
+
+    relays.kill([2]);
+    eventually(|| operator(&dir, "status --config node.toml").expect(0).contains("no, wait for tokyo-0"));
+    operator(&dir, "status --config node.toml --wait 1").expect_failure("waiting for tokyo-0");
+    operator(&relays.node(2).dir, "status --config node.toml").expect_failure("is the node running?");
+
+    relays.restart([2]);
+    let status = status_once_safe(&relays, 0);
+    assert_eq!(status["peer_names"], json!(["frankfurt-0", "tokyo-0", "sao-paulo-0", "sydney-0"]));
+}
+
+#[test]
+fn readiness_and_metrics_follow_the_node() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    alice.set(&alice.group_with(&[]), "a", "1");
+    let admin = relays.node(0).config.listen.admin;
+    assert!(get(admin, "/ready").starts_with("HTTP/1.0 200"));
+    assert!(get(admin, "/elsewhere").starts_with("HTTP/1.0 404"));
+    let metrics = get(admin, "/metrics");
+    assert!(
+        metrics.contains("\ntessellate_ready 1\n")
+            && metrics.contains("tessellate_peer_up{peer=\"tokyo-0\"} 1\n")
+    );
+
+    // After a reboot, two peers are too few to vouch for a disk.
+    relays.kill([0, 1, 2]);
+    relays.forget_memory(0);
+    relays.restart([0]);
+    relays.wait_until(|report| report.core.peers.iter().filter(|peer| peer.is_up).count() == 2);
+    assert!(get(admin, "/ready").starts_with("HTTP/1.0 503"));
+    relays.restart([1]);
+    eventually(|| get(admin, "/ready").starts_with("HTTP/1.0 200"));
+}
+
+#[test]
+fn a_node_knows_what_has_happened_to_its_disk() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    let (data, backup) = (relays.node(0).data_dir(), relays.path("backup"));
+    assert_eq!(relays.node(0).report().unwrap().boot, "first");
+    let mut boot_after = |event: &dyn Fn(&Relays)| {
+        relays.kill([0]);
+        event(&relays);
+        relays.restart([0]);
+        alice.ok(&["group", "rotate", &group]);
+        status_once_safe(&relays, 0)["boot"].take()
+    };
+    assert_eq!(boot_after(&|_| copy_folder(&data, &backup)), "current");
+    assert_eq!(boot_after(&|relays| relays.forget_memory(0)), "unproven");
+    assert_eq!(boot_after(&|_| copy_folder(&backup, &data)), "lost");
+    assert_eq!(boot_after(&|_| {}), "current");
+    assert_eq!(boot_after(&|relays| relays.wipe(0)), "lost");
+    let spoil =
+        |_: &Relays| files_under(&data).iter().for_each(|file| std::fs::write(file, noise(999)).unwrap());
+    assert_eq!(boot_after(&spoil), "lost");
+    assert!(data.join("damaged").exists());
+}
+
+#[test]
+fn a_node_runs_once_and_only_on_its_own_disk() {
+    let mut relays = Relays::start();
+    let start = |relays: &Relays| {
+        Outcome::of(tessellate().args(["node", "--config"]).arg(relays.node(0).config_path()))
+    };
+    start(&relays).expect_failure("in use by another process");
+    let pid = std::fs::read_to_string(relays.node(0).dir.join("pid")).unwrap();
+    assert_eq!(pid.trim(), relays.node(0).report().unwrap().pid.to_string());
+
+    relays.user("alice");
+    relays.kill([0, 1]);
+    copy_folder(&relays.node(1).data_dir(), &relays.node(0).data_dir());
+    start(&relays).expect_failure("belongs to another node");
+}
+
+#[test]
+fn a_node_stops_cleanly_and_logs_json() {
+    let mut relays = Relays::start_with(1, |config| config.log = LogFormat::Json);
+    relays.signal(0, Signal::TERM);
+    assert_eq!(relays.exit_code(0), Some(0));
+    let log = std::fs::read_to_string(relays.log(0)).unwrap();
+    let lines: Vec<Value> = log.lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    assert_eq!(lines.last().unwrap()["message"], "stopped");
+    relays.restart([0]);
+    assert_eq!(status_once_safe(&relays, 0)["boot"], "current");
+}
+
+#[test]
+fn browsers_get_a_renewed_certificate_without_a_restart() {
+    let mut relays = Relays::start();
+    let address = relays.node(0).config.browsers.as_ref().unwrap().listen;
+    assert!(is_challenged(TcpStream::connect(address).unwrap()));
+
+    let node = &mut relays.cluster.nodes[0];
+    let (chain, key) = (node.dir.join("chain.pem"), node.dir.join("key.pem"));
+    node.config.browsers.as_mut().unwrap().tls =
+        Some(CertificateFiles { chain: chain.clone(), key: key.clone() });
+    node.save().unwrap();
+    let renew = || {
+        let pair = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        std::fs::write(&chain, pair.cert.pem()).unwrap();
+        std::fs::write(&key, pair.signing_key.serialize_pem()).unwrap();
+        pair.cert.der().clone()
+    };
+    let is_served = |certificate: &CertificateDer<'static>| {
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate.clone()).unwrap();
+        let config = ClientConfig::builder_with_provider(tessellate_trust::tls::provider());
+        let config = config
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(roots)
+            .with_no_client_auth();
+        let tls = ClientConnection::new(Arc::new(config), "localhost".try_into().unwrap()).unwrap();
+        TcpStream::connect(address).is_ok_and(|socket| is_challenged(StreamOwned::new(tls, socket)))
+    };
+    let first = renew();
+    relays.kill([0]);
+    relays.restart([0]);
+    eventually(|| is_served(&first));
+
+    std::fs::write(&chain, "cut short").unwrap();
+    eventually(|| std::fs::read_to_string(relays.log(0)).unwrap().contains("keeping the old certificate"));
+    assert!(is_served(&first));
+    let second = renew();
+    eventually(|| is_served(&second));
+    assert!(!is_served(&first));
+}
+
+#[test]
+fn nothing_unencrypted_listens_on_a_public_address() {
+    let mut relays = Relays::start();
+    relays.kill(0..5);
+    let path = relays.node(0).config_path();
+    let text = std::fs::read_to_string(&path).unwrap();
+    for (key, cause) in [("admin", "must be on loopback"), ("listen", "browsers need `tls")] {
+        std::fs::write(&path, text.replace(&format!("{key} = \"127.0.0.1"), &format!("{key} = \"0.0.0.0")))
+            .unwrap();
+        Outcome::of(tessellate().args(["node", "--config"]).arg(&path)).expect_failure(cause);
+    }
+}

@@ -1,0 +1,115 @@
+//! What a holder of one federation file accepts as a newer one.
+
+use tessellate_trust::FederationFile;
+use tessellate_wire::charter::{Amendment, CharterError, Endorsed};
+use tessellate_wire::crypto::Seed;
+use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_wire::ids::SHARDS;
+use tessellate_wire::{Charter, Federation, RelayId, SecretKey};
+
+fn key(number: u8) -> SecretKey {
+    Seed([number; 32]).into()
+}
+
+fn founding() -> Charter {
+    let relays = std::array::from_fn(|seat| {
+        let trunk_address = format!("relay{seat}.example:7000");
+        let node = NodeInfo {
+            number: 0,
+            device_address: None,
+            browser_url: None,
+            trunk_address,
+            shards: 0..SHARDS,
+            gained_at: 0,
+        };
+        Operator {
+            name: format!("relay{seat}"),
+            keys: vec![key(seat as u8).public()],
+            map_version: 1,
+            nodes: vec![node],
+        }
+    });
+    Charter {
+        map_signatures: std::array::from_fn(|seat| key(seat as u8).sign(&Operator::map(&relays[seat]))),
+        federation: Federation { generation: 0, admission_key: key(99).public(), relays },
+        amendments: Vec::new(),
+    }
+}
+
+/// Gives a seat a new key without checking the endorsements, which are pairs of seat and key.
+fn amended(charter: &Charter, seat: usize, new_key: u8, endorsers: &[(usize, u8)]) -> Charter {
+    let amendment = Amendment {
+        follows: charter.federation.keys_hash(),
+        seat: RelayId::ALL[seat],
+        key: key(new_key).public(),
+    };
+    let endorsements =
+        endorsers.iter().map(|(seat, signer)| (RelayId::ALL[*seat], key(*signer).sign(&amendment)));
+    let mut amended = charter.clone();
+    amended.federation.relays[seat].keys.push(amendment.key);
+    amended.federation.generation += 1;
+    amended.amendments.push(Endorsed { endorsements: endorsements.collect(), amendment });
+    amended.sign_map(RelayId::ALL[seat], &key(new_key));
+    amended
+}
+
+fn remapped(charter: &Charter, seat: usize, signer: u8) -> Charter {
+    let mut remapped = charter.clone();
+    remapped.federation.relays[seat].map_version += 1;
+    remapped.federation.relays[seat].nodes[0].trunk_address = "moved.example:7000".into();
+    remapped.sign_map(RelayId::ALL[seat], &key(signer));
+    remapped
+}
+
+#[test]
+fn maps_merge_seat_by_seat_and_never_go_back() {
+    let (first, second) = (remapped(&founding(), 0, 0), remapped(&founding(), 1, 1));
+    let both = first.merge(&second).unwrap().unwrap();
+    assert_eq!(both, remapped(&first, 1, 1));
+    assert_eq!(both.merge(&founding()), Ok(None));
+    assert!(matches!(founding().merge(&remapped(&founding(), 0, 1)), Err(CharterError::Seat { .. })));
+}
+
+#[test]
+fn a_key_changes_only_with_three_different_current_keys() {
+    let first = amended(&founding(), 0, 10, &[(0, 0), (1, 1), (2, 2)]);
+    for (endorsers, valid) in
+        [([(1, 1), (1, 1), (2, 2)], 2), ([(1, 1), (2, 1), (3, 1)], 1), ([(0, 0), (1, 1), (2, 2)], 2)]
+    {
+        assert_eq!(
+            founding().merge(&amended(&first, 4, 14, &endorsers)),
+            Err(CharterError::TooFewEndorsements(valid))
+        );
+    }
+    let second = amended(&first, 4, 14, &[(0, 10), (1, 1), (2, 2)]);
+    assert_eq!(founding().merge(&second), Ok(Some(second.clone())));
+    assert_eq!(second.merge(&remapped(&founding(), 0, 0)), Ok(None), "a retired key signs no map");
+}
+
+#[test]
+fn keys_that_no_amendment_gave_are_refused() {
+    let mut swapped = amended(&founding(), 0, 10, &[(0, 0), (1, 1), (2, 2)]);
+    swapped.federation.relays[0].keys[1] = key(66).public();
+    swapped.sign_map(RelayId::ALL[0], &key(66));
+    assert_eq!(founding().merge(&swapped), Err(CharterError::Unrelated));
+}
+
+#[test]
+fn the_file_reads_back_with_any_line_ends_and_a_byte_order_mark() {
+    let file =
+        FederationFile { charter: amended(&founding(), 0, 10, &[(0, 0), (1, 1), (2, 2)]), token: None };
+    let from_windows = format!("\u{feff}{}", file.to_toml().replace('\n', "\r\n"));
+    assert_eq!(FederationFile::parse_signed(&from_windows), Ok(file));
+}
+
+#[test]
+fn a_mistake_in_a_map_names_the_relay_and_its_line() {
+    let text = FederationFile { charter: founding(), token: None }.to_toml();
+    let first_relay = 1 + text.lines().position(|line| line == "[[relays]]").unwrap();
+    let gap = FederationFile::parse(&text.replacen("end = 4096", "end = 4000", 1)).unwrap_err();
+    assert_eq!(gap.to_string(), format!("line {first_relay}: relay 0: shard 4000 has no owner"));
+
+    let edited = text.replacen("relay0.example", "proxy.example", 1);
+    assert!(FederationFile::parse(&edited).is_ok());
+    assert_eq!(FederationFile::parse_signed(&edited).unwrap_err().line, Some(first_relay));
+}
