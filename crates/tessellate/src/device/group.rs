@@ -6,7 +6,7 @@ use serde_json::json;
 use tessellate_sdk::{Group, GroupId, Role, Status, UserId};
 
 use super::output::{self, Format};
-use super::session::{Session, print_unless_failed};
+use super::session::{NotConfirmed, Session, print_unless_failed};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -70,7 +70,13 @@ impl Command {
             }
             Command::Rename { group, title } => session.commit(group, |group| group.set_title(&title)).await,
             Command::Rotate { group } => session.commit(group, Group::rotate).await,
-            Command::Leave { group } => session.commit(group, Group::leave).await,
+            Command::Leave { group } => {
+                let left = session.commit(group, Group::leave).await;
+                if left.as_ref().is_err_and(|error| error.is::<NotConfirmed>()) {
+                    eprintln!("Leaving takes effect once another member is online.");
+                }
+                left
+            }
             Command::Delete { group } => session.commit(group, Group::delete).await,
             Command::Status { group, format } => {
                 session.report(group, |board| print_status(board.group(), format)).await

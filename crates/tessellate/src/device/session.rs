@@ -184,11 +184,15 @@ impl Session {
     }
 
     fn reason_for_delay(&self) -> Result<String, Error> {
+        let is_joining = self.client.groups()?.iter().any(|info| info.status == Status::Joining);
         Ok(match (&self.refusals.borrow().latest, self.client.connectivity()?) {
             (Some(refusal), _) => refusal.to_string(),
             (None, Connectivity::Offline) => "no relay can be reached".into(),
             (None, Connectivity::CutOff { reachable, .. }) => {
                 format!("only {} of the five relays can be reached", reachable.len())
+            }
+            (None, Connectivity::Online { .. }) if is_joining => {
+                "a group may be waiting for one of its members to come online and let this device in".into()
             }
             (None, Connectivity::Online { .. }) => "the relays did not finish in time".into(),
         })

@@ -6,8 +6,19 @@ use crate::harness::{Home, Relays};
 
 fn link(relays: &Relays, old: &Home, name: &str) -> Home {
     let (code, mut new) = (old.ok(&["device", "link"]), Home::empty(relays.path(name)));
-    new.user = new.ok(&["device", "join", "--federation", &relays.federation(), &code]);
+    new.user = while_online(old, || new.ok(&["device", "join", "--federation", &relays.federation(), &code]));
     new
+}
+
+/// Keeps a member syncing, so that it can let a new device in.
+fn while_online<T: Send>(member: &Home, work: impl FnOnce() -> T + Send) -> T {
+    std::thread::scope(|scope| {
+        let work = scope.spawn(work);
+        while !work.is_finished() {
+            member.ok(&["sync"]);
+        }
+        work.join().unwrap()
+    })
 }
 
 /// The ids of the user's devices that `device list` shows in this state.
@@ -17,7 +28,7 @@ fn devices(home: &Home, state: &str) -> Vec<String> {
 }
 
 #[test]
-fn a_linked_device_joins_old_and_new_groups_with_nobody_else_online() {
+fn a_linked_device_joins_old_and_new_groups() {
     let relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let (own, bobs) = (alice.group_with(&[]), bob.group_with(&[&alice]));
@@ -69,9 +80,13 @@ fn the_recovery_key_brings_back_a_user_who_lost_every_device() {
     let new = Home::empty(relays.path("new"));
     let mistyped = &alice.recovery_key[..alice.recovery_key.len() - 2];
     new.refused(&["recover", "--federation", &relays.federation(), mistyped], "mistyped");
-    assert_eq!(new.ok(&["recover", "--federation", &relays.federation(), &alice.recovery_key]), alice.user);
+    // An admin's key lets itself in. In Bob's group the device has to wait for him.
+    assert_eq!(
+        new.unconfirmed(&["recover", "--federation", &relays.federation(), &alice.recovery_key]),
+        alice.user
+    );
     assert_eq!(new.board(&own), json!({ "a": "1" }));
-    assert_eq!(new.board(&bobs), json!({ "b": "2" }));
+    assert_eq!(while_online(&bob, || new.board(&bobs)), json!({ "b": "2" }));
 
     new.ok(&["device", "revoke", &devices(&new, "other")[0]]);
     alice.refused(&["board", "set", &own, "a", "stolen"], "device");
@@ -87,7 +102,9 @@ fn removing_a_user_removes_a_device_that_is_being_linked() {
     bob.set(&group, "a", "1");
     let (code, phone) = (bob.ok(&["device", "link"]), Home::empty(relays.path("phone")));
     std::thread::scope(|scope| {
-        scope.spawn(|| phone.ok(&["device", "join", "--federation", &relays.federation(), &code]));
+        scope.spawn(|| {
+            phone.run(&["device", "join", "--federation", &relays.federation(), &code, "--timeout", "3"])
+        });
         alice.ok(&["group", "remove", &group, &bob.user]);
     });
     for home in [&bob, &phone] {
