@@ -20,7 +20,7 @@ pub struct TeamPlan {
     pub class: usize,
     pub number: usize,
     pub seed: u64,
-    /// Founding members, then guests. The first creates the groups.
+    /// Founding members, then guests.
     pub regions: Vec<Region>,
     pub founders: usize,
     pub writers: usize,

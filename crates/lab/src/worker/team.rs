@@ -107,10 +107,13 @@ impl Team {
 
     async fn found(&self, index: usize) -> Result<Arc<TeamGroup>> {
         let _slot = self.run.set_up_slots.acquire().await?;
-        let (group, created) = self.devices[0].client.create_group("")?;
+        // Founders take turns, since one device works on one thread.
+        let founders = &self.devices[..self.plan.founders];
+        let creator = &founders[index % founders.len()].client;
+        let (group, created) = creator.create_group("")?;
         step("creating a group", created).await?;
-        let users: Vec<_> =
-            self.devices[1..self.plan.founders].iter().map(|device| device.client.user()).collect();
+        let users = founders.iter().map(|device| device.client.user());
+        let users: Vec<_> = users.filter(|user| *user != creator.user()).collect();
         if !users.is_empty() {
             let left_out = step("adding the founders", group.add(&users, Role::Admin)?).await?.left_out;
             ensure!(left_out.is_empty(), "founders were left out: {left_out:?}");
