@@ -102,9 +102,17 @@ impl<'a> Record<'a> {
 }
 
 impl Authored<'_> {
+    /// What the signature is over, for checking many at once.
+    pub fn signed_hash(&self, topic: &Topic) -> Hash {
+        self.authorship(topic).signed_hash()
+    }
+
     #[must_use]
     pub fn is_signed_for(&self, topic: &Topic) -> bool {
-        let authorship = Authorship(topic, &self.header, serde_bytes::Bytes::new(self.body));
-        self.header.author.key().verifies(&authorship, &self.signature)
+        self.header.author.key().verifies(&self.authorship(topic), &self.signature)
+    }
+
+    fn authorship<'a>(&'a self, topic: &'a Topic) -> Authorship<'a> {
+        Authorship(topic, &self.header, serde_bytes::Bytes::new(self.body))
     }
 }
