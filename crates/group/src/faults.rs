@@ -20,7 +20,8 @@ impl EpochValue {
         Ok(EpochValue { welcome: Some(encode(&welcome).into()), ..self.clone() }.signed_again(committer))
     }
 
-    pub(crate) fn signed_again(mut self, committer: &Identity) -> EpochValue {
+    /// Signs whatever parts the value has now.
+    pub fn signed_again(mut self, committer: &Identity) -> EpochValue {
         self.header.body = part_hash(&self.body);
         self.header.welcome = self.welcome.as_deref().map(part_hash);
         self.signature = committer.key.sign(&self.header);

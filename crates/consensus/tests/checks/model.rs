@@ -6,10 +6,14 @@
 
 use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 
 use tessellate_consensus::{Tally, is_justified, is_valid_certificate};
 use tessellate_wire::epoch::{Promised, Proposal, Voted};
-use tessellate_wire::{Map, encode};
+use tessellate_wire::{Map, Rng, encode};
+use foldhash::fast::FixedState;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
 
 use crate::cast::{Cast, GROUP, SLOT, STRANGER, accept};
 use crate::node::Node;
@@ -19,8 +23,7 @@ pub struct Verdict {
     pub states: usize,
     /// States in which a value is chosen after every fault has struck, which shows that the model gets there.
     pub decided_states: usize,
-    /// The shortest way to a fork.
-    pub fork: Option<Vec<Step>>,
+        pub fork: Option<Vec<Step>>,
 }
 
 /// Seats are as they stood at that step.
@@ -63,6 +66,8 @@ struct State {
     proposed: [u8; 3],
 }
 
+impl State { fn sorted_from(mut self, seat: usize) -> State { self.nodes[seat..].sort_unstable(); self } }
+
 const VALUES: [u8; 2] = [0, 1];
 const LIAR: usize = 0;
 
@@ -81,20 +86,8 @@ struct Model<'a> {
 }
 
 pub fn check(scenario: &Scenario) -> Verdict {
-    let cast = Cast::new();
-    let mut model = Model {
-        proposals: (0..=STRANGER).map(|device| VALUES.map(|value| cast.proposal(device, value))).collect(),
-        cast,
-        scenario,
-        nodes: Vec::new(),
-        indexes: Map::default(),
-        steps: Map::default(),
-        justified: Map::default(),
-        justifiable: Map::default(),
-        certified: Map::default(),
-        chosen: Map::default(),
-    };
-    let start = State { nodes: [model.intern(Node::new()); 5], proposed: [0; 3] };
+ let mut model = Model::new(scenario);
+let start = model.start();
     let mut parents: Map<State, Option<(State, Step)>> = [(start, None)].into_iter().collect();
     let mut queue = VecDeque::from([start]);
     let mut decided_states = 0;
@@ -108,7 +101,7 @@ pub fn check(scenario: &Scenario) -> Verdict {
         }
         decided_states += usize::from(chosen == 1 && model.has_suffered_all(&state));
         for step in model.steps_from(&state) {
-            if let Some(next) = model.take(state, step)
+            if let Some(next) = model.take(state, step).map(|next| next.sorted_from(scenario.special_seats()))
                 && let Entry::Vacant(entry) = parents.entry(next)
             {
                 entry.insert(Some((state, step)));
@@ -119,7 +112,63 @@ pub fn check(scenario: &Scenario) -> Verdict {
     Verdict { states: parents.len(), decided_states, fork: None }
 }
 
+/// For scenarios with too many states to visit: walks at random until nothing more can happen, many times.
+pub fn sample(scenario: &Scenario, walks: usize) -> Verdict {
+let (mut model, mut rng) = (Model::new(scenario), Rng::seed_from_u64(0));
+let mut verdict = Verdict { states: 0, decided_states: 0, fork: None };
+for _ in 0..walks {
+let (mut state, mut path) = (model.start(), Vec::new());
+// A weight for each step, kept for the whole walk, makes some messages very late. Even odds would not.
+let (salt, waits_for_vote): (u64, bool) = (rng.random(), rng.random_bool(0.7));
+let weight = |step: &Step| 1u32 << (FixedState::with_seed(salt).hash_one(step) % 12);
+loop {
+let mut steps = model.steps_from(&state);
+// A fault matters most after its relay has voted, and a fork needs a second value.
+let is_early = |seat| waits_for_vote && model.node(&state, seat).votes.is_empty();
+steps.retain(|step| match *step {
+Step::Fault { seat } => !is_early(seat),
+Step::Propose { value, .. } => state.proposed.iter().all(|values| values >> value & 1 == 0) || scenario.has_equivocator,
+_ => true,
+});
+let next = std::iter::from_fn(|| {
+let step = *steps.choose_weighted(&mut rng, weight).ok()?;
+steps.retain(|other| *other != step);
+Some(step)
+})
+.find_map(|step| Some((step, model.take(state, step).filter(|next| *next != state)?)));
+let Some((step, next)) = next else { break };
+path.push(step);
+state = next;
+}
+verdict.states += path.len();
+match model.chosen_values(&state) {
+0 => {}
+1 => verdict.decided_states += usize::from(model.has_suffered_all(&state)),
+_ => return Verdict { fork: Some(path), ..verdict },
+}
+}
+verdict
+}
+
 impl Model<'_> {
+fn new(scenario: &Scenario) -> Model<'_> {
+    let cast = Cast::new();
+    Model {
+        proposals: (0..=STRANGER).map(|device| VALUES.map(|value| cast.proposal(device, value))).collect(),
+        cast,
+        scenario,
+        nodes: Vec::new(),
+        indexes: Map::default(),
+        steps: Map::default(),
+        justified: Map::default(),
+        justifiable: Map::default(),
+        certified: Map::default(),
+        chosen: Map::default(),
+    }
+}
+
+fn start(&mut self) -> State { State { nodes: [self.intern(Node::new()); 5], proposed: [0; 3] } }
+
     fn steps_from(&mut self, state: &State) -> Vec<Step> {
         let mut steps = Vec::new();
         let options = (0..self.scenario.proposers).flat_map(|device| VALUES.map(|value| (device, value)));
@@ -159,7 +208,6 @@ impl Model<'_> {
                 (0..5).try_for_each(|seat| self.apply(&mut state, Step::Prune { seat, device }))?;
             }
         }
-        state.nodes[self.scenario.special_seats()..].sort_unstable();
         Some(state)
     }
 

@@ -1,6 +1,8 @@
 //! What the model is asked. Each rule is also taken away once, to show that the search would notice.
 
-use crate::model::check;
+use crate::model::{Verdict, check, sample};
+
+const WALKS: usize = 20_000;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Scenario {
@@ -61,15 +63,22 @@ impl Scenario {
         self.faults.len().max(self.has_liar.into())
     }
 
+/// Up to one fault, every state is visited. `MODEL_WALKS` sets how hard the rest are sampled.
+fn search(&self) -> Verdict {
+let faults = self.faults.concat().len() + usize::from(self.has_equivocator && !self.has_liar);
+let walks = std::env::var("MODEL_WALKS").map_or(WALKS, |walks| walks.parse().unwrap());
+if faults <= 1 { check(self) } else { sample(self, walks) }
+}
+
     fn assert_safe(self) {
-        let verdict = check(&self);
+        let verdict = self.search();
         println!("{self:?}: {} states", verdict.states);
         assert_eq!(verdict.fork, None);
         assert!(verdict.decided_states > 0);
     }
 
     fn assert_forks(self) {
-        let verdict = check(&self);
+        let verdict = self.search();
         let fork = verdict.fork.unwrap_or_else(|| panic!("no fork in {self:?}"));
         println!("{self:?}: a fork in {} steps after {} states: {fork:?}", fork.len(), verdict.states);
     }
@@ -123,33 +132,28 @@ fn a_lying_relay_and_a_member_together_can_fork() {
 }
 
 #[test]
-#[ignore = "slow"]
 fn a_disk_that_is_wiped_twice() {
     WIPED_TWICE.assert_safe();
     WIPED_TWICE.assert_needs(Rule::OutnumberOldLives);
 }
 
 #[test]
-#[ignore = "slow"]
 fn two_wiped_disks() {
     TWO_WIPES.assert_needs(Rule::IgnoreEmptyDisks);
     TWO_WIPES.assert_safe();
 }
 
 #[test]
-#[ignore = "slow"]
 fn an_old_disk_while_another_relay_reboots() {
     Scenario { faults: &[&[Fault::Rollback], &[Fault::Reboot]], ..PLAIN }.assert_safe();
 }
 
 #[test]
-#[ignore = "slow"]
 fn a_wiped_disk_and_a_member_that_proposes_two_values() {
     Scenario { has_equivocator: true, ..WIPE }.assert_safe();
 }
 
 #[test]
-#[ignore = "slow"]
 fn a_wiped_disk_and_an_unnoticed_old_one_together_can_fork() {
     Scenario { faults: &[&[Fault::Wipe], &[Fault::Rollback]], ..PLAIN }.assert_forks();
 }

@@ -1,0 +1,32 @@
+//! Yjs updates, which any writer can fill with anything.
+
+use tessellate_device::{Document, YrsDocument};
+use yrs::{Array, Map, MapPrelim, Text, WriteTxn};
+
+/// Each builds on the one before.
+pub fn updates() -> Vec<Vec<u8>> {
+    let document = YrsDocument::new(1);
+    let (_, first) = document.edit(|edit| {
+        edit.get_or_insert_text("notes").insert(edit, 0, "hello, wörld");
+        edit.get_or_insert_map("shapes").insert(edit, "box", MapPrelim::from([("x", 1.5)]));
+    });
+    let (_, second) = document.edit(|edit| {
+        edit.get_or_insert_text("notes").remove_range(edit, 1, 3);
+        edit.get_or_insert_map("shapes").insert(edit, "box", vec![1, 2, 3]);
+        edit.get_or_insert_array("order").insert_range(edit, 0, ["a", "b"]);
+    });
+    first.into_iter().chain(second).collect()
+}
+
+/// The device goes on, whether or not the update is taken.
+pub fn apply(update: &[u8]) -> bool {
+    let mut document = YrsDocument::new(2);
+    document.apply(&updates()[0]).expect("the sample is valid");
+    document.supplies_missing(update);
+    let is_taken = document.apply(update).is_ok();
+    if is_taken {
+        document.is_missing_dependencies();
+        document.encode_state();
+    }
+    is_taken
+}

@@ -1,0 +1,45 @@
+//! Pins the exact bytes of every message. A change to `wire_format.txt` needs a new protocol version once
+//! one has been released. `UPDATE_WIRE_FORMAT=1` rewrites the file.
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tessellate_fuzz::examples;
+use tessellate_group::{Action, EpochHeader, Mail};
+use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_wire::encode;
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::record::{Fence, Header, SnapshotNotice};
+
+#[test]
+fn every_message_keeps_its_bytes() {
+    let sections = [
+        lines::<ToRelay>(),
+        lines::<ToDevice>(),
+        lines::<PeerMessage>(),
+        lines::<Header>(),
+        lines::<Fence>(),
+        lines::<SnapshotNotice>(),
+        lines::<Action>(),
+        lines::<Mail>(),
+        lines::<EpochHeader>(),
+    ];
+    let now = sections.concat();
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/wire_format.txt");
+    if std::env::var_os("UPDATE_WIRE_FORMAT").is_some() {
+        std::fs::write(path, now.join("\n") + "\n").unwrap();
+    }
+    let pinned = std::fs::read_to_string(path).unwrap();
+    let changed = now.iter().map(String::as_str).filter(|line| !pinned.lines().any(|pinned| pinned == *line));
+    let changed: Vec<_> = changed.filter_map(|line| line.split(' ').next()).collect();
+    assert!(changed.is_empty(), "the bytes of {changed:?} changed; if that is meant, set UPDATE_WIRE_FORMAT=1");
+    assert_eq!(now.len(), pinned.lines().count(), "a message is gone");
+}
+
+fn lines<T: Serialize + DeserializeOwned>() -> Vec<String> {
+    let kind = std::any::type_name::<T>().rsplit("::").next().unwrap();
+    let line = |example: tessellate_fuzz::Example<T>| format!("{kind}/{} {}", example.name, hex::encode(encode(&example.value)));
+    let mut lines: Vec<String> = examples().into_iter().map(line).collect();
+    assert!(!lines.is_empty(), "no example of {kind} could be made");
+    lines.sort();
+    lines
+}
