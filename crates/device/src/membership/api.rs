@@ -72,7 +72,7 @@ pub enum Event {
 pub struct Committed {
     /// The epoch by which the change was complete. Zero for a change to the user's devices.
     pub epoch: u64,
-    /// Users that an add left out, and why. One who lacks a usable key package is added on publishing one.
+    /// Users that an add left out, and why. A device with a bad key package seats itself later.
     pub left_out: Vec<(UserId, String)>,
 }
 

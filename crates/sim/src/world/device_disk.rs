@@ -17,7 +17,9 @@ pub struct DeviceDisk {
 }
 
 impl DeviceDisk {
-    pub(super) fn begin_sync(&mut self) {
+    pub fn has_unsynced_writes(&self) -> bool { !self.undo.is_empty() }
+
+pub(super) fn begin_sync(&mut self) {
         self.syncing = self.undo.len();
     }
 

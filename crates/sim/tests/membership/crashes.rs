@@ -1,5 +1,8 @@
 //! Devices that die, or whose storage fails, in the middle of a change.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tessellate_device::membership::{Change, Status};
 use tessellate_sim::{Dev, Fate, Message, World, ms};
 use tessellate_wire::GroupId;
@@ -37,6 +40,29 @@ fn a_committer_that_loses_power_at_any_moment_stays_in_step() {
         world.await_key(bob, group, "after");
         world.settle();
     }
+}
+
+#[test]
+fn a_commit_is_on_disk_before_it_is_proposed() {
+    let (mut world, group, [ann, bob, cat]) = echoing_world(1);
+    // The second commit needs no phase 1, so nothing else gives the disk time.
+    let epoch = world.commit(ann, group, Change::Rotate).epoch;
+    let is_proposed = Rc::new(Cell::new(false));
+    let witness = is_proposed.clone();
+    world.tamper(move |packet| {
+        witness.set(witness.get() || matches!(epoch_request(packet), Some(EpochRequest::Accept { .. })));
+        Fate::Deliver
+    });
+    world.run_for(ms(100));
+    let change = world.change(ann, group, world.removing(cat));
+    world.run_until("it proposes", |_| is_proposed.get());
+    assert!(!world.device(ann).store().has_unsynced_writes());
+    world.power_off(ann);
+    world.start(ann);
+    world.await_outcome(ann, change).unwrap();
+    world.run_for(seconds(10));
+    world.assert_members(group, &[ann, bob]);
+    assert_eq!(world.epoch(ann, group), epoch + 1, "it had to ask for a new leaf");
 }
 
 #[test]

@@ -26,6 +26,8 @@ pub(super) struct Committer {
     turn: Option<Turn>,
     /// The device's latest value, with its slot.
     offered: Option<(u64, Value)>,
+/// Phase 2, held back until the member has been stored.
+unsent: Option<Accept>,
 }
 
 #[derive(Default)]
@@ -38,7 +40,7 @@ struct Turn {
 
 impl Committer {
     pub fn new(group: GroupId, key: SecretKey) -> Committer {
-        Committer { group, key, proposer: None, turn: None, offered: None }
+        Committer { group, key, proposer: None, turn: None, offered: None, unsent: None }
     }
 
     pub fn seat(&self) -> DeviceId {
@@ -50,7 +52,7 @@ impl Committer {
     }
 
     pub fn stop(&mut self) {
-        self.turn = None;
+        (self.turn, self.unsent) = (None, None);
         self.proposer.iter_mut().for_each(|proposer| proposer.stop());
     }
 
@@ -91,12 +93,12 @@ impl Committer {
             match proposer.poll(now, slot, |device| member.roster().seat(*device).is_some()) {
                 None => break,
                 Some(Step::Prepare(prepare)) => ask(host, self.group, EpochRequest::Prepare(prepare)),
-                Some(Step::Accept(accept)) => self.send_accept(host, accept),
+                Some(Step::Accept(accept)) => self.unsent = Some(accept),
                 Some(Step::Choose) => {
                     self.offered = build(host, member, &turn.intents, reset).map(|value| (slot, value));
                     has_built |= self.offered.is_some();
                     match self.offered.as_ref().map(|(_, value)| proposer.propose(now, slot, value.hash())) {
-                        Some(accept) => accept.into_iter().for_each(|accept| self.send_accept(host, accept)),
+                        Some(accept) => self.unsent = accept,
                         None => self.decline(host),
                     }
                 }
@@ -105,8 +107,9 @@ impl Committer {
         has_built
     }
 
-    /// Waits for the disk, since a device that loses its pending commit cannot enter that epoch.
-    fn send_accept(&self, host: &mut dyn Host, accept: Accept) {
+    /// Call once the member's row is written. A device that loses its pending commit cannot enter that epoch.
+    pub fn send_accept(&mut self, host: &mut dyn Host) {
+    let Some(accept) = self.unsent.take() else { return };
         let own = self.offered.as_ref().map(|(_, value)| value);
         let value = own.filter(|value| value.hash() == accept.proposal.choice.value).cloned();
         host.send_when_durable(Request::Epoch {

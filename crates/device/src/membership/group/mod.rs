@@ -252,8 +252,8 @@ pub fn unload(&mut self) {
         if self.is_forgotten() {
             Table::Groups.delete(host, &group);
         } else if !std::mem::replace(&mut self.is_summary_stored, true) {
-            Table::Groups.put(host, &group, &self.summary);
-        }
+            Table::Groups.put(host, &group, &self.summary); }
+if let Some(replica) = self.acting_replica() { replica.committer.send_accept(host); }
     }
 
     fn summary_mut(&mut self) -> &mut Summary {
