@@ -104,7 +104,7 @@ pub enum Reason {
     Revoked,
     #[error("the revocation is wrongly signed")]
     BadRevocation,
-    #[error("the invite link is unknown or has been revoked")]
+    #[error("the invite link is unknown, has expired or has been revoked")]
     BadInvite,
     #[error("the invite link has expired")]
     ExpiredInvite,

@@ -14,6 +14,7 @@ use super::retry::Retry;
 const MAX_IN_FLIGHT: usize = 512;
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(8);
+const ATTEMPTS_PER_RELAY: u32 = 4;
 /// A new user's keys take a moment to reach every relay, so one empty answer proves nothing.
 const EMPTY_ANSWERS_BELIEVED: u32 = 5;
 const EMPTY_ANSWER_WAIT: Duration = Duration::from_millis(400);
@@ -42,13 +43,14 @@ impl Lookups {
         }
     }
 
-    /// The groups that wanted the user, with its directory. That is empty for a user who does not exist.
-    pub fn handle_answer(
-        &mut self,
-        host: &mut dyn Host,
-        user: UserId,
-        records: &Records,
-    ) -> Option<(Vec<GroupId>, Directory)> {
+    /// Whether the relay has answered that it does not know the user, and is being asked again.
+    pub fn is_in_doubt(&self, user: UserId) -> bool {
+        self.in_flight.get(&user).is_some_and(|lookup| lookup.empty_answers > 0)
+    }
+
+    /// The groups that wanted the user, with its directory unless that is still in doubt.
+    /// The directory of a user who does not exist is empty.
+    pub fn handle_answer(&mut self, host: &mut dyn Host, user: UserId, records: &Records) -> Option<(Vec<GroupId>, Option<Directory>)> {
         let lookup = self.in_flight.get_mut(&user)?;
         let mut directory = Directory::new(user);
         for record in records.iter() {
@@ -60,10 +62,10 @@ impl Lookups {
             // Asking for witnesses makes the relay fetch what its peers hold.
             let relays = RelayId::ALL.into_iter().collect();
             host.send(Request::AskWitnesses { topic: Topic::Keys(user), nonce: 0, relays });
-            return None;
+            return Some((self.wanted_by.get(&user)?.clone(), None));
         }
         self.in_flight.remove(&user);
-        Some((self.wanted_by.remove(&user)?, directory))
+        Some((self.wanted_by.remove(&user)?, Some(directory)))
     }
 
     pub fn handle_connected(&mut self) {
@@ -75,7 +77,8 @@ impl Lookups {
         self.in_flight.extend(self.queued.drain(..room).map(|user| (user, InFlight::default())));
         for (user, lookup) in &mut self.in_flight {
             if lookup.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
-                host.send(Request::Lookup { user: *user });
+                if lookup.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) { host.change_relay(); }
+host.send(Request::Lookup { user: *user });
             }
         }
     }

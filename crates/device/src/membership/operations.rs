@@ -79,8 +79,14 @@ impl Membership {
         Ok(change)
     }
 
-    pub fn link_device(&mut self, host: &mut impl Host) -> Result<LinkCode, Error> {
-        self.shared.account.link_device(host)
+    /// Also seats the new device in this one's groups. Once they are settled, it needs nobody online.
+pub fn link_device(&mut self, host: &mut impl Host) -> Result<LinkCode, Error> {
+let code = self.shared.account.link_device(host)?;
+let (context, package) = (&mut self.shared.with(host), code.keyring().last_resort().clone());
+for group in self.groups.touch_where(Group::is_seated) {
+    group.wish(context, Goal::Act(Action::AddDevice(package.clone())), None);
+}
+Ok(code)
     }
 
     /// Ends once the device is out of every group that this one is in.
@@ -94,7 +100,7 @@ impl Membership {
         let context = &mut self.shared.with(host);
         let revocation = context.account.revocation_of(device)?;
         let change = context.changes.start(context.host, None);
-        for group in self.groups.touch_where(|group| group.is_seated()) {
+        for group in self.groups.touch_where(Group::is_seated) {
             group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
         }
         let Context { host, account, changes, events, .. } = context;

@@ -30,7 +30,13 @@ impl Retry {
         is_due
     }
 
-    /// Makes the next attempt due now.
+    /// Whether the latest attempt is the `first`, or twice, four times or any such multiple of it.
+/// These are the moments to try another relay, in case this one is the cause.
+pub fn calls_for_another_relay(&self, first: u32) -> bool {
+    self.attempts.is_multiple_of(first) && (self.attempts / first).is_power_of_two()
+}
+
+/// Makes the next attempt due now.
     pub fn hasten(&mut self) {
         self.at = Time::default();
     }

@@ -69,7 +69,7 @@ impl Public {
             fields.extend(self.leaves().index(signer)?.to_be_bytes());
             Some(fields)
         };
-        MlsMessage::from_bytes(group_info).is_ok_and(|message| message.as_group_info().is_some())
+        MlsMessage::from_bytes(group_info).is_ok_and(|message| message.as_group_info().is_some() && message.version() == self.0.group_context().protocol_version)
             && expected().is_some_and(|fields| group_info[MESSAGE_PREFIX_BYTES..].starts_with(&fields))
             && leaf::is_signed("GroupInfoTBS", &group_info[MESSAGE_PREFIX_BYTES..], &[], signer)
     }

@@ -75,7 +75,9 @@ fn an_add_a_removal_and_a_key_update_start_at_one_instant_through_different_rela
         let [ann, bob, cat, old, new] = world.add_users();
         let group = world.group_of(ann, &[bob, cat, old]);
         world.promote(ann, group, bob);
-        world.save(old, group, "before");
+        [ann, bob, cat].into_iter().enumerate().for_each(|(seat, device)| world.prefer_relay(device, relay(seat)));
+world.run_for(seconds(2));
+world.save(old, group, "before");
         let changes = [(ann, world.adding(&[new])), (bob, world.removing(old)), (cat, Change::Rotate)];
         let changes = changes.map(|(device, change)| (device, world.change(device, group, change)));
         world.set(cat, group, "during", "yes");

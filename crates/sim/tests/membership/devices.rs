@@ -13,14 +13,17 @@ fn revoke(world: &mut World, by: Dev, lost: Dev) -> ChangeId {
 }
 
 #[test]
-fn a_linked_device_joins_old_and_new_groups() {
+fn a_linked_device_joins_old_groups_with_nobody_online_and_new_ones_too() {
     let mut world = World::new(1);
     let [ann, bob] = world.add_users();
     let (own, joined) = (world.group_of(ann, &[]), world.group_of(bob, &[ann]));
     [own, joined].into_iter().for_each(|group| world.save(ann, group, "old"));
-    let phone = world.link_device(ann);
-    [own, joined].into_iter().for_each(|group| world.await_key(phone, group, "old"));
-    let later = world.group_of(bob, &[ann]);
+    let code = world.act(ann, |core| core.with_membership(|membership, host| membership.link_device(host)));
+world.run_until("it is seated", |world| [own, joined].iter().all(|group| world.device(ann).membership().is_settled(*group)));
+[ann, bob].into_iter().for_each(|device| world.kill(device));
+let phone = world.add_device(Enrolment::Link(code.unwrap())); [own, joined].into_iter().for_each(|group| world.await_key(phone, group, "old"));
+    world.end_faults();
+let later = world.group_of(bob, &[ann]);
     world.assert_members(later, &[ann, phone, bob]);
     assert_eq!(world.device(ann).membership().devices().len(), 2);
     world.settle();

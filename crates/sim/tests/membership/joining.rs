@@ -2,7 +2,7 @@
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_group::{Mail, Reason};
-use tessellate_sim::{Dev, Fate, Message, World};
+use tessellate_sim::{Dev, Fate, Message, Place, World, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::log::Records;
@@ -168,5 +168,29 @@ fn keys_rotate_on_a_schedule() {
     assert!(rotated > epoch);
     world.run_for(seconds(620));
     assert_eq!(world.epoch(ann, group), rotated);
+    world.assert_members(group, &[ann, bob]);
+}
+
+#[test]
+fn one_add_of_many_users_takes_one_epoch() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let (group, users) = (world.group_of(ann, &[]), world.add_many(40));
+    world.run_for(seconds(1));
+    let epoch = world.epoch(ann, group);
+    assert_eq!(world.commit(ann, group, world.adding(&users)).epoch, epoch + 1);
+}
+
+#[test]
+fn a_relay_cannot_keep_a_welcome_from_a_device() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[]); world.prefer_relay(bob, relay(1)); world.run_for(seconds(2)); world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Welcome { .. }, .. }) if Place::from(relay(1)).covers(packet.from) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.commit(ann, group, world.adding(&[bob]));
+    world.run_for(seconds(2));
+    assert!(!world.is_member(bob, group));
     world.assert_members(group, &[ann, bob]);
 }

@@ -4,7 +4,7 @@
 //! chosen is safe under Paxos whoever proposes.
 
 use tessellate_consensus::{Proposer, Step};
-use tessellate_group::{Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress};
+use tessellate_group::{Action, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Accept, Claim, EpochRequest, Promise, RoundMark, Value};
@@ -36,7 +36,8 @@ struct Turn {
     epoch: u64,
     intents: Vec<Intent>,
     known: Set<IntentId>,
-}
+/// An intent was left for another member.
+has_skipped: bool, }
 
 impl Committer {
     pub fn new(group: GroupId, key: SecretKey) -> Committer {
@@ -68,8 +69,7 @@ impl Committer {
         }
     }
 
-    fn handle_prompt(&mut self, host: &mut dyn Host, epoch: u64, claim: Option<Claim>, intents: &Records) {
-        if let Some(claim) = claim {
+    fn handle_prompt(&mut self, host: &mut dyn Host, epoch: u64, claim: Option<Claim>, intents: &Records, is_wished: impl Fn(&Intent) -> bool) { let seat = self.seat(); if let Some(claim) = claim {
             // A stream of its own keeps this proposer's ballots apart from those of any copy of the device.
             let stream = StreamId(random_bytes(host.rng()));
             let fresh = || Box::new(Proposer::new(self.group, self.key.clone(), stream));
@@ -81,7 +81,14 @@ impl Committer {
         turn.epoch = turn.epoch.max(epoch);
         let room = MAX_PROMPTED_INTENTS.saturating_sub(turn.intents.len());
         let parsed = intents.iter().take(room).filter_map(|record| Intent::parse(self.group, record).ok());
-        turn.intents.extend(parsed.filter(|intent| turn.known.insert(intent.id())));
+        for intent in parsed {
+    // A copy of this device is locked out, and only a member with another leaf can replace theirs.
+    if intent.author() == seat && matches!(intent.action(), Action::Rejoin(_)) && !is_wished(&intent) {
+        turn.has_skipped = true;
+    } else if turn.known.insert(intent.id()) {
+        turn.intents.push(intent);
+    }
+}
     }
 
     /// Takes the proposer as far as it can go. Returns whether the member now holds a new pending commit.
@@ -133,7 +140,7 @@ impl Replica {
         });
         let mut waiting = turn.intents.iter().filter(|intent| intent.epoch() <= roster.epoch()).peekable();
         if reset.is_none() {
-            waiting.peek()?;
+            if waiting.peek().is_none() && !turn.has_skipped { return None; }
             // Declining any sooner would leave two admins who remove each other with no committer.
             let is_powerless = waiting.all(|intent| roster.would_unseat(intent, seat));
             if is_powerless || self.member.key(roster.epoch()).is_none() {
@@ -167,8 +174,9 @@ impl Group {
             self.load(context.host, context.account);
         }
         let may_commit = is_member || self.seeking.is_some();
-        match self.acting_replica().filter(|_| may_commit) {
-            Some(replica) => replica.committer.handle_prompt(context.host, epoch, claim, intents),
+        let rejoin = self.rejoin_wish().and_then(|wish| wish.intent.as_ref()).map(Intent::id);
+match self.acting_replica().filter(|_| may_commit) {
+            Some(replica) => replica.committer.handle_prompt(context.host, epoch, claim, intents, |intent| Some(intent.id()) == rejoin),
             None => ask(context.host, self.id(), EpochRequest::Decline),
         }
         if let Some(nudge) = &mut self.nudge {

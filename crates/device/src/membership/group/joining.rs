@@ -24,6 +24,9 @@ const INVITATION_KEPT_S: u64 = 30 * 24 * 3600;
 const REMOVAL_KEPT_S: u64 = 24 * 3600;
 /// A relay may be a moment behind, so its "not a member" is believed only at this attempt.
 const ATTEMPTS_BELIEVED: u32 = 4;
+const ATTEMPTS_PER_RELAY: u32 = 6;
+/// Anyone can send invitations, so they move the device to another relay at most this often.
+const MOVE_INTERVAL: Duration = Duration::from_secs(30);
 /// A request for a seat may be refused where its author cannot see, so it is made anew at this interval.
 const KNOCK_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -187,7 +190,12 @@ impl Group {
         }
         let longest = if is_keen { LONGEST_URGENT_RETRY } else { LONGEST_RETRY };
         if seeking.retry.fire(context.host, FIRST_RETRY, longest) {
-            ask(context.host, group, EpochRequest::FetchWelcome { leaf: None });
+            let now = context.host.clock().now;
+if seeking.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) && now >= *context.next_move_for_welcome {
+    *context.next_move_for_welcome = now + MOVE_INTERVAL;
+    context.host.change_relay();
+}
+ask(context.host, group, EpochRequest::FetchWelcome { leaf: None });
             seeking.guest.iter_mut().for_each(|guest| guest.ask_again(context.host));
         }
         let retry_at = (is_keen || is_invited).then(|| seeking.retry.at());

@@ -63,6 +63,7 @@ pub account: &'a mut Account,
     pub changes: &'a mut Changes,
     pub lookups: &'a mut Lookups,
     pub events: &'a mut VecDeque<Event>,
+pub next_move_for_welcome: &'a mut Time,
 }
 
 impl Group {
@@ -121,7 +122,7 @@ impl Group {
     pub fn is_settled(&self) -> bool {
         match self.info().status {
             Status::Creating => false,
-            Status::Member => self.is_current() && self.nudge.is_none() && !self.is_committing(),
+            Status::Member => self.is_current() && self.wishes.is_empty() && self.nudge.is_none() && !self.is_committing(),
             Status::Joining | Status::Removed => {
                 self.seeking.as_ref().is_none_or(|seeking| seeking.is_settled())
             }

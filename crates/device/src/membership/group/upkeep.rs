@@ -16,6 +16,8 @@ use crate::membership::retry::Retry;
 const REJOIN_WAIT: Duration = Duration::from_millis(1500);
 /// Spreads the members' resets, each of which looks up every user. The first one ends the wait for all.
 const RESET_STAGGER_PER_SEAT: Duration = Duration::from_millis(250);
+/// Two running copies of a device share a leaf, and would lock each other out by resets without end.
+const COPY_WAIT: Duration = Duration::from_secs(600);
 const FIRST_RESET_RETRY: Duration = Duration::from_millis(500);
 const LONGEST_RESET_RETRY: Duration = Duration::from_secs(30);
 
@@ -28,6 +30,8 @@ const FILL_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(super) struct Upkeep {
  fill_at: Option<Time>,
+/// A commit by this device's id, which it did not make, has locked it out.
+has_met_copy: bool,
     needs_review: bool,
     /// Each is asked for once while the store is open, so that a refusal starts no loop.
     asked: Vec<Action>,
@@ -69,9 +73,7 @@ impl Group {
         if is_fill_due && self.wishes.is_empty() && self.member(context.host, context.account).is_some_and(has_wide_path) {
             self.rotate_on_schedule(context);
         }
-        let is_rejoining =
-            || self.wishes.values().any(|wish| matches!(wish.goal, Goal::Act(Action::Rejoin(_))));
-        if self.summary.key.is_none() && !is_rejoining() {
+                if self.summary.key.is_none() && self.rejoin_wish().is_none() {
             self.wish(
                 context,
                 Goal::Act(Action::Rejoin(context.account.keyring.last_resort().clone())),
@@ -114,7 +116,12 @@ impl Group {
         let roster = replica.member.roster();
         let lockout = self.upkeep.lockout.get_or_insert_with(|| {
             let stagger = RESET_STAGGER_PER_SEAT * roster.seats().take(8).count() as u32;
-let reset_at = now + REJOIN_WAIT + up_to(context, stagger);
+let is_by_copy = self.summary.info.committer == Some(context.account.identity().device());
+let mut reset_at = now + REJOIN_WAIT + up_to(context, stagger);
+if is_by_copy && std::mem::replace(&mut self.upkeep.has_met_copy, true) {
+    tracing::warn!(?group, "a copy of this device is running; link it as a device of its own instead");
+    reset_at = now + COPY_WAIT;
+}
             Box::new(Lockout { reset_at, retry: Retry::default(), packages: None })
         });
         if now < lockout.reset_at {

@@ -20,7 +20,7 @@ use crate::membership::{ChangeId, Error, Host, Refused, Status};
 
 const FIRST_NUDGE: Duration = Duration::from_millis(500);
 const LONGEST_NUDGE: Duration = Duration::from_secs(8);
-/// Nudges without a new epoch after which the device tries another relay, once.
+/// Nudges without a new epoch after which the device tries another relay.
 const NUDGES_PER_RELAY: u32 = 5;
 /// A sync waits this many answers for another member to commit the intents of others.
 const POOL_ANSWERS_PER_SYNC: u32 = 4;
@@ -49,8 +49,7 @@ pub(in crate::membership) struct Wish {
     change: Option<ChangeId>,
     record: Option<Bytes>,
     remakes: u8,
-    #[serde(skip)]
-    intent: Option<Intent>,
+    #[serde(skip)] pub(super) intent: Option<Intent>,
     /// Whether the record has been put in the outbox since the store was opened, and not refused.
     #[serde(skip)]
     is_posted: bool,
@@ -240,7 +239,11 @@ impl Group {
         }
     }
 
-    pub(super) fn wish_ids(&self, wanted: impl Fn(&Wish) -> bool) -> Vec<u64> {
+    pub(super) fn rejoin_wish(&self) -> Option<&Wish> {
+    self.wishes.values().find(|wish| matches!(wish.goal, Goal::Act(Action::Rejoin(_))))
+}
+
+pub(super) fn wish_ids(&self, wanted: impl Fn(&Wish) -> bool) -> Vec<u64> {
         self.wishes.iter().filter(|(_, wish)| wanted(wish)).map(|(id, _)| *id).collect()
     }
 
@@ -268,8 +271,18 @@ impl Group {
                 ready.push(*id);
             }
         }
-        let wishes = self.wishes.len();
-        for id in ready {
+        // One change's adds wait for each other's lookups, so that they share a commit.
+        let mut incomplete = Set::default();
+        for id in &ready {
+            if let Wish { goal: Goal::Add { user, .. }, change, .. } = &self.wishes[id]
+                && !self.directories.contains_key(user)
+            {
+                context.lookups.want(*user, self.id());
+                incomplete.extend((!context.lookups.is_in_doubt(*user)).then_some(*change));
+            }
+        }
+        ready.retain(|id| !incomplete.contains(&self.wishes[id].change));
+let wishes = self.wishes.len(); for id in ready {
             match self.action_for(context, id) {
                 Ok(Some(action)) => self.sign(context, id, action),
                 Ok(None) => {}
@@ -295,10 +308,7 @@ impl Group {
             Wish { goal: Goal::Create | Goal::Join(_), .. } => return Ok(None),
             Wish { goal: Goal::Act(action), .. } => return Ok(Some(action.clone())),
             Wish { goal: Goal::Add { user, role }, change, .. } => {
-                let Some(directory) = self.directories.remove(user) else {
-                    context.lookups.want(*user, group);
-                    return Ok(None);
-                };
+                let Some(directory) = self.directories.remove(user) else { return Ok(None) };
                 if directory.records().is_empty() {
                     return Err(Refused(format!("no user {user} has published keys")));
                 }
@@ -339,7 +349,7 @@ impl Group {
         }
         let nudge = self.nudge.as_mut()?;
         if nudge.retry.fire(context.host, FIRST_NUDGE, LONGEST_NUDGE) {
-            if nudge.retry.attempts() == NUDGES_PER_RELAY && !self.wishes.is_empty() {
+            if nudge.retry.calls_for_another_relay(NUDGES_PER_RELAY) {
                 context.host.change_relay();
                 // The relay that took them may be the only one that holds them.
                 self.wishes.values_mut().for_each(|wish| wish.is_posted = false);
