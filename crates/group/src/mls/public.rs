@@ -1,12 +1,12 @@
 //! An MLS group without its secrets.
 
-use mls_rs::MlsMessage;
 use mls_rs::external_client::builder::{
     ExternalBaseConfig, WithCryptoProvider, WithIdentityProvider, WithMlsRules,
 };
 use mls_rs::external_client::{ExternalClient, ExternalGroup, ExternalSnapshot};
 use mls_rs::group::ExportedTree;
 use mls_rs::mls_rs_codec::MlsEncode;
+use mls_rs::{MlsMessage, ProtocolVersion};
 use tessellate_wire::{DeviceId, UserId};
 
 use super::crypto::Crypto;
@@ -69,7 +69,8 @@ impl Public {
             fields.extend(self.leaves().index(signer)?.to_be_bytes());
             Some(fields)
         };
-        MlsMessage::from_bytes(group_info).is_ok_and(|message| message.as_group_info().is_some() && message.version() == self.0.group_context().protocol_version)
+        MlsMessage::from_bytes(group_info).is_ok_and(|message| message.as_group_info().is_some())
+            && group_info.starts_with(&ProtocolVersion::MLS_10.raw_value().to_be_bytes())
             && expected().is_some_and(|fields| group_info[MESSAGE_PREFIX_BYTES..].starts_with(&fields))
             && leaf::is_signed("GroupInfoTBS", &group_info[MESSAGE_PREFIX_BYTES..], &[], signer)
     }
