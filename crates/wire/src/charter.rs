@@ -9,6 +9,10 @@ use crate::federation::{NodeInfo, Operator};
 use crate::ids::{MAJORITY, RELAYS, SHARDS};
 use crate::{Federation, Hash, PublicKey, RelayId, RelaySet, SecretKey, Signable, Signature};
 
+/// In one operator's map. Every node and device holds all five maps.
+pub const MAX_NODES: usize = 1024;
+const MAX_ADDRESS_BYTES: usize = 255;
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Charter {
     pub federation: Federation,
@@ -194,6 +198,13 @@ impl Operator {
         if self.keys.is_empty() {
             return Err("it has no key".into());
         }
+        if self.nodes.len() > MAX_NODES {
+            return Err(format!("it has more than {MAX_NODES} nodes"));
+        }
+        let mut urls = self.nodes.iter().filter_map(|node| node.browser_url.as_ref());
+        if let Some(url) = urls.find(|url| !is_websocket_url(url)) {
+            return Err(format!("the URL {url:?} is not a wss:// or ws:// one"));
+        }
         let mut numbers: Vec<u16> = self.nodes.iter().map(|node| node.number).collect();
         numbers.sort_unstable();
         if let Some(pair) = numbers.windows(2).find(|pair| pair[0] == pair[1]) {
@@ -228,5 +239,16 @@ impl Operator {
 }
 
 fn is_host_and_port(address: &str) -> bool {
-    address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+    is_printable(address)
+        && address
+            .rsplit_once(':')
+            .is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+}
+
+fn is_websocket_url(url: &str) -> bool {
+    is_printable(url) && (url.starts_with("wss://") || url.starts_with("ws://"))
+}
+
+fn is_printable(address: &str) -> bool {
+    address.len() <= MAX_ADDRESS_BYTES && address.bytes().all(|byte| byte.is_ascii_graphic())
 }

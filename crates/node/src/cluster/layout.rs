@@ -6,10 +6,11 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use tessellate_relay::Limits;
 use tessellate_trust::FederationFile;
+use tessellate_wire::charter::MAX_NODES;
 use tessellate_wire::crypto::Seed;
 use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::identity::{AdmissionToken, Grant};
-use tessellate_wire::ids::{RELAYS, SHARDS};
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{Charter, Federation, Hash, SecretKey};
 
 use super::{Cluster, MAKER_KEYS, node_name};
@@ -49,7 +50,7 @@ impl Layout {
 
     /// On free loopback ports.
     pub fn local(nodes_per_relay: usize) -> anyhow::Result<Layout> {
-        ensure!((1..=usize::from(SHARDS)).contains(&nodes_per_relay), "a relay has 1 to {SHARDS} nodes");
+        ensure!((1..=MAX_NODES).contains(&nodes_per_relay), "a relay has 1 to {MAX_NODES} nodes");
         let mut places = free_places(RELAYS * nodes_per_relay)?.into_iter();
         Ok(Layout::new(std::array::from_fn(|_| places.by_ref().take(nodes_per_relay).collect())))
     }
@@ -140,8 +141,10 @@ pub fn free_places(count: usize) -> anyhow::Result<Vec<Place>> {
     let firsts = LOCAL_PORTS.step_by(PORTS_PER_NODE.into());
     let start = usize::from(u16::from_le_bytes(files::random())) % firsts.len();
     let is_free = |first: &u16| {
-        UdpSocket::bind(loopback(*first)).is_ok()
-            && (*first..first + PORTS_PER_NODE).all(|port| TcpListener::bind(loopback(port)).is_ok())
+        let is_bindable =
+            |port| TcpListener::bind(loopback(port)).is_ok() && UdpSocket::bind(loopback(port)).is_ok();
+        // The claimed port comes first, so that a stopped node's own ports are never even tried.
+        [first + 1, *first, first + 2].into_iter().all(is_bindable)
     };
     let free = firsts.clone().cycle().skip(start).take(firsts.len()).filter(is_free).take(count);
     let places: Vec<Place> = free.map(|port| Place { host: Ipv4Addr::LOCALHOST.to_string(), port }).collect();

@@ -4,7 +4,9 @@
 
 mod layout;
 
+use std::net::UdpSocket;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Context;
 use tessellate_trust::FederationFile;
@@ -15,11 +17,16 @@ pub use layout::{Layout, PORTS_PER_NODE, Place, REGIONS, free_places};
 
 pub const MAKER_KEYS: &str = "maker.keys";
 
+/// A claim is the unused UDP twin of a node's admin port, and costs a descriptor.
+const MAX_CLAIMS: usize = 256;
+
 #[derive(Debug, Clone)]
 pub struct Cluster {
     pub dir: PathBuf,
     pub federation: FederationFile,
     pub nodes: Vec<ClusterNode>,
+    /// Keep other clusters off the ports of a node while it is stopped.
+    _claims: Arc<Vec<UdpSocket>>,
 }
 
 #[derive(Debug, Clone)]
@@ -41,7 +48,10 @@ impl Cluster {
             let config = NodeFile::load(&dir.join(files::NODE_CONFIG));
             Ok(ClusterNode { id, config: config.with_context(|| format!("cannot open {name}"))?, name, dir })
         });
-        Ok(Cluster { dir: dir.to_owned(), nodes: nodes.collect::<anyhow::Result<_>>()?, federation })
+        let nodes: Vec<ClusterNode> = nodes.collect::<anyhow::Result<_>>()?;
+        let local = nodes.iter().filter(|node| node.config.listen.trunks.ip().is_loopback());
+        let claims = local.filter_map(|node| UdpSocket::bind(node.config.listen.admin).ok()).take(MAX_CLAIMS);
+        Ok(Cluster { dir: dir.to_owned(), _claims: Arc::new(claims.collect()), nodes, federation })
     }
 
     pub fn federation_path(&self) -> PathBuf {

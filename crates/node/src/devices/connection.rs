@@ -6,6 +6,7 @@ use std::net::Shutdown;
 
 use mio::net::TcpStream;
 use rustls::ServerConnection;
+use socket2::SockRef;
 use tessellate_wire::Refusal;
 use tokio::sync::OwnedSemaphorePermit;
 
@@ -13,6 +14,8 @@ use super::Accepted;
 use super::websocket::{self, Kind, Parser};
 
 const READ_BYTES: usize = 128 << 10;
+/// Fits the buffer that rustls always keeps.
+const SMALL_RECORD_BYTES: usize = 4_000;
 
 pub struct Connection {
     pub socket: TcpStream,
@@ -137,7 +140,7 @@ impl Connection {
         let mut written = 0;
         while self.has_unsent() && !self.is_blocked {
             let result = match &mut self.transport {
-                Transport::Tls(tls) => tls.write_tls(&mut self.socket),
+                Transport::Tls(tls) => tls.write_tls(&mut Sending(SockRef::from(&self.socket))),
                 Transport::Plain { unsent } => {
                     self.socket.write(unsent.make_contiguous()).inspect(|count| drop(unsent.drain(..count)))
                 }
@@ -175,6 +178,31 @@ impl Connection {
     }
 }
 
+/// Writes with `send`. `writev` passes through the file layer, which costs a sixth more.
+struct Sending<'a>(SockRef<'a>);
+
+impl Write for Sending<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.send(bytes)
+    }
+
+    fn write_vectored(&mut self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        if let [bytes] = parts { self.0.send(bytes) } else { self.0.send_vectored(parts) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+struct NothingYet;
+
+impl Read for NothingYet {
+    fn read(&mut self, _: &mut [u8]) -> io::Result<usize> {
+        Err(ErrorKind::WouldBlock.into())
+    }
+}
+
 fn decrypt(tls: &mut ServerConnection, mut received: &[u8], plaintext: &mut Vec<u8>) -> io::Result<()> {
     plaintext.clear();
     // Reading yields nothing once the device has closed TLS.
@@ -183,6 +211,10 @@ fn decrypt(tls: &mut ServerConnection, mut received: &[u8], plaintext: &mut Vec<
         let start = plaintext.len();
         plaintext.resize(start + ready, 0);
         tls.reader().read_exact(&mut plaintext[start..])?;
+    }
+    // rustls shrinks its buffer only when it is asked to read again.
+    if plaintext.len() > SMALL_RECORD_BYTES {
+        let _ = tls.read_tls(&mut NothingYet);
     }
     Ok(())
 }

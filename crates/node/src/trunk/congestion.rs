@@ -1,56 +1,65 @@
 //! Congestion control for long links that lose packets at random and mostly carry less than they could.
 //!
-//! CUBIC takes every loss for congestion, and cannot carry one trunk's edits at 0.1%. BBR sizes its
-//! window to what was just sent, so bursts wait. This keeps a roomy window, and shrinks it only when
-//! every packet of a round shows a queue, or many are lost. A round lasts a quarter of a round trip.
+//! CUBIC takes every loss for congestion, and BBR sizes its window to what was just sent. Neither suits
+//! live frames, whose rate is set by people and whose bursts must not wait. So there are two limits:
+//!
+//! - The *window* bounds everything. It stays well above what is in flight, and only heavy loss cuts it.
+//!   Delay does not, since a busy host or a jittery path looks just like a queue.
+//! - The *path estimate* bounds bulk frames, which can wait. It is cut when every packet of a round shows
+//!   a queue. A round lasts a quarter of a round trip.
 
 use std::any::Any;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quinn_proto::RttEstimator;
-use quinn_proto::congestion::{Controller, ControllerFactory};
-
-/// QUIC is told a window this many times what the path is thought to hold. Bulk is rationed to the
-/// smaller figure, so bursts of live frames find room.
-pub const HEADROOM: u64 = 3;
+use quinn_proto::congestion::{Controller, ControllerFactory, ControllerMetrics};
+use quinn_proto::{Connection, RttEstimator};
 
 /// Assumed of a path until it shows otherwise.
 const INITIAL_BYTES_PER_S: f64 = 6e6;
-const LOCAL_WINDOW_BYTES: f64 = 1e6;
-const MAX_WINDOW_BYTES: f64 = 64e6;
-const MIN_WINDOW_BYTES: f64 = 16e3;
+const MIN_BYTES_PER_S: f64 = 4e5;
+/// The window aims at this many times what is in flight.
+const HEADROOM: f64 = 3.0;
+const MIN_WINDOW_BYTES: f64 = 128e3;
+const MAX_WINDOW_BYTES: f64 = 128e6;
 /// Below this round trip, delay comes from the peer's turns and not from a queue.
 const LOCAL: Duration = Duration::from_millis(3);
+const LOCAL_PATH_BYTES: f64 = 1e6;
 const CLEAR_QUEUE: Duration = Duration::from_millis(4);
 const STANDING_QUEUE: Duration = Duration::from_millis(10);
-const HEAVY_LOSS: f64 = 0.08;
+const HEAVY_LOSS: f64 = 0.1;
 const MIN_ROUND: Duration = Duration::from_millis(20);
 /// With less than this in a round, delayed acknowledgements and single losses would pass for congestion.
 const TELLING_BYTES: u64 = 24_000;
-/// Near the last cut, a round trip adds only as much as the path carries in this time.
+/// Near its last cut, the estimate gains in a round trip only as much as the path carries in this time.
 const CAUTIOUS_STEP: Duration = Duration::from_millis(3);
-/// Otherwise it adds this share.
+/// Otherwise it gains this share.
 const BOLD_GROWTH: f64 = 0.4;
 /// The best delivery rate fades by this factor each round.
 const RATE_MEMORY: f64 = 0.98;
 /// A delay that this many cuts do not shorten belongs to the path, or to someone else's queue.
 const FUTILE_CUTS: u32 = 4;
 
-pub struct QueueDelayFactory;
+pub struct Factory;
+
+/// How many bytes the connection's path holds with no queue.
+pub fn path_bytes(connection: &Connection) -> u64 {
+    connection.congestion_state().metrics().ssthresh.unwrap_or(0)
+}
 
 #[derive(Clone)]
-struct QueueDelay {
+struct Limits {
     window: f64,
-    /// The round trip with no queue.
-    base: Duration,
+    path: f64,
+    /// The round trip with no queue. `None` before the first round.
+    base: Option<Duration>,
     best_rate: f64,
-    /// Packets sent before the last cut say nothing about the window after it.
+    /// Packets sent before the last cut say nothing about the limits after it.
     cut_at: Instant,
-    /// Above this window, growth is no longer cautious.
+    /// Above this estimate, growth is no longer cautious.
     cautious_until: f64,
     futile_cuts: u32,
-    previous_rtt: Duration,
+    rtt_at_cut: Duration,
     round: Round,
 }
 
@@ -63,18 +72,9 @@ struct Round {
     least_rtt: Duration,
 }
 
-impl ControllerFactory for QueueDelayFactory {
+impl ControllerFactory for Factory {
     fn build(self: Arc<Self>, now: Instant, _: u16) -> Box<dyn Controller> {
-        Box::new(QueueDelay {
-            window: LOCAL_WINDOW_BYTES,
-            base: Duration::MAX,
-            best_rate: 0.0,
-            cut_at: now,
-            cautious_until: 0.0,
-            futile_cuts: 0,
-            previous_rtt: Duration::MAX,
-            round: Round::new(now),
-        })
+        Box::new(Limits::new(now))
     }
 }
 
@@ -82,79 +82,96 @@ impl Round {
     fn new(start: Instant) -> Round {
         Round { start, delivered: 0, lost: 0, most_in_flight: 0, least_rtt: Duration::MAX }
     }
-}
-
-impl QueueDelay {
-    fn end_round(&mut self, now: Instant) {
-        let round = std::mem::replace(&mut self.round, Round::new(now));
-        let sent = round.delivered + round.lost;
-        let is_first = self.base == Duration::MAX;
-        self.base = self.base.min(round.least_rtt);
-        if is_first {
-            self.window = self.initial_guess();
-        }
-        if sent < TELLING_BYTES {
-            return;
-        }
-        let rate = round.delivered as f64 / (now - round.start).as_secs_f64();
-        self.best_rate = rate.max(self.best_rate * RATE_MEMORY);
-        let queue = if self.base < LOCAL { Duration::ZERO } else { round.least_rtt - self.base };
-        let is_lossy = round.lost > TELLING_BYTES / 4 && round.lost as f64 > HEAVY_LOSS * sent as f64;
-        tracing::trace!(self.window, ?queue, rate, round.lost, "round");
-        if is_lossy || queue > STANDING_QUEUE {
-            self.cut(now, round.least_rtt);
-        } else if queue < CLEAR_QUEUE {
-            self.grow(round.most_in_flight as f64, (now - round.start).div_duration_f64(self.base).min(1.0));
-        }
-        self.window = self.window.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
-    }
-
-    fn cut(&mut self, now: Instant, rtt: Duration) {
-        // The rate may be low only because little was sent, so no cut takes more than half.
-        let fitting = self.best_rate * self.base.as_secs_f64();
-        self.window = (0.95 * fitting).clamp(self.window / 2.0, 0.95 * self.window);
-        self.cautious_until = 1.25 * fitting;
-        self.cut_at = now;
-        let is_futile = rtt.abs_diff(std::mem::replace(&mut self.previous_rtt, rtt)) < CLEAR_QUEUE;
-        self.futile_cuts = if is_futile { self.futile_cuts + 1 } else { 0 };
-        if self.futile_cuts >= FUTILE_CUTS {
-            self.base = rtt;
-        }
-    }
-
-    fn grow(&mut self, in_flight: f64, round_trips: f64) {
-        self.futile_cuts = 0;
-        if self.window < self.cautious_until {
-            self.window *= 1.0 + round_trips * CAUTIOUS_STEP.div_duration_f64(self.base).min(BOLD_GROWTH);
-        } else if self.window < self.initial_guess() || (in_flight > self.window / 2.0 && self.base >= LOCAL)
-        {
-            self.window *= 1.0 + round_trips * BOLD_GROWTH;
-        }
-    }
-
-    fn initial_guess(&self) -> f64 {
-        if self.base < LOCAL { LOCAL_WINDOW_BYTES } else { INITIAL_BYTES_PER_S * self.base.as_secs_f64() }
-    }
 
     /// A round with little in it runs on for a whole round trip.
-    fn is_round_over(&self, now: Instant) -> bool {
-        let Round { start, delivered, least_rtt, .. } = self.round;
-        let length = if delivered < TELLING_BYTES { least_rtt } else { least_rtt / 4 };
-        least_rtt != Duration::MAX && now - start >= length.max(MIN_ROUND)
+    fn is_over(&self, now: Instant) -> bool {
+        let length = if self.delivered < TELLING_BYTES { self.least_rtt } else { self.least_rtt / 4 };
+        now - self.start >= length.max(MIN_ROUND)
+    }
+
+    fn is_lossy(&self) -> bool {
+        self.lost > TELLING_BYTES / 2 && self.lost as f64 > HEAVY_LOSS * (self.delivered + self.lost) as f64
     }
 }
 
-impl Controller for QueueDelay {
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+impl Limits {
+    fn new(now: Instant) -> Limits {
+        Limits {
+            window: HEADROOM * LOCAL_PATH_BYTES,
+            path: LOCAL_PATH_BYTES,
+            base: None,
+            best_rate: 0.0,
+            cut_at: now,
+            cautious_until: 0.0,
+            futile_cuts: 0,
+            rtt_at_cut: Duration::MAX,
+            round: Round::new(now),
+        }
+    }
+
+    fn end_round(&mut self, now: Instant) {
+        let round = std::mem::replace(&mut self.round, Round::new(now));
+        let base = self.base.map_or(round.least_rtt, |base| base.min(round.least_rtt));
+        let guess = if base < LOCAL { LOCAL_PATH_BYTES } else { INITIAL_BYTES_PER_S * base.as_secs_f64() };
+        if self.base.replace(base).is_none() {
+            self.path = guess;
+        }
+        let (length, in_flight) = (now - round.start, round.most_in_flight as f64);
+        let round_trips = length.div_duration_f64(base).min(1.0);
+        self.best_rate = (round.delivered as f64 / length.as_secs_f64()).max(self.best_rate * RATE_MEMORY);
+
+        if round.is_lossy() {
+            self.window = self.window.min(HEADROOM * in_flight) / 2.0;
+        } else if self.window < HEADROOM * in_flight.max(guess).max(self.path) {
+            self.window *= 1.0 + round_trips;
+        }
+        self.window = self.window.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+
+        let is_telling = round.delivered >= TELLING_BYTES && base >= LOCAL;
+        let queue = if is_telling { round.least_rtt - base } else { Duration::ZERO };
+        if round.is_lossy() || queue > STANDING_QUEUE {
+            self.cut_path(now, base, round.least_rtt);
+        } else if queue < CLEAR_QUEUE {
+            self.futile_cuts = 0;
+            if self.path < self.cautious_until {
+                self.path *= 1.0 + round_trips * CAUTIOUS_STEP.div_duration_f64(base).min(BOLD_GROWTH);
+            } else if self.path < guess || (in_flight > self.path / 2.0 && base >= LOCAL) {
+                self.path *= 1.0 + round_trips * BOLD_GROWTH;
+            }
+        }
+        self.path = self.path.min(self.window / 2.0).max(MIN_BYTES_PER_S * base.max(LOCAL).as_secs_f64());
+        tracing::trace!(self.window, self.path, ?queue, round.delivered, round.lost, "round");
+    }
+
+    fn cut_path(&mut self, now: Instant, base: Duration, rtt: Duration) {
+        // The rate may be low only because little was sent, so no cut takes more than half.
+        let fitting = self.best_rate * base.as_secs_f64();
+        self.path = (0.95 * fitting).clamp(self.path / 2.0, 0.95 * self.path);
+        self.cautious_until = 1.25 * fitting;
+        self.cut_at = now;
+        let is_futile = rtt.abs_diff(std::mem::replace(&mut self.rtt_at_cut, rtt)) < STANDING_QUEUE;
+        self.futile_cuts = if is_futile { self.futile_cuts + 1 } else { 0 };
+        if self.futile_cuts >= FUTILE_CUTS {
+            self.base = Some(rtt);
+        }
+    }
+
+    fn note_ack(&mut self, now: Instant, sent: Instant, bytes: u64) {
         self.round.delivered += bytes;
         if sent >= self.cut_at {
             self.round.least_rtt = self.round.least_rtt.min(now - sent);
         }
     }
+}
+
+impl Controller for Limits {
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+        self.note_ack(now, sent, bytes);
+    }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
         self.round.most_in_flight = self.round.most_in_flight.max(in_flight);
-        if self.is_round_over(now) {
+        if self.round.is_over(now) {
             self.end_round(now);
         }
     }
@@ -168,7 +185,13 @@ impl Controller for QueueDelay {
     fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
-        HEADROOM * self.window as u64
+        self.window as u64
+    }
+
+    fn metrics(&self) -> ControllerMetrics {
+        let mut metrics = ControllerMetrics::default();
+        (metrics.congestion_window, metrics.ssthresh) = (self.window(), Some(self.path as u64));
+        metrics
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {
@@ -176,10 +199,50 @@ impl Controller for QueueDelay {
     }
 
     fn initial_window(&self) -> u64 {
-        HEADROOM * LOCAL_WINDOW_BYTES as u64
+        (HEADROOM * LOCAL_PATH_BYTES) as u64
     }
 
     fn into_any(self: Box<Self>) -> Box<dyn Any> {
         self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Ten seconds of 2 MB/s over 100 ms, with this much extra delay and loss in each hundredth of a second.
+    fn play(limits: &mut Limits, now: &mut Instant, extra_ms: impl Fn(u64) -> u64, lost_bytes: u64) {
+        for step in 0..1_000 {
+            *now += Duration::from_millis(10);
+            let sent = *now - Duration::from_millis(100 + extra_ms(step));
+            limits.note_ack(*now, sent, 20_000);
+            limits.on_congestion_event(*now, sent, false, lost_bytes);
+            limits.on_end_acks(*now, 200_000, false, None);
+        }
+    }
+
+    fn settled() -> (Limits, Instant) {
+        let mut now = Instant::now() + Duration::from_secs(1);
+        let mut limits = Limits::new(now);
+        play(&mut limits, &mut now, |_| 0, 0);
+        (limits, now)
+    }
+
+    #[test]
+    fn delay_and_light_loss_slow_bulk_and_leave_the_window() {
+        let (mut limits, mut now) = settled();
+        let Limits { window, path, .. } = limits;
+        play(&mut limits, &mut now, |step| 15 + step / 2, 400);
+        assert!(limits.path < path / 2.0 && limits.window >= window);
+    }
+
+    #[test]
+    fn heavy_loss_cuts_the_window_until_it_ends() {
+        let (mut limits, mut now) = settled();
+        play(&mut limits, &mut now, |_| 0, 10_000);
+        assert_eq!(limits.window, MIN_WINDOW_BYTES);
+        play(&mut limits, &mut now, |_| 0, 0);
+        assert!(limits.window >= HEADROOM * 600_000.0 && limits.path >= 600_000.0);
     }
 }

@@ -1,6 +1,6 @@
 //! One QUIC connection to another node.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{
@@ -18,6 +18,9 @@ use super::ration::BulkRation;
 use super::socket::Socket;
 use super::streams::{Channel, MAX_STREAMS, Reader, Writer};
 use crate::report::TrunkReport;
+
+/// A link that carries no frame for this long is closed, as is one left over from a failover.
+const UNUSED: Duration = Duration::from_secs(120);
 
 /// What the two ends say about the link itself, in order.
 #[derive(Debug, Serialize, Deserialize)]
@@ -47,13 +50,19 @@ pub struct Link {
     live: Live,
     ration: BulkRation,
     dropped_frames: u64,
+    last_used: Instant,
     deadline: Option<Instant>,
     has_input: bool,
     has_output: bool,
 }
 
 impl Link {
-    pub fn new(handle: ConnectionHandle, connection: Connection, dialled: Option<NodeId>) -> Link {
+    pub fn new(
+        now: Instant,
+        handle: ConnectionHandle,
+        connection: Connection,
+        dialled: Option<NodeId>,
+    ) -> Link {
         Link {
             handle,
             connection,
@@ -64,6 +73,7 @@ impl Link {
             live: Live::default(),
             ration: BulkRation::default(),
             dropped_frames: 0,
+            last_used: now,
             deadline: None,
             has_input: true,
             has_output: true,
@@ -96,6 +106,7 @@ impl Link {
 
     pub fn send(&mut self, now: Instant, lane: Lane, frame: Bytes) {
         self.has_output = true;
+        self.last_used = now;
         if lane != Lane::Live || !self.live.push(&frame) {
             self.push(now, Channel::Lane(lane), frame);
         }
@@ -137,9 +148,14 @@ impl Link {
             }
         }
         while let Some(event) = self.connection.poll() {
+            // Keep-alives raise no event.
+            self.last_used = now;
             if let Err(reason) = self.handle_quic_event(now, event, deliver) {
                 self.close(now, reason);
             }
+        }
+        if now > self.last_used + UNUSED {
+            self.close(now, "");
         }
     }
 

@@ -17,6 +17,7 @@ use super::streams::{Channel, Writer, length_prefix, split_frames};
 pub const DATAGRAM_BUFFER_BYTES: usize = 32 << 20;
 /// Below this round trip, sending again is as quick as parity.
 const SHORT_ROUND_TRIP: Duration = Duration::from_millis(8);
+const MIN_DATAGRAM_BYTES: usize = 1_000;
 const CHANNEL: Channel = Channel::Lane(Lane::Live);
 
 #[derive(Default)]
@@ -61,9 +62,8 @@ impl Live {
     /// Hands the connection its datagrams, and the writer what has to be sent again.
     /// Returns how many frames found no room.
     pub fn flush(&mut self, now: Instant, connection: &mut Connection, writer: &mut Writer) -> u64 {
-        let Some(datagram_bytes) = connection.datagrams().max_size().filter(|bytes| *bytes >= 1_000) else {
-            return 0;
-        };
+        // A peer that takes no datagrams of this size gets every parcel again on a stream.
+        let datagram_bytes = connection.datagrams().max_size().unwrap_or(0).max(MIN_DATAGRAM_BYTES);
         let path = connection.stats().path;
         self.loss.update(path.sent_packets, path.lost_packets);
         let backlog = DATAGRAM_BUFFER_BYTES - connection.datagrams().send_buffer_space();

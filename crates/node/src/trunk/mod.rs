@@ -22,6 +22,8 @@ use std::time::Instant;
 use bytes::Bytes;
 use mio::{Registry, Token};
 use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, Incoming};
+use tessellate_wire::charter::MAX_NODES;
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, NodeId, SecretKey};
 
@@ -31,7 +33,9 @@ use dial::Dial;
 use link::{Heard, Link, LinkMessage};
 use socket::{Inbox, Socket};
 
-const MAX_LINKS: usize = 4_096;
+/// So that no relay can use up the links that the others need.
+const LINKS_PER_RELAY: usize = MAX_NODES + 64;
+const MAX_LINKS: usize = (RELAYS + 1) * LINKS_PER_RELAY;
 /// With more handshakes than this under way, a caller first has to prove its address.
 const UNPROVEN_HANDSHAKES: usize = 64;
 /// System calls that read packets in one turn.
@@ -191,7 +195,7 @@ impl Trunks {
             self.endpoint.retry(incoming, &mut reply).ok()
         } else {
             match self.endpoint.accept(incoming, now, &mut reply, None) {
-                Ok((handle, connection)) => return self.insert(handle, connection, None),
+                Ok((handle, connection)) => return self.insert(now, handle, connection, None),
                 Err(error) => error.response,
             }
         };
@@ -216,12 +220,18 @@ impl Trunks {
             dial.is_wanted()
         });
         for (peer, (handle, connection)) in dialled {
-            self.insert(handle, connection, Some(peer));
+            self.insert(now, handle, connection, Some(peer));
         }
     }
 
-    fn insert(&mut self, handle: ConnectionHandle, connection: quinn_proto::Connection, to: Option<NodeId>) {
-        self.links.insert(handle.0, Link::new(handle, connection, to));
+    fn insert(
+        &mut self,
+        now: Instant,
+        handle: ConnectionHandle,
+        connection: quinn_proto::Connection,
+        to: Option<NodeId>,
+    ) {
+        self.links.insert(handle.0, Link::new(now, handle, connection, to));
     }
 
     fn greet(&mut self, handle: usize) {
@@ -240,6 +250,10 @@ impl Trunks {
                 let key = charter.federation.operator(from.relay).current_key();
                 if from == own_id || !link.identify(from, key) {
                     return link.close(now, "you are not the node that I expected");
+                }
+                let peers = self.links.values().filter_map(Link::peer);
+                if peers.filter(|peer| peer.relay == from.relay).count() > LINKS_PER_RELAY {
+                    return self.link(handle).close(now, "your relay has too many links");
                 }
                 self.handle_message(now, handle, LinkMessage::Edition(edition));
                 if own_id > from {

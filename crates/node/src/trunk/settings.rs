@@ -13,7 +13,7 @@ use tessellate_wire::limits::PROTOCOL_VERSION;
 use tessellate_wire::{Hash, RelayId};
 
 use super::TrunkConfig;
-use super::congestion::QueueDelayFactory;
+use super::congestion;
 use super::live::DATAGRAM_BUFFER_BYTES;
 
 const IDLE_TIMEOUT_MS: u32 = 3_000;
@@ -85,6 +85,6 @@ fn transport(config: &TrunkConfig) -> Arc<TransportConfig> {
         .packet_threshold(u32::MAX)
         .mtu_discovery_config(Some(discovery))
         .ack_frequency_config(Some(acks))
-        .congestion_controller_factory(Arc::new(QueueDelayFactory));
+        .congestion_controller_factory(Arc::new(congestion::Factory));
     Arc::new(transport)
 }

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ExitStatus, Stdio};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use clap::Subcommand;
@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 const LOG: &str = "log";
 const STARTING_POLL: Duration = Duration::from_millis(20);
+const SLOW_START: Duration = Duration::from_secs(15);
 const RUNNING_POLL: Duration = Duration::from_millis(100);
 
 #[derive(Subcommand)]
@@ -85,7 +86,12 @@ impl<'a> Children<'a> {
         let is_ready = |(node, child): &(&ClusterNode, Child)| {
             node.report().is_ok_and(|report| report.pid == child.id() && report.is_ready())
         };
-        while !self.0.iter().all(is_ready) {
+        let mut next_notice = Instant::now() + SLOW_START;
+        while let Some((node, _)) = self.0.iter().find(|child| !is_ready(child)) {
+            if Instant::now() > next_notice {
+                next_notice += SLOW_START;
+                eprintln!("{} cannot vote yet; see {}", node.name, node.dir.join(LOG).display());
+            }
             if let Some((node, status)) = self.take_ended() {
                 let log = std::fs::read_to_string(node.dir.join(LOG)).unwrap_or_default();
                 let last: Vec<&str> = log.lines().rev().take(5).collect();

@@ -56,9 +56,6 @@ impl Description {
 /// Reads `HOST:PORT`, or `HOST:PORT,BROWSER_URL`, as a node that has no number or shards yet.
 pub fn parse_node(text: &str) -> Result<NodeInfo, String> {
     let (address, url) = text.split_once(',').map_or((text, None), |(address, url)| (address, Some(url)));
-    if url.is_some_and(|url| !url.starts_with("wss://") && !url.starts_with("ws://")) {
-        return Err("the URL for browsers starts with wss://".into());
-    }
     Ok(NodeInfo {
         number: 0,
         device_address: Some(address.into()),
