@@ -17,12 +17,14 @@ use crate::history::GroupHistory;
 use crate::local::{self, LocalOptions};
 use crate::nats;
 use crate::network::Network;
-use crate::plan::Share;
+use crate::plan::{self, Share};
 use crate::report::Report;
 use crate::report::tally::Tally;
 use crate::time::RunClock;
 use crate::worker::{self, Start};
 use crate::workload::WorkloadArguments;
+
+const SHARED_THREADS: usize = 4;
 
 /// Load, faults and checks for Tessellate Sync.
 ///
@@ -114,7 +116,7 @@ pub struct WorkArguments {
     /// Also writes the history, a group to a line.
     #[arg(long)]
     history: Option<PathBuf>,
-    /// One for each processor if not given.
+    /// Four if not given, or one for each processor if a team has the worker to itself.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
 }
@@ -192,10 +194,14 @@ fn work(arguments: &WorkArguments) -> Result<()> {
     }
     let start = arguments.start_at.map_or(Start::Agreed(local::agree_on_start), Start::At);
     let (workload, federation) = (arguments.workload.load()?, FederationFile::load(&arguments.federation)?);
-    let threads = arguments.threads.map_or_else(std::thread::available_parallelism, Ok)?;
-    let runtime =
-        tokio::runtime::Builder::new_multi_thread().worker_threads(threads.get()).enable_all().build()?;
     let seed = arguments.workload.overrides.seed;
+    let processors = std::thread::available_parallelism()?.get();
+    // Idle threads cost wake-ups, so only a team with a worker to itself gets every processor.
+    let is_alone = plan::teams(&workload, seed, share).iter().any(|team| workload.teams[team.class].alone);
+    let threads = arguments
+        .threads
+        .map_or(processors.min(if is_alone { usize::MAX } else { SHARED_THREADS }), Into::into);
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let (tally, histories) = runtime.block_on(worker::work(workload, seed, share, federation, start))?;
     runtime.shutdown_background();
     if let Some(path) = &arguments.history {

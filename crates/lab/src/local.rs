@@ -152,14 +152,9 @@ impl Worker {
         keeps_history: bool,
     ) -> Result<Worker> {
         let result = dir.join(format!("worker-{index}.json"));
-        let threads = (std::thread::available_parallelism()?.get() * 2 / count).clamp(2, 16);
         let mut command = Command::new(std::env::current_exe()?);
         command.arg("work").arg(&arguments.workload).args(arguments.overrides.to_arguments());
-        command.args([
-            format!("--index={index}"),
-            format!("--count={count}"),
-            format!("--threads={threads}"),
-        ]);
+        command.args([format!("--index={index}"), format!("--count={count}")]);
         command.arg("--federation").arg(federation).arg("--result").arg(&result);
         if keeps_history {
             command.arg("--history").arg(dir.join(format!("history-{index}.jsonl")));

@@ -51,13 +51,17 @@ pub struct Arrivals {
 }
 
 /// Teams are dealt out in turn, busiest first, so workers get about the same load.
+/// Those that want a worker to themselves get the first ones, if that leaves any for the rest.
 pub fn teams(workload: &Workload, seed: u64, share: Share) -> Vec<TeamPlan> {
-    let (mut plans, mut dealt) = (Vec::new(), 0);
+    let loners: usize = workload.teams.iter().filter(|class| class.alone).map(|class| class.count).sum();
+    let reserved = if loners < share.count { loners } else { 0 };
+    let (mut own, mut shared) = (0.., (reserved..share.count).cycle());
+    let mut plans = Vec::new();
     for (index, class) in workload.teams.iter().enumerate() {
         let total_weight = (0..class.count * class.groups).map(|rank| zipf(class, rank)).sum();
-        let mine = (0..class.count).filter(|number| (dealt + number) % share.count == share.index);
+        let mut deal = || if class.alone && reserved > 0 { own.next() } else { shared.next() };
+        let mine = (0..class.count).filter(|_| deal() == Some(share.index));
         plans.extend(mine.map(|number| TeamPlan::new(class, index, number, seed, total_weight)));
-        dealt += class.count;
     }
     plans
 }

@@ -31,7 +31,11 @@ const COLUMNS: [(&str, &str); 9] = [
     ("RSS MiB", "/relay_rss_mib"),
 ];
 
-pub struct Report(pub Value);
+pub struct Report {
+    keys: Value,
+    /// In the order of the timeline, which JSON objects do not keep.
+    phases: Vec<String>,
+}
 
 impl Report {
     pub fn new(workload: &Workload, mut tally: Tally) -> Report {
@@ -58,35 +62,35 @@ impl Report {
         report["void"] = json!(tally.void);
         report["set_up_s"] = json!(round(tally.set_up_s));
         report["phases"] = phases.into();
-        Report(report)
+        Report { keys: report, phases: workload.phases.iter().map(|phase| phase.name.clone()).collect() }
     }
 
     pub fn beside(mut self, nats: Option<nats::Figures>) -> Report {
         if let Some(figures) = nats {
-            self.0["nats"] = json!(figures);
+            self.keys["nats"] = json!(figures);
         }
         self
     }
 
     /// Writes the report, prints its gist and returns the verdict.
     pub fn publish(&self, path: &Path) -> Result<ExitCode> {
-        let text = serde_json::to_string_pretty(&self.0)?;
+        let text = serde_json::to_string_pretty(&self.keys)?;
         std::fs::write(path, text + "\n").with_context(|| format!("writing {}", path.display()))?;
         println!("{:<13}{}", "phase", COLUMNS.map(|(title, _)| format!("{title:>13}")).concat());
-        let phases =
-            self.0["phases"].as_object().into_iter().flatten().map(|(name, keys)| (name.as_str(), keys));
-        for (name, keys) in
-            phases.chain([("all measured", &self.0)]).chain(self.0.get("nats").map(|keys| ("NATS", keys)))
+        let phases = self.phases.iter().map(|name| (name.as_str(), &self.keys["phases"][name]));
+        for (name, keys) in phases
+            .chain([("all measured", &self.keys)])
+            .chain(self.keys.get("nats").map(|keys| ("NATS", keys)))
         {
             let figure = |pointer: &str| keys.pointer(pointer).and_then(Value::as_f64);
             let cells = COLUMNS
                 .map(|(_, pointer)| figure(pointer).map_or("-".into(), |figure| format!("{figure:.1}")));
             println!("{name:<13}{}", cells.map(|cell| format!("{cell:>13}")).concat());
         }
-        let listed = |key: &str| self.0[key].as_array().map_or(&[][..], Vec::as_slice);
+        let listed = |key: &str| self.keys[key].as_array().map_or(&[][..], Vec::as_slice);
         listed("void").iter().for_each(|reason| eprintln!("void: {reason}"));
         listed("violations").iter().take(10).for_each(|violation| eprintln!("violation: {violation}"));
-        println!("{} violations", self.0["violation_count"]);
+        println!("{} violations", self.keys["violation_count"]);
         Ok(match (listed("violations"), listed("void")) {
             ([], []) => ExitCode::SUCCESS,
             ([], _) => EXIT_VOID.into(),
@@ -174,7 +178,7 @@ mod tests {
             tally.phases[0].record(Wait::GeneratorLag, RelayId::ALL[*index], lag);
             all.add(serde_json::from_value(json!(tally)).unwrap()).unwrap();
         }
-        Report::new(&workload, all).0
+        Report::new(&workload, all).keys
     }
 
     #[test]

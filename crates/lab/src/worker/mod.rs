@@ -70,7 +70,10 @@ pub async fn work(
     for plan in plan::teams(&run.workload, seed, share) {
         let (class, number) = (run.workload.teams[plan.class].name.clone(), plan.number);
         let played = team::play(run.clone(), plan, in_set_up.clone());
-        teams.spawn(async move { (class, number, played.await) });
+        teams.spawn(async move {
+            let played = played.await.inspect_err(|error| eprintln!("{class}/{number} failed: {error:#}"));
+            (class, number, played)
+        });
     }
     drop(in_set_up);
 

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use tessellate_sdk::{Enrolment, Role, generate_recovery_key};
 use tessellate_wire::{GroupId, RelayId};
@@ -134,7 +134,9 @@ impl Team {
             let opening = self.opening(index, device);
             let board = self.devices[device].open(group, opening)?;
             if opening.is_viewer || opening.is_full {
-                step("opening a board", board.sync()).await?;
+                let state =
+                    || format!("{:?}, {:?}", board.status(), self.devices[device].client.connectivity());
+                step("opening a board", board.sync()).await.with_context(state)?;
             }
         }
         Ok(())
