@@ -178,4 +178,6 @@ pub struct BoardStatus {
     pub unsaved: usize,
     /// Own edits that are in the outbox, saved or not. An edit leaves it on a third receipt.
     pub unsettled: usize,
+    /// Own attachments with a chunk that is not saved yet.
+    pub unsaved_attachments: usize,
 }

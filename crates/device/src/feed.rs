@@ -12,6 +12,8 @@ use crate::membership::Host;
 
 /// Live runs that wait for backfill. Beyond this they are dropped, and fetched in their turn.
 const EARLY_BYTES: usize = 1 << 20;
+/// Coming from another relay explains a few contradictions. More than this are the relay's own.
+const CONFLICTS: usize = 3;
 
 pub(crate) struct Feed {
     pub topic: Topic,
@@ -23,17 +25,19 @@ pub(crate) struct Feed {
     early: Vec<Run>,
     early_bytes: usize,
     fetch: Exchange,
+    /// Runs in this session that contradicted the cursor.
+    conflicts: usize,
 }
 
 impl Feed {
     pub fn new(topic: Topic, cursor: Cursor) -> Feed {
         let fetch = Exchange::default();
-        Feed { topic, cursor, has_retreated: false, target: None, early: Vec::new(), early_bytes: 0, fetch }
+        Feed { topic, cursor, has_retreated: false, target: None, early: Vec::new(), early_bytes: 0, conflicts: 0, fetch }
     }
 
     /// Forgets what the last session said.
     pub fn restart(&mut self) {
-        (self.target, self.early, self.early_bytes, self.fetch) = Default::default();
+        (self.target, self.early, self.early_bytes, self.fetch, self.conflicts) = Default::default();
     }
 
     pub fn is_subscribed(&self) -> bool {
@@ -51,7 +55,9 @@ impl Feed {
 
     pub fn handle_heads(&mut self, heads: Heads) {
         for &(log, head) in &heads {
-            if self.cursor.relation(log, head) == Relation::Conflicts {
+            // Without a trail, a cursor past the relay's head cannot be told from one that was fed lies.
+            let relation = self.cursor.relation(log, head);
+            if relation == Relation::Conflicts || (relation == Relation::Confirmed && self.topic.group().is_none()) {
                 self.cursor.jump(log, Head::START);
                 self.has_retreated = true;
             }
@@ -105,6 +111,10 @@ impl Feed {
 
     /// Asks for the page after the cursor, or after `other`, unless one is on its way.
     pub fn fetch<S: Store>(&mut self, context: &mut Context<S>, other: Option<&Cursor>) {
+        if self.conflicts > CONFLICTS {
+            self.conflicts = 0;
+            context.change_relay();
+        }
         if self.fetch.should_ask(context, self.topic) {
             let cursor = other.unwrap_or(&self.cursor).heads();
             context.send(Request::Fetch { topic: self.topic, cursor, max_bytes: context.config.page_bytes });
@@ -117,6 +127,7 @@ impl Feed {
             Err(Relation::Conflicts) => {
                 self.cursor.jump(run.log, Head::START);
                 self.has_retreated = true;
+                self.conflicts += 1;
                 if let Some(target) = &mut self.target {
                     target.push((run.log, Head { position: run.after.position.max(1), ..run.after }));
                 }

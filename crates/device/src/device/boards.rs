@@ -64,6 +64,7 @@ impl<S: Store, D: Document> Device<S, D> {
             is_open: board.is_some(),
             is_caught_up: board.is_some_and(Board::is_caught_up),
             is_synced: board.is_some_and(Board::is_synced),
+            unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, group),
             ..BoardStatus::default()
         };
         for (edits, _, is_saved) in self.outbox.own_edits(group) {

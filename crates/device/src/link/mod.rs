@@ -20,6 +20,8 @@ use crate::{ConnectionId, Connectivity, Output};
 
 /// How long a relay that let the device down is tried last.
 const SHUN: Duration = Duration::from_secs(15);
+/// The same for one that answers but does not help, which may be lying. It doubles each time.
+const SHUN_IF_USELESS: Duration = Duration::from_secs(60);
 const FIRST_RETRY: Duration = Duration::from_millis(200);
 const SEEK_MAJORITY_EVERY: Duration = Duration::from_secs(5);
 const SEEK_HOME_EVERY: Duration = Duration::from_secs(20);
@@ -34,6 +36,7 @@ pub(crate) struct Link {
     /// Spreads devices over a relay's gateways. A failure moves on to the next.
     gateway_choice: [usize; RELAYS],
     shunned_until: [Time; RELAYS],
+    let_downs: [u8; RELAYS],
     session: Option<Session>,
     round: Option<Round>,
     attempts: Vec<Attempt>,
@@ -53,6 +56,7 @@ impl Link {
             preferred,
             gateway_choice: [0; RELAYS],
             shunned_until: Default::default(),
+            let_downs: Default::default(),
             session: None,
             round: None,
             attempts: Vec::new(),
@@ -140,7 +144,7 @@ impl Link {
 
     /// The relay answers but does not help. The device leaves if any other answers.
     pub fn change_relay(&mut self, now: Time) {
-        if let Some(session) = &mut self.session {
+        if let Some(session) = self.session.as_mut().filter(|session| !session.is_unwanted) {
             session.is_unwanted = true;
             self.shunned_until[session.node.relay.index()] = now + SHUN;
         }
@@ -256,6 +260,10 @@ impl Link {
             self.outputs.push_back(Output::Close { connection: old.connection });
             if old.is_suspect(now) {
                 self.blame(old.node, now);
+            } else if old.is_unwanted {
+                let index = old.node.relay.index();
+                self.shunned_until[index] = now + SHUN_IF_USELESS * (1 << self.let_downs[index].min(6));
+                self.let_downs[index] = self.let_downs[index].saturating_add(1);
             }
         }
         self.round = None;
@@ -269,7 +277,7 @@ impl Link {
 
     fn blame(&mut self, node: NodeId, now: Time) {
         let index = node.relay.index();
-        self.shunned_until[index] = now + SHUN;
+        self.shunned_until[index] = self.shunned_until[index].max(now + SHUN);
         self.gateway_choice[index] = self.gateway_choice[index].wrapping_add(1);
     }
 

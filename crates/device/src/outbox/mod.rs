@@ -129,6 +129,11 @@ impl Outbox {
         self.uploads.contains_key(&Topic::Blob(group, blob))
     }
 
+    pub fn unsaved_attachments<S: Store>(&self, context: &Context<S>, group: GroupId) -> usize {
+        let unsaved = self.uploads.iter().filter(|(topic, is_saved)| topic.group() == Some(group) && !**is_saved);
+        unsaved.filter(|(topic, _)| blob::is_stored(&context.rows, **topic)).count()
+    }
+
     pub fn has_entries(&self, topic: Topic) -> bool {
         self.queues.get(&topic).is_some_and(|queue| !queue.entries.is_empty())
     }

@@ -1,0 +1,102 @@
+//! Attachments and oversized edits.
+
+use std::time::Duration;
+
+use tessellate_device::{Error, Event};
+use tessellate_sim::{Dev, Fate, Packet, World, ms};
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::{BlobId, Topic};
+
+use crate::{await_key, count_events, message_to, meter, request_from, team};
+
+fn blob_bytes_to(device: Dev) -> impl Fn(&Packet) -> usize {
+    move |packet| match message_to(packet, device) {
+        Some(ToDevice::Page { topic: Topic::Blob(..), runs, .. }) => runs.iter().map(|run| run.records.0.len()).sum(),
+        _ => 0,
+    }
+}
+
+#[test]
+fn a_large_board_cut_at_nine_tenths_resumes_while_a_small_one_stays_live() {
+    const SIZE: usize = 50 << 20;
+    let mut world = World::new(1);
+    let ([ann, bob], small) = team(&mut world);
+    let large = world.group_of(ann, &[bob]);
+    world.close(bob, large);
+    let edit = world.set(ann, large, "picture", &"x".repeat(SIZE));
+    let mut rounds = 0;
+    let mut small_edit_is_quick = |world: &mut World| {
+        rounds += 1;
+        let key = rounds.to_string();
+        world.set(ann, small, &key, "1");
+        assert!(world.run_within(ms(200), |world| world.board(bob, small).contains_key(&key)), "edit {key} was late");
+    };
+    while !world.is_saved(edit) {
+        small_edit_is_quick(&mut world);
+        world.run_for(ms(500));
+    }
+
+    let received = meter(&mut world, blob_bytes_to(bob));
+    world.open(bob, large);
+    while received.get() < SIZE / 10 * 9 {
+        small_edit_is_quick(&mut world);
+    }
+    assert!(world.board(bob, large).is_empty());
+    world.restart(bob);
+    world.run_until("it is synced", |world| world.device(bob).board_status(large).is_synced);
+    assert_eq!(world.board(bob, large)["picture"].len(), SIZE);
+    assert!(received.get() < SIZE + SIZE / 20, "{} bytes were sent", received.get());
+}
+
+#[test]
+fn an_oversized_edit_is_not_saved_before_its_blob() {
+    let mut world = World::new(2);
+    let ([ann, bob], group) = team(&mut world);
+    world.tamper(move |packet| match request_from(packet, ann) {
+        Some(Request::Submit { topic: Topic::Blob(..), .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let large = world.set(ann, group, "key", &"x".repeat(200_000));
+    let next = world.set(ann, group, "key", "small");
+    world.run_for(Duration::from_secs(10));
+    assert!(!world.is_saved(large) && !world.is_saved(next));
+    world.stop_tampering();
+    world.restart(ann);
+    world.settle();
+    assert_eq!(world.board(bob, group)["key"], "small");
+}
+
+#[test]
+fn an_attachment_survives_its_uploader_crashing_and_is_fetched_only_on_demand() {
+    let mut world = World::new(3);
+    let ([ann, bob], group) = team(&mut world);
+    let content: Vec<u8> = (0..2_000_000u32).map(|index| (index % 251) as u8).collect();
+    let received = meter(&mut world, blob_bytes_to(bob));
+    let blob = world.act(ann, |core| core.add_attachment(group, &content)).unwrap();
+    world.run_for(ms(300));
+    assert_eq!(world.device(ann).board_status(group).unsaved_attachments, 1);
+    world.restart(ann);
+    let is_saved = |event: &Event| *event == Event::AttachmentSaved { group, blob };
+    world.run_until("it is saved", |world| count_events(world, ann, is_saved) == 1);
+    world.set(ann, group, "picture", &blob.to_string());
+    await_key(&mut world, bob, group, "picture");
+    world.power_off(ann);
+    assert_eq!(received.get(), 0);
+
+    assert_eq!(world.act(bob, |core| core.attachment(group, blob)), Ok(None));
+    let is_ready = |event: &Event| *event == Event::AttachmentReady { group, blob };
+    world.run_until("it is here", |world| count_events(world, bob, is_ready) == 1);
+    assert!(world.act(bob, |core| core.attachment(group, blob)) == Ok(Some(content)));
+}
+
+#[test]
+fn an_attachment_that_nobody_has_ends_in_an_error() {
+    let mut world = World::new(4);
+    let ([ann], group) = team(&mut world);
+    let ask = |world: &mut World| {
+        world.run_for(Duration::from_secs(1));
+        world.act(ann, |core| core.attachment(group, BlobId([7; 16])))
+    };
+    let answer = (0..60).map(|_| ask(&mut world)).find(|answer| *answer != Ok(None));
+    assert_eq!(answer, Some(Err(Error::NoSuchAttachment)));
+}

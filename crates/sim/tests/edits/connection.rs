@@ -1,0 +1,129 @@
+//! Finding a relay, and leaving one that has failed.
+
+use std::time::Duration;
+
+use tessellate_device::{Connectivity, Event};
+use tessellate_sim::{Fate, Lie, Message, Place, World, ms, relay};
+use tessellate_wire::RelayId;
+use tessellate_wire::device::{ToDevice, ToRelay};
+
+use crate::{await_key, count_events, cut_from_peers, message_to, meter, pin, relay_of, team};
+
+#[test]
+fn an_active_editor_saves_and_sees_again_within_three_seconds() {
+    let faults: [(&str, fn(&mut World, RelayId)); 3] =
+        [("killed", World::kill), ("paused", World::pause), ("powered off", World::power_off)];
+    for (seat, (name, fault)) in (0..5).flat_map(|seat| faults.map(|fault| (seat, fault))) {
+        let mut world = World::new(seat as u64);
+        let (devices, group) = team::<5>(&mut world);
+        let (victim, other) = (devices[seat], devices[(seat + 1) % 5]);
+        for _ in 0..20 {
+            world.set(victim, group, "typing", "before");
+            world.run_for(ms(100));
+        }
+        fault(&mut world, relay(seat));
+        let edit = world.set(victim, group, "own", "1");
+        world.set(other, group, "other", "1");
+        let has_recovered = |world: &mut World| world.is_saved(edit) && world.board(victim, group).contains_key("other");
+        assert!(world.run_within(Duration::from_secs(3), has_recovered), "relay {seat} was {name}");
+        world.settle();
+    }
+}
+
+#[test]
+fn packets_stop_but_the_socket_stays_open() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.isolate(ann);
+    let before_noticing = world.set(ann, group, "before", "1");
+    world.run_until("the device notices", |world| relay_of(world, ann).is_none());
+    let after_noticing = world.set(ann, group, "after", "1");
+    world.run_for(Duration::from_secs(20));
+    assert!(!world.is_saved(before_noticing) && !world.is_saved(after_noticing));
+    world.settle();
+    assert!(world.is_saved(before_noticing) && world.is_saved(after_noticing));
+    assert_eq!(world.board(bob, group).len(), 2);
+}
+
+#[test]
+fn a_device_leaves_a_relay_without_a_majority_and_returns_later() {
+    let mut world = World::new(2);
+    let ([ann, bob], group) = team(&mut world);
+    cut_from_peers(&mut world, relay(0));
+    let edit = world.set(ann, group, "key", "1");
+    assert!(world.run_within(Duration::from_secs(5), |world| world.is_saved(edit)));
+    assert_ne!(relay_of(&world, ann), Some(relay(0)));
+    await_key(&mut world, bob, group, "key");
+    world.heal();
+    assert!(world.run_within(Duration::from_secs(120), |world| relay_of(world, ann) == Some(relay(0))));
+}
+
+#[test]
+fn a_device_that_finds_no_majority_says_so_and_goes_on_saving() {
+    let mut world = World::new(3);
+    let ([ann, bob], group) = team(&mut world);
+    world.partition(&[relay(0).into(), relay(1).into(), ann.into(), bob.into()]);
+    let edit = world.set(ann, group, "key", "1");
+    world.run_until("it is cut off", |world| matches!(world.device(ann).connectivity(), Connectivity::CutOff { .. }));
+    assert!(world.is_saved(edit));
+    await_key(&mut world, bob, group, "key");
+    assert_eq!(world.device(ann).board_status(group).unsettled, 1, "two receipts do not empty the outbox");
+    world.settle();
+    world.run_until("it is online", |world| matches!(world.device(ann).connectivity(), Connectivity::Online { .. }));
+}
+
+#[test]
+fn forged_receipts_save_nothing_and_drive_the_device_away() {
+    let mut world = World::new(4);
+    let ([ann, bob], group) = team(&mut world);
+    world.make_liar(relay(0), &[Lie::FakeSaved], 1.0);
+    pin(&mut world, ann, relay(0));
+    let edit = world.set(ann, group, "key", "1");
+    world.run_for(Duration::from_secs(10));
+    assert!(!world.is_saved(edit));
+    world.heal();
+    world.run_until("it is saved elsewhere", |world| world.is_saved(edit));
+    await_key(&mut world, bob, group, "key");
+}
+
+#[test]
+fn a_relay_that_withholds_records_is_found_out_by_witnesses() {
+    let mut world = World::new(5);
+    let ([ann, bob], group) = team(&mut world);
+    world.set(bob, group, "delivered", "1");
+    await_key(&mut world, ann, group, "delivered");
+    world.distrust(relay(0));
+    world.tamper(move |packet| match message_to(packet, ann) {
+        Some(ToDevice::Run { .. } | ToDevice::Page { .. }) if packet.from.relay() == Some(relay(0)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.set(bob, group, "withheld", "1");
+    await_key(&mut world, ann, group, "withheld");
+    assert_ne!(relay_of(&world, ann), Some(relay(0)));
+}
+
+#[test]
+fn an_idle_device_is_nearly_silent() {
+    let mut world = World::new(6);
+    let ([ann, _], group) = team(&mut world);
+    world.set(ann, group, "key", "1");
+    world.run_for(Duration::from_secs(120));
+    let changes = count_events(&world, ann, |event| matches!(event, Event::Connectivity(_)));
+    let is_ping = |message: &Message| *message == Message::ToRelay(ToRelay::Ping);
+    let pings = meter(&mut world, move |packet| usize::from(packet.from == Place::from(ann) && is_ping(&packet.message)));
+    let others = meter(&mut world, move |packet| usize::from(packet.from == Place::from(ann) && !is_ping(&packet.message)));
+    world.run_for(Duration::from_secs(450));
+    assert_eq!((pings.get(), others.get()), (10, 0));
+    assert_eq!(count_events(&world, ann, |event| matches!(event, Event::Connectivity(_))), changes);
+}
+
+#[test]
+fn a_frame_of_noise_ends_that_connection_alone() {
+    let mut world = World::new(7);
+    let ([ann, bob], group) = team(&mut world);
+    let node = world.federation().owner(relay(0), group.shard());
+    world.inject_bytes(node.into(), ann.into(), vec![0xff; 64].into());
+    world.run_until("it is dismissed", |world| count_events(world, ann, |event| matches!(event, Event::Dismissed { .. })) == 1);
+    world.set(ann, group, "key", "1");
+    await_key(&mut world, bob, group, "key");
+}

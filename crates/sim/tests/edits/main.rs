@@ -1,0 +1,79 @@
+//! The path of an edit, from a device's outbox to every other board, under scripted faults.
+
+mod blobs;
+mod connection;
+mod outbox;
+mod reading;
+mod removal;
+mod snapshots;
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tessellate_device::{Connectivity, Event};
+use tessellate_sim::{Dev, Fate, Message, Packet, Place, World};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::{GroupId, RelayId};
+
+/// `N` editors of one board, the first of them its admin. The device at index `n` uses relay `n`.
+fn team<const N: usize>(world: &mut World) -> ([Dev; N], GroupId) {
+    let devices: [Dev; N] = world.add_users();
+    let group = world.group_of(devices[0], &devices[1..]);
+    devices.iter().zip(RelayId::ALL).for_each(|(device, relay)| move_to(world, *device, relay));
+    (devices, group)
+}
+
+fn move_to(world: &mut World, device: Dev, relay: RelayId) {
+    world.prefer_relay(device, relay);
+    world.run_until("the device has moved", |world| relay_of(world, device) == Some(relay));
+}
+
+fn relay_of(world: &World, device: Dev) -> Option<RelayId> {
+    match world.device(device).connectivity() {
+        Connectivity::Online { node, .. } | Connectivity::CutOff { node, .. } => Some(node.relay),
+        Connectivity::Offline => None,
+    }
+}
+
+fn await_key(world: &mut World, device: Dev, group: GroupId, key: &str) {
+    world.run_until(&format!("{device:?} sees {key}"), |world| world.board(device, group).contains_key(key));
+}
+
+fn count_events(world: &World, device: Dev, is_wanted: impl Fn(&Event) -> bool) -> usize {
+    world.events(device).iter().filter(|event| is_wanted(event)).count()
+}
+
+fn request_from(packet: &Packet, device: Dev) -> Option<&Request> {
+    match &packet.message {
+        Message::ToRelay(ToRelay::Request(request)) if packet.from == Place::from(device) => Some(request),
+        _ => None,
+    }
+}
+
+fn message_to(packet: &Packet, device: Dev) -> Option<&ToDevice> {
+    match &packet.message {
+        Message::ToDevice(message) if packet.to == Place::from(device) => Some(message),
+        _ => None,
+    }
+}
+
+/// Adds up `weigh` over every packet from now on.
+fn meter(world: &mut World, weigh: impl Fn(&Packet) -> usize + 'static) -> Rc<Cell<usize>> {
+    let total = Rc::new(Cell::new(0));
+    let sum = total.clone();
+    world.tamper(move |packet| {
+        sum.set(sum.get() + weigh(packet));
+        Fate::Deliver
+    });
+    total
+}
+
+/// Cuts one relay off from the other four. Devices still reach it.
+fn cut_from_peers(world: &mut World, relay: RelayId) {
+    relay.others().for_each(|other| world.cut(relay, other));
+}
+
+/// The device can reach no other relay.
+fn pin(world: &mut World, device: Dev, relay: RelayId) {
+    relay.others().for_each(|other| world.cut(device, other));
+}

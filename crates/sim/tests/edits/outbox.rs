@@ -1,0 +1,145 @@
+//! What becomes of own edits.
+
+use std::time::Duration;
+
+use tessellate_device::membership::{Change, Role};
+use tessellate_device::{EditState, Event};
+use tessellate_sim::{Fate, Place, World, ms, relay};
+use tessellate_wire::Topic;
+use tessellate_wire::device::{Request, ToDevice};
+
+use crate::{await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, relay_of, request_from, team};
+
+fn sent_epochs(world: &World, device: tessellate_sim::Dev) -> Vec<u64> {
+    let sent = world.events(device).iter();
+    sent.filter_map(|event| if let Event::Sent { epoch, .. } = event { Some(*epoch) } else { None }).collect()
+}
+
+#[test]
+fn an_edit_leaves_before_it_reaches_the_devices_own_disk() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.run_for(Duration::from_secs(2));
+    world.slow_disk(ann, Duration::from_secs(10));
+    world.set(ann, group, "key", "1");
+    assert!(world.run_within(ms(1), |world| sent_epochs(world, ann).len() == 1));
+    await_key(&mut world, bob, group, "key");
+    world.power_off(ann);
+    world.settle();
+    assert!(world.board(ann, group).contains_key("key"), "it comes back from the relays");
+}
+
+#[test]
+fn edits_made_offline_are_sealed_in_the_newest_epoch_and_share_a_record() {
+    let mut world = World::new(2);
+    let ([ann, bob, eve], group) = team(&mut world);
+    world.isolate(bob);
+    world.run_until("it is offline", |world| relay_of(world, bob).is_none());
+    let edits: Vec<_> = (0..50).map(|key| world.set(bob, group, &key.to_string(), "1")).collect();
+    let removal = world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.restart(bob);
+    world.settle();
+    assert!(edits.into_iter().all(|edit| world.is_saved(edit)));
+    assert_eq!(sent_epochs(&world, bob), [removal.epoch]);
+    assert_eq!(world.board(ann, group).len(), 50);
+}
+
+#[test]
+fn lost_receipts_cause_repeats_that_readers_drop() {
+    let mut world = World::new(3);
+    let ([ann, bob], group) = team(&mut world);
+    world.tamper(move |packet| match message_to(packet, ann) {
+        Some(ToDevice::Saved(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let edit = world.set(ann, group, "key", "1");
+    world.run_until("it is sent three times", |world| sent_epochs(world, ann).len() >= 3);
+    assert_eq!(world.edit_state(edit), Some(EditState::Local));
+    world.stop_tampering();
+    world.settle();
+    assert_eq!(count_events(&world, bob, |event| matches!(event, Event::Merged { .. })), 1);
+}
+
+#[test]
+fn a_throttled_writer_keeps_its_edits_and_their_order() {
+    let mut world = World::new(4);
+    let ([ann, bob], group) = team(&mut world);
+    world.limits.device_requests_per_s = 10;
+    world.restart(relay(0));
+    pin(&mut world, ann, relay(0));
+    world.run_for(Duration::from_secs(10));
+    for value in 0..300 {
+        world.set(ann, group, "key", &value.to_string());
+        world.run_for(ms(5));
+    }
+    world.settle();
+    assert!(count_events(&world, ann, |event| matches!(event, Event::Throttled { .. })) > 0);
+    assert_eq!(world.board(bob, group)["key"], "299");
+}
+
+#[test]
+fn a_demoted_editor_can_export_its_refused_edits_and_loses_them_from_the_board() {
+    let mut world = World::new(5);
+    let ([ann, bob], group) = team(&mut world);
+    let saved = world.set(bob, group, "saved", "1");
+    world.run_until("it is saved", |world| world.is_saved(saved));
+    world.isolate(bob);
+    world.run_until("it is offline", |world| relay_of(world, bob).is_none());
+    let late = world.set(bob, group, "late", "1");
+    let user = world.user(bob);
+    world.commit(ann, group, Change::SetRole { user, role: Role::Viewer });
+    world.settle();
+    assert_eq!(world.edit_state(late), Some(EditState::Refused));
+    assert_eq!(world.board(bob, group).into_keys().collect::<Vec<_>>(), ["saved"]);
+    let refused = world.device(bob).refused_edits(group).unwrap();
+    assert_eq!(refused.iter().map(|(edit, _)| *edit).collect::<Vec<_>>(), [late]);
+
+    world.commit(ann, group, Change::SetRole { user, role: Role::Editor });
+    world.settle();
+    world.set(bob, group, "again", "1");
+    await_key(&mut world, ann, group, "again");
+}
+
+#[test]
+fn an_unsaved_edit_that_another_member_built_on_is_handed_in() {
+    for does_builder_restart in [false, true] {
+        let mut world = World::new(6);
+        let ([ann, bob, cat], group) = team(&mut world);
+        move_to(&mut world, bob, relay(0));
+        world.run_for(Duration::from_secs(2));
+        cut_from_peers(&mut world, relay(0));
+        world.set(ann, group, "first", "1");
+        await_key(&mut world, bob, group, "first");
+        world.power_off(ann);
+        world.wipe(relay(0));
+        let second = world.set(bob, group, "first", "2");
+        if does_builder_restart {
+            world.kill(bob);
+            world.start(bob);
+        }
+        world.run_until("the second edit is saved", |world| world.is_saved(second));
+        world.power_off(bob);
+        await_key(&mut world, cat, group, "first");
+        assert_eq!(world.board(cat, group)["first"], "2");
+        world.settle();
+    }
+}
+
+#[test]
+fn a_store_that_fails_stops_the_device_before_anything_more_leaves() {
+    let mut world = World::new(7);
+    let ([ann, bob], group) = team(&mut world);
+    world.run_for(Duration::from_secs(2));
+    let submits = meter(&mut world, move |packet| {
+        usize::from(matches!(request_from(packet, ann), Some(Request::Submit { topic: Topic::Board(_), .. })))
+    });
+    world.fail_store(ann, 0);
+    world.set(ann, group, "lost", "1");
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(count_events(&world, ann, |event| matches!(event, Event::Failed(_))), 1);
+    assert_eq!(submits.get(), 0);
+    world.restart(Place::from(ann));
+    world.set(ann, group, "kept", "1");
+    world.settle();
+    assert_eq!(world.board(bob, group).into_keys().collect::<Vec<_>>(), ["kept"]);
+}

@@ -1,0 +1,108 @@
+//! Getting exactly the saved edits, whichever relays they come from.
+
+use std::time::Duration;
+
+use tessellate_device::{EditId, Event};
+use tessellate_sim::{World, ms, relay};
+use tessellate_wire::device::ToDevice;
+
+use crate::{await_key, count_events, message_to, meter, relay_of, team};
+
+#[test]
+fn a_reader_that_keeps_changing_relay_gets_each_saved_edit_once() {
+    let mut world = World::new(1);
+    world.device_config.page_bytes = 1;
+    let ([reader, writers @ ..], group) = team::<6>(&mut world);
+    let (mut made, mut visited) = (Vec::new(), std::collections::BTreeSet::new());
+    for step in 0..60 {
+        made.extend(writers.map(|writer| world.set(writer, group, &format!("{writer:?} {step}"), "1")));
+        world.prefer_relay(writers[step % 5], relay(step / 5 % 5));
+        // A handshake across an ocean takes longer than a step, so some moves are abandoned half-way.
+        world.prefer_relay(reader, relay(step % 5));
+        world.run_for(ms(100));
+        visited.extend(relay_of(&world, reader));
+    }
+    world.settle();
+    assert!(visited.len() >= 3, "the reader only used {visited:?}");
+    let merged = world.events(reader).iter().filter_map(|event| match event {
+        Event::Merged { edits, .. } => Some(edits.ids()),
+        _ => None,
+    });
+    let mut merged: Vec<EditId> = merged.flatten().collect();
+    merged.sort();
+    made.sort();
+    assert!(made.iter().all(|edit| world.is_saved(*edit)));
+    assert_eq!(merged, made);
+}
+
+#[test]
+fn a_board_opens_from_the_devices_own_disk_and_is_not_fetched_again() {
+    let mut world = World::new(2);
+    let ([ann, bob], group) = team(&mut world);
+    // Enough for the journal to be folded several times.
+    for round in 0..400 {
+        world.set(ann, group, &(round % 10).to_string(), &"x".repeat(1000));
+        world.run_for(ms(20));
+    }
+    world.run_for(Duration::from_secs(60));
+    let board = world.board(bob, group);
+    world.isolate(bob);
+    world.restart(bob);
+    assert_eq!(world.board(bob, group), board);
+    let stored = tessellate_device::Store::scan(world.device(bob).store(), b"").unwrap();
+    let stored_bytes: usize = stored.iter().map(|(_, value)| value.len()).sum();
+    assert!(stored_bytes < 200_000, "400 kB of edits left {stored_bytes} bytes for a board of 20 kB");
+
+    let pages = meter(&mut world, move |packet| usize::from(matches!(message_to(packet, bob), Some(ToDevice::Page { .. }))));
+    world.settle();
+    assert_eq!(pages.get(), 0);
+}
+
+#[test]
+fn a_closed_board_gets_one_hint_and_no_records() {
+    let mut world = World::new(3);
+    let ([ann, bob], group) = team(&mut world);
+    world.close(bob, group);
+    world.run_for(Duration::from_secs(1));
+    let runs = meter(&mut world, move |packet| usize::from(matches!(message_to(packet, bob), Some(ToDevice::Run { .. }))));
+    let hints = |world: &World| count_events(world, bob, |event| *event == Event::Changed { group });
+    for value in 0..20 {
+        world.set(ann, group, "key", &value.to_string());
+        world.run_for(ms(200));
+    }
+    assert_eq!((hints(&world), runs.get()), (1, 0));
+    world.restart(bob);
+    world.run_until("it is reminded", |world| hints(world) == 2);
+    world.open(bob, group);
+    await_key(&mut world, bob, group, "key");
+    assert_eq!(world.board(bob, group)["key"], "19");
+}
+
+#[test]
+fn only_the_newest_presence_is_sent() {
+    let mut world = World::new(4);
+    let ([ann, bob], group) = team(&mut world);
+    world.run_for(Duration::from_secs(1));
+    for position in 0..100 {
+        world.act(ann, |core| core.set_presence(group, vec![position])).unwrap();
+        world.run_for(ms(5));
+    }
+    world.run_for(Duration::from_secs(1));
+    let seen = world.events(bob).iter().filter_map(|event| match event {
+        Event::Presence { state, .. } => Some(state[0]),
+        _ => None,
+    });
+    let seen: Vec<u8> = seen.collect();
+    assert!(seen.is_sorted() && seen.len() <= 12 && seen.last() == Some(&99), "{seen:?}");
+}
+
+#[test]
+fn an_update_that_is_not_yjs_is_skipped_by_everyone() {
+    let mut world = World::new(5);
+    let ([ann, bob], group) = team(&mut world);
+    world.act(ann, |core| core.submit_edit(group, vec![1, 1, 0xff, 0xff, 0xff])).unwrap();
+    world.set(ann, group, "key", "1");
+    await_key(&mut world, bob, group, "key");
+    world.restart(ann);
+    world.settle();
+}

@@ -1,0 +1,101 @@
+//! A writer's last edits race its removal.
+
+use std::time::Duration;
+
+use tessellate_device::Event;
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, World, ms, relay};
+use tessellate_wire::GroupId;
+
+use crate::{await_key, count_events, move_to, team};
+
+fn add_newcomer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
+    let [newcomer] = world.add_users();
+    world.commit(admin, group, Change::Add { users: vec![world.user(newcomer)], role: Role::Viewer });
+    world.open(newcomer, group);
+    newcomer
+}
+
+/// Eve and Bob are alone with relay 4 while Eve is removed. She then edits, and Bob merges it.
+fn merge_a_removed_writers_edit(seed: u64, bobs_role: Role) -> (World, [Dev; 3], GroupId) {
+    let mut world = World::new(seed);
+    let ([ann, bob, eve], group) = team(&mut world);
+    if bobs_role == Role::Viewer {
+        world.commit(ann, group, Change::SetRole { user: world.user(bob), role: bobs_role });
+    }
+    [bob, eve].into_iter().for_each(|device| move_to(&mut world, device, relay(4)));
+    world.run_for(Duration::from_secs(2));
+    world.partition(&[relay(4).into(), bob.into(), eve.into()]);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.set(eve, group, "late", "eve");
+    await_key(&mut world, bob, group, "late");
+    (world, [ann, bob, eve], group)
+}
+
+#[test]
+fn all_members_end_with_one_board_that_holds_every_saved_edit() {
+    for seed in 0..10 {
+        let mut world = World::new(seed);
+        let ([ann, bob, cat, eve], group) = team(&mut world);
+        world.change(ann, group, Change::Remove { user: world.user(eve) });
+        let mut last_edits = Vec::new();
+        for step in 0..80 {
+            last_edits.extend(world.try_set(eve, group, "shared", &format!("eve {step}")));
+            world.set([bob, cat][step % 2], group, "shared", &step.to_string());
+            world.run_for(ms(20 + seed));
+        }
+        assert!(last_edits.len() < 80 && last_edits.iter().any(|edit| world.is_saved(*edit)));
+        add_newcomer(&mut world, ann, group);
+        world.settle();
+    }
+}
+
+#[test]
+fn a_writer_that_merged_a_doubtful_edit_makes_it_count() {
+    let (mut world, [ann, bob, _], group) = merge_a_removed_writers_edit(1, Role::Editor);
+    world.settle();
+    assert_eq!(count_events(&world, bob, |event| matches!(event, Event::Republished { .. })), 1);
+    assert_eq!(world.board(ann, group)["late"], "eve");
+}
+
+#[test]
+fn a_viewer_that_merged_a_doubtful_edit_sheds_it_even_after_a_restart() {
+    let (mut world, [ann, bob, _], group) = merge_a_removed_writers_edit(2, Role::Viewer);
+    world.run_for(Duration::from_secs(2));
+    world.restart(bob);
+    assert!(world.board(bob, group).contains_key("late"));
+    world.settle();
+    assert_eq!(count_events(&world, bob, |event| matches!(event, Event::Rebuilt { .. })), 1);
+    assert!(world.board(ann, group).is_empty());
+}
+
+#[test]
+fn a_doubtful_edit_counts_if_a_saved_edit_builds_on_it() {
+    let (mut world, [ann, bob, _], group) = merge_a_removed_writers_edit(3, Role::Editor);
+    let edit = world.set(bob, group, "late", "bob");
+    world.heal();
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.power_off(bob);
+    assert_eq!(count_events(&world, bob, |event| matches!(event, Event::Republished { .. })), 0);
+    let newcomer = add_newcomer(&mut world, ann, group);
+    for device in [ann, newcomer] {
+        await_key(&mut world, device, group, "late");
+        assert_eq!(world.board(device, group)["late"], "bob");
+    }
+    world.settle();
+}
+
+#[test]
+fn an_edit_saved_by_a_minority_after_the_removal_counts() {
+    let mut world = World::new(4);
+    let ([ann, bob, _, eve], group) = team(&mut world);
+    world.partition(&[relay(3).into(), relay(4).into(), eve.into()]);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    let edit = world.set(eve, group, "late", "eve");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.power_off(eve);
+    world.heal();
+    await_key(&mut world, bob, group, "late");
+    add_newcomer(&mut world, ann, group);
+    world.settle();
+}

@@ -1,0 +1,221 @@
+//! Snapshots and trimming never lose a saved edit.
+
+use std::time::Duration;
+
+use tessellate_device::Event;
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::record::{Kind, Record};
+use tessellate_wire::{GroupId, RelayId, Topic};
+
+use crate::{await_key, count_events, message_to, meter, request_from, team};
+
+/// Relays trim soon. They ask for a snapshot after this many records.
+fn world(seed: u64, snapshot_after_records: u64) -> World {
+    let mut setup = Setup::new(seed);
+    (setup.limits.snapshot_after_records, setup.limits.trim_grace_s) = (snapshot_after_records, 2);
+    World::with(setup)
+}
+
+fn write(world: &mut World, device: Dev, group: GroupId, count: usize) {
+    for key in 0..count {
+        world.set(device, group, &format!("{device:?} {key}"), &world.now().0.to_string());
+        world.run_for(ms(30));
+    }
+}
+
+/// The fewest records that any relay has trimmed, and the most.
+fn trimmed(world: &mut World, group: GroupId) -> (u64, u64) {
+    let counts = RelayId::ALL.map(|relay| {
+        let owner = world.federation().owner(relay, group.shard());
+        world.store(owner).logs(&Topic::Board(group)).iter().map(|span| span.base.position).sum::<u64>()
+    });
+    (counts.into_iter().min().unwrap(), counts.into_iter().max().unwrap())
+}
+
+fn await_trim(world: &mut World, group: GroupId) {
+    world.run_until("every relay has trimmed", |world| trimmed(world, group).0 > 0);
+}
+
+/// Adds a viewer that stays switched off until it is started.
+fn absent_viewer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
+    let [viewer] = world.add_users();
+    world.kill(viewer);
+    world.commit(admin, group, Change::Add { users: vec![world.user(viewer)], role: Role::Viewer });
+    viewer
+}
+
+fn open_from_snapshot(world: &mut World, device: Dev, group: GroupId) {
+    world.start(device);
+    world.open(device, group);
+    world.run_until("it is synced", |world| world.device(device).board_status(group).is_synced);
+    assert!(count_events(world, device, |event| matches!(event, Event::SnapshotMerged { .. })) > 0);
+}
+
+fn ask_for_snapshot(world: &mut World, device: Dev, seat: usize, group: GroupId) {
+    let from = world.federation().owner(relay(seat), group.shard()).into();
+    let message = Message::ToDevice(ToDevice::SnapshotWanted { group, confirm: None });
+    world.inject(Packet { from, to: device.into(), message });
+}
+
+fn is_notice(record: &[u8]) -> bool {
+    matches!(Record::parse(record), Ok(Record::Authored(record)) if record.header.kind == Kind::Snapshot)
+}
+
+fn notices_from(device: Dev) -> impl Fn(&Packet) -> usize {
+    move |packet| match request_from(packet, device) {
+        Some(Request::Submit { records, .. }) => records.iter().filter(|record| is_notice(record)).count(),
+        _ => 0,
+    }
+}
+
+/// Keeps live records from a device.
+fn withhold_from(world: &mut World, device: Dev) {
+    world.tamper(move |packet| match message_to(packet, device) {
+        Some(ToDevice::Run { .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+}
+
+#[test]
+fn a_saved_edit_that_the_snapshots_taker_has_not_seen_outlives_trimming() {
+    let mut world = world(1, 5000);
+    let ([ann, bob], group) = team(&mut world);
+    let newcomer = absent_viewer(&mut world, ann, group);
+    write(&mut world, ann, group, 20);
+    write(&mut world, bob, group, 20);
+    world.run_for(Duration::from_secs(2));
+    withhold_from(&mut world, ann);
+    let unseen = world.set(bob, group, "unseen", "1");
+    world.run_until("it is saved", |world| world.is_saved(unseen));
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(Duration::from_secs(1));
+    assert!(!world.board(ann, group).contains_key("unseen"));
+    world.stop_tampering();
+    world.run_for(Duration::from_secs(2));
+    ask_to_confirm(&mut world, bob, 1, group);
+    await_trim(&mut world, group);
+
+    [ann, bob].into_iter().for_each(|author| world.power_off(author));
+    open_from_snapshot(&mut world, newcomer, group);
+    assert_eq!(world.board(newcomer, group).len(), 41);
+}
+
+/// Has the device check the notices in its relay's logs, as a relay would ask it to.
+fn ask_to_confirm(world: &mut World, device: Dev, seat: usize, group: GroupId) {
+    let (topic, owner) = (Topic::Board(group), world.federation().owner(relay(seat), group.shard()));
+    let store = world.store(owner);
+    let runs: Vec<_> = store.logs(&topic).iter().filter_map(|span| store.read(&topic, span.log, span.base.position, 1 << 20)).collect();
+    for notice in runs.iter().flat_map(|run| run.records.iter()).filter(|record| is_notice(record)) {
+        let message = Message::ToDevice(ToDevice::SnapshotWanted { group, confirm: Some(notice.to_vec().into()) });
+        world.inject(Packet { from: owner.into(), to: device.into(), message });
+    }
+}
+
+#[test]
+fn a_snapshot_that_lacks_an_edit_is_never_confirmed() {
+    let mut world = world(2, 5000);
+    let ([ann, bob], group) = team(&mut world);
+    write(&mut world, bob, group, 5);
+    await_key(&mut world, ann, group, "d1 4");
+    // Ann's document loses its contents behind her device's back, and its cursor still covers them.
+    world.act(ann, |core| {
+        core.document(group).unwrap().edit(|transaction| {
+            use yrs::{Map, WriteTxn};
+            transaction.get_or_insert_map("map").clear(transaction);
+        })
+    });
+    let proposals = meter(&mut world, notices_from(ann));
+    let confirmations = meter(&mut world, notices_from(bob));
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(Duration::from_secs(3));
+    ask_to_confirm(&mut world, bob, 1, group);
+    world.run_for(Duration::from_secs(60));
+    assert_eq!((proposals.get(), confirmations.get(), trimmed(&mut world, group).1), (1, 0, 0));
+}
+
+#[test]
+fn two_snapshots_that_race_lose_nothing() {
+    let mut world = world(3, 5000);
+    let ([ann, bob], group) = team(&mut world);
+    let newcomer = absent_viewer(&mut world, ann, group);
+    write(&mut world, ann, group, 10);
+    world.cut(relay(0), relay(1));
+    world.set(ann, group, "ann's", "1");
+    world.set(bob, group, "bob's", "1");
+    world.run_for(ms(60));
+    ask_for_snapshot(&mut world, ann, 0, group);
+    ask_for_snapshot(&mut world, bob, 1, group);
+    world.heal();
+    world.run_for(Duration::from_secs(5));
+    ask_to_confirm(&mut world, ann, 0, group);
+    ask_to_confirm(&mut world, bob, 1, group);
+    await_trim(&mut world, group);
+    open_from_snapshot(&mut world, newcomer, group);
+    assert_eq!(world.board(newcomer, group).len(), 12);
+    world.settle();
+}
+
+#[test]
+fn a_crash_at_each_step_of_snapshotting_and_trimming_loses_nothing() {
+    for step in 0..24 {
+        for victim in 0..3 {
+            let mut world = world(step, 16);
+            let ([ann, bob], group) = team(&mut world);
+            let newcomer = absent_viewer(&mut world, ann, group);
+            let asked = meter(&mut world, |packet| usize::from(matches!(packet.message, Message::ToDevice(ToDevice::SnapshotWanted { .. }))));
+            while asked.get() == 0 {
+                write(&mut world, ann, group, 1);
+            }
+            // Upload, notice, check, confirmation, grace and trim take about five seconds in all.
+            world.run_for(ms(10 * step * step));
+            let victim: Place = [ann.into(), bob.into(), relay(0).into()][victim];
+            world.power_off(victim);
+            world.run_for(ms(300));
+            world.start(victim);
+            while trimmed(&mut world, group).0 == 0 {
+                assert!(world.now().0 < 300_000_000, "nothing is trimmed after a crash of {victim:?} at step {step}");
+                write(&mut world, bob, group, 1);
+                world.run_for(Duration::from_secs(2));
+            }
+            open_from_snapshot(&mut world, newcomer, group);
+            world.settle();
+        }
+    }
+}
+
+#[test]
+fn a_device_whose_cursor_was_trimmed_away_keeps_its_own_edits() {
+    let mut world = world(4, 16);
+    let ([ann, bob, cat], group) = team(&mut world);
+    write(&mut world, cat, group, 3);
+    world.isolate(cat);
+    world.set(cat, group, "offline", "1");
+    world.run_for(Duration::from_secs(10));
+    world.kill(cat);
+    while trimmed(&mut world, group).0 == 0 {
+        [ann, bob].into_iter().for_each(|device| write(&mut world, device, group, 10));
+    }
+    world.settle();
+    assert!(count_events(&world, cat, |event| matches!(event, Event::SnapshotMerged { .. })) > 0);
+    assert!(world.board(ann, group).contains_key("offline"));
+}
+
+#[test]
+fn a_sole_writers_board_is_trimmed_and_its_unused_blobs_are_freed() {
+    let mut world = world(5, 16);
+    let ([ann], group) = team(&mut world);
+    let [unused, used] = [1, 2].map(|fill| world.act(ann, |core| core.add_attachment(group, &[fill; 1000])).unwrap());
+    world.set(ann, group, "large", &"x".repeat(60_000));
+    world.act(ann, |core| core.remove_attachment(group, unused)).unwrap();
+    write(&mut world, ann, group, 40);
+    await_trim(&mut world, group);
+    let owner = world.federation().owner(relay(2), group.shard());
+    let holds = |world: &mut World, blob| world.store(owner).logs(&Topic::Blob(group, blob)).iter().any(|span| span.head != span.base);
+    world.run_until("the unused attachment is freed", |world| !holds(world, unused));
+    assert!(holds(&mut world, used));
+    let newcomer = absent_viewer(&mut world, ann, group);
+    open_from_snapshot(&mut world, newcomer, group);
+    assert_eq!(world.board(newcomer, group)["large"].len(), 60_000);
+}
