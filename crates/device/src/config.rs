@@ -1,6 +1,7 @@
 //! What a device is told when it starts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tessellate_wire::identity::AdmissionToken;
 use tessellate_wire::{Charter, Federation, RelayId};
@@ -21,6 +22,8 @@ pub struct Config {
     pub merge_backlog: bool,
     /// Whether to take and check snapshots when a relay asks.
     pub takes_snapshots: bool,
+    /// How often to ask other relays whether the own one is hiding something about a quiet topic.
+    pub idle_check_every: Duration,
     /// The size of a page of backfill.
     pub page_bytes: u32,
     pub membership: Settings,
@@ -38,6 +41,7 @@ impl Config {
             watch_closed_boards: true,
             merge_backlog: true,
             takes_snapshots: true,
+            idle_check_every: Duration::from_secs(600),
             page_bytes: tessellate_wire::limits::MAX_PAGE_BYTES,
             membership: Settings::default(),
             seed,

@@ -55,9 +55,7 @@ impl Feed {
 
     pub fn handle_heads(&mut self, heads: Heads) {
         for &(log, head) in &heads {
-            // Without a trail, a cursor past the relay's head cannot be told from one that was fed lies.
-            let relation = self.cursor.relation(log, head);
-            if relation == Relation::Conflicts || (relation == Relation::Confirmed && self.topic.group().is_none()) {
+            if self.cursor.relation(log, head) == Relation::Conflicts {
                 self.cursor.jump(log, Head::START);
                 self.has_retreated = true;
             }

@@ -19,11 +19,13 @@ mod exchange;
 mod feed;
 mod link;
 pub mod membership;
+mod mailbox;
 mod outbox;
 mod rows;
 mod sealing;
 mod store;
 mod subscriptions;
+mod witnesses;
 
 pub use config::Config;
 pub use context::Context;

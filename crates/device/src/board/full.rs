@@ -9,10 +9,10 @@ use super::audit::{Audit, Finding};
 use super::content::Content;
 use super::presence::Presence;
 use super::snapshot::{Offers, Snapshot, Stance, parse_notice, post_notice};
-use super::witnesses::Witnesses;
 use crate::context::{Core, Standing};
 use crate::feed::Feed;
 use crate::outbox::Outbox;
+use crate::witnesses::Witnesses;
 use crate::{Document, Store};
 
 /// Witnesses are asked early when this much is kept.

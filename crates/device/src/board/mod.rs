@@ -11,7 +11,6 @@ mod light;
 mod presence;
 mod replica;
 mod snapshot;
-mod witnesses;
 
 use bytes::Bytes;
 use tessellate_wire::log::{Heads, Records, Run};
@@ -23,14 +22,13 @@ use self::full::Full;
 use self::kept::Kept;
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::snapshot::Offers;
-use self::witnesses::{ASK_EVERY, Witnesses};
-use crate::agenda::jittered;
 use crate::blob::ABSENT_FOR;
 use crate::context::{Context, Core, Standing};
 use crate::cursor::{Arrival, Cursor};
 use crate::feed::Feed;
 use crate::outbox::Outbox;
 use crate::rows::Rows;
+use crate::witnesses::Witnesses;
 use crate::{Document, Edits, Event, Store};
 
 pub(crate) struct Board<D> {
@@ -159,7 +157,7 @@ impl<D: Document> Board<D> {
     }
 
     pub fn handle_witness<S: Store>(&mut self, core: &mut Core<S>, witness: Witness) {
-        self.witnesses.handle_witness(core, self.group, witness, self.full.is_none());
+        self.witnesses.handle_witness(core, witness, self.full.is_none());
     }
 
     pub fn handle_witnesses_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
@@ -190,14 +188,14 @@ impl<D: Document> Board<D> {
             && core.membership.is_current(self.group);
 
         let was_synced = self.witnesses.is_synced;
-        if self.witnesses.advance(core, self.group, &mut self.feed, is_complete) {
+        if self.witnesses.advance(core, &mut self.feed, is_complete) {
             self.is_caught_up = true;
             self.full.iter_mut().for_each(|full| full.content.handle_confirmed(&self.feed.cursor));
             if !was_synced {
                 core.context.emit(Event::Synced { group: self.group });
             }
             if self.full.as_ref().is_some_and(|full| !full.content.kept.is_empty()) {
-                self.plan_witnesses(&mut core.context);
+                self.witnesses.note_use(&mut core.context);
             }
             core.context.agenda.touch(self.feed.topic);
         }
@@ -249,7 +247,7 @@ impl<D: Document> Board<D> {
     fn take<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, arrivals: Vec<Arrival>) {
         self.notice_retreat(outbox);
         if !arrivals.is_empty() {
-            self.plan_witnesses(&mut core.context);
+            self.witnesses.note_use(&mut core.context);
         }
         if let Some(full) = &mut self.full {
             arrivals
@@ -258,12 +256,6 @@ impl<D: Document> Board<D> {
         } else {
             #[cfg(feature = "light")]
             arrivals.iter().for_each(|arrival| self.tally.handle_record(core, self.group, &arrival.record));
-        }
-    }
-
-    fn plan_witnesses<S: Store>(&mut self, context: &mut Context<S>) {
-        if !self.witnesses.is_planned() {
-            self.witnesses.ask_by(context.clock.now + jittered(ASK_EVERY, &mut context.rng));
         }
     }
 }

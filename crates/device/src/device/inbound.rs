@@ -10,8 +10,9 @@ use tessellate_wire::{NodeId, Refusal, Topic};
 use super::Device;
 use crate::board::Board;
 use crate::context::Standing;
-use crate::cursor::{Arrival, Cursor};
+use crate::cursor::Cursor;
 use crate::link::dismissal;
+use crate::mailbox::Mailbox;
 use crate::rows::Table;
 use crate::{ConnectionId, Document, Event, Store};
 
@@ -74,7 +75,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &mut self.core.context;
         context.held.clear();
         self.boards.values_mut().for_each(Board::resync);
-        self.mailboxes.values_mut().for_each(|feed| feed.restart());
+        self.mailboxes.values_mut().for_each(Mailbox::resync);
         for (topic, download) in &mut self.downloads {
             download.restart();
             context.agenda.touch(*topic);
@@ -101,8 +102,10 @@ impl<S: Store, D: Document> Device<S, D> {
                     && let Some(board) = self.boards.get_mut(&group)
                 {
                     board.handle_witness(core, witness);
-                    core.context.agenda.touch(topic);
+                } else if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
+                    mailbox.witnesses.handle_witness(core, witness, false);
                 }
+                core.context.agenda.touch(topic);
             }
             ToDevice::Presence { group, record } => {
                 self.boards
@@ -148,7 +151,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 .mailboxes
                 .get_mut(&topic)
                 .into_iter()
-                .for_each(|feed| feed.handle_heads(heads.clone()));
+                .for_each(|mailbox| mailbox.feed.handle_heads(heads.clone()));
         };
         core.membership.handle_relay_epoch(&mut core.context, group, epoch);
         self.outbox.touch_uploads(&mut core.context);
@@ -168,9 +171,8 @@ impl<S: Store, D: Document> Device<S, D> {
             && let Some(board) = self.boards.get_mut(&group)
         {
             board.handle_run(&mut self.core, &mut self.outbox, run);
-        } else if let Some(feed) = self.mailboxes.get_mut(&topic) {
-            let arrivals = feed.handle_run(run);
-            self.deliver_mail(topic, arrivals);
+        } else if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
+            mailbox.handle_run(&mut self.core, run);
         }
     }
 
@@ -189,22 +191,8 @@ impl<S: Store, D: Document> Device<S, D> {
                     .into_iter()
                     .for_each(|download| download.handle_page(core, group, runs));
             }
-            _ => {
-                let Some(feed) = self.mailboxes.get_mut(&topic) else { return };
-                let (arrivals, _) = feed.handle_page(runs);
-                feed.end_fetch(&mut core.context, !arrivals.is_empty() || !feed.is_behind(), None);
-                self.deliver_mail(topic, arrivals);
-            }
+            _ => self.mailboxes.get_mut(&topic).into_iter().for_each(|mailbox| mailbox.handle_page(core, runs)),
         }
-    }
-
-    fn deliver_mail(&mut self, topic: Topic, arrivals: Vec<Arrival>) {
-        let core = &mut self.core;
-        let Some(feed) = self.mailboxes.get(&topic).filter(|_| !arrivals.is_empty()) else { return };
-        arrivals
-            .iter()
-            .for_each(|arrival| core.membership.handle_mail(&mut core.context, topic, &arrival.record));
-        core.context.rows.put(Table::Cursor.of_topic(topic), &feed.cursor.heads());
     }
 
     fn handle_changed(&mut self, topic: Topic) {
@@ -241,12 +229,17 @@ impl<S: Store, D: Document> Device<S, D> {
             (Operation::Fetch, None) => {
                 if let Some(download) = self.downloads.get_mut(&topic) {
                     download.handle_refused(&mut core.context, &refusal);
-                } else if let Some(feed) = self.mailboxes.get_mut(&topic) {
-                    feed.end_fetch(&mut core.context, false, Some(&refusal));
+                } else if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
+                    mailbox.feed.end_fetch(&mut core.context, false, Some(&refusal));
                 }
             }
             (Operation::AskWitnesses, Some(board)) => {
                 board.handle_witnesses_refused(&mut core.context, &refusal)
+            }
+            (Operation::AskWitnesses, None) => {
+                if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
+                    mailbox.witnesses.handle_refused(core.context.retry_time(Some(&refusal), 2));
+                }
             }
             _ => {}
         }

@@ -13,8 +13,8 @@ use tessellate_wire::{Clock, DeviceId, Federation, GroupId, Map, RelayId, Rng, S
 use crate::blob::Download;
 use crate::board::Board;
 use crate::context::{Context, Core};
-use crate::feed::Feed;
 use crate::link::Link;
+use crate::mailbox::Mailbox;
 use crate::membership::{Enrolment, Membership};
 use crate::outbox::Outbox;
 use crate::rows::{Rows, Table};
@@ -29,7 +29,7 @@ pub struct Device<S, D> {
     subscriptions: Subscriptions,
     boards: Map<GroupId, Board<D>>,
     /// The user's `Keys` and `Inbox` topics.
-    mailboxes: Map<Topic, Feed>,
+    mailboxes: Map<Topic, Mailbox>,
     downloads: Map<Topic, Download>,
     reported: Connectivity,
     has_failed: bool,

@@ -6,8 +6,7 @@ use super::Device;
 use crate::blob::{Download, Progress};
 use crate::board::Board;
 use crate::context::{Errand, Standing};
-use crate::cursor::Cursor;
-use crate::feed::Feed;
+use crate::mailbox::Mailbox;
 use crate::membership::{self, Host};
 use crate::outbox::{Cargo, Permit};
 use crate::rows::Table;
@@ -129,10 +128,7 @@ impl<S: Store, D: Document> Device<S, D> {
             Errand::Post(topic, record) => self.outbox.push(context, topic, Cargo::Record(record)),
             Errand::Withdraw(topic, digest) => self.outbox.withdraw(context, topic, digest),
             Errand::Follow(topic) => {
-                let read = || {
-                    Cursor::at(context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default(), false)
-                };
-                self.mailboxes.entry(topic).or_insert_with(|| Feed::new(topic, read()));
+                self.mailboxes.entry(topic).or_insert_with(|| Mailbox::open(context, topic));
                 self.subscriptions.set_live(context, topic, true);
             }
             Errand::Watch(group) => self.subscriptions.set_watched(context, Topic::Board(group), true),
@@ -164,11 +160,7 @@ impl<S: Store, D: Document> Device<S, D> {
                     }
                 }
             }
-            _ => match self.mailboxes.get_mut(&topic) {
-                Some(feed) if feed.is_behind() => feed.fetch(&mut self.core.context, None),
-                Some(feed) if feed.is_caught_up() => self.core.membership.handle_mail_read(topic),
-                _ => {}
-            },
+            _ => self.mailboxes.get_mut(&topic).into_iter().for_each(|mailbox| mailbox.advance(&mut self.core)),
         }
         self.subscriptions.advance(&mut self.core.context, topic);
         self.outbox.advance::<S, D>(&mut self.core, topic, permit);

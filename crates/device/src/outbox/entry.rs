@@ -41,8 +41,8 @@ pub(super) struct Entry {
     pub ticket: Ticket,
     pub parcel: Option<Parcel>,
     pub sent_at: Time,
-    /// Stays set when the entry is sealed anew.
-    pub is_saved: bool,
+    /// From two relays. It stays set when the entry is sealed anew.
+    pub has_receipts: bool,
 }
 
 /// An entry as it was last sealed. Retries in the same epoch repeat it, so late receipts still count.
@@ -55,7 +55,7 @@ pub(super) struct Parcel {
 
 impl Entry {
     pub fn new(row: u64, cargo: Cargo, ticket: Ticket) -> Entry {
-        Entry { rows: row..row + 1, cargo, ticket, parcel: None, sent_at: Time(0), is_saved: false }
+        Entry { rows: row..row + 1, cargo, ticket, parcel: None, sent_at: Time(0), has_receipts: false }
     }
 
     pub fn edits(&self) -> Option<Edits> {

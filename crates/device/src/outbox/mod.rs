@@ -184,7 +184,7 @@ impl Outbox {
         {
             if std::mem::replace(&mut queue.is_careful, true) {
                 queue.remove(&mut core.context, &mut self.awaited, |entry| {
-                    entry.rows.start == row || entry.is_saved && entry.is_verbatim()
+                    entry.rows.start == row || entry.has_receipts && entry.is_verbatim()
                 });
                 if !matches!(topic, Topic::Board(_)) {
                     core.membership.handle_posted(&mut core.context, topic, digest, Err(refusal));
@@ -318,9 +318,9 @@ impl Outbox {
         let context = &mut core.context;
         let mut number = context.rows.scan_bytes(&Table::Refused.of_group(group)).len() as u64;
         let mut saved = Vec::new();
-        for entry in &queue.entries {
+        for (index, entry) in queue.entries.iter().enumerate() {
             let Cargo::Edits { edits, update, .. } = &entry.cargo else { continue };
-            if entry.is_saved {
+            if index < queue.saved {
                 saved.extend(entry.parcel.as_ref().map(|parcel| parcel.digest));
                 continue;
             }

@@ -44,7 +44,7 @@ pub(super) struct Queue {
     /// Entries before this index have been sent in this pass.
     sent: usize,
     /// Entries before this index are saved.
-    saved: usize,
+    pub saved: usize,
     /// Rows before this number have been reported as local.
     reported: u64,
     starts_pass: bool,
@@ -113,38 +113,48 @@ impl Queue {
         is_doomed: impl Fn(&Entry) -> bool,
     ) -> Vec<Entry> {
         let mut removed = Vec::new();
-        let (mut sent, mut index) = (0, 0);
+        let (mut sent, mut saved, mut index) = (0, 0, 0);
         for entry in std::mem::take(&mut self.entries) {
             if is_doomed(&entry) {
-                self.in_flight -= if index < self.sent && !entry.is_saved { entry.record_bytes() } else { 0 };
+                self.in_flight -= if index < self.sent && !entry.has_receipts { entry.record_bytes() } else { 0 };
                 self.forget(context, awaited, &entry);
                 removed.push(entry);
             } else {
                 sent += usize::from(index < self.sent);
+                saved += usize::from(index < self.saved);
                 self.entries.push_back(entry);
             }
             index += 1;
         }
         self.sent = sent;
-        self.saved = self.entries.iter().take_while(|entry| entry.is_saved).count();
+        self.saved = saved;
+        self.report_saved(context);
         removed
     }
 
-    /// Returns the entry if these signers are the ones that make it saved.
-    pub fn credit(&mut self, row: u64, signers: RelaySet, now: Time) -> Option<&Entry> {
-        let index = self.entries.binary_search_by_key(&row, |entry| entry.rows.start).ok()?;
+    /// Returns whether these signers complete the entry's receipts.
+    pub fn credit(&mut self, row: u64, signers: RelaySet) -> bool {
+        let Ok(index) = self.entries.binary_search_by_key(&row, |entry| entry.rows.start) else { return false };
         let entry = &mut self.entries[index];
-        let parcel = entry.parcel.as_mut()?;
+        let Some(parcel) = &mut entry.parcel else { return false };
         parcel.signers = parcel.signers.iter().chain(signers.iter()).collect();
-        if entry.is_saved || parcel.signers.len() < SAVED_RELAYS {
-            return None;
+        if entry.has_receipts || parcel.signers.len() < SAVED_RELAYS {
+            return false;
         }
-        entry.is_saved = true;
+        entry.has_receipts = true;
         self.in_flight -= if index < self.sent { entry.record_bytes() } else { 0 };
-        while self.entries.get(self.saved).is_some_and(|entry| entry.is_saved) {
-            (self.saved, self.progress_at, self.failures) = (self.saved + 1, now, 0);
+        true
+    }
+
+    /// An edit is saved only once all before it are. A relay could swallow those and pass on this one,
+    /// which no reader could then merge.
+    pub fn report_saved<S: Store>(&mut self, context: &mut Context<S>) {
+        while let Some(entry) = self.entries.get(self.saved).filter(|entry| entry.has_receipts) {
+            if let (Topic::Board(group), Some(edits)) = (self.topic, entry.edits()) {
+                context.emit(Event::Edits { group, edits, state: EditState::Saved });
+            }
+            (self.saved, self.progress_at, self.failures) = (self.saved + 1, context.now(), 0);
         }
-        Some(&self.entries[index])
     }
 
     /// Only from the front, so that what a crash leaves of a stream has no holes.
@@ -161,12 +171,12 @@ impl Queue {
     /// Reports the edits that have reached the disk. Returns whether any entry has yet to.
     pub fn report_local<S: Store>(&mut self, context: &mut Context<S>) -> bool {
         let first = self.entries.partition_point(|entry| entry.rows.end <= self.reported);
-        for entry in self.entries.range(first..) {
+        for (index, entry) in (first..).zip(self.entries.range(first..)) {
             if !context.rows.is_durable(entry.ticket) {
                 return true;
             }
             self.reported = entry.rows.end;
-            if let (Topic::Board(group), Some(edits), false) = (self.topic, entry.edits(), entry.is_saved) {
+            if let (Topic::Board(group), Some(edits), false) = (self.topic, entry.edits(), index < self.saved) {
                 context.emit(Event::Edits { group, edits, state: EditState::Local });
             }
         }
@@ -262,7 +272,7 @@ impl Queue {
                 entry.parcel.replace(parcel).map(|old| clearance.awaited.remove(&old.digest));
             }
             let Some(parcel) = &entry.parcel else { continue };
-            self.in_flight += if entry.is_saved { 0 } else { parcel.record.len() };
+            self.in_flight += if entry.has_receipts { 0 } else { parcel.record.len() };
             if let (Topic::Board(group), Some(edits)) = (self.topic, entry.edits()) {
                 core.context.emit(Event::Sent { group, edits, epoch: parcel.epoch });
             }
@@ -279,8 +289,8 @@ impl Queue {
     }
 
     pub fn own_edits(&self) -> impl Iterator<Item = (Edits, &Bytes, bool)> {
-        self.entries.iter().filter_map(|entry| match &entry.cargo {
-            Cargo::Edits { edits, update, .. } => Some((*edits, update, entry.is_saved)),
+        self.entries.iter().enumerate().filter_map(|(index, entry)| match &entry.cargo {
+            Cargo::Edits { edits, update, .. } => Some((*edits, update, index < self.saved)),
             _ => None,
         })
     }

@@ -7,7 +7,7 @@ use tessellate_wire::{Federation, Hash, RelaySet, Topic, encode};
 use super::Outbox;
 use super::entry::Cargo;
 use crate::context::Core;
-use crate::{EditState, Event, Store};
+use crate::Store;
 
 impl Outbox {
     pub fn handle_saved<S: Store>(&mut self, core: &mut Core<S>, mut proof: SavedProof) {
@@ -84,13 +84,11 @@ impl Outbox {
             {
                 core.hear_of_epoch(group, epoch + 1);
             }
-            let Some(entry) = queue.credit(row, signers, core.context.now()) else { continue };
-            match (topic, entry.edits()) {
-                (Topic::Board(group), Some(edits)) => {
-                    core.context.emit(Event::Edits { group, edits, state: EditState::Saved });
+            if queue.credit(row, signers) {
+                queue.report_saved(&mut core.context);
+                if !matches!(topic, Topic::Board(_) | Topic::Blob(..)) {
+                    core.membership.handle_posted(&mut core.context, topic, *digest, Ok(()));
                 }
-                (Topic::Board(_) | Topic::Blob(..), _) => {}
-                _ => core.membership.handle_posted(&mut core.context, topic, *digest, Ok(())),
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Connectivity, Event};
 use tessellate_sim::{Fate, Lie, Message, Place, World, ms, relay};
 use tessellate_wire::RelayId;
@@ -105,6 +106,7 @@ fn a_relay_that_withholds_records_is_found_out_by_witnesses() {
 #[test]
 fn an_idle_device_is_nearly_silent() {
     let mut world = World::new(6);
+    world.device_config.idle_check_every = Duration::from_secs(600);
     let ([ann, _], group) = team(&mut world);
     world.set(ann, group, "key", "1");
     world.run_for(Duration::from_secs(120));
@@ -126,4 +128,19 @@ fn a_frame_of_noise_ends_that_connection_alone() {
     world.run_until("it is dismissed", |world| count_events(world, ann, |event| matches!(event, Event::Dismissed { .. })) == 1);
     world.set(ann, group, "key", "1");
     await_key(&mut world, bob, group, "key");
+}
+
+#[test]
+fn a_relay_cannot_hide_an_invitation() {
+    let mut world = World::new(8);
+    world.device_config.idle_check_every = Duration::from_secs(20);
+    let ([ann], group) = team(&mut world);
+    let [bob] = world.add_users();
+    let liar = relay_of(&world, bob).unwrap();
+    world.tamper(move |packet| match message_to(packet, bob) {
+        Some(ToDevice::Run { .. } | ToDevice::Page { .. }) if packet.from.relay() == Some(liar) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    world.run_until("Bob joins", |world| world.is_member(bob, group));
 }

@@ -143,3 +143,21 @@ fn a_store_that_fails_stops_the_device_before_anything_more_leaves() {
     world.settle();
     assert_eq!(world.board(bob, group).into_keys().collect::<Vec<_>>(), ["kept"]);
 }
+
+#[test]
+fn an_edit_is_not_saved_while_one_before_it_is_lost() {
+    let mut world = World::new(8);
+    let ([ann, _], group) = team(&mut world);
+    world.run_for(Duration::from_secs(2));
+    world.tamper(move |packet| request_from(packet, ann).map_or(Fate::Deliver, |_| Fate::Drop));
+    let swallowed = world.set(ann, group, "key", "1");
+    world.run_for(ms(50));
+    world.stop_tampering();
+    let proofs = meter(&mut world, move |packet| usize::from(matches!(message_to(packet, ann), Some(ToDevice::Saved(_)))));
+    let next = world.set(ann, group, "key", "2");
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(proofs.get(), 1);
+    assert!(!world.is_saved(swallowed) && !world.is_saved(next));
+    world.settle();
+    assert!(world.is_saved(next));
+}

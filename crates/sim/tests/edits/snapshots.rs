@@ -174,6 +174,7 @@ fn a_crash_at_each_step_of_snapshotting_and_trimming_loses_nothing() {
             world.power_off(victim);
             world.run_for(ms(300));
             world.start(victim);
+            world.run_until("Bob is back", |world| world.is_member(bob, group));
             while trimmed(&mut world, group).0 == 0 {
                 assert!(world.now().0 < 300_000_000, "nothing is trimmed after a crash of {victim:?} at step {step}");
                 write(&mut world, bob, group, 1);

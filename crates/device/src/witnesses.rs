@@ -7,26 +7,27 @@ use rand::seq::SliceRandom;
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{GroupId, RelayId, RelaySet, Time, Topic};
+use tessellate_wire::{RelayId, RelaySet, Time, Topic};
 
 use crate::Store;
 use crate::agenda::{doubled, jittered};
-use crate::context::Core;
+use crate::context::{Context, Core};
 use crate::feed::Feed;
 use crate::membership::Host;
 
 /// On a board that is in use. Each answer costs a relay a signature.
-pub(super) const ASK_EVERY: Duration = Duration::from_secs(16);
+const ASK_EVERY: Duration = Duration::from_secs(16);
 /// A saved edit may be at only two relays, so a sync waits this much longer for all that are reachable.
 const STRAGGLERS_WITHIN: Duration = Duration::from_millis(700);
 /// For answers, and for the own relay to deliver what they name. It starts again while pages arrive.
 const DELIVERY_WITHIN: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
-pub(super) struct Witnesses {
+pub(crate) struct Witnesses {
     pub is_synced: bool,
     round: Option<Box<Round>>,
     next_round: Option<Time>,
+    is_in_use: bool,
     failures: u32,
 }
 
@@ -49,8 +50,16 @@ impl Witnesses {
         self.next_round = Some(self.next_round.map_or(at, |planned| planned.min(at)));
     }
 
-    pub fn is_planned(&self) -> bool {
-        self.next_round.is_some()
+    /// There are records that no round has covered yet.
+    pub fn note_use<S: Store>(&mut self, context: &mut Context<S>) {
+        if !std::mem::replace(&mut self.is_in_use, true) {
+            self.ask_by(context.clock.now + jittered(ASK_EVERY, &mut context.rng));
+        }
+    }
+
+    /// Whether a majority is not to be had for now.
+    pub fn is_failing<S: Store>(&self, context: &Context<S>) -> bool {
+        self.failures > 0 || context.link.reachable().len() < MAJORITY
     }
 
     pub fn is_asking(&self) -> bool {
@@ -60,7 +69,6 @@ impl Witnesses {
     pub fn handle_witness<S: Store>(
         &mut self,
         core: &mut Core<S>,
-        group: GroupId,
         witness: Witness,
         is_light: bool,
     ) {
@@ -72,7 +80,9 @@ impl Witnesses {
         {
             return;
         }
-        witness.statement.epoch.into_iter().for_each(|epoch| core.hear_of_epoch(group, epoch));
+        if let (Some(group), Some(epoch)) = (witness.statement.topic.group(), witness.statement.epoch) {
+            core.hear_of_epoch(group, epoch);
+        }
         round.answers.push(witness);
         if round.answers.len() == MAJORITY {
             round.majority_at = Some(core.context.now());
@@ -89,12 +99,18 @@ impl Witnesses {
     pub fn advance<S: Store>(
         &mut self,
         core: &mut Core<S>,
-        group: GroupId,
         feed: &mut Feed,
         is_complete: bool,
     ) -> bool {
-        let Some(epoch) = core.epoch(group).filter(|_| feed.is_subscribed()) else { return false };
-        let has_succeeded = self.conclude(core, epoch, feed, is_complete);
+        let epoch = feed.topic.group().map(|group| core.epoch(group));
+        if epoch == Some(None) || !feed.is_subscribed() {
+            return false;
+        }
+        let has_succeeded = self.conclude(core, epoch.flatten(), feed, is_complete);
+        if has_succeeded {
+            let context = &mut core.context;
+            self.ask_by(context.clock.now + jittered(context.config.idle_check_every, &mut context.rng));
+        }
         if self.round.is_none() && self.next_round.is_some_and(|at| core.context.is_due(feed.topic, at)) {
             self.ask(core, feed.topic);
         }
@@ -106,7 +122,9 @@ impl Witnesses {
         let Some(own) = context.relay() else { return };
         let mut others: Vec<RelayId> = own.others().collect();
         let reachable = context.link.reachable();
-        if self.is_synced && self.failures == 0 && reachable.len() >= MAJORITY {
+        // Mail is in its sender's outbox until three relays have it, so any three will do for that.
+        let is_routine = self.is_synced || topic.group().is_none();
+        if is_routine && self.failures == 0 && reachable.len() >= MAJORITY {
             others.retain(|relay| reachable.contains(*relay));
             others.shuffle(&mut context.rng);
             others.truncate(MAJORITY - 1);
@@ -116,20 +134,20 @@ impl Witnesses {
         context.send(Request::AskWitnesses { topic, nonce, relays: asked });
         context.agenda.wake(topic, expiry);
         self.round = Some(Box::new(Round { nonce, asked, answers: Vec::new(), majority_at: None, expiry }));
-        self.next_round = None;
+        (self.next_round, self.is_in_use) = (None, false);
     }
 
     fn conclude<S: Store>(
         &mut self,
         core: &mut Core<S>,
-        epoch: u64,
+        epoch: Option<u64>,
         feed: &mut Feed,
         is_complete: bool,
     ) -> bool {
         let Some(round) = &mut self.round else { return false };
         let (context, topic) = (&mut core.context, feed.topic);
         let covered: Vec<&Witness> = (round.answers.iter())
-            .filter(|witness| witness.statement.epoch <= Some(epoch))
+            .filter(|witness| witness.statement.epoch <= epoch)
             .filter(|witness| feed.cursor.covers(witness.relay, &witness.statement.heads))
             .collect();
         let uncovered = round.answers.len() - covered.len();
