@@ -19,7 +19,7 @@ use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 /// The largest attachment, edit or snapshot.
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
 /// Useless answers in a row after which a blob is taken not to exist.
-const PATIENCE: u32 = 24;
+const PATIENCE: u32 = 12;
 pub(crate) const ABSENT_FOR: Duration = Duration::from_secs(30);
 
 /// Derived from the author, so that no other writer can supply a chunk.

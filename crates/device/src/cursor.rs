@@ -68,6 +68,10 @@ impl Cursor {
         self.log(log).map_or(0, |log| log.head().position)
     }
 
+    pub fn has_read(&self, (log, position): Place) -> bool {
+        position <= self.position(log)
+    }
+
     pub fn is_confirmed(&self, (log, position): Place) -> bool {
         self.log(log).is_some_and(|log| position <= log.confirmed.position)
     }

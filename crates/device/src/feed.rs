@@ -1,7 +1,7 @@
 //! Reading a topic without gaps: live runs where they fit, and pages to close the distance.
 
 use tessellate_wire::device::Request;
-use tessellate_wire::log::{Head, Heads, Run};
+use tessellate_wire::log::{Head, Heads, Run, head_of};
 use tessellate_wire::{Refusal, Topic};
 
 use crate::Store;
@@ -20,6 +20,8 @@ pub(crate) struct Feed {
     pub cursor: Cursor,
     /// Whether the cursor has stepped back since this was last cleared.
     pub has_retreated: bool,
+    /// Whether it did so because a log told another story.
+    pub has_conflicted: bool,
     /// What the relay is known to hold. `None` until it has answered the subscription.
     target: Option<Heads>,
     early: Vec<Run>,
@@ -32,16 +34,30 @@ pub(crate) struct Feed {
 impl Feed {
     pub fn new(topic: Topic, cursor: Cursor) -> Feed {
         let fetch = Exchange::default();
-        Feed { topic, cursor, has_retreated: false, target: None, early: Vec::new(), early_bytes: 0, conflicts: 0, fetch }
+        Feed {
+            topic,
+            cursor,
+            has_retreated: false,
+            has_conflicted: false,
+            target: None,
+            early: Vec::new(),
+            early_bytes: 0,
+            conflicts: 0,
+            fetch,
+        }
     }
 
-    /// Forgets what the last session said.
+    /// Forgets what the last session said. Its early runs stay, since hashes show whether they fit.
     pub fn restart(&mut self) {
-        (self.target, self.early, self.early_bytes, self.fetch, self.conflicts) = Default::default();
+        (self.target, self.fetch, self.conflicts) = Default::default();
     }
 
     pub fn is_subscribed(&self) -> bool {
         self.target.is_some()
+    }
+
+    pub fn target(&self) -> Option<&Heads> {
+        self.target.as_ref()
     }
 
     pub fn is_behind(&self) -> bool {
@@ -57,11 +73,13 @@ impl Feed {
         for &(log, head) in &heads {
             if self.cursor.relation(log, head) == Relation::Conflicts {
                 self.cursor.jump(log, Head::START);
-                self.has_retreated = true;
+                (self.has_retreated, self.has_conflicted) = (true, true);
             }
         }
         // What this relay lacks may be lost everywhere. It is read again if it turns up.
         self.has_retreated |= self.cursor.retreat(&heads);
+        self.early.retain(|run| end_of(run) <= head_of(&heads, run.log).position);
+        self.count_early();
         self.target = Some(heads);
     }
 
@@ -71,9 +89,8 @@ impl Feed {
             && run.after.position != self.cursor.position(run.log)
         {
             // Only positions are compared from here on, so the end's hash need not be computed.
-            let position = run.after.position.saturating_add(run.records.iter().count() as u64);
             target.retain(|(log, _)| *log != run.log);
-            target.push((run.log, Head { position, ..run.after }));
+            target.push((run.log, Head { position: end_of(&run), ..run.after }));
         }
         if !self.read(&run, &mut arrivals) && self.early_bytes < EARLY_BYTES {
             self.early_bytes += run.records.0.len() + size_of::<Run>();
@@ -86,10 +103,9 @@ impl Feed {
     pub fn handle_page(&mut self, runs: &[Run]) -> (Vec<Arrival>, bool) {
         let mut arrivals = Vec::new();
         let misfits = runs.iter().filter(|run| !self.read(run, &mut arrivals)).count();
-        let mut early = std::mem::take(&mut self.early);
-        early.retain(|run| !self.read(run, &mut arrivals));
-        self.early_bytes = early.iter().map(|run| run.records.0.len() + size_of::<Run>()).sum();
-        self.early = early;
+        self.early.retain(|run| self.cursor.read(&self.topic, run, &mut arrivals) == Err(Relation::Ahead));
+        self.early.shrink_to(2 * self.early.len());
+        self.count_early();
         (arrivals, misfits == 0)
     }
 
@@ -119,12 +135,16 @@ impl Feed {
         }
     }
 
+    fn count_early(&mut self) {
+        self.early_bytes = self.early.iter().map(|run| run.records.0.len() + size_of::<Run>()).sum();
+    }
+
     /// Returns `false` if the run is ahead of the cursor.
     fn read(&mut self, run: &Run, arrivals: &mut Vec<Arrival>) -> bool {
         match self.cursor.read(&self.topic, run, arrivals) {
             Err(Relation::Conflicts) => {
                 self.cursor.jump(run.log, Head::START);
-                self.has_retreated = true;
+                (self.has_retreated, self.has_conflicted) = (true, true);
                 self.conflicts += 1;
                 if let Some(target) = &mut self.target {
                     target.push((run.log, Head { position: run.after.position.max(1), ..run.after }));
@@ -134,4 +154,8 @@ impl Feed {
             result => result.is_ok(),
         }
     }
+}
+
+fn end_of(run: &Run) -> u64 {
+    run.after.position.saturating_add(run.records.iter().count() as u64)
 }

@@ -59,7 +59,7 @@ impl Audit {
         };
         let mut arrivals = Vec::new();
         let has_helped = newcomer.cursor.read(topic, run, &mut arrivals).is_ok() && !arrivals.is_empty();
-        let accepted = arrivals.into_iter().filter_map(|arrival| newcomer.replica.offer(core, arrival));
+        let accepted = newcomer.replica.offer(core, arrivals).into_iter();
         newcomer.updates.extend(accepted.map(|accepted| accepted.update));
         has_helped
     }

@@ -98,11 +98,11 @@ impl<D: Document> Content<D> {
         self.checkpoint_at = Some(Time(0));
     }
 
-    pub fn handle_arrival<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor, arrival: Arrival) {
-        self.kept.relocate(&arrival);
+    pub fn handle_arrivals<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor, arrivals: Vec<Arrival>) {
+        arrivals.iter().for_each(|arrival| self.kept.relocate(arrival));
         self.checkpoint_at.get_or_insert(core.context.now() + CHECKPOINT_EVERY);
         self.may_need_doubtful = true;
-        if let Some(accepted) = self.replica.offer(core, arrival) {
+        for accepted in self.replica.offer(core, arrivals) {
             let arrival = self.take(accepted);
             self.kept.push(cursor, arrival);
         }

@@ -56,7 +56,7 @@ impl<D: Document> Full<D> {
 
     /// Call it before anything is read from where the cursor has stepped back to.
     pub fn handle_retreat(&mut self, feed: &Feed, outbox: &mut Outbox) {
-        self.content.kept.handle_retreat(&feed.cursor);
+        self.content.kept.handle_retreat(&feed.cursor, feed.has_conflicted);
         self.audit = None;
         if self.content.kept.has_orphans() && !outbox.starts_pass(feed.topic) {
             outbox.rewind(feed.topic);

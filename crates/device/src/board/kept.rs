@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Map, Set, Time, Topic};
 
@@ -44,6 +45,7 @@ struct Merged {
     serial: u64,
     record: Bytes,
     digest: Hash,
+    /// Where it was last read. `None` if that log has turned out to tell another story.
     place: Option<Place>,
     lost_in: Option<u64>,
 }
@@ -100,19 +102,24 @@ impl Kept {
         }
     }
 
-    pub fn handle_retreat(&mut self, cursor: &Cursor) {
+    pub fn handle_retreat(&mut self, cursor: &Cursor, has_conflicted: bool) {
         for merged in &mut self.records {
-            if merged.place.take_if(|(log, position)| *position > cursor.position(*log)).is_some() {
+            if merged.place.is_some_and(|place| !cursor.has_read(place)) {
+                merged.place.take_if(|_| has_conflicted);
                 self.orphans.insert(merged.digest, merged.serial);
                 self.missed_at = None;
             }
         }
     }
 
-    /// The records that the own relay lacks and would take.
-    pub fn missing(&self) -> Vec<Bytes> {
-        let orphans = self.records.iter().filter(|merged| merged.place.is_none() && merged.lost_in.is_none());
-        orphans.map(|merged| merged.record.clone()).collect()
+    /// The records that a relay with these heads lacks, and would take.
+    pub fn missing(&self, heads: &Heads) -> Vec<Bytes> {
+        let is_missing = |merged: &&Merged| {
+            self.orphans.contains_key(&merged.digest)
+                && merged.lost_in.is_none()
+                && merged.place.is_none_or(|(log, position)| position > head_of(heads, log).position)
+        };
+        self.records.iter().filter(is_missing).map(|merged| merged.record.clone()).collect()
     }
 
     /// Call it on entering an epoch that revokes, before witnesses of that epoch confirm anything.
@@ -130,8 +137,10 @@ impl Kept {
 
     /// Drops the records that a majority holds. Of those, two honest relays will put them under a fence.
     pub fn prune_confirmed(&mut self, cursor: &Cursor) {
-        self.retain(|merged| {
-            merged.lost_in.is_some() || !merged.place.is_some_and(|place| cursor.is_confirmed(place))
+        self.retain(|merged, is_orphan| {
+            merged.lost_in.is_some()
+                || is_orphan
+                || !merged.place.is_some_and(|place| cursor.is_confirmed(place))
         });
     }
 
@@ -139,8 +148,10 @@ impl Kept {
     /// Only call it while the device has read all that its relay holds.
     pub fn weigh(&mut self, cursor: &Cursor, evidence: &Evidence, now: Time) -> Option<Time> {
         if self.doubted_at.is_some() {
-            self.retain(|Merged { digest, place, lost_in, .. }| {
-                !lost_in.is_some_and(|epoch| evidence.vouches_for(cursor, digest, place.as_slice(), epoch))
+            self.retain(|Merged { digest, place, lost_in, .. }, is_orphan| {
+                is_orphan
+                    || !lost_in
+                        .is_some_and(|epoch| evidence.vouches_for(cursor, digest, place.as_slice(), epoch))
             });
         }
         self.missed_at = self.has_orphans().then(|| self.missed_at.unwrap_or(now));
@@ -151,13 +162,21 @@ impl Kept {
     /// The records that other members may never merge.
     pub fn lost(&self, now: Time) -> Vec<(Hash, Bytes)> {
         let are_orphans_lost = self.missed_at.is_some_and(|since| since + COPY_WITHIN <= now);
-        let is_lost =
-            |merged: &&Merged| merged.lost_in.is_some() || (are_orphans_lost && merged.place.is_none());
+        let is_lost = |merged: &&Merged| {
+            merged.lost_in.is_some() || (are_orphans_lost && self.orphans.contains_key(&merged.digest))
+        };
         self.records.iter().filter(is_lost).map(|merged| (merged.digest, merged.record.clone())).collect()
     }
 
+    /// A snapshot has taken the cursor past records that will now not be delivered again.
+    pub fn handle_snapshot(&mut self, cursor: &Cursor) {
+        self.retain(|merged, _| {
+            merged.lost_in.is_some() || !merged.place.is_some_and(|place| cursor.is_confirmed(place))
+        });
+    }
+
     pub fn remove(&mut self, digests: &Set<Hash>) {
-        self.retain(|merged| !digests.contains(&merged.digest));
+        self.retain(|merged, _| !digests.contains(&merged.digest));
     }
 
     pub fn checkpoint<S: Store>(&mut self, rows: &mut Rows<S>) {
@@ -176,8 +195,7 @@ impl Kept {
     }
 
     fn add(&mut self, cursor: &Cursor, digest: Hash, record: Bytes, place: Option<Place>) {
-        let place = place.filter(|(log, position)| *position <= cursor.position(*log));
-        if place.is_none() {
+        if !place.is_some_and(|place| cursor.has_read(place)) {
             self.orphans.insert(digest, self.next_serial);
         }
         self.bytes += record.len();
@@ -185,9 +203,10 @@ impl Kept {
         self.next_serial += 1;
     }
 
-    fn retain(&mut self, stays: impl Fn(&Merged) -> bool) {
+    /// `stays` is also told whether the record is an orphan.
+    fn retain(&mut self, stays: impl Fn(&Merged, bool) -> bool) {
         self.records.retain(|merged| {
-            let stays = stays(merged);
+            let stays = stays(merged, self.orphans.contains_key(&merged.digest));
             if !stays {
                 self.bytes -= merged.record.len();
                 self.orphans.remove(&merged.digest);

@@ -10,6 +10,7 @@ mod kept;
 mod light;
 mod presence;
 mod replica;
+mod signatures;
 mod snapshot;
 
 use bytes::Bytes;
@@ -112,7 +113,7 @@ impl<D: Document> Board<D> {
     /// `None` until the board knows which of the records that it has merged the relay lacks.
     pub fn missing_at_relay(&self) -> Option<Vec<Bytes>> {
         match self.full.as_ref().map(|full| &full.content.kept).filter(|kept| kept.has_orphans()) {
-            Some(kept) => self.feed.is_caught_up().then(|| kept.missing()),
+            Some(kept) => self.feed.target().map(|heads| kept.missing(heads)),
             None => Some(Vec::new()),
         }
     }
@@ -241,6 +242,7 @@ impl<D: Document> Board<D> {
     fn notice_retreat(&mut self, outbox: &mut Outbox) {
         if std::mem::take(&mut self.feed.has_retreated) {
             self.full.iter_mut().for_each(|full| full.handle_retreat(&self.feed, outbox));
+            self.feed.has_conflicted = false;
         }
     }
 
@@ -250,9 +252,7 @@ impl<D: Document> Board<D> {
             self.witnesses.note_use(&mut core.context);
         }
         if let Some(full) = &mut self.full {
-            arrivals
-                .into_iter()
-                .for_each(|arrival| full.content.handle_arrival(core, &self.feed.cursor, arrival));
+            full.content.handle_arrivals(core, &self.feed.cursor, arrivals);
         } else {
             #[cfg(feature = "light")]
             arrivals.iter().for_each(|arrival| self.tally.handle_record(core, self.group, &arrival.record));

@@ -9,6 +9,7 @@ use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic, decode};
 
 use super::evidence::Evidence;
+use super::signatures::are_all_signed;
 use crate::blob::{self, Availability};
 use crate::context::Core;
 use crate::cursor::{Arrival, Cursor, Place};
@@ -108,8 +109,21 @@ impl Replica {
         self.pending.waiting.values().flat_map(|waiting| waiting.places.iter().copied())
     }
 
-    /// Returns the record if it can be merged at once. Otherwise it may come out of [`Replica::retry`].
-    pub fn offer<S: Store>(&mut self, core: &mut Core<S>, arrival: Arrival) -> Option<Accepted> {
+    /// Returns the records that can be merged at once. The others may come out of [`Replica::retry`].
+    pub fn offer<S: Store>(&mut self, core: &mut Core<S>, arrivals: Vec<Arrival>) -> Vec<Accepted> {
+        let edits = arrivals.iter().filter_map(|arrival| parse_edit(&arrival.record));
+        let fresh = edits.filter(|(_, edits)| edits.sequences().end > self.next(&stream_of(edits)));
+        let fresh: Vec<_> = fresh.map(|(record, _)| record).collect();
+        let are_signed = are_all_signed(&Topic::Board(self.group), &fresh);
+        arrivals.into_iter().filter_map(|arrival| self.offer_one(core, arrival, are_signed)).collect()
+    }
+
+    fn offer_one<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        arrival: Arrival,
+        is_signed: bool,
+    ) -> Option<Accepted> {
         let federation = &core.context.config.federation;
         match Record::parse(&arrival.record).ok()? {
             Record::Fence(fence) if fence.statement.group == self.group && fence.is_valid(federation) => {
@@ -124,7 +138,9 @@ impl Replica {
                 let edits = edits_of(&record)?;
                 let (stream, sequence) = (stream_of(&edits), edits.first.sequence);
                 let next = self.next(&stream);
-                if edits.sequences().end <= next || !record.is_signed_for(&Topic::Board(self.group)) {
+                if edits.sequences().end <= next
+                    || !(is_signed || record.is_signed_for(&Topic::Board(self.group)))
+                {
                     return None;
                 }
                 match core.authority(self.group, &record.header) {

@@ -9,7 +9,6 @@ use crate::context::{Errand, Standing};
 use crate::mailbox::Mailbox;
 use crate::membership::{self, Host};
 use crate::outbox::{Cargo, Permit};
-use crate::rows::Table;
 use crate::{Document, Event, Output, Store};
 
 impl<S: Store, D: Document> Device<S, D> {
@@ -160,7 +159,9 @@ impl<S: Store, D: Document> Device<S, D> {
                     }
                 }
             }
-            _ => self.mailboxes.get_mut(&topic).into_iter().for_each(|mailbox| mailbox.advance(&mut self.core)),
+            _ => {
+                self.mailboxes.get_mut(&topic).into_iter().for_each(|mailbox| mailbox.advance(&mut self.core))
+            }
         }
         self.subscriptions.advance(&mut self.core.context, topic);
         self.outbox.advance::<S, D>(&mut self.core, topic, permit);

@@ -136,7 +136,8 @@ impl World {
 
     pub fn with(setup: Setup) -> World {
         let mut rng = Rng::seed_from_u64(setup.seed);
-        let signers = RelayId::ALL.map(|relay| RelaySigner { relay, key: 0, secret: SecretKey::generate(&mut rng) });
+        let signers =
+            RelayId::ALL.map(|relay| RelaySigner { relay, key: 0, secret: SecretKey::generate(&mut rng) });
         let maker = SecretKey::generate(&mut rng);
         let relays = signers.each_ref().map(|signer| Operator {
             name: format!("r{}", signer.relay.index()),
@@ -144,11 +145,13 @@ impl World {
             map_version: 0,
             nodes: setup.nodes(signer.relay),
         });
-        let map_signatures = RelayId::ALL.map(|relay| signers[relay.index()].secret.sign(&relays[relay.index()].map()));
+        let map_signatures =
+            RelayId::ALL.map(|relay| signers[relay.index()].secret.sign(&relays[relay.index()].map()));
         let federation = Federation { generation: 0, admission_key: maker.public(), relays };
         let charter = Arc::new(Charter { federation, map_signatures, amendments: Vec::new() });
         let federation = Arc::new(charter.federation.clone());
         let mut device_config = tessellate_device::Config::new(federation.clone(), [0; 32]);
+        device_config.idle_check_every = Duration::from_secs(20);
         device_config.token = Some(AdmissionToken::issue(&maker, Grant { user: None, expires_unix_s: None }));
         let mut world = World {
             machines: federation.nodes().map(|(id, _)| (id, Machine::new(&mut rng))).collect(),
@@ -249,7 +252,9 @@ impl World {
         let (current, next_turn) = (host.life, host.next_turn);
         match step {
             Step::Turn(place) if next_turn.is_some_and(|time| time <= self.now) => self.take_turn(place),
-            Step::PeerFrame { from, to, frame } => self.feed_node(to, |core| core.handle_peer_frame(from, &frame)),
+            Step::PeerFrame { from, to, frame } => {
+                self.feed_node(to, |core| core.handle_peer_frame(from, &frame))
+            }
             Step::Socket { socket, direction } => self.pump(socket, direction),
             Step::Log { node, life } if life == current => self.step_log(node),
             Step::Flush { node, life } if life == current => self.step_flush(node),
@@ -324,4 +329,3 @@ impl World {
         is_spent
     }
 }
-

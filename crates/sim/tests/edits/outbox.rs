@@ -8,7 +8,9 @@ use tessellate_sim::{Fate, Place, World, ms, relay};
 use tessellate_wire::Topic;
 use tessellate_wire::device::{Request, ToDevice};
 
-use crate::{await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, relay_of, request_from, team};
+use crate::{
+    await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, relay_of, request_from, team,
+};
 
 fn sent_epochs(world: &World, device: tessellate_sim::Dev) -> Vec<u64> {
     let sent = world.events(device).iter();
@@ -114,8 +116,8 @@ fn an_unsaved_edit_that_another_member_built_on_is_handed_in() {
         world.wipe(relay(0));
         let second = world.set(bob, group, "first", "2");
         if does_builder_restart {
-            world.kill(bob);
-            world.start(bob);
+            world.run_until("it is on disk", |world| world.edit_state(second) == Some(EditState::Local));
+            world.restart(bob);
         }
         world.run_until("the second edit is saved", |world| world.is_saved(second));
         world.power_off(bob);
@@ -153,7 +155,9 @@ fn an_edit_is_not_saved_while_one_before_it_is_lost() {
     let swallowed = world.set(ann, group, "key", "1");
     world.run_for(ms(50));
     world.stop_tampering();
-    let proofs = meter(&mut world, move |packet| usize::from(matches!(message_to(packet, ann), Some(ToDevice::Saved(_)))));
+    let proofs = meter(&mut world, move |packet| {
+        usize::from(matches!(message_to(packet, ann), Some(ToDevice::Saved(_))))
+    });
     let next = world.set(ann, group, "key", "2");
     world.run_for(Duration::from_secs(1));
     assert_eq!(proofs.get(), 1);
