@@ -120,7 +120,8 @@ impl Client {
         self.request_change(|membership, host| membership.accept_invite(host, link))
     }
 
-    /// A code for [`Enrolment::Link`] on one new device, which then joins all the user's groups.
+    /// A code for [`Enrolment::Link`] on one new device. This device gives it a place in each of its groups,
+    /// and it asks for one in the user's others.
     pub fn link_device(&self) -> Result<LinkCode> {
         self.with_membership(|membership, host| Ok(membership.link_device(host)?))
     }

@@ -129,6 +129,8 @@ async fn announce(session: &Session) -> anyhow::Result<()> {
 }
 
 async fn link(session: &Session) -> anyhow::Result<()> {
+    // The new device gets a place in the groups that this one has joined.
+    session.prepare_everything().await?;
     let code = session.client.link_device()?;
     print_unless_failed(session.sync_everything().await, || output::line(code))
 }

@@ -6,7 +6,7 @@ use crate::harness::{Home, Relays};
 
 fn link(relays: &Relays, old: &Home, name: &str) -> Home {
     let (code, mut new) = (old.ok(&["device", "link"]), Home::empty(relays.path(name)));
-    new.user = while_online(old, || new.ok(&["device", "join", "--federation", &relays.federation(), &code]));
+    new.user = new.ok(&["device", "join", "--federation", &relays.federation(), &code]);
     new
 }
 
@@ -28,7 +28,7 @@ fn devices(home: &Home, state: &str) -> Vec<String> {
 }
 
 #[test]
-fn a_linked_device_joins_old_and_new_groups() {
+fn a_linked_device_joins_old_and_new_groups_with_nobody_else_online() {
     let relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let (own, bobs) = (alice.group_with(&[]), bob.group_with(&[&alice]));
