@@ -157,10 +157,15 @@ impl Limits {
     }
 
     fn note_ack(&mut self, now: Instant, sent: Instant, bytes: u64) {
-        self.round.delivered += bytes;
-        if sent >= self.cut_at {
-            self.round.least_rtt = self.round.least_rtt.min(now - sent);
+        if sent < self.cut_at {
+            // The round after a cut begins with the first packet that was sent under it.
+            if self.round.delivered == 0 {
+                self.round.start = now;
+            }
+            return;
         }
+        self.round.delivered += bytes;
+        self.round.least_rtt = self.round.least_rtt.min(now - sent);
     }
 }
 
