@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::Record;
-use tessellate_wire::{Hash, RelayId, Topic};
+use tessellate_wire::{Hash, Topic};
 
 /// Where a record lies: its log, and the number of records up to and including it.
 pub(crate) type Place = (LogId, u64);
@@ -84,11 +84,10 @@ impl Cursor {
         }
     }
 
-    /// Whether the device has read all that `teller` holds, under whichever names its own relay uses.
-    pub fn covers(&self, teller: RelayId, heads: &Heads) -> bool {
+    /// Whether the device has read all that a witness holds, under whichever names its own relay uses.
+    pub fn covers(&self, heads: &Heads) -> bool {
         heads.iter().all(|&(log, head)| {
             self.relation(log, head).is_covered()
-                || self.relation(log.as_told_by(teller), head).is_covered()
                 || self.logs.iter().any(|log| log.relation(head) == Relation::Read)
         })
     }

@@ -66,12 +66,7 @@ impl Witnesses {
         self.round.is_some()
     }
 
-    pub fn handle_witness<S: Store>(
-        &mut self,
-        core: &mut Core<S>,
-        witness: Witness,
-        is_light: bool,
-    ) {
+    pub fn handle_witness<S: Store>(&mut self, core: &mut Core<S>, witness: Witness, is_light: bool) {
         let Some(round) = self.round.as_mut().filter(|round| round.nonce == witness.statement.nonce) else {
             return;
         };
@@ -96,12 +91,7 @@ impl Witnesses {
     }
 
     /// `is_complete` says that everything read is merged. Returns whether a round has just succeeded.
-    pub fn advance<S: Store>(
-        &mut self,
-        core: &mut Core<S>,
-        feed: &mut Feed,
-        is_complete: bool,
-    ) -> bool {
+    pub fn advance<S: Store>(&mut self, core: &mut Core<S>, feed: &mut Feed, is_complete: bool) -> bool {
         let epoch = feed.topic.group().map(|group| core.epoch(group));
         if epoch == Some(None) || !feed.is_subscribed() {
             return false;
@@ -148,7 +138,7 @@ impl Witnesses {
         let (context, topic) = (&mut core.context, feed.topic);
         let covered: Vec<&Witness> = (round.answers.iter())
             .filter(|witness| witness.statement.epoch <= epoch)
-            .filter(|witness| feed.cursor.covers(witness.relay, &witness.statement.heads))
+            .filter(|witness| feed.cursor.covers(&witness.statement.heads))
             .collect();
         let uncovered = round.answers.len() - covered.len();
         if !is_complete || (feed.is_behind() && uncovered > 0) {

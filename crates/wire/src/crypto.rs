@@ -4,7 +4,7 @@ use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{Rng, byte_string, codec};
+use crate::{Rng, byte_string, codec, signature_memo};
 
 byte_string!(Hash, 32);
 byte_string!(PublicKey, 32);
@@ -55,7 +55,10 @@ impl SecretKey {
     }
 
     pub fn sign(&self, statement: &impl Signable) -> Signature {
-        Signature(self.0.sign(&statement.signed_hash().0).to_bytes())
+        let hash = statement.signed_hash();
+        let signature = Signature(self.0.sign(&hash.0).to_bytes());
+        signature_memo::note(|| (self.public(), hash, signature));
+        signature
     }
 }
 
@@ -80,9 +83,12 @@ impl std::fmt::Debug for SecretKey {
 impl PublicKey {
     #[must_use]
     pub fn verifies(&self, statement: &impl Signable, signature: &Signature) -> bool {
+        let hash = statement.signed_hash();
+        if signature_memo::was_made(&(*self, hash, *signature)) {
+            return true;
+        }
         let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        VerifyingKey::from_bytes(&self.0)
-            .is_ok_and(|key| key.verify_strict(&statement.signed_hash().0, &signature).is_ok())
+        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(&hash.0, &signature).is_ok())
     }
 }
 

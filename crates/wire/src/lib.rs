@@ -19,6 +19,7 @@ pub mod receipt;
 pub mod record;
 pub mod refusal;
 pub mod repair;
+pub mod signature_memo;
 pub mod time;
 
 pub use charter::Charter;

@@ -20,9 +20,9 @@ impl LogId {
         LogId { relay, run: rand::Rng::next_u64(rng) & !Self::BRANCH_BIT }
     }
 
-    /// The name under which a relay keeps `teller`'s version of this log, when it differs from its own.
-    pub fn as_told_by(self, teller: RelayId) -> LogId {
-        let hash = Hash::of("tessellate branch", &(self, teller));
+    /// The name under which a relay keeps another story of this log, which it first heard up to `story`.
+    pub fn branch(self, story: &Hash) -> LogId {
+        let hash = Hash::of("tessellate branch", story);
         let run = u64::from_le_bytes(*hash.0.first_chunk().expect("32 bytes"));
         LogId { relay: self.relay, run: run | Self::BRANCH_BIT }
     }

@@ -13,6 +13,7 @@ use tessellate_wire::repair::{AskChanges, RepairMessage, TopicPage};
 use tessellate_wire::{Map, NodeId, Refusal, Time, Topic};
 
 use super::Owner;
+use super::topics::hash_at;
 use crate::budget::Budget;
 use crate::epochs::Caller;
 
@@ -24,6 +25,8 @@ const NEARLY_CURRENT_RECORDS: u64 = 64;
 const MAX_QUEUED_FETCHES: usize = 65_536;
 const MAX_FETCHES_PER_SESSION: usize = 256;
 const MAX_QUEUED_PER_PEER: usize = 32;
+/// Each place that a peer offers to read on from costs a read.
+const MAX_OFFERS_PER_LOG: usize = 64;
 const PULL_BYTES: usize = 512 * 1024;
 
 #[derive(Default)]
@@ -53,7 +56,11 @@ impl Backfill {
         let has_fetches = self.fetches.iter().any(|queue| !queue.is_empty());
         let has_reads = self.peers.iter().any(|queue| !queue.is_empty());
         let budgets = [(has_fetches, &self.device_budget), (has_reads, &self.peer_budget)];
-        budgets.into_iter().filter(|(has_work, _)| *has_work).map(|(_, budget)| now + budget.wait(now, BURST)).min()
+        budgets
+            .into_iter()
+            .filter(|(has_work, _)| *has_work)
+            .map(|(_, budget)| now + budget.wait(now, BURST))
+            .min()
     }
 
     pub fn queue_peer_read(&mut self, from: NodeId, read: PeerRead) {
@@ -65,8 +72,18 @@ impl Backfill {
 }
 
 impl<S: Store> Owner<S> {
-    pub(super) fn queue_fetch(&mut self, caller: Caller, topic: Topic, cursor: Heads, max_bytes: u32) -> Result<(), Refusal> {
-        let behind = self.topic(&topic).logs.iter().map(|span| span.head.position.saturating_sub(head_of(&cursor, span.log).position));
+    pub(super) fn queue_fetch(
+        &mut self,
+        caller: Caller,
+        topic: Topic,
+        cursor: Heads,
+        max_bytes: u32,
+    ) -> Result<(), Refusal> {
+        let behind = self
+            .topic(&topic)
+            .logs
+            .iter()
+            .map(|span| span.head.position.saturating_sub(head_of(&cursor, span.log).position));
         let is_urgent = behind.sum::<u64>() <= NEARLY_CURRENT_RECORDS && !matches!(topic, Topic::Blob(..));
         let queue = &mut self.backfill.fetches[usize::from(!is_urgent)];
         let queued = self.backfill.fetches_of.get(&caller.session).copied().unwrap_or(0);
@@ -110,9 +127,14 @@ impl<S: Store> Owner<S> {
             self.refuse(caller.session, topic, Operation::Fetch, refusal);
             return 0;
         }
-        let page = self.peek(&topic, |state, store| read_page(store, &topic, &state.logs, &cursor, max_bytes));
+        let page =
+            self.peek(&topic, |state, store| read_page(store, &topic, &state.logs, &cursor, max_bytes));
         self.cx.counters.backfill_bytes += page.bytes as u64;
-        self.audiences.links.reply(caller.session, Pace::Now, &ToDevice::Page { topic, runs: page.runs, more: page.more });
+        self.audiences.links.reply(
+            caller.session,
+            Pace::Now,
+            &ToDevice::Page { topic, runs: page.runs, more: page.more },
+        );
         page.bytes
     }
 
@@ -127,15 +149,37 @@ impl<S: Store> Owner<S> {
                 break;
             }
             let (holding, trimmed, page) = self.peek(&topic, |state, store| {
-                (state.holding(topic), state.trimmed(), read_page(store, &topic, &state.logs, &cursor, PULL_BYTES - bytes))
+                let cursor = on_own_stories(store, &topic, &state.logs, &cursor);
+                (
+                    state.holding(topic),
+                    state.trimmed(),
+                    read_page(store, &topic, &state.logs, &cursor, PULL_BYTES - bytes),
+                )
             });
             bytes += page.bytes + REQUEST_BYTES / 4;
-            pages.push(TopicPage { holding, trimmed, snapshots: self.snapshot_notices(&topic), runs: page.runs });
+            pages.push(TopicPage {
+                holding,
+                trimmed,
+                snapshots: self.snapshot_notices(&topic),
+                runs: page.runs,
+            });
         }
         let lane = if is_urgent && bytes < PULL_BYTES / 8 { Lane::Live } else { Lane::Bulk };
         self.cx.send(peer, lane, &PeerMessage::Repair(RepairMessage::Pulled { id, pages }));
         bytes
     }
+}
+
+/// For each log, the furthest of a peer's heads of that name that is not on another story.
+fn on_own_stories(store: &impl Store, topic: &Topic, logs: &[LogSpan], offered: &Heads) -> Heads {
+    let furthest = |span: &LogSpan| {
+        let named = offered.iter().filter(|(log, _)| *log == span.log).take(MAX_OFFERS_PER_LOG);
+        let fitting = named.filter(|(_, head)| {
+            hash_at(store, topic, span, head.position).is_none_or(|hash| hash == head.hash)
+        });
+        fitting.max_by_key(|(_, head)| head.position).copied()
+    };
+    logs.iter().filter_map(furthest).collect()
 }
 
 pub struct Page {
@@ -145,7 +189,13 @@ pub struct Page {
 }
 
 /// Shares the page among the logs, so that a reader sees them advance together.
-pub fn read_page(store: &impl Store, topic: &Topic, logs: &[LogSpan], cursor: &Heads, max_bytes: usize) -> Page {
+pub fn read_page(
+    store: &impl Store,
+    topic: &Topic,
+    logs: &[LogSpan],
+    cursor: &Heads,
+    max_bytes: usize,
+) -> Page {
     let start = |span: &LogSpan| head_of(cursor, span.log).position.max(span.base.position);
     let unread = |span: &LogSpan| span.head.position.saturating_sub(start(span));
     let mut unread_total: u64 = logs.iter().map(unread).sum();

@@ -18,7 +18,7 @@ use tessellate_wire::repair::Holding;
 use tessellate_wire::{Hash, Map, NodeId, Time, Topic};
 
 use super::Owner;
-use super::absorb::Absorbed;
+use super::absorb::{Absorbed, chain};
 use crate::epochs::Access;
 
 /// Long enough for mere reordering to sort itself out.
@@ -120,7 +120,8 @@ impl<S: Store> Owner<S> {
                 return;
             }
             let appended = self.cx.counters.records_copied;
-            let still: Vec<_> = parked.into_iter().filter(|(root, leaf)| self.stays_parked(root, *leaf)).collect();
+            let still: Vec<_> =
+                parked.into_iter().filter(|(root, leaf)| self.stays_parked(root, *leaf)).collect();
             self.topic(&topic).parked = still;
             if self.cx.counters.records_copied == appended {
                 return;
@@ -145,19 +146,28 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn expire_copies(&mut self) {
         let now = self.cx.now();
-        while let Some((_, root)) = self.copies.to_pull.pop_front_if(|(arrived, _)| *arrived + PULL_AFTER <= now) {
+        while let Some((_, root)) =
+            self.copies.to_pull.pop_front_if(|(arrived, _)| *arrived + PULL_AFTER <= now)
+        {
             if let Some(copy) = self.copies.pending.remove(&root) {
                 self.pull_for(&copy);
                 self.copies.pending.insert(root, copy);
             }
         }
-        while let Some((_, root)) = self.copies.to_drop.pop_front_if(|(arrived, _)| *arrived + GIVE_UP_AFTER <= now) {
+        while let Some((_, root)) =
+            self.copies.to_drop.pop_front_if(|(arrived, _)| *arrived + GIVE_UP_AFTER <= now)
+        {
             self.copies.remove(&root);
         }
     }
 
     /// The leaves, counted from `first_leaf`, whose author may no longer write, and those sealed before a removal.
-    pub(super) fn doubts(&mut self, topic: Topic, records: &Records, first_leaf: u16) -> (Vec<u16>, Vec<u16>) {
+    pub(super) fn doubts(
+        &mut self,
+        topic: Topic,
+        records: &Records,
+        first_leaf: u16,
+    ) -> (Vec<u16>, Vec<u16>) {
         let (mut except, mut stale) = (Vec::new(), Vec::new());
         let Topic::Board(group) = topic else { return (except, stale) };
         let revoked = self.topic(&topic).standing.map_or(0, |standing| standing.last_revocation);
@@ -193,10 +203,9 @@ impl<S: Store> Owner<S> {
     /// Viewers get a run as soon as it continues its log. A receipt also needs all that the run builds on.
     fn try_cover(&mut self, copy: &mut Copy, waiting: &mut Waiting) -> bool {
         let BatchEntry { topic, run, builds_on } = &waiting.entry;
-        let teller = copy.from.relay;
         if !waiting.is_held {
             let digests = &copy.digests[waiting.leaves.start.into()..waiting.leaves.end.into()];
-            match self.absorb(*topic, teller, run, digests) {
+            match self.absorb(*topic, run, digests) {
                 Absorbed::Held => waiting.is_held = true,
                 Absorbed::Gap => return false,
                 Absorbed::Unverifiable => {
@@ -206,7 +215,10 @@ impl<S: Store> Owner<S> {
             }
         }
         let state = self.topic(topic);
-        if !builds_on.iter().all(|(log, position)| state.head(state.resolve(*log, teller)).position >= *position) {
+        if !builds_on
+            .iter()
+            .all(|(log, position)| state.kin(*log).any(|span| span.head.position >= *position))
+        {
             return false;
         }
         let (except, stale) = self.doubts(*topic, &run.records, waiting.leaves.start);
@@ -224,9 +236,10 @@ impl<S: Store> Owner<S> {
 
     fn pull_for(&mut self, copy: &Copy) {
         for Waiting { entry, leaves, .. } in &copy.waiting {
-            let end = (entry.run.log, entry.run.after.position.saturating_add(leaves.len() as u64));
-            let positions = entry.builds_on.iter().copied().chain([end]);
-            let heads = positions.map(|(log, position)| (log, Head { position, hash: Hash::ZERO })).collect();
+            let end = chain(entry.run.after, &copy.digests[leaves.start.into()..leaves.end.into()]);
+            let positions =
+                entry.builds_on.iter().map(|&(log, position)| (log, Head { position, hash: Hash::ZERO }));
+            let heads = positions.chain([(entry.run.log, end)]).collect();
             self.want_now(copy.from, Holding { topic: entry.topic, epoch: None, heads });
         }
     }

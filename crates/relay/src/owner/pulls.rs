@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessellate_storage::Store;
-use tessellate_wire::log::{Head, Heads};
+use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::Record;
 use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
-use tessellate_wire::{Hash, Map, NodeId, RelayId, Set, Time, Topic};
+use tessellate_wire::{Hash, Map, NodeId, Set, Time, Topic};
 
 use super::Owner;
-use super::absorb::Absorbed;
+use super::absorb::{Absorbed, chain};
 use super::topics::hash_at;
 
 const TOPICS_PER_PULL: usize = 256;
@@ -38,6 +38,8 @@ struct Pull {
     peer: NodeId,
     is_urgent: bool,
     holdings: Vec<Holding>,
+    /// This node's heads when it asked.
+    had: Map<Topic, Heads>,
     sent_at: Time,
 }
 
@@ -77,7 +79,7 @@ impl<S: Store> Owner<S> {
     /// A head whose hash is [`Hash::ZERO`] claims only its position.
     pub(super) fn want_now(&mut self, peer: NodeId, holding: Holding) {
         self.asks_for_epochs(peer, &holding);
-        if self.lacks(peer.relay, &holding) {
+        if self.lacks(&holding) {
             self.repair.pulls.push_urgent(peer, holding);
             self.repair.pulls.has_work = true;
         }
@@ -112,15 +114,15 @@ impl<S: Store> Owner<S> {
             let Some(asked) = pull.holdings.iter_mut().find(|asked| asked.topic == topic) else { continue };
             let copied = self.cx.counters.records_copied;
             self.adopt_snapshots(topic, from.relay, &page);
-            for run in page.runs.iter().filter(|run| run.records.is_well_formed()) {
-                let digests: Vec<Hash> = run.records.iter().map(|record| Record::digest(&topic, record)).collect();
-                if self.absorb(topic, from.relay, run, &digests) == Absorbed::Gap {
-                    tracing::debug!(?topic, ?from, "a pulled run does not continue its log");
-                }
-            }
+            let had = pull.had.get(&topic).cloned().unwrap_or_default();
+            let runs =
+                page.runs.iter().filter(|run| run.records.is_well_formed() && !run.records.0.is_empty());
+            let out_of_reach: Vec<_> =
+                runs.filter(|run| !self.absorb_pulled(&page, run, &had)).map(|run| run.log).collect();
             self.cx.counters.records_repaired += self.cx.counters.records_copied - copied;
             // The peer's word on what it holds replaces the claim that led to the pull.
             *asked = page.holding;
+            asked.heads.retain(|(log, _)| !out_of_reach.contains(log));
             self.retry_parked(topic);
         }
         self.requeue(pull);
@@ -129,8 +131,11 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn expire_pulls(&mut self) {
         let (now, peers) = (self.cx.now(), &self.cx.peers);
-        let is_lost = |_: &u64, pull: &mut Pull| now - pull.sent_at > PULL_TIMEOUT || peers.round_trip(pull.peer).is_none();
-        let lost: Vec<Pull> = self.repair.pulls.in_flight.extract_if(.., is_lost).map(|(_, pull)| pull).collect();
+        let is_lost = |_: &u64, pull: &mut Pull| {
+            now - pull.sent_at > PULL_TIMEOUT || peers.round_trip(pull.peer).is_none()
+        };
+        let lost: Vec<Pull> =
+            self.repair.pulls.in_flight.extract_if(.., is_lost).map(|(_, pull)| pull).collect();
         lost.into_iter().for_each(|pull| self.requeue(pull));
         for peer in self.repair.sources.keys().copied().collect::<Vec<_>>() {
             self.recheck_epochs(peer);
@@ -139,11 +144,16 @@ impl<S: Store> Owner<S> {
     }
 
     fn start_pull(&mut self, peer: NodeId, is_urgent: bool) {
-        let mut pull = Pull { peer, is_urgent, holdings: Vec::new(), sent_at: self.cx.now() };
+        let mut pull =
+            Pull { peer, is_urgent, holdings: Vec::new(), had: Map::default(), sent_at: self.cx.now() };
         let (mut cursors, mut deferred) = (Vec::new(), Vec::new());
         let mut checks = 0;
         while checks < CHECKS_PER_TURN && pull.holdings.len() < TOPICS_PER_PULL {
-            let next = if is_urgent { self.repair.pulls.pop_urgent(peer) } else { self.source(peer).backlog.pop_front() };
+            let next = if is_urgent {
+                self.repair.pulls.pop_urgent(peer)
+            } else {
+                self.source(peer).backlog.pop_front()
+            };
             let Some(holding) = next else { break };
             checks += 1;
             if self.repair.pulls.busy.contains(&holding.topic) {
@@ -152,9 +162,10 @@ impl<S: Store> Owner<S> {
                 // Epochs come first, so that this relay's fences leave out what arrived after a removal.
                 let now = self.cx.now();
                 self.source(peer).awaiting_epochs.push((holding, now));
-            } else if self.lacks(peer.relay, &holding) {
+            } else if self.lacks(&holding) {
                 self.repair.pulls.busy.insert(holding.topic);
-                cursors.push((holding.topic, self.cursor_for(peer.relay, &holding)));
+                cursors.push((holding.topic, self.cursor_for(&holding)));
+                pull.had.insert(holding.topic, self.peek(&holding.topic, |state, _| state.heads()));
                 pull.holdings.push(holding);
             }
         }
@@ -171,7 +182,7 @@ impl<S: Store> Owner<S> {
     fn requeue(&mut self, pull: Pull) {
         for holding in pull.holdings {
             self.repair.pulls.busy.remove(&holding.topic);
-            if self.lacks(pull.peer.relay, &holding) {
+            if self.lacks(&holding) {
                 self.enqueue(pull.peer, pull.is_urgent, holding);
             }
         }
@@ -214,38 +225,65 @@ impl<S: Store> Owner<S> {
         is_behind
     }
 
-    /// Starts a branch for each log that the teller tells differently.
-    fn lacks(&mut self, teller: RelayId, holding: &Holding) -> bool {
+    fn lacks(&mut self, holding: &Holding) -> bool {
         let topic = holding.topic;
-        let (is_behind, differing) = self.peek(&topic, |state, store| {
-            let mut is_behind = false;
-            let mut differing = Vec::new();
-            for (log, head) in holding.heads.iter().filter(|_| !state.is_gone()) {
-                let span = state.span(state.resolve(*log, teller));
-                let Some(span) = span.filter(|span| span.head.position >= head.position) else {
-                    is_behind |= head.position > 0;
-                    continue;
-                };
-                // Reading an older hash is slow. The relay with the shorter story finds the fork by itself,
-                // and its branch then tells this one to look.
-                let is_worth_checking = span.head.position == head.position || state.has_branches();
-                if is_worth_checking
-                    && head.hash != Hash::ZERO
-                    && hash_at(store, &topic, span, head.position).is_some_and(|hash| hash != head.hash)
-                {
-                    differing.push(span.log);
-                }
-            }
-            (is_behind, differing)
-        });
-        differing.into_iter().filter(|log| self.branch(topic, *log, teller)).count() > 0 || is_behind
+        self.peek(&topic, |state, store| {
+            // Reading an older hash is slow. The relay with the shorter story finds the fork by itself,
+            // and its branch then tells this one to look.
+            let has_fork = state.has_branches() || holding.heads.iter().any(|(log, _)| log.is_branch());
+            let is_held = |&(log, head): &(LogId, Head)| {
+                (!has_fork && state.head(log).position > head.position)
+                    || state.holds(store, &topic, log, head)
+            };
+            !state.is_gone() && !holding.heads.iter().all(is_held)
+        })
     }
 
-    /// This node's place in each log, under the teller's names.
-    fn cursor_for(&mut self, teller: RelayId, holding: &Holding) -> Heads {
-        self.peek(&holding.topic, |state, _| {
-            let names = state.logs.iter().map(|span| span.log);
-            names.map(|log| (log, state.head(state.resolve(log, teller)))).filter(|(_, head)| *head != Head::START).collect()
+    /// For each of the teller's logs, every place from which this node could go on reading it.
+    fn cursor_for(&mut self, holding: &Holding) -> Heads {
+        self.peek(&holding.topic, |state, store| {
+            let mut cursor = state.heads();
+            for &(log, head) in &holding.heads {
+                if !state.holds(store, &holding.topic, log, head) {
+                    cursor.retain(|(named, _)| *named != log);
+                    let shorter = state.kin(log).filter(|span| span.head.position < head.position);
+                    cursor.extend(shorter.map(|span| (log, span.head)));
+                } else if state.has_branches() || log.is_branch() {
+                    let is_named = state.span(log).is_some_and(|span| {
+                        head.hash == Hash::ZERO
+                            || hash_at(store, &holding.topic, span, head.position) == Some(head.hash)
+                    });
+                    if !is_named {
+                        cursor.retain(|(named, _)| *named != log);
+                        cursor.push((log, head));
+                    }
+                }
+            }
+            cursor
         })
+    }
+
+    /// Returns whether the rest of the run's log can be had from the teller.
+    fn absorb_pulled(&mut self, page: &TopicPage, run: &Run, had: &Heads) -> bool {
+        let topic = page.holding.topic;
+        let digests: Vec<Hash> = run.records.iter().map(|record| Record::digest(&topic, record)).collect();
+        let (claimed, end) = (head_of(&page.holding.heads, run.log), chain(run.after, &digests));
+        // Keeping a run that contradicts its own teller would let a liar add a branch with every answer.
+        if end.position >= claimed.position && end != claimed {
+            return false;
+        }
+        let copied = self.cx.counters.records_copied;
+        let mut absorbed = self.absorb(topic, run, &digests);
+        // The teller went back to the start, and the page ended before its story parts from those held here.
+        if absorbed == Absorbed::Held
+            && self.cx.counters.records_copied == copied
+            && run.after == Head::START
+            && (run.log.is_branch() || head_of(had, run.log) != Head::START)
+            && !self.peek(&topic, |state, store| state.holds(store, &topic, run.log, claimed))
+        {
+            absorbed = self.start_log(topic, run, &digests);
+        }
+        absorbed == Absorbed::Held
+            || self.topic(&topic).kin(run.log).all(|span| span.head.position < run.after.position)
     }
 }

@@ -5,7 +5,7 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::Record;
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{DeviceId, GroupId, Hash, Map, RelayId, Topic};
+use tessellate_wire::{DeviceId, GroupId, Hash, Map, Topic};
 
 use super::Owner;
 use super::snapshots::SnapshotWatch;
@@ -64,12 +64,20 @@ impl TopicState {
         self.logs.iter().any(|span| span.log.is_branch())
     }
 
-    /// Our name for the log that `teller` calls `log`.
-    pub fn resolve(&self, mut log: LogId, teller: RelayId) -> LogId {
-        while self.has_branches() && self.span(log.as_told_by(teller)).is_some() {
-            log = log.as_told_by(teller);
-        }
-        log
+    /// The logs here that may hold the story that a peer calls `log`. Without lies, only that of the name.
+    pub fn kin(&self, log: LogId) -> impl Iterator<Item = &LogSpan> {
+        let is_kin = move |own: LogId| own.relay == log.relay && (own.is_branch() || log.is_branch());
+        self.logs.iter().filter(move |span| span.log == log || is_kin(span.log))
+    }
+
+    /// Whether the story that a peer calls `log` is here as far as `head`. A zero hash claims only a position.
+    pub fn holds(&self, store: &impl Store, topic: &Topic, log: LogId, head: Head) -> bool {
+        head.position == 0
+            || self.kin(log).filter(|span| span.head.position >= head.position).any(|span| {
+                head.hash == Hash::ZERO
+                    || hash_at(store, topic, span, head.position)
+                        .map_or(span.log == log, |hash| hash == head.hash)
+            })
     }
 
     pub fn holding(&self, topic: Topic) -> Holding {
@@ -123,7 +131,9 @@ impl<S: Store> Owner<S> {
             if let Ok(Record::Authored(record)) = Record::parse(bytes) {
                 match topic {
                     Topic::Board(group) => self.inspect_board_record(group, &record, bytes),
-                    Topic::Intents(group) => self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record)),
+                    Topic::Intents(group) => {
+                        self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record))
+                    }
                     _ => break,
                 }
             }
@@ -136,13 +146,15 @@ impl<S: Store> Owner<S> {
             state.idle_sweeps += 1;
             state.idle_sweeps > MAX_IDLE_SWEEPS
         });
-        let uncounted: Vec<(Topic, u64)> = idle.map(|(topic, state)| (topic, state.uncounted_bytes)).collect();
+        let uncounted: Vec<(Topic, u64)> =
+            idle.map(|(topic, state)| (topic, state.uncounted_bytes)).collect();
         uncounted.into_iter().for_each(|(topic, bytes)| self.settle_usage(topic, bytes));
         self.topics.shrink_to(self.topics.len() * 2);
     }
 
     fn load_topic(&mut self, topic: &Topic) -> TopicState {
-        let standing = topic.group().and_then(|group| self.with_epochs(|epochs, host| epochs.standing(host, group)));
+        let standing =
+            topic.group().and_then(|group| self.with_epochs(|epochs, host| epochs.standing(host, group)));
         TopicState {
             logs: self.store.logs(topic).into(),
             standing,

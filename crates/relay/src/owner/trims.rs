@@ -55,13 +55,13 @@ impl<S: Store> Owner<S> {
             self.note_snapshot(group, record);
             self.note_voucher(group, teller, record);
         }
-        for (told_log, base) in &page.trimmed {
+        for &(log, base) in &page.trimmed {
             let state = self.topic(&topic);
-            let log = state.resolve(*told_log, teller);
             if state.head(log).position < base.position && log != self.origin.log {
-                let covers = |snapshot: &Snapshot| head_of(&snapshot.notice.covers, *told_log).position >= base.position;
+                let covers =
+                    |snapshot: &Snapshot| head_of(&snapshot.notice.covers, log).position >= base.position;
                 if self.snapshots_of(group).standing().any(covers) {
-                    self.trim(topic, log, *base);
+                    self.trim(topic, log, base);
                     self.note_change(topic);
                 }
             }
@@ -75,7 +75,10 @@ impl<S: Store> Owner<S> {
         let mut snapshots = self.snapshots_of(group);
         let blob = notice.blob;
         let snapshot = snapshots.entry(notice);
-        if snapshot.is_confirmed || self.is_released(&Topic::Blob(group, blob)) || !record.is_signed_for(&Topic::Board(group)) {
+        if snapshot.is_confirmed
+            || self.is_released(&Topic::Blob(group, blob))
+            || !record.is_signed_for(&Topic::Board(group))
+        {
             return;
         }
         snapshot.keep_record(bytes);
@@ -90,7 +93,9 @@ impl<S: Store> Owner<S> {
     fn apply_snapshot(&mut self, group: GroupId, blob: BlobId) {
         let board = Topic::Board(group);
         let mut snapshots = self.snapshots_of(group);
-        let Some(index) = snapshots.0.iter().position(|snapshot| snapshot.notice.blob == blob && snapshot.is_confirmed) else {
+        let Some(index) =
+            snapshots.0.iter().position(|snapshot| snapshot.notice.blob == blob && snapshot.is_confirmed)
+        else {
             return;
         };
         let applied = snapshots.0.remove(index);
@@ -98,10 +103,14 @@ impl<S: Store> Owner<S> {
         // A device may have seen records that no relay kept. That log is left as it is.
         let stored = |(log, head): &(LogId, Head)| {
             let span = logs.iter().find(|span| span.log == *log)?;
-            (span.base.position < head.position && head.position <= span.head.position).then_some((*span, *head))
+            (span.base.position < head.position && head.position <= span.head.position)
+                .then_some((*span, *head))
         };
         let cuts: Vec<(LogSpan, Head)> = applied.notice.covers.iter().filter_map(stored).collect();
-        if cuts.iter().any(|(span, head)| hash_at(&self.store, &board, span, head.position) != Some(head.hash)) {
+        if cuts
+            .iter()
+            .any(|(span, head)| hash_at(&self.store, &board, span, head.position) != Some(head.hash))
+        {
             return tracing::warn!(?group, "not trimming: the snapshot follows another story of the board");
         }
         let before: u64 = logs.iter().map(|span| span.head.position - span.base.position).sum();

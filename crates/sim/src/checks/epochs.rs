@@ -8,7 +8,7 @@ use memchr::memmem;
 use tessellate_consensus::{Tally, is_valid_certificate};
 use tessellate_device::membership::Event;
 use tessellate_relay::Boot;
-use tessellate_wire::epoch::{Ballot, Certificate, Choice, Incarnation, Promise, Vote};
+use tessellate_wire::epoch::{Ballot, Certificate, Choice, Incarnation, Promise, Promised, Vote};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Federation, GroupId, Hash, Map, NodeId, RelayId, RelaySet, encode};
 
@@ -33,14 +33,23 @@ struct Acceptor {
     incarnation: Incarnation,
     /// Set from a start on a doubtful disk until it signs under a newer one.
     owes_incarnation: bool,
-    /// Its highest ballot and last vote in each group, within that incarnation.
-    words: Map<GroupId, (Ballot, Option<Choice>)>,
+    /// Its promises and votes in each group, within that incarnation.
+    words: Map<GroupId, (Vec<Promised>, Vec<Choice>)>,
 }
 
 impl Epochs {
     pub fn new(federation: Arc<Federation>) -> Epochs {
         let (tallies, fingerprints, entered, held, acceptors) = Default::default();
-        Epochs { are_forks_allowed: false, federation, tallies, chosen: BTreeMap::new(), fingerprints, entered, held, acceptors }
+        Epochs {
+            are_forks_allowed: false,
+            federation,
+            tallies,
+            chosen: BTreeMap::new(),
+            fingerprints,
+            entered,
+            held,
+            acceptors,
+        }
     }
 
     pub fn groups(&self) -> Vec<GroupId> {
@@ -76,13 +85,16 @@ impl Epochs {
         let (choice, place) = (vote.statement.choice, Place::from(node));
         let acceptor = self.acceptors.entry(node).or_default();
         acceptor.sign_as(node, vote.statement.incarnations[node.relay.index()]);
-        assert!(choice.slot == 0 || acceptor.has_synced(&choice.value.0), "{place:?} voted before syncing {choice:?}");
-        let (promised, voted) = acceptor.words.entry(choice.group).or_insert((Ballot::ZERO, None));
-        if choice.slot > 0 && *voted != Some(choice) {
-            assert!(choice.ballot >= *promised, "{place:?} promised {promised:?}, then voted {choice:?}");
-            let is_second = voted.is_some_and(|voted| (voted.slot, voted.ballot) == (choice.slot, choice.ballot));
-            assert!(!is_second, "{place:?} voted {voted:?}, then {choice:?}");
-            (*promised, *voted) = (choice.ballot, Some(choice));
+        assert!(
+            choice.slot == 0 || acceptor.has_synced(&choice.value.0),
+            "{place:?} voted before syncing {choice:?}"
+        );
+        let (promises, votes) = acceptor.words.entry(choice.group).or_default();
+        if !votes.contains(&choice) {
+            promises.iter().for_each(|promise| assert_kept(place, promise, &choice));
+            let rival = votes.iter().find(|vote| (vote.slot, vote.ballot) == (choice.slot, choice.ballot));
+            assert!(rival.is_none(), "{place:?} voted both {rival:?} and {choice:?}");
+            votes.push(choice);
         }
     }
 
@@ -92,12 +104,9 @@ impl Epochs {
         acceptor.sign_as(node, promise.incarnations[node.relay.index()]);
         let is_durable = promise.ballot == Ballot::ZERO || acceptor.has_synced(&encode(&promise.ballot));
         assert!(is_durable, "{place:?} promised before syncing {promise:?}");
-        let (promised, voted) = acceptor.words.entry(promise.group).or_insert((Ballot::ZERO, None));
-        *promised = promise.ballot.max(*promised);
-        if let Some(voted) = voted.filter(|voted| voted.slot >= promise.slot) {
-            let is_reported = promise.voted.iter().any(|proposal| proposal.choice.ballot >= voted.ballot);
-            assert!(is_reported, "{place:?} voted {voted:?}, then promised {promise:?}");
-        }
+        let (promises, votes) = acceptor.words.entry(promise.group).or_default();
+        votes.iter().for_each(|vote| assert_kept(place, promise, vote));
+        promises.push(promise.clone());
     }
 
     /// A value is chosen once a majority has voted, whether or not anyone assembles the votes.
@@ -119,7 +128,10 @@ impl Epochs {
         if earlier == Some(&value) || !is_valid_certificate(&self.federation, certificate) {
             return;
         }
-        assert!(earlier.is_none() || self.are_forks_allowed, "a fork: {earlier:?} was chosen, then {certificate:?}");
+        assert!(
+            earlier.is_none() || self.are_forks_allowed,
+            "a fork: {earlier:?} was chosen, then {certificate:?}"
+        );
         let voters: RelaySet = certificate.votes.iter().map(|vote| vote.relay).collect();
         assert!(voters.len() >= MAJORITY, "a minority made {certificate:?}");
         self.chosen.entry((group, slot)).or_insert(value);
@@ -131,12 +143,21 @@ impl Epochs {
     }
 
     pub fn see_event(&mut self, device: Dev, event: &Event) {
-        assert!(!matches!(event, Event::Forked { .. }) || self.are_forks_allowed, "{device:?} reports {event:?}");
+        assert!(
+            !matches!(event, Event::Forked { .. }) || self.are_forks_allowed,
+            "{device:?} reports {event:?}"
+        );
         let Event::Epoch { group, epoch, fingerprint, .. } = *event else { return };
         self.entered.insert((device, group), epoch);
-        assert!(self.newest(group) >= Some(epoch), "{device:?} entered an epoch that nobody chose: {event:?}");
+        assert!(
+            self.newest(group) >= Some(epoch),
+            "{device:?} entered an epoch that nobody chose: {event:?}"
+        );
         let agreed = *self.fingerprints.entry((group, epoch)).or_insert(fingerprint);
-        assert!(agreed == fingerprint || self.are_forks_allowed, "a fork: {device:?} has {event:?}, not {agreed:?}");
+        assert!(
+            agreed == fingerprint || self.are_forks_allowed,
+            "a fork: {device:?} has {event:?}, not {agreed:?}"
+        );
     }
 }
 
@@ -151,6 +172,18 @@ impl Acceptor {
             self.words.clear();
         }
         let is_fresh = incarnation == self.incarnation && !self.owes_incarnation;
-        assert!(is_fresh, "{:?} may have forgotten its votes, and signs as {incarnation:?} again", Place::from(node));
+        assert!(
+            is_fresh,
+            "{:?} may have forgotten its votes, and signs as {incarnation:?} again",
+            Place::from(node)
+        );
     }
+}
+
+/// A vote below a promised ballot came before the promise, which must then report it or a later one.
+fn assert_kept(place: Place, promise: &Promised, vote: &Choice) {
+    let is_reported =
+        vote.slot == promise.slot && promise.voted.iter().any(|last| last.choice.ballot >= vote.ballot);
+    let is_bound = vote.slot >= promise.slot.max(1) && vote.ballot < promise.ballot;
+    assert!(is_reported || !is_bound, "{place:?} both voted {vote:?} and promised {promise:?}");
 }

@@ -2,6 +2,7 @@
 
 use tessellate_device::membership::{Authority, Status};
 use tessellate_device::{Document, EditState};
+use tessellate_wire::log::LogId;
 use tessellate_wire::{GroupId, RelayId, Topic};
 
 use super::{Dev, PATIENCE, Place, World, ms};
@@ -139,19 +140,21 @@ impl World {
         }
     }
 
-    /// A liar's logs may be held under several names, so only the honest relays' logs are compared.
+    /// Once a relay has lied, logs may be held under other names and beside false ones. Then it is enough
+    /// that every honest relay has what each of them took from devices.
     fn unmet_copies(&mut self, group: GroupId) -> Unmet {
-        let (liars, mut first) = (self.checks.liars, None);
-        for relay in RelayId::ALL.into_iter().filter(|relay| !liars.contains(*relay)) {
-            let owner = self.federation().owner(relay, group.shard());
-            let spans = self.store(owner).logs(&Topic::Board(group)).into_iter();
-            let heads = spans.filter(|span| !liars.contains(span.log.relay) && span.head.position > 0);
-            let heads: Vec<_> = heads.map(|span| (span.log, span.head)).collect();
-            let (other, theirs) = first.get_or_insert((Place::from(owner), heads.clone()));
-            let owner = Place::from(owner);
-            require(heads == *theirs, || {
-                format!("{owner:?} holds {heads:?} of {group:?}, and {other:?} {theirs:?}")
-            })?;
+        let liars = self.checks.liars;
+        let honest = RelayId::ALL.into_iter().filter(|relay| !liars.contains(*relay));
+        let owners: Vec<_> = honest.map(|relay| self.federation().owner(relay, group.shard())).collect();
+        let held: Vec<_> = owners.iter().map(|owner| self.store(*owner).logs(&Topic::Board(group))).collect();
+        for (holder, spans) in owners.iter().zip(&held) {
+            let is_genuine = |log: LogId| liars.is_empty() || (log.relay == holder.relay && !log.is_branch());
+            for span in spans.iter().filter(|span| is_genuine(span.log) && span.head.position > 0) {
+                for (other, theirs) in owners.iter().zip(&held) {
+                    let is_copied = theirs.iter().any(|copy| copy.head == span.head);
+                    require(is_copied, || format!("{:?} lacks {span:?} of {group:?}", Place::from(*other)))?;
+                }
+            }
         }
         Ok(())
     }
