@@ -176,8 +176,7 @@ fn host(arguments: &HostArguments) -> Result<()> {
     ensure!(clock.start_at(arguments.start_at).is_zero(), "the start time has passed");
     host.play(&timeline, &clock, &mut tally)?;
     tally.write(&arguments.result)?;
-    // Workers may need as long again for the audit.
-    clock.block_until(2 * timeline.drained - timeline.end);
+    clock.block_until(timeline.audited);
     host.note_crashes(&mut tally);
     tally.write(&arguments.result)
 }

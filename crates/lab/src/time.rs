@@ -62,6 +62,11 @@ impl RunClock {
         tokio::time::sleep_until(self.deadline(at).into()).await;
     }
 
+    /// `None` if the time comes first.
+    pub async fn by<T>(&self, at: Micros, wait: impl Future<Output = T>) -> Option<T> {
+        tokio::time::timeout_at(self.deadline(at).into(), wait).await.ok()
+    }
+
     pub fn block_until(&self, at: Micros) {
         std::thread::sleep(self.deadline(at).saturating_duration_since(Instant::now()));
     }

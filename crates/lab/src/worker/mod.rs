@@ -23,13 +23,16 @@ use crate::plan::{self, Share};
 use crate::process;
 use crate::report::measure::Measurer;
 use crate::report::tally::{Count, PhaseTally, Tally};
-use crate::time::{self, RunClock};
+use crate::time::{self, Micros, RunClock};
 use crate::workload::{Timeline, Workload};
 
 /// Devices being enrolled, and groups being founded, at once. Each takes several round trips.
 const SET_UP_WIDTH: usize = 512;
 /// The width above applies to groups within a team, so that few teams are half set up at a time.
 const TEAMS_IN_SET_UP: usize = 384;
+
+/// For teams to hand in their histories once time is up.
+const LAST_WORD: Micros = 5_000_000;
 
 /// When the first phase begins.
 pub enum Start {
@@ -97,7 +100,15 @@ pub async fn work(
 
     run.watch_phases(&mut tally.phases).await?;
     let mut histories = Vec::new();
-    for (class, number, played) in teams.join_all().await {
+    let (mut ended, deadline) = (Vec::new(), run.timeline.audited + LAST_WORD);
+    while let Some(team) = run.clock.by(deadline, teams.join_next()).await.flatten() {
+        ended.push(team?);
+    }
+    if !teams.is_empty() {
+        let (group, detail) = (String::new(), format!("{} teams did not finish in time", teams.len()));
+        tally.add_violations(vec![Violation { promise: Promise::Progress, group, detail }]);
+    }
+    for (class, number, played) in ended {
         match played {
             Ok(groups) => {
                 histories.extend(groups.into_iter().map(|group| run.judge(&class, group, &mut tally)))

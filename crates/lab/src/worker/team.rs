@@ -51,7 +51,7 @@ pub async fn play(run: Arc<Run>, plan: TeamPlan, in_set_up: mpsc::Sender<()>) ->
         run.clock.sleep_until(span.start + (span.len() as f64 * progress) as Micros).await;
         let team = Team::set_up(run.clone(), plan).await?;
         run.late_teams.fetch_add((run.clock.now() > span.end).into(), Relaxed);
-        team.drain().await;
+        team.settle(run.timeline.drained).await;
         return Ok(team.histories());
     }
 
@@ -65,11 +65,14 @@ pub async fn play(run: Arc<Run>, plan: TeamPlan, in_set_up: mpsc::Sender<()>) ->
         tasks.spawn(changes::churn(team.clone()));
         tasks.spawn(changes::stage_events(team.clone()));
     }
-    tasks.join_all().await;
-    run.clock.sleep_until(run.timeline.end + QUIET_AFTER_END).await;
-    team.drain().await;
+    let quiet = run.timeline.end + QUIET_AFTER_END;
+    // A writer that is still behind then gives up. Its lag has voided the run already.
+    run.clock.by(quiet, tasks.join_all()).await;
+    run.clock.sleep_until(quiet).await;
     let mut team = Arc::unwrap_or_clone(team);
-    team.audit().await?;
+    if team.settle(run.timeline.drained).await {
+        team.audit().await?;
+    }
     Ok(team.histories())
 }
 
@@ -166,21 +169,17 @@ impl Team {
                 self.run.clock.now(),
             ));
         }
-        // The audit gets its own time, whatever draining took.
-        self.settle(self.run.clock.now() + (self.run.timeline.drained - self.run.timeline.end)).await;
+        self.settle(self.run.timeline.audited).await;
         Ok(())
     }
 
-    async fn drain(&self) {
-        self.settle(self.run.timeline.drained).await;
-    }
-
-    async fn settle(&self, deadline: Micros) {
+    /// Whether nothing is outstanding.
+    async fn settle(&self, deadline: Micros) -> bool {
         let mut unsettled: Vec<_> = self.groups.iter().collect();
         loop {
             unsettled.retain(|group| !self.is_settled(group));
             if unsettled.is_empty() || self.run.clock.now() >= deadline {
-                return;
+                return unsettled.is_empty();
             }
             tokio::time::sleep(DRAIN_POLL).await;
         }

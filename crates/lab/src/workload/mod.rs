@@ -111,7 +111,7 @@ impl Workload {
         ensure!(self.nodes_per_relay > 0 && self.workers > 0, "a run needs nodes and workers");
         ensure!(self.phases.iter().any(|phase| phase.measured), "no phase is measured");
         let seconds: f64 = self.phases.iter().map(|phase| phase.seconds).sum();
-        ensure!(self.drain_s >= 0.0 && seconds + self.drain_s <= 3600.0, "a run lasts an hour at most");
+        ensure!(self.drain_s >= 0.0 && seconds + 2.0 * self.drain_s <= 3600.0, "a run lasts an hour at most");
         for percent in [self.links.relay_loss_percent, self.links.device_loss_percent] {
             ensure!((0.0..100.0).contains(&percent), "a loss of {percent}% is out of range");
         }

@@ -100,6 +100,8 @@ pub struct Timeline {
     pub faults: Vec<(Span, Fault)>,
     pub end: Micros,
     pub drained: Micros,
+    /// The audit gets as long again as draining.
+    pub audited: Micros,
 }
 
 impl Timeline {
@@ -115,7 +117,8 @@ impl Timeline {
             }));
         }
         faults.iter_mut().for_each(|(span, _)| span.end = span.end.min(end));
-        Timeline { phases, faults, end, drained: end + time::from_seconds(drain_s) }
+        let drain = time::from_seconds(drain_s);
+        Timeline { phases, faults, end, drained: end + drain, audited: end + 2 * drain }
     }
 
     /// `None` in set-up and while draining.
