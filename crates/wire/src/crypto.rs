@@ -1,10 +1,9 @@
 //! Hashes (SHA-256) and signatures (Ed25519), each bound to a named purpose.
 
-use ed25519_dalek::{Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::{Rng, byte_string, codec, signature_memo};
+use crate::{Rng, byte_string, codec, ed25519, signature_memo};
 
 byte_string!(Hash, 32);
 byte_string!(PublicKey, 32);
@@ -37,7 +36,10 @@ pub trait Signable: Serialize {
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(from = "Seed", into = "Seed")]
-pub struct SecretKey(SigningKey);
+pub struct SecretKey {
+    seed: Seed,
+    pair: ed25519::KeyPair,
+}
 
 byte_string!(Seed, 32);
 
@@ -47,16 +49,16 @@ impl SecretKey {
     }
 
     pub fn seed(&self) -> Seed {
-        Seed(self.0.to_bytes())
+        self.seed
     }
 
     pub fn public(&self) -> PublicKey {
-        PublicKey(self.0.verifying_key().to_bytes())
+        PublicKey(self.pair.public())
     }
 
     pub fn sign(&self, statement: &impl Signable) -> Signature {
         let hash = statement.signed_hash();
-        let signature = Signature(self.0.sign(&hash.0).to_bytes());
+        let signature = Signature(self.pair.sign(&hash.0));
         signature_memo::note(|| (self.public(), hash, signature));
         signature
     }
@@ -64,7 +66,7 @@ impl SecretKey {
 
 impl From<Seed> for SecretKey {
     fn from(seed: Seed) -> SecretKey {
-        SecretKey(SigningKey::from_bytes(&seed.0))
+        SecretKey { seed, pair: ed25519::KeyPair::new(&seed.0) }
     }
 }
 
@@ -84,11 +86,7 @@ impl PublicKey {
     #[must_use]
     pub fn verifies(&self, statement: &impl Signable, signature: &Signature) -> bool {
         let hash = statement.signed_hash();
-        if signature_memo::was_made(&(*self, hash, *signature)) {
-            return true;
-        }
-        let signature = ed25519_dalek::Signature::from_bytes(&signature.0);
-        VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.verify_strict(&hash.0, &signature).is_ok())
+        signature_memo::was_made(&(*self, hash, *signature)) || ed25519::verify(&self.0, &hash.0, &signature.0)
     }
 }
 

@@ -6,6 +6,7 @@ pub mod charter;
 pub mod codec;
 pub mod crypto;
 pub mod device;
+mod ed25519;
 pub mod epoch;
 pub mod federation;
 pub mod identity;
