@@ -21,7 +21,9 @@ fn invite(world: &mut World, admin: Dev, group: GroupId, role: Role) -> InviteLi
 }
 
 fn accept(world: &mut World, device: Dev, link: &InviteLink) -> ChangeId {
-    world.act(device, |core| core.with_membership(|membership, host| membership.accept_invite(host, link))).unwrap()
+    world
+        .act(device, |core| core.with_membership(|membership, host| membership.accept_invite(host, link)))
+        .unwrap()
 }
 
 #[test]
@@ -87,13 +89,21 @@ fn a_revoked_or_expired_link_admits_nobody() {
 
 #[test]
 fn a_link_does_not_bring_back_a_removed_user() {
-    let mut world = World::new(1);
-    let [ann, bob] = world.add_users();
-    let group = world.group_of(ann, &[bob]);
-    let link = invite(&mut world, ann, group, Role::Editor);
-    world.commit(ann, group, world.removing(bob));
-    world.run_until("it hears of its removal", |world| !world.is_member(bob, group));
-    let change = accept(&mut world, bob, &link);
-    assert_eq!(world.await_outcome(bob, change), refused(Reason::Superseded));
-    world.assert_members(group, &[ann]);
+    for knows_of_removal in [true, false] {
+        let mut world = World::new(1);
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        let link = invite(&mut world, ann, group, Role::Editor);
+        let needless = accept(&mut world, bob, &link);
+        world.await_outcome(bob, needless).unwrap();
+        world.kill(bob);
+        world.commit(ann, group, world.removing(bob));
+        world.start(bob);
+        if knows_of_removal {
+            world.run_until("it hears of its removal", |world| !world.is_member(bob, group));
+        }
+        let change = accept(&mut world, bob, &link);
+        assert_eq!(world.await_outcome(bob, change), refused(Reason::Superseded));
+        world.assert_members(group, &[ann]);
+    }
 }

@@ -49,8 +49,9 @@ pub(in crate::membership) struct Wish {
     change: Option<ChangeId>,
     record: Option<Bytes>,
     remakes: u8,
-    #[serde(skip)] pub(super) intent: Option<Intent>,
-    /// Whether the record has been put in the outbox since the store was opened, and not refused.
+    #[serde(skip)]
+    pub(super) intent: Option<Intent>,
+    /// Whether the relay has been asked since the store was opened, and has not refused.
     #[serde(skip)]
     is_posted: bool,
 }
@@ -136,7 +137,7 @@ impl Group {
     }
 
     pub(super) fn advance_wishes(&mut self, context: &mut Context) -> Option<Time> {
-        self.handle_seated(context);
+        self.confirm_seat(context);
         while self.is_current() && self.sign_wishes(context) {}
         self.sign_rejoin(context);
         if !self.upkeep.is_resetting() && self.wishes.values().all(|wish| wish.intent.is_some()) {
@@ -153,6 +154,18 @@ impl Group {
                 context.invite(context.account.identity().user(), group, change);
             }
             self.end_wish(context, id, Part::Committed { epoch });
+        }
+    }
+
+    /// A device that accepts an invite link while it thinks itself a member may have been removed since.
+    fn confirm_seat(&mut self, context: &mut Context) {
+        let Some(wish) = self.wishes.values_mut().rfind(|wish| matches!(wish.goal, Goal::Join(_))) else {
+            return;
+        };
+        if !std::mem::replace(&mut wish.is_posted, true) {
+            self.sync();
+        } else if self.is_current() && self.nudge.as_ref().is_none_or(|nudge| !nudge.awaits_epochs) {
+            self.handle_seated(context);
         }
     }
 
@@ -202,7 +215,7 @@ impl Group {
     /// Ends every wish, since the device has lost its seat or the group has ended.
     pub(super) fn abandon_wishes(&mut self, context: &mut Context) {
         let status = self.info().status;
-        for id in self.wish_ids(|_| true) {
+        for id in self.wish_ids(|wish| status != Status::Removed || !matches!(wish.goal, Goal::Join(_))) {
             let own_user = context.account.identity().user();
             let is_user_gone =
                 self.replica.as_ref().is_some_and(|held| held.member.roster().role(own_user).is_none());
@@ -240,10 +253,10 @@ impl Group {
     }
 
     pub(super) fn rejoin_wish(&self) -> Option<&Wish> {
-    self.wishes.values().find(|wish| matches!(wish.goal, Goal::Act(Action::Rejoin(_))))
-}
+        self.wishes.values().find(|wish| matches!(wish.goal, Goal::Act(Action::Rejoin(_))))
+    }
 
-pub(super) fn wish_ids(&self, wanted: impl Fn(&Wish) -> bool) -> Vec<u64> {
+    pub(super) fn wish_ids(&self, wanted: impl Fn(&Wish) -> bool) -> Vec<u64> {
         self.wishes.iter().filter(|(_, wish)| wanted(wish)).map(|(id, _)| *id).collect()
     }
 
@@ -282,7 +295,8 @@ pub(super) fn wish_ids(&self, wanted: impl Fn(&Wish) -> bool) -> Vec<u64> {
             }
         }
         ready.retain(|id| !incomplete.contains(&self.wishes[id].change));
-let wishes = self.wishes.len(); for id in ready {
+        let wishes = self.wishes.len();
+        for id in ready {
             match self.action_for(context, id) {
                 Ok(Some(action)) => self.sign(context, id, action),
                 Ok(None) => {}
