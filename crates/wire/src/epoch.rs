@@ -58,7 +58,7 @@ pub enum EpochRequest {
     /// Epoch 0. It needs no phase 1, since the group's id is its hash. Answered by [`EpochReply::Epochs`].
     Create(Value),
     /// Asks for a [`EpochReply::Prompt`] now. Answered by [`EpochReply::Dismissed`] if another device is
-    /// committing, or if no intent waits and `has_own_commit` (a reset, say) is not set.
+    /// committing, or if the device has no turn, no intent waits and `has_own_commit` (a reset, say) is not set.
     Volunteer { has_own_commit: bool, leaf: Option<LeafProof> },
     /// The prompted device cannot or will not commit, so the relay should ask another.
     Decline,

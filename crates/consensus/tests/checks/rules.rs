@@ -14,7 +14,7 @@ fn a_certificate_needs_three_relays_that_signed_this_very_choice() {
     let good = certificate(&cast, 1);
     assert!(is_valid_certificate(&cast.federation, &good));
     let changes: [fn(&mut Certificate); 5] = [
-        |certificate| drop(certificate.votes.pop()),
+        |certificate| certificate.votes.truncate(2),
         |certificate| certificate.votes[2] = certificate.votes[0].clone(),
         |certificate| certificate.votes[2].relay = RelayId::ALL[4],
         |certificate| certificate.choice.value = Hash::ZERO,

@@ -110,7 +110,8 @@ impl<H: Host> Group<'_, H> {
             self.probe();
             return Err(Refusal::Later { retry_ms: RETRY_MS });
         };
-        if roster.progress(&intent) != Progress::Waiting && roster.seat(caller.device).is_some() {
+        let is_seated = !roster.is_deleted() && roster.seat(caller.device).is_some();
+        if is_seated && roster.progress(&intent) != Progress::Waiting {
             // A resend that crossed the outcome.
             return Ok(());
         }

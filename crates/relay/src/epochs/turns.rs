@@ -42,6 +42,8 @@ pub struct Turns {
     failed_at: Option<Time>,
     /// How often each device has failed to commit. Any other is asked first.
     strikes: BTreeMap<DeviceId, u32>,
+    /// How often each has said at once that it cannot commit. That is no fault, and may be why it asks for a reset.
+    declined: BTreeMap<DeviceId, u32>,
     /// Sessions that submitted or volunteered, with the seat that each can commit as.
     callers: BTreeMap<u64, DeviceId>,
 }
@@ -82,6 +84,7 @@ impl Turns {
             failures: 0,
             failed_at: None,
             strikes: BTreeMap::new(),
+            declined: BTreeMap::new(),
             callers: BTreeMap::new(),
         }
     }
@@ -97,6 +100,10 @@ impl Turns {
 
     fn is_in_use(&self, now: Time) -> bool {
         self.active_at.is_some_and(|at| now < at + IN_USE)
+    }
+
+    fn misses(&self, device: DeviceId) -> u32 {
+        [&self.strikes, &self.declined].into_iter().filter_map(|counts| counts.get(&device)).sum()
     }
 
     fn strike(&mut self, device: DeviceId) {
@@ -146,6 +153,7 @@ impl<H: Host> Group<'_, H> {
         turns.active_at = turns.active_at.map(|_| *now);
         (turns.failures, turns.failed_at) = (0, None);
         turns.steps.clear();
+        turns.declined.clear();
         if let Some(turn) = &mut turns.turn {
             turn.has_own_commit = false;
         }
@@ -180,27 +188,35 @@ impl<H: Host> Group<'_, H> {
     pub fn handle_volunteer(&mut self, caller: Caller, seat: DeviceId, has_own_commit: bool) {
         let Some(roster) = self.roster() else { return };
         self.turns.remember(caller.session, seat);
+        if has_own_commit {
+            self.turns.declined.remove(&seat);
+        }
         let is_free = match self.turns.turn {
             Some(turn) => (turn.session, turn.seat) == (caller.session, seat),
             None => {
                 !self.turns.is_in_use(self.now) && (!self.has_waiting() || self.is_trusted(&roster, seat))
             }
         };
-        if is_free && (has_own_commit || self.has_waiting()) {
+        if is_free && (has_own_commit || self.has_waiting() || self.turns.turn.is_some()) {
             // Asking again repeats the prompt, and buys no time.
             let since = self.turns.turn.map_or(self.now, |turn| turn.since);
+            let has_own_commit = has_own_commit || self.turns.turn.is_some_and(|turn| turn.has_own_commit);
             self.begin_turn(caller.session, seat, since, has_own_commit);
         } else if self.turns.session() == Some(caller.session) {
-            self.dismiss();
+            // It now wants to commit as another seat.
+            self.vacate();
         } else {
             self.tell_dismissed(caller.session);
         }
     }
 
     pub fn handle_decline(&mut self, caller: Caller) {
-        if self.turns.session() == Some(caller.session) {
-            self.fail_turn();
+        let Some(turn) = self.turns.turn.filter(|turn| turn.session == caller.session) else { return };
+        if self.turns.steps.contains(&(turn.seat, Phase::One)) {
+            return self.fail_turn();
         }
+        *self.turns.declined.entry(turn.seat).or_default() += 1;
+        self.vacate();
     }
 
     /// Whether the caller may propose under this ballot. If not, it is told so.
@@ -322,7 +338,7 @@ impl<H: Host> Group<'_, H> {
             subscribers.map(|(caller, interest)| (caller.session, caller.device, interest == Interest::Hint));
         let mut ranked: Vec<_> = (callers.chain(subscribers))
             .filter_map(|(session, device, is_lazy)| {
-                let doubt = (self.turns.strikes.get(&device), roster.seat(device)?.is_suspect);
+                let doubt = (self.turns.misses(device), roster.seat(device)?.is_suspect);
                 let place = authors.get(&device).copied().unwrap_or(usize::MAX);
                 Some((doubt, place, is_lazy, std::cmp::Reverse(session), device))
             })
@@ -336,7 +352,7 @@ impl<H: Host> Group<'_, H> {
     }
 
     fn is_trusted(&self, roster: &Roster, device: DeviceId) -> bool {
-        !self.turns.strikes.contains_key(&device)
+        self.turns.misses(device) == 0
             && roster.seat(device).is_some_and(|seat| !seat.is_suspect)
             && !self.pool.waiting(self.slot()).any(|(intent, _)| roster.would_unseat(intent, device))
     }

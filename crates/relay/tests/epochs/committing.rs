@@ -39,6 +39,14 @@ fn a_change_soon_after_another_does_not_duel_with_it() {
 }
 
 #[test]
+fn a_committer_that_asks_for_waiting_intents_keeps_its_turn() {
+    let mut world = World::new(17, 5);
+    world.change(0).unwrap();
+    world.request(0, EpochRequest::Volunteer { has_own_commit: false, leaf: None });
+    assert!(world.change(0).unwrap() < ms(300));
+}
+
+#[test]
 fn a_committer_runs_phase_one_once() {
     let mut world = World::new(2, 5);
     let prepares = count(&mut world, |message| matches!(message, EpochPeerMessage::Prepare { .. }));
