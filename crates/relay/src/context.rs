@@ -22,6 +22,7 @@ pub struct Context {
     pub signer: RelaySigner,
     pub limits: Limits,
     pub clock: Clock,
+    pub started: Time,
     pub rng: Rng,
     pub peers: Peers,
     pub outputs: VecDeque<Output>,

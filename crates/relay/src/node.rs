@@ -60,6 +60,7 @@ impl<S: Store> Node<S> {
             signer: config.signer,
             limits: config.limits,
             clock,
+            started: clock.now,
             rng: Rng::from_seed(config.seed),
             peers,
             outputs: VecDeque::new(),
@@ -67,7 +68,13 @@ impl<S: Store> Node<S> {
             frames: BTreeMap::new(),
         };
         let owner = Owner::new(cx, store, config.boot);
-        Node { gateway: Gateway::default(), owner, next_beat: clock.now, next_tick: clock.now, next_sweep: clock.now }
+        Node {
+            gateway: Gateway::default(),
+            owner,
+            next_beat: clock.now,
+            next_tick: clock.now,
+            next_sweep: clock.now,
+        }
     }
 
     pub fn set_clock(&mut self, clock: Clock) {

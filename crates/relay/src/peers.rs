@@ -7,6 +7,8 @@ use std::time::Duration;
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
 
 const SILENCE: Duration = Duration::from_millis(1200);
+/// Time to dial the furthest peer and hear back.
+const FIRST_CONTACT: Duration = Duration::from_millis(2500);
 
 #[derive(Default)]
 pub struct Peers(BTreeMap<NodeId, Peer>);
@@ -32,11 +34,12 @@ impl Peers {
     /// Keeps what is known of peers that remain.
     pub fn update(&mut self, federation: &Federation, id: NodeId) {
         let own = federation.node(id).map_or(0..0, |node| node.shards.clone());
-        let sharing = federation.nodes().filter(|(other, _)| other.relay != id.relay).filter_map(|(other, node)| {
-            let shards = own.start.max(node.shards.start)..own.end.min(node.shards.end);
-            let known = self.0.get(&other).cloned().unwrap_or_default();
-            (!shards.is_empty()).then_some((other, Peer { shards, ..known }))
-        });
+        let sharing =
+            federation.nodes().filter(|(other, _)| other.relay != id.relay).filter_map(|(other, node)| {
+                let shards = own.start.max(node.shards.start)..own.end.min(node.shards.end);
+                let known = self.0.get(&other).cloned().unwrap_or_default();
+                (!shards.is_empty()).then_some((other, Peer { shards, ..known }))
+            });
         self.0 = sharing.collect();
     }
 
@@ -56,16 +59,24 @@ impl Peers {
         self.iter().filter(|(node, _)| node.relay == relay).filter_map(|(_, peer)| peer.round_trip()).min()
     }
 
-    /// A gateway that owns nothing has no peers to judge by, and assumes the best.
-    pub fn reachable(&self, own: RelayId) -> RelaySet {
-        let is_reachable = |relay: &RelayId| {
-            *relay == own || self.0.is_empty() || self.nearest_round_trip(*relay).is_some()
-        };
+    /// A node that has only just started, or that owns nothing, has no evidence and assumes the best.
+    /// Otherwise every device that greets it would leave for a distant relay.
+    pub fn reachable(&self, own: RelayId, uptime: Duration) -> RelaySet {
+        let is_unknown = self.0.is_empty() || uptime < FIRST_CONTACT;
+        let is_reachable =
+            |relay: &RelayId| *relay == own || is_unknown || self.nearest_round_trip(*relay).is_some();
         RelayId::ALL.into_iter().filter(is_reachable).collect()
     }
 
     /// Whether the peer had been silent.
-    pub fn handle_pong(&mut self, from: NodeId, now: Time, sent: Time, can_vote: bool, is_repaired: bool) -> bool {
+    pub fn handle_pong(
+        &mut self,
+        from: NodeId,
+        now: Time,
+        sent: Time,
+        can_vote: bool,
+        is_repaired: bool,
+    ) -> bool {
         let Some(peer) = self.0.get_mut(&from) else { return false };
         let sample = (now - sent).min(SILENCE);
         peer.round_trip = if peer.is_up { (peer.round_trip * 3 + sample) / 4 } else { sample };

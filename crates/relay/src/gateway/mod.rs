@@ -106,7 +106,8 @@ impl Gateway {
             return;
         }
         let broken = std::mem::take(&mut self.uplinks.broken);
-        for id in self.sessions.matching(|session| session.owners.iter().any(|owner| broken.contains(owner))) {
+        for id in self.sessions.matching(|session| session.owners.iter().any(|owner| broken.contains(owner)))
+        {
             let Some(session) = self.sessions.get_mut(id) else { continue };
             session.owners.retain(|owner| !broken.contains(owner));
             if let Stage::Ready { is_restarting, .. } = &mut session.stage {
@@ -142,7 +143,9 @@ impl Gateway {
 
     fn share_charter(&mut self, cx: &mut Context, id: SessionId) {
         let edition = cx.federation.edition();
-        if let Some(session) = self.sessions.get_mut(id).filter(|session| edition.has_news_for(&session.edition)) {
+        if let Some(session) =
+            self.sessions.get_mut(id).filter(|session| edition.has_news_for(&session.edition))
+        {
             session.edition = edition;
             let charter = ToDevice::Charter(Box::new(cx.charter.as_ref().clone()));
             self.sessions.push(cx, id, Pace::Lazy, &codec::encode(&charter), usize::MAX);
@@ -150,7 +153,13 @@ impl Gateway {
     }
 
     /// An error ends the connection.
-    fn handle_message(&mut self, cx: &mut Context, id: SessionId, message: ToRelay, bytes: usize) -> Result<(), Refusal> {
+    fn handle_message(
+        &mut self,
+        cx: &mut Context,
+        id: SessionId,
+        message: ToRelay,
+        bytes: usize,
+    ) -> Result<(), Refusal> {
         let Some(session) = self.sessions.get_mut(id) else { return Ok(()) };
         session.heard_at = cx.now();
         match (&mut session.stage, message) {
@@ -178,7 +187,8 @@ impl Gateway {
                 waiting.push(message);
             }
             (Stage::Ready { .. }, ToRelay::Ping) => {
-                let pong = ToDevice::Pong { reachable: cx.peers.reachable(cx.id.relay) };
+                let pong =
+                    ToDevice::Pong { reachable: cx.peers.reachable(cx.id.relay, cx.now() - cx.started) };
                 self.answer(cx, id, &pong);
             }
             (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => *is_restarting = false,
