@@ -42,7 +42,9 @@ start of a burst each relay promises its own device first, refuses the other fou
 
 Instead acceptors stay plain Paxos, and the limit is on who may *start*: a relay forwards for one device only. So there
 are five rivals at most. They all pick the same round, the highest wins in one round trip, and each loser's relay
-dismisses it on seeing the winner. The price is that a lying relay can keep prompting its devices.
+dismisses it on seeing the winner. That leaves a lying relay free to keep prompting its devices, and a test
+showed that it could block a removal that way. So acceptors do hold back one thing: a relay's fourth and later ballots in
+one slot, for doubling gaps.
 
 For the five to pick the same round without asking first, each needs proof of the last one. So an `Accept` carries three
 signed marks for its own round, acceptors store them, and a prompt hands them to the next committer.

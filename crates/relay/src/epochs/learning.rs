@@ -280,7 +280,7 @@ impl<H: Host> Group<'_, H> {
         learner.observer = Some(advance.observer);
         (learner.validated, learner.fetching, learner.behind_since) = (None, None, None);
         learner.tally.forget_below(slot);
-        self.voter.forget_reported();
+        self.voter.close_slot();
         self.peers().into_iter().for_each(|peer| self.tell_newest(peer));
         self.review_pool();
         self.note_epoch(chosen_under);

@@ -1,6 +1,7 @@
 //! Promises and votes. Each leaves only once it is durable, and only for a group that has been recovered.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use tessellate_consensus::{Rejection, is_justified, is_signed_prepare, is_valid_claim};
 use tessellate_group::EpochValue;
@@ -9,7 +10,7 @@ use tessellate_wire::epoch::{
     RoundMark, Value, Voted,
 };
 use tessellate_wire::limits::MAX_FRAME_BYTES;
-use tessellate_wire::{DeviceId, Hash, NodeId, RelayId};
+use tessellate_wire::{DeviceId, Hash, NodeId, RelayId, Time};
 
 use super::busy::Group;
 use super::job::{self, Work};
@@ -20,6 +21,8 @@ use super::{Caller, Host, rows};
 const MAX_VALUE_BYTES: usize = MAX_FRAME_BYTES - 64 * 1024;
 /// A reset re-keys every member, so each device may make only so many.
 const RESET_INTERVAL_S: u64 = 10;
+const FREE_BALLOTS: u32 = 3;
+const FIRST_BALLOT_GAP: Duration = Duration::from_secs(1);
 
 /// Requests that wait for a validation, an earlier epoch or recovery. Each relay has room for one of each
 /// kind, so that a liar displaces only its own.
@@ -30,6 +33,8 @@ pub struct Voter {
     creation: Option<(NodeId, Value)>,
     /// Values that promises reported, for the local committer to finish.
     reported: BTreeMap<RelayId, Vec<(Hash, Value)>>,
+    /// How many ballots each relay has started in this slot, and when the last.
+    ballots: BTreeMap<RelayId, (u32, Time)>,
 }
 
 struct Pending<T> {
@@ -58,8 +63,15 @@ impl Voter {
         self.creation.take_if(|(_, created)| created == value);
     }
 
-    pub fn forget_reported(&mut self) {
+    pub fn close_slot(&mut self) {
         self.reported.clear();
+        self.ballots.clear();
+    }
+
+    /// A relay whose ballots come to nothing must leave ever longer gaps, in which the others can commit.
+    fn next_ballot_at(&self, relay: RelayId) -> Time {
+        let (count, at) = self.ballots.get(&relay).copied().unwrap_or_default();
+        count.checked_sub(FREE_BALLOTS).map_or(Time(0), |over| at + FIRST_BALLOT_GAP * (1 << over.min(3)))
     }
 }
 
@@ -219,11 +231,19 @@ impl<H: Host> Group<'_, H> {
             self.tell_newest(pending.from);
         }
         if !pending.is_checked {
+            let (relay, is_new) = (pending.from.relay, prepare.claim.ballot > self.row.acceptor.ballot());
+            if is_new && !self.is_due(self.voter.next_ballot_at(relay)) {
+                return false;
+            }
             pending.is_checked = self.members()(&prepare.claim.ballot.device)
                 && is_signed_prepare(self.id, prepare)
                 && is_valid_claim(self.host.federation(), self.id, &prepare.claim);
             if !pending.is_checked {
                 return true;
+            }
+            if is_new && self.is_recovered() {
+                let (count, at) = self.busy.voter.ballots.entry(relay).or_default();
+                (*count, *at) = (*count + 1, self.now);
             }
             self.note_ballot(pending.from, &prepare.claim, Phase::One);
         }

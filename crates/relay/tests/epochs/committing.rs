@@ -1,13 +1,15 @@
 //! Who commits, and how soon. Times are virtual, so they count round trips and timers only.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tessellate_consensus::{Proposer, Step};
 use tessellate_group::{Action, Intent, Status};
 use tessellate_relay::Boot;
-use tessellate_wire::Time;
-use tessellate_wire::epoch::{Denial, EpochPeerMessage, EpochReply, EpochRequest};
+use tessellate_wire::epoch::{Ballot, Claim, Denial, EpochPeerMessage, EpochReply, EpochRequest, RoundMark};
+use tessellate_wire::{StreamId, Time};
 
 use crate::device::{Conduct, Device};
 use crate::world::{World, add, ms, node};
@@ -127,6 +129,40 @@ fn a_hogged_ballot_delays_others_once() {
     world.run_for(ms(300));
     assert!(world.change(2).unwrap() < ms(2500));
     assert!(world.change(3).unwrap() < ms(1000));
+}
+
+#[test]
+fn a_relay_that_keeps_prompting_its_device_cannot_block_a_change() {
+    let mut world = World::new(18, 5);
+    world.stop(node(4));
+    let marks = Rc::new(RefCell::new(BTreeMap::new()));
+    let heard = marks.clone();
+    world.tap = Box::new(move |from, to, message| {
+        if let (EpochPeerMessage::Promise { mark, .. }, true) = (message, to == node(4)) {
+            heard.borrow_mut().insert(from, mark.clone());
+        }
+        true
+    });
+    let intent = world.remove(0, 4);
+    for attempt in 0..150_u64 {
+        let backing: Vec<RoundMark> = marks.borrow().values().cloned().collect();
+        let round = backing.iter().map(|mark| mark.statement.round).min().unwrap_or(0);
+        let mut proposer = Proposer::new(
+            world.group,
+            world.devices[4].identity.key.clone(),
+            StreamId(attempt.to_be_bytes()),
+        );
+        proposer.begin(&world.federation, Claim { ballot: Ballot { round, ..Ballot::ZERO }, backing });
+        let Some(Step::Prepare(prepare)) = proposer.poll(world.clock.now, 1, |_| true) else {
+            panic!("no prepare")
+        };
+        for seat in 0..4 {
+            let message = EpochPeerMessage::Prepare { group: world.group, prepare: prepare.clone() };
+            world.at(node(seat), |epochs, host| epochs.handle_peer(host, node(4), message));
+        }
+        world.run_for(ms(100));
+    }
+    assert!(world.knows_outcome(0, &intent));
 }
 
 #[test]
