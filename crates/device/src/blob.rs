@@ -12,7 +12,7 @@ use crate::Store;
 use crate::context::{Context, Core, Errand};
 use crate::cursor::Cursor;
 use crate::feed::Feed;
-use crate::membership::Authority;
+use crate::membership::{Authority, Host};
 use crate::rows::{Rows, Table};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 
@@ -79,6 +79,7 @@ pub(crate) struct Download {
     held: BTreeSet<u64>,
     count: Option<u64>,
     failures: u32,
+    has_seen_forgery: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -97,15 +98,20 @@ impl Download {
             held,
             count,
             failures: 0,
+            has_seen_forgery: false,
         }
     }
 
     pub fn restart(&mut self) {
         self.feed.restart();
+        // The last relay may have led the cursor past chunks that it spoiled.
+        if self.failures > 0 {
+            self.feed.cursor = Cursor::default();
+        }
     }
 
     pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, runs: &[Run]) {
-        let before = self.feed.cursor.heads();
+        let (before, held_before) = (self.feed.cursor.heads(), self.held.len());
         let (arrivals, _) = self.feed.handle_page(runs);
         let opened = arrivals.iter().map(|arrival| self.take_chunk(core, group, &arrival.record));
         let has_keys = opened.filter(|has_key| !has_key).count() == 0;
@@ -113,7 +119,11 @@ impl Download {
             self.feed.cursor = Cursor::at(before, false);
         }
         let has_helped = has_keys && !arrivals.is_empty();
-        self.failures = if has_helped { 0 } else { self.failures + 1 };
+        self.failures =
+            if self.held.len() > held_before { 0 } else { self.failures + u32::from(!has_helped) };
+        if !has_helped && std::mem::take(&mut self.has_seen_forgery) {
+            core.context.change_relay();
+        }
         self.feed.end_fetch(&mut core.context, has_helped, None);
         let progress = (self.feed.cursor.heads(), &self.held, self.count);
         core.context.rows.put(Table::Cursor.of_topic(self.feed.topic), &progress);
@@ -143,9 +153,9 @@ impl Download {
     /// Returns `false` if the chunk must be read again, once its epoch's key is here.
     fn take_chunk<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, record: &[u8]) -> bool {
         let topic = self.feed.topic;
-        let Some((record, Some(count))) =
-            parse_authored(record).map(|record| (record.clone(), count_of(&record)))
-        else {
+        let signed = parse_authored(record).filter(|record| record.is_signed_for(&topic));
+        self.has_seen_forgery |= signed.is_none();
+        let Some((count, record)) = signed.and_then(|record| Some((count_of(&record)?, record))) else {
             return true;
         };
         let header = record.header;
@@ -155,7 +165,7 @@ impl Download {
             && count <= MAX_BLOB_BYTES.div_ceil(PLAINTEXT_BYTES) as u64
             && self.count.is_none_or(|known| known == count)
             && !self.held.contains(&header.sequence);
-        if !is_wanted || !record.is_signed_for(&topic) || core.authority(group, &header) == Authority::Never {
+        if !is_wanted || core.authority(group, &header) == Authority::Never {
             return true;
         }
         core.hear_of_epoch(group, header.epoch);

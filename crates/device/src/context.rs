@@ -75,6 +75,11 @@ impl<S: Store> Context<S> {
         }
     }
 
+    /// A timeout, stretched while the system is under strain.
+    pub(crate) fn patience(&self, usual: Duration) -> Duration {
+        self.link.strain.stretch(usual, self.clock.now)
+    }
+
     pub(crate) fn new_stream(&mut self) -> StreamId {
         StreamId(random_bytes(&mut self.rng))
     }

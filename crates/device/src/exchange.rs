@@ -34,7 +34,7 @@ impl Exchange {
             self.fail(context, TIMEOUT_WEIGHT);
         }
         self.is_asked = true;
-        self.due = context.now() + doubled(TIMEOUT, self.failures / TIMEOUT_WEIGHT);
+        self.due = context.now() + doubled(context.patience(TIMEOUT), self.failures / TIMEOUT_WEIGHT);
         context.agenda.wake(topic, self.due);
         true
     }

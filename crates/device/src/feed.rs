@@ -28,7 +28,7 @@ pub(crate) struct Feed {
     early_bytes: usize,
     fetch: Exchange,
     /// Runs in this session that contradicted the cursor.
-    conflicts: usize,
+    pub conflicts: usize,
 }
 
 impl Feed {
@@ -126,7 +126,6 @@ impl Feed {
     /// Asks for the page after the cursor, or after `other`, unless one is on its way.
     pub fn fetch<S: Store>(&mut self, context: &mut Context<S>, other: Option<&Cursor>) {
         if self.conflicts > CONFLICTS {
-            self.conflicts = 0;
             context.change_relay();
         }
         if self.fetch.should_ask(context, self.topic) {

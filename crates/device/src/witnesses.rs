@@ -120,7 +120,7 @@ impl Witnesses {
             others.truncate(MAJORITY - 1);
         }
         let (nonce, asked) = (context.rng.random(), others.into_iter().chain([own]).collect());
-        let expiry = context.now() + DELIVERY_WITHIN;
+        let expiry = context.now() + context.patience(DELIVERY_WITHIN);
         context.send(Request::AskWitnesses { topic, nonce, relays: asked });
         context.agenda.wake(topic, expiry);
         self.round = Some(Box::new(Round { nonce, asked, answers: Vec::new(), majority_at: None, expiry }));
@@ -142,7 +142,7 @@ impl Witnesses {
             .collect();
         let uncovered = round.answers.len() - covered.len();
         if !is_complete || (feed.is_behind() && uncovered > 0) {
-            round.expiry = context.now() + DELIVERY_WITHIN;
+            round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
         }
         let is_expired = context.is_due(topic, round.expiry);
         let reachable = context.link.reachable();

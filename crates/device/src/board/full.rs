@@ -58,7 +58,7 @@ impl<D: Document> Full<D> {
     pub fn handle_retreat(&mut self, feed: &Feed, outbox: &mut Outbox) {
         self.content.kept.handle_retreat(&feed.cursor, feed.has_conflicted);
         self.audit = None;
-        if self.content.kept.has_orphans() && !outbox.starts_pass(feed.topic) {
+        if self.content.kept.has_orphans() && feed.conflicts <= 1 && !outbox.starts_pass(feed.topic) {
             outbox.rewind(feed.topic);
         }
     }

@@ -12,6 +12,7 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Map, Set, Time, Topic};
 
 use super::evidence::Evidence;
+use super::replica::StreamKey;
 use crate::Store;
 use crate::context::Core;
 use crate::cursor::{Arrival, Cursor, Place};
@@ -43,6 +44,7 @@ pub(super) struct Kept {
 
 struct Merged {
     serial: u64,
+    stream: Option<StreamKey>,
     record: Bytes,
     digest: Hash,
     /// Where it was last read. `None` if that log has turned out to tell another story.
@@ -162,10 +164,14 @@ impl Kept {
     /// The records that other members may never merge.
     pub fn lost(&self, now: Time) -> Vec<(Hash, Bytes)> {
         let are_orphans_lost = self.missed_at.is_some_and(|since| since + COPY_WITHIN <= now);
-        let is_lost = |merged: &&Merged| {
-            merged.lost_in.is_some() || (are_orphans_lost && self.orphans.contains_key(&merged.digest))
-        };
-        self.records.iter().filter(is_lost).map(|merged| (merged.digest, merged.record.clone())).collect()
+        let mut broken = Set::default();
+        let lost = self.records.iter().filter(|merged| {
+            if merged.lost_in.is_some() || (are_orphans_lost && self.orphans.contains_key(&merged.digest)) {
+                broken.insert(merged.stream);
+            }
+            broken.contains(&merged.stream)
+        });
+        lost.map(|merged| (merged.digest, merged.record.clone())).collect()
     }
 
     /// A snapshot has taken the cursor past records that will now not be delivered again.
@@ -199,15 +205,28 @@ impl Kept {
             self.orphans.insert(digest, self.next_serial);
         }
         self.bytes += record.len();
-        self.records.push_back(Merged { serial: self.next_serial, record, digest, place, lost_in: None });
+        let stream = parse_authored(&record).map(|record| (record.header.author, record.header.stream));
+        self.records.push_back(Merged {
+            serial: self.next_serial,
+            stream,
+            record,
+            digest,
+            place,
+            lost_in: None,
+        });
         self.next_serial += 1;
     }
 
-    /// `stays` is also told whether the record is an orphan.
+    /// `stays` is also told whether the record is an orphan. Others cannot merge a record before the one
+    /// ahead of it in its stream, so it stays for as long as that does.
     fn retain(&mut self, stays: impl Fn(&Merged, bool) -> bool) {
+        let mut held_up = Set::default();
         self.records.retain(|merged| {
-            let stays = stays(merged, self.orphans.contains_key(&merged.digest));
-            if !stays {
+            let stays =
+                held_up.contains(&merged.stream) || stays(merged, self.orphans.contains_key(&merged.digest));
+            if stays {
+                held_up.insert(merged.stream);
+            } else {
                 self.bytes -= merged.record.len();
                 self.orphans.remove(&merged.digest);
             }

@@ -5,10 +5,13 @@ mod inbound;
 mod turn;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::SeedableRng;
 use tessellate_wire::crypto::random_bytes;
-use tessellate_wire::{Clock, DeviceId, Federation, GroupId, Map, RelayId, Rng, StreamId, Topic, UserId};
+use tessellate_wire::{
+    Clock, DeviceId, Federation, GroupId, Map, RelayId, Rng, StreamId, Time, Topic, UserId,
+};
 
 use crate::blob::Download;
 use crate::board::Board;
@@ -33,6 +36,9 @@ pub struct Device<S, D> {
     downloads: Map<Topic, Download>,
     reported: Connectivity,
     has_failed: bool,
+    /// On the device's own clock, which is behind the driver's by `stalled`.
+    deadline: Option<Time>,
+    stalled: Duration,
 }
 
 impl<S: Store, D: Document> Device<S, D> {
@@ -138,6 +144,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let outbox = Outbox::load(&mut context);
         context.rows.check()?;
         Ok(Device {
+            deadline: Some(context.now()),
             core: Core { context, membership, id },
             outbox,
             subscriptions: Subscriptions::default(),
@@ -146,6 +153,7 @@ impl<S: Store, D: Document> Device<S, D> {
             downloads: Map::default(),
             reported: Connectivity::Offline,
             has_failed: false,
+            stalled: Duration::ZERO,
         })
     }
 }

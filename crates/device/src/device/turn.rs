@@ -1,5 +1,7 @@
 //! The end of a turn: every part does what is due, and the results are stored and sent together.
 
+use std::time::Duration;
+
 use tessellate_wire::{Clock, GroupId, Time, Topic};
 
 use super::Device;
@@ -11,9 +13,20 @@ use crate::membership::{self, Host};
 use crate::outbox::{Cargo, Permit};
 use crate::{Document, Event, Output, Store};
 
+const USUAL_LATENESS: Duration = Duration::from_millis(20);
+const STRAINED_LATENESS: Duration = Duration::from_millis(250);
+
 impl<S: Store, D: Document> Device<S, D> {
+    /// Time by which a turn is late does not count towards any timeout: the device was not listening.
     pub fn set_clock(&mut self, clock: Clock) {
-        self.core.context.clock = clock;
+        let context = &mut self.core.context;
+        let late = self.deadline.map_or(Duration::ZERO, |deadline| clock.now - (deadline + self.stalled));
+        self.stalled += late.saturating_sub(USUAL_LATENESS);
+        let now = Time((clock.now - (Time(0) + self.stalled)).as_micros() as u64).max(context.clock.now);
+        context.clock = Clock { now, ..clock };
+        if late > STRAINED_LATENESS {
+            context.link.strain.raise(now);
+        }
     }
 
     /// Answers [`Output::Sync`].
@@ -41,9 +54,12 @@ impl<S: Store, D: Document> Device<S, D> {
         if connectivity != std::mem::replace(&mut self.reported, connectivity) {
             context.emit(Event::Connectivity(connectivity));
         }
+        let deadlines =
+            [context.link.deadline(now), context.agenda.deadline(), self.core.membership.deadline()];
+        self.deadline = deadlines.into_iter().flatten().min().map(|deadline| deadline.max(now));
         if let Err(error) = context.rows.check() {
             // What this turn did may rest on rows that could not be read or written.
-            self.has_failed = true;
+            (self.has_failed, self.deadline) = (true, None);
             context.link.shut_down();
             context.events = [Event::Failed(error)].into();
         }
@@ -63,13 +79,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// When to take a turn even if nothing arrives.
     pub fn deadline(&self) -> Option<Time> {
-        let context = &self.core.context;
-        let deadlines = [
-            context.link.deadline(context.now()),
-            context.agenda.deadline(),
-            self.core.membership.deadline(),
-        ];
-        deadlines.into_iter().flatten().min().filter(|_| !self.has_failed)
+        self.deadline.map(|deadline| deadline + self.stalled)
     }
 
     pub(super) fn download(&mut self, topic: Topic) -> &mut Download {

@@ -5,6 +5,7 @@
 
 mod round;
 mod session;
+mod strain;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use tessellate_wire::{DeviceId, Federation, NodeId, Refusal, RelayId, RelaySet, 
 
 use self::round::{Attempt, Goal, Round};
 use self::session::Session;
+use self::strain::Strain;
 use crate::agenda::{doubled, jittered};
 use crate::{ConnectionId, Connectivity, Output};
 
@@ -32,6 +34,7 @@ pub(crate) type Distances = [Option<Duration>; RELAYS];
 pub(crate) struct Link {
     pub outputs: VecDeque<Output>,
     pub distances: Distances,
+    pub strain: Strain,
     preferred: Option<RelayId>,
     /// Spreads devices over a relay's gateways. A failure moves on to the next.
     gateway_choice: [usize; RELAYS],
@@ -53,6 +56,7 @@ impl Link {
         Link {
             outputs: VecDeque::new(),
             distances: Default::default(),
+            strain: Strain::default(),
             preferred,
             gateway_choice: [0; RELAYS],
             shunned_until: Default::default(),
@@ -119,6 +123,7 @@ impl Link {
 
     /// Forgets every reason to wait before dialling.
     pub fn hurry(&mut self) {
+        self.strain = Strain::default();
         (self.shunned_until, self.next_round, self.failures, self.round) = Default::default();
     }
 
@@ -152,6 +157,9 @@ impl Link {
 
     pub fn handle_heard(&mut self, connection: ConnectionId, now: Time) {
         if let Some(session) = self.session.as_mut().filter(|session| session.connection == connection) {
+            if session.is_suspect(now) {
+                self.strain.raise(now);
+            }
             session.handle_heard(now);
         }
     }
@@ -164,14 +172,15 @@ impl Link {
         now: Time,
     ) -> bool {
         let is_urgent = self.goal(now) == Some(Goal::Session);
-        let is_unanswered = |attempt: &&mut Attempt| attempt.connection == connection && !attempt.is_greeted;
+        let is_unanswered =
+            |attempt: &&mut Attempt| attempt.connection == connection && attempt.greeted_at.is_none();
         let Some(attempt) = self.attempts.iter_mut().find(is_unanswered) else { return false };
         self.distances[attempt.node.relay.index()] = Some(now - attempt.started);
         if !is_urgent && (attempt.goal == Goal::Session || self.round.is_none()) {
             self.drop_attempt(connection);
             return false;
         }
-        attempt.is_greeted = true;
+        attempt.greeted_at = Some(now);
         let frame = [encode(&hello()), encode(&ToRelay::Ping)].concat();
         self.outputs.push_back(Output::Send { connection, frame });
         if is_urgent {
@@ -185,7 +194,8 @@ impl Link {
         let mut has_moved = false;
         if !self.is_session(connection) {
             let is_better = reachable.len() >= MAJORITY || reachable.len() > self.reachable().len();
-            let is_greeted = |attempt: &Attempt| attempt.connection == connection && attempt.is_greeted;
+            let is_greeted =
+                |attempt: &Attempt| attempt.connection == connection && attempt.greeted_at.is_some();
             if !(is_better && self.goal(now).is_some() && self.attempts.iter().any(is_greeted)) {
                 self.drop_attempt(connection);
                 return false;
@@ -228,6 +238,7 @@ impl Link {
 
     /// Probes, dials and gives up on whatever is due.
     pub fn advance(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
+        self.session.iter_mut().for_each(|session| session.patience = self.strain.factor(now));
         let dead = self.session.as_ref().filter(|session| session.is_dead(now));
         let late = self.attempts.iter().filter(|attempt| attempt.expiry() <= now);
         let expired = dead.map(|dead| dead.connection).into_iter().chain(late.map(|late| late.connection));
@@ -254,10 +265,16 @@ impl Link {
     }
 
     fn adopt(&mut self, connection: ConnectionId, now: Time) {
-        let Some(node) = self.node_of(connection) else { return };
-        self.attempts.retain(|attempt| attempt.connection != connection);
-        if let Some(old) = self.session.replace(Session::new(connection, node, now)) {
+        let Some(attempt) = self.attempts.extract_if(.., |attempt| attempt.connection == connection).next()
+        else {
+            return;
+        };
+        let session = Session::new(connection, attempt.node, attempt.greeted_at.unwrap_or(now), now);
+        if let Some(old) = self.session.replace(session) {
             self.outputs.push_back(Output::Close { connection: old.connection });
+            if old.is_suspect(now) || old.is_unwanted {
+                self.strain.note_move(now);
+            }
             if old.is_suspect(now) {
                 self.blame(old.node, now);
             } else if old.is_unwanted {

@@ -12,7 +12,7 @@ use crate::{ConnectionId, Output};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const PREFERRED_HEAD_START: Duration = Duration::from_millis(1500);
-/// Between relays whose distances are known. Unknown ones are raced, which measures them.
+/// Between relays. A device with no session races those whose distances it does not know.
 const STAGGER: Duration = Duration::from_millis(300);
 /// A relay must be this much nearer to be worth moving to.
 const WORTH_MOVING: Duration = Duration::from_millis(40);
@@ -38,7 +38,7 @@ pub(super) struct Attempt {
     pub node: NodeId,
     pub goal: Goal,
     pub started: Time,
-    pub is_greeted: bool,
+    pub greeted_at: Option<Time>,
     patience: Duration,
 }
 
@@ -103,6 +103,7 @@ impl Link {
     fn plan(&self, goal: Goal, now: Time) -> VecDeque<(Time, RelayId)> {
         let is_shunned = |relay: RelayId| self.shunned_until[relay.index()] > now;
         let mut relays: Vec<RelayId> = match goal {
+            Goal::Home if self.strain.factor(now) > 1 => Vec::new(),
             Goal::Home => self.home().into_iter().filter(|home| !is_shunned(*home)).collect(),
             _ => RelayId::ALL.into_iter().filter(|relay| Some(*relay) != self.relay()).collect(),
         };
@@ -110,15 +111,15 @@ impl Link {
         relays.sort_by_key(|&relay| {
             (is_shunned(relay), Some(relay) != self.preferred, distance(relay).unwrap_or(Duration::MAX))
         });
-        let mut at = now;
+        let (mut at, patience) = (now, self.strain.factor(now));
         let mut dials = VecDeque::new();
         for (index, &relay) in relays.iter().enumerate() {
             dials.push_back((at, relay));
             let next_is_shunned = relays.get(index + 1).is_some_and(|next| is_shunned(*next));
             if Some(relay) == self.preferred && !is_shunned(relay) && self.session.is_none() {
-                at = at + PREFERRED_HEAD_START;
-            } else if distance(relay).is_some() || next_is_shunned {
-                at = at + STAGGER;
+                at = at + PREFERRED_HEAD_START * patience;
+            } else if distance(relay).is_some() || next_is_shunned || self.session.is_some() || patience > 1 {
+                at = at + STAGGER * patience;
             }
         }
         dials
@@ -131,8 +132,9 @@ impl Link {
         self.connections += 1;
         let connection = ConnectionId(self.connections);
         let node = NodeId { relay, number: gateways[choice].number };
-        let patience = doubled(HANDSHAKE_TIMEOUT, (self.failures / 4).min(2));
-        self.attempts.push(Attempt { connection, node, goal, started: now, is_greeted: false, patience });
+        let patience = doubled(HANDSHAKE_TIMEOUT, (self.failures / 4).min(2))
+            .max(HANDSHAKE_TIMEOUT * self.strain.factor(now));
+        self.attempts.push(Attempt { connection, node, goal, started: now, greeted_at: None, patience });
         self.outputs.push_back(Output::Connect { connection, node });
     }
 

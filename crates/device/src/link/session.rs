@@ -19,8 +19,9 @@ const PING_WHEN_IDLE: Duration = Duration::from_secs(45);
 const PING_WHEN_CUT_OFF: Duration = Duration::from_secs(2);
 /// Silence after a ping, beyond the usual round trip, before other relays are dialled.
 const SUSPECT_AFTER: Duration = Duration::from_millis(500);
-/// Assumed until a ping has been timed, and the most that is ever allowed for.
-const SLOWEST_ROUND_TRIP: Duration = Duration::from_secs(1);
+/// Assumed until a ping has been timed.
+const FIRST_ROUND_TRIP: Duration = Duration::from_secs(1);
+const SLOWEST_ROUND_TRIP: Duration = Duration::from_secs(4);
 const DEAD_AFTER: Duration = Duration::from_secs(6);
 /// A frame is cut here, so that a large upload is not one message.
 const FRAME_BYTES: usize = 256 * 1024;
@@ -33,6 +34,8 @@ pub(super) struct Session {
     pub active_at: Time,
     pub wants_probe: bool,
     pub is_unwanted: bool,
+    /// Multiplies every wait, while the system is under strain.
+    pub patience: u32,
     frame: Vec<u8>,
     heard_at: Time,
     /// The first request since anything was heard.
@@ -43,8 +46,8 @@ pub(super) struct Session {
 }
 
 impl Session {
-    /// A ping has just left, behind the hello.
-    pub fn new(connection: ConnectionId, node: NodeId, now: Time) -> Session {
+    /// The first ping left behind the hello.
+    pub fn new(connection: ConnectionId, node: NodeId, pinged_at: Time, now: Time) -> Session {
         Session {
             connection,
             node,
@@ -52,12 +55,13 @@ impl Session {
             active_at: now,
             wants_probe: false,
             is_unwanted: false,
+            patience: 1,
             frame: Vec::new(),
             heard_at: now,
             asked_at: None,
-            pinged_at: now,
+            pinged_at,
             awaits_pong: true,
-            round_trip: SLOWEST_ROUND_TRIP,
+            round_trip: FIRST_ROUND_TRIP,
         }
     }
 
@@ -99,14 +103,14 @@ impl Session {
     }
 
     pub fn is_dead(&self, now: Time) -> bool {
-        self.awaits_pong && self.silent_since() + DEAD_AFTER <= now
+        self.awaits_pong && self.silent_since() + DEAD_AFTER * self.patience <= now
     }
 
     pub fn deadline(&self, now: Time) -> Time {
         if !self.awaits_pong {
             self.ping_due()
         } else if self.is_suspect(now) {
-            self.silent_since() + DEAD_AFTER
+            self.silent_since() + DEAD_AFTER * self.patience
         } else {
             self.suspect_at()
         }
@@ -118,15 +122,15 @@ impl Session {
     }
 
     fn suspect_at(&self) -> Time {
-        self.silent_since() + self.round_trip + SUSPECT_AFTER
+        self.silent_since() + (self.round_trip + SUSPECT_AFTER) * self.patience
     }
 
     fn ping_due(&self) -> Time {
         let quiet = self.heard_at + (self.heard_at - self.active_at).clamp(PING_WHEN_ACTIVE, PING_WHEN_IDLE);
         let lacks_majority = self.reachable.is_some_and(|reachable| reachable.len() < MAJORITY);
         let routine = self.pinged_at + if lacks_majority { PING_WHEN_CUT_OFF } else { PING_WHEN_IDLE };
-        let unanswered = self.asked_at.map(|at| at + PING_AFTER_REQUEST);
-        let probe = self.wants_probe.then(|| self.pinged_at + PING_AFTER_REQUEST);
+        let unanswered = self.asked_at.map(|at| at + PING_AFTER_REQUEST * self.patience);
+        let probe = self.wants_probe.then(|| self.pinged_at + PING_AFTER_REQUEST * self.patience);
         unanswered.into_iter().chain(probe).fold(quiet.min(routine), Time::min)
     }
 }

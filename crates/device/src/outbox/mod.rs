@@ -130,7 +130,8 @@ impl Outbox {
     }
 
     pub fn unsaved_attachments<S: Store>(&self, context: &Context<S>, group: GroupId) -> usize {
-        let unsaved = self.uploads.iter().filter(|(topic, is_saved)| topic.group() == Some(group) && !**is_saved);
+        let unsaved =
+            self.uploads.iter().filter(|(topic, is_saved)| topic.group() == Some(group) && !**is_saved);
         unsaved.filter(|(topic, _)| blob::is_stored(&context.rows, **topic)).count()
     }
 
@@ -151,7 +152,7 @@ impl Outbox {
     pub fn restart<S: Store>(&mut self, context: &mut Context<S>) {
         for queue in self.queues.values_mut() {
             queue.rewind();
-            (queue.paused_until, queue.failures) = (context.now(), queue.failures.min(1));
+            (queue.paused_until, queue.failures) = (context.now(), 0);
             if !queue.entries.is_empty() {
                 context.agenda.touch(queue.topic);
             }

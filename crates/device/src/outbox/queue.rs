@@ -116,7 +116,8 @@ impl Queue {
         let (mut sent, mut saved, mut index) = (0, 0, 0);
         for entry in std::mem::take(&mut self.entries) {
             if is_doomed(&entry) {
-                self.in_flight -= if index < self.sent && !entry.has_receipts { entry.record_bytes() } else { 0 };
+                self.in_flight -=
+                    if index < self.sent && !entry.has_receipts { entry.record_bytes() } else { 0 };
                 self.forget(context, awaited, &entry);
                 removed.push(entry);
             } else {
@@ -132,18 +133,18 @@ impl Queue {
         removed
     }
 
-    /// Returns whether these signers complete the entry's receipts.
-    pub fn credit(&mut self, row: u64, signers: RelaySet) -> bool {
-        let Ok(index) = self.entries.binary_search_by_key(&row, |entry| entry.rows.start) else { return false };
+    /// If these signers complete the entry's receipts, returns when it was last sent.
+    pub fn credit(&mut self, row: u64, signers: RelaySet) -> Option<Time> {
+        let index = self.entries.binary_search_by_key(&row, |entry| entry.rows.start).ok()?;
         let entry = &mut self.entries[index];
-        let Some(parcel) = &mut entry.parcel else { return false };
+        let parcel = entry.parcel.as_mut()?;
         parcel.signers = parcel.signers.iter().chain(signers.iter()).collect();
         if entry.has_receipts || parcel.signers.len() < SAVED_RELAYS {
-            return false;
+            return None;
         }
         entry.has_receipts = true;
         self.in_flight -= if index < self.sent { entry.record_bytes() } else { 0 };
-        true
+        Some(entry.sent_at)
     }
 
     /// An edit is saved only once all before it are. A relay could swallow those and pass on this one,
@@ -176,7 +177,8 @@ impl Queue {
                 return true;
             }
             self.reported = entry.rows.end;
-            if let (Topic::Board(group), Some(edits), false) = (self.topic, entry.edits(), index < self.saved) {
+            if let (Topic::Board(group), Some(edits), false) = (self.topic, entry.edits(), index < self.saved)
+            {
                 context.emit(Event::Edits { group, edits, state: EditState::Local });
             }
         }
@@ -187,21 +189,25 @@ impl Queue {
     pub fn check_receipts<S: Store>(&mut self, context: &mut Context<S>) {
         let Some(oldest) = self.entries.front().filter(|_| self.sent > 0) else { return };
         let reachable = context.link.reachable().len();
-        let mut is_overdue =
-            context.is_due(self.topic, oldest.sent_at + doubled(SETTLE_WITHIN, self.failures));
+        let mut is_overdue = context
+            .is_due(self.topic, oldest.sent_at + doubled(context.patience(SETTLE_WITHIN), self.failures));
         if is_overdue && reachable < SETTLED_RELAYS {
             is_overdue = false;
             context.agenda.wake(self.topic, context.now() + SETTLE_WITHIN);
         }
         if let Some(unsaved) = self.first_unsaved().filter(|_| self.saved < self.sent) {
             let since = unsaved.sent_at.max(self.progress_at);
-            if context.is_due(self.topic, since + PROBE_AFTER) {
+            if context.is_due(self.topic, since + context.patience(PROBE_AFTER)) {
                 context.link.probe();
             }
-            is_overdue |= context.is_due(self.topic, since + doubled(RESEND_AFTER, self.failures));
+            is_overdue |=
+                context.is_due(self.topic, since + doubled(context.patience(RESEND_AFTER), self.failures));
         }
         if is_overdue {
-            if self.failures > 0 && reachable >= SAVED_RELAYS {
+            // A relay that is saving other records is more likely busy than broken.
+            let is_working =
+                context.link.strain.answered_at.is_some_and(|at| context.now() - at < RESEND_AFTER);
+            if self.failures > if is_working { 2 } else { 0 } && reachable >= SAVED_RELAYS {
                 context.change_relay();
             }
             self.failures = self.failures.saturating_add(1);

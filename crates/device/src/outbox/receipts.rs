@@ -6,8 +6,8 @@ use tessellate_wire::{Federation, Hash, RelaySet, Topic, encode};
 
 use super::Outbox;
 use super::entry::Cargo;
-use crate::context::Core;
 use crate::Store;
+use crate::context::Core;
 
 impl Outbox {
     pub fn handle_saved<S: Store>(&mut self, core: &mut Core<S>, mut proof: SavedProof) {
@@ -84,7 +84,9 @@ impl Outbox {
             {
                 core.hear_of_epoch(group, epoch + 1);
             }
-            if queue.credit(row, signers) {
+            if let Some(sent_at) = queue.credit(row, signers) {
+                let now = core.context.now();
+                core.context.link.strain.note_answer(now - sent_at, now);
                 queue.report_saved(&mut core.context);
                 if !matches!(topic, Topic::Board(_) | Topic::Blob(..)) {
                     core.membership.handle_posted(&mut core.context, topic, *digest, Ok(()));

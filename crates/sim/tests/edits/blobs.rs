@@ -3,15 +3,17 @@
 use std::time::Duration;
 
 use tessellate_device::{Error, Event};
-use tessellate_sim::{Dev, Fate, Packet, World, ms};
+use tessellate_sim::{Dev, Fate, Lie, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::{BlobId, Topic};
 
-use crate::{await_key, count_events, message_to, meter, request_from, team};
+use crate::{await_key, count_events, message_to, meter, relay_of, request_from, team};
 
 fn blob_bytes_to(device: Dev) -> impl Fn(&Packet) -> usize {
     move |packet| match message_to(packet, device) {
-        Some(ToDevice::Page { topic: Topic::Blob(..), runs, .. }) => runs.iter().map(|run| run.records.0.len()).sum(),
+        Some(ToDevice::Page { topic: Topic::Blob(..), runs, .. }) => {
+            runs.iter().map(|run| run.records.0.len()).sum()
+        }
         _ => 0,
     }
 }
@@ -29,7 +31,10 @@ fn a_large_board_cut_at_nine_tenths_resumes_while_a_small_one_stays_live() {
         rounds += 1;
         let key = rounds.to_string();
         world.set(ann, small, &key, "1");
-        assert!(world.run_within(ms(200), |world| world.board(bob, small).contains_key(&key)), "edit {key} was late");
+        assert!(
+            world.run_within(ms(200), |world| world.board(bob, small).contains_key(&key)),
+            "edit {key} was late"
+        );
     };
     while !world.is_saved(edit) {
         small_edit_is_quick(&mut world);
@@ -99,4 +104,19 @@ fn an_attachment_that_nobody_has_ends_in_an_error() {
     };
     let answer = (0..60).map(|_| ask(&mut world)).find(|answer| *answer != Ok(None));
     assert_eq!(answer, Some(Err(Error::NoSuchAttachment)));
+}
+
+#[test]
+fn chunks_that_a_relay_spoils_are_fetched_from_another() {
+    let mut world = World::new(5);
+    let ([ann, bob], group) = team(&mut world);
+    let blob = world.act(ann, |core| core.add_attachment(group, &[1; 300_000])).unwrap();
+    world.run_for(Duration::from_secs(5));
+    world.make_liar(relay(1), &[Lie::Corrupt], 1.0);
+    let is_here = |world: &mut World| {
+        world.run_for(Duration::from_secs(1));
+        world.act(bob, |core| core.attachment(group, blob)) == Ok(Some(vec![1; 300_000]))
+    };
+    assert!((0..5).any(|_| is_here(&mut world)));
+    assert_ne!(relay_of(&world, bob), Some(relay(1)));
 }

@@ -25,7 +25,8 @@ fn an_active_editor_saves_and_sees_again_within_three_seconds() {
         fault(&mut world, relay(seat));
         let edit = world.set(victim, group, "own", "1");
         world.set(other, group, "other", "1");
-        let has_recovered = |world: &mut World| world.is_saved(edit) && world.board(victim, group).contains_key("other");
+        let has_recovered =
+            |world: &mut World| world.is_saved(edit) && world.board(victim, group).contains_key("other");
         assert!(world.run_within(Duration::from_secs(3), has_recovered), "relay {seat} was {name}");
         world.settle();
     }
@@ -65,12 +66,16 @@ fn a_device_that_finds_no_majority_says_so_and_goes_on_saving() {
     let ([ann, bob], group) = team(&mut world);
     world.partition(&[relay(0).into(), relay(1).into(), ann.into(), bob.into()]);
     let edit = world.set(ann, group, "key", "1");
-    world.run_until("it is cut off", |world| matches!(world.device(ann).connectivity(), Connectivity::CutOff { .. }));
+    world.run_until("it is cut off", |world| {
+        matches!(world.device(ann).connectivity(), Connectivity::CutOff { .. })
+    });
     assert!(world.is_saved(edit));
     await_key(&mut world, bob, group, "key");
     assert_eq!(world.device(ann).board_status(group).unsettled, 1, "two receipts do not empty the outbox");
     world.settle();
-    world.run_until("it is online", |world| matches!(world.device(ann).connectivity(), Connectivity::Online { .. }));
+    world.run_until("it is online", |world| {
+        matches!(world.device(ann).connectivity(), Connectivity::Online { .. })
+    });
 }
 
 #[test]
@@ -95,7 +100,9 @@ fn a_relay_that_withholds_records_is_found_out_by_witnesses() {
     await_key(&mut world, ann, group, "delivered");
     world.distrust(relay(0));
     world.tamper(move |packet| match message_to(packet, ann) {
-        Some(ToDevice::Run { .. } | ToDevice::Page { .. }) if packet.from.relay() == Some(relay(0)) => Fate::Drop,
+        Some(ToDevice::Run { .. } | ToDevice::Page { .. }) if packet.from.relay() == Some(relay(0)) => {
+            Fate::Drop
+        }
         _ => Fate::Deliver,
     });
     world.set(bob, group, "withheld", "1");
@@ -112,8 +119,12 @@ fn an_idle_device_is_nearly_silent() {
     world.run_for(Duration::from_secs(120));
     let changes = count_events(&world, ann, |event| matches!(event, Event::Connectivity(_)));
     let is_ping = |message: &Message| *message == Message::ToRelay(ToRelay::Ping);
-    let pings = meter(&mut world, move |packet| usize::from(packet.from == Place::from(ann) && is_ping(&packet.message)));
-    let others = meter(&mut world, move |packet| usize::from(packet.from == Place::from(ann) && !is_ping(&packet.message)));
+    let pings = meter(&mut world, move |packet| {
+        usize::from(packet.from == Place::from(ann) && is_ping(&packet.message))
+    });
+    let others = meter(&mut world, move |packet| {
+        usize::from(packet.from == Place::from(ann) && !is_ping(&packet.message))
+    });
     world.run_for(Duration::from_secs(450));
     assert_eq!((pings.get(), others.get()), (10, 0));
     assert_eq!(count_events(&world, ann, |event| matches!(event, Event::Connectivity(_))), changes);
@@ -125,7 +136,9 @@ fn a_frame_of_noise_ends_that_connection_alone() {
     let ([ann, bob], group) = team(&mut world);
     let node = world.federation().owner(relay(0), group.shard());
     world.inject_bytes(node.into(), ann.into(), vec![0xff; 64].into());
-    world.run_until("it is dismissed", |world| count_events(world, ann, |event| matches!(event, Event::Dismissed { .. })) == 1);
+    world.run_until("it is dismissed", |world| {
+        count_events(world, ann, |event| matches!(event, Event::Dismissed { .. })) == 1
+    });
     world.set(ann, group, "key", "1");
     await_key(&mut world, bob, group, "key");
 }
@@ -143,4 +156,45 @@ fn a_relay_cannot_hide_an_invitation() {
     });
     world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
     world.run_until("Bob joins", |world| world.is_member(bob, group));
+}
+
+#[test]
+fn a_device_that_was_frozen_does_not_blame_its_relay() {
+    let mut world = World::new(9);
+    let ([ann, _], group) = team(&mut world);
+    world.run_for(Duration::from_secs(2));
+    let hellos = meter(&mut world, |packet| {
+        usize::from(matches!(packet.message, Message::ToRelay(ToRelay::Hello(_))))
+    });
+    let edit = world.set(ann, group, "key", "1");
+    world.pause(ann);
+    world.run_for(Duration::from_secs(30));
+    world.resume(ann);
+    world.run_for(Duration::from_secs(5));
+    assert!(world.is_saved(edit));
+    assert_eq!(
+        (hellos.get(), count_events(&world, ann, |event| matches!(event, Event::Sent { .. }))),
+        (0, 1)
+    );
+}
+
+#[test]
+fn when_every_relay_is_slow_devices_stop_moving() {
+    let mut world = World::new(10);
+    let ([ann, _], group) = team(&mut world);
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Challenge { .. }) | Message::ToRelay(_) | Message::Peer(_) => {
+            Fate::Deliver
+        }
+        Message::ToDevice(_) => Fate::Delay(ms(2500)),
+    });
+    let hellos = meter(&mut world, move |packet| {
+        usize::from(
+            packet.from == Place::from(ann) && matches!(packet.message, Message::ToRelay(ToRelay::Hello(_))),
+        )
+    });
+    let edits: Vec<_> =
+        (0..40).map(|_| (world.set(ann, group, "key", "1"), world.run_for(ms(3000))).0).collect();
+    assert!(edits[..37].iter().all(|edit| world.is_saved(*edit)));
+    assert!(hellos.get() <= 4, "{} moves in two minutes", hellos.get());
 }

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, World, ms, relay};
+use tessellate_sim::{Dev, Fate, World, ms, relay};
 use tessellate_wire::GroupId;
 
-use crate::{await_key, count_events, move_to, team};
+use crate::{await_key, count_events, move_to, request_from, team};
 
 fn add_newcomer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
     let [newcomer] = world.add_users();
@@ -98,4 +98,24 @@ fn an_edit_saved_by_a_minority_after_the_removal_counts() {
     await_key(&mut world, bob, group, "late");
     add_newcomer(&mut world, ann, group);
     world.settle();
+}
+
+#[test]
+fn a_fenced_edit_behind_one_that_does_not_count_is_republished_with_it() {
+    let mut world = World::new(5);
+    let ([ann, bob, eve], group) = team(&mut world);
+    [bob, eve].into_iter().for_each(|device| move_to(&mut world, device, relay(4)));
+    world.run_for(Duration::from_secs(2));
+    // The first edit is held back, so the second alone reaches every relay before the removal.
+    world.tamper(move |packet| request_from(packet, eve).map_or(Fate::Deliver, |_| Fate::Drop));
+    world.set(eve, group, "first", "eve");
+    world.run_for(ms(10));
+    world.stop_tampering();
+    world.set(eve, group, "second", "eve");
+    world.run_for(ms(900));
+    world.partition(&[relay(4).into(), bob.into(), eve.into()]);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    await_key(&mut world, bob, group, "second");
+    world.settle();
+    assert_eq!(world.board(ann, group).len(), 2);
 }
