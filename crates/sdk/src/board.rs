@@ -10,8 +10,8 @@ use crate::{BlobId, BoardStatus, EditId, EditState, Error, Group, GroupId, Pendi
 
 /// An open board. [`Event::Merged`](crate::Event::Merged) reports other devices' edits.
 ///
-/// The closures of [`Board::edit`] and [`Board::read`] run under the client's lock: keep them short, and do
-/// not call the client from them. Look shared types up by name in each, since a board can be rebuilt.
+/// The closures of [`Board::edit`] and [`Board::read`] run under the client's lock: keep them short. Calls to
+/// a client fail there. Look shared types up by name in each, since a board can be rebuilt.
 pub struct Board {
     group: Group,
 }

@@ -67,10 +67,13 @@ impl Client {
         self.device
     }
 
-    /// Events from now on, for all groups. A receiver that falls far behind is told how many it missed;
+    /// Events until the client stops. A receiver that falls far behind is told how many it missed;
     /// [`Options::on_event`] misses none.
     pub fn events(&self) -> broadcast::Receiver<Event> {
-        self.shared.events.get_or_init(|| broadcast::Sender::new(EVENT_BUFFER)).subscribe()
+        let subscribed = self.shared.read(|state| {
+            Ok(state.events.get_or_insert_with(|| broadcast::Sender::new(EVENT_BUFFER)).subscribe())
+        });
+        subscribed.unwrap_or_else(|_| broadcast::channel(1).1)
     }
 
     /// Waits until the device's key packages are saved, and it has read its user's invitations and devices.

@@ -70,7 +70,7 @@ impl Driver {
             let took_turn = self.shared.clone().read(|state| self.take_turn(state, cx))?;
             self.send(cx);
             if took_turn {
-                self.publish_events()?;
+                self.tell_observer()?;
                 self.shared.turn_ended.notify_waiters();
             }
             if self.gather_local_inputs(cx)? {
@@ -139,7 +139,7 @@ impl Driver {
             self.carry_out(output, state, cx);
         }
         while let Some(event) = state.device.poll_event() {
-            answer_waiter(state, &event);
+            tell_listeners(state, &event);
             self.events.push(event);
         }
         self.set_alarm(state.device.deadline());
@@ -185,14 +185,10 @@ impl Driver {
     }
 
     /// Runs outside the lock, so that the observer may call the client.
-    fn publish_events(&mut self) -> Result<()> {
+    fn tell_observer(&mut self) -> Result<()> {
         for event in self.events.drain(..) {
             if let Some(observer) = &mut self.observer {
                 observer(&event);
-            }
-            if let Some(subscribers) = self.shared.events.get() {
-                // An error only says that nobody is listening.
-                let _ = subscribers.send(event.clone());
             }
             if let Event::Failed(error) = event {
                 return Err(error.into());
@@ -209,8 +205,11 @@ impl Drop for Driver {
     }
 }
 
-fn answer_waiter(state: &mut State, event: &Event) {
-    // A send fails if the app has stopped waiting, which it may.
+fn tell_listeners(state: &mut State, event: &Event) {
+    // A send fails if the app has stopped listening, which it may.
+    if let Some(subscribers) = &state.events {
+        let _ = subscribers.send(event.clone());
+    }
     match event {
         Event::Membership(membership::Event::Outcome { change, result, .. }) => {
             if let Some(waiter) = state.outcomes.remove(change) {

@@ -28,6 +28,8 @@ pub enum Error {
     InUse(PathBuf),
     #[error(transparent)]
     Device(tessellate_device::Error),
+    #[error("a client cannot be called from the closure of `edit` or `read`")]
+    NestedCall,
     #[error("the client is closed")]
     Closed,
     #[error("the client stopped after a panic; open it again")]

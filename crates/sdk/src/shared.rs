@@ -3,8 +3,9 @@
 //! The app's calls run on the caller's thread, so an edit is in the document when its call returns.
 //! They then wake the task, which ends the turn and does the I/O.
 
+use std::cell::Cell;
 use std::collections::HashMap;
-use std::sync::{Arc, LazyLock, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::time::{Instant, SystemTime};
 
 use futures_util::task::AtomicWaker;
@@ -23,8 +24,6 @@ pub(crate) struct Shared {
     state: Mutex<Result<State>>,
     pub task: AtomicWaker,
     pub turn_ended: Notify,
-    /// Made on first use, since its buffer is the largest part of an idle client.
-    pub events: OnceLock<broadcast::Sender<Event>>,
 }
 
 pub(crate) struct State {
@@ -37,6 +36,8 @@ pub(crate) struct State {
     pub open_boards: HashMap<GroupId, usize>,
     pub outcomes: HashMap<ChangeId, oneshot::Sender<Result<Committed>>>,
     pub uploads: HashMap<BlobId, oneshot::Sender<Result<()>>>,
+    /// Made on first use, since its buffer is the largest part of an idle client.
+    pub events: Option<broadcast::Sender<Event>>,
 }
 
 /// The app's share. The task ends when the last one is dropped.
@@ -52,17 +53,14 @@ impl Shared {
             open_boards: HashMap::new(),
             outcomes: HashMap::new(),
             uploads: HashMap::new(),
+            events: None,
         };
-        Shared {
-            state: Mutex::new(Ok(state)),
-            task: AtomicWaker::new(),
-            turn_ended: Notify::new(),
-            events: OnceLock::new(),
-        }
+        Shared { state: Mutex::new(Ok(state)), task: AtomicWaker::new(), turn_ended: Notify::new() }
     }
 
     /// For calls that leave the core nothing to send or store.
     pub fn read<T>(&self, call: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
+        let _inside = Inside::enter()?;
         call(self.lock().as_mut().map_err(|error| error.clone())?)
     }
 
@@ -114,6 +112,23 @@ impl Shared {
             self.task.wake();
             state
         })
+    }
+}
+
+/// Marks a thread that holds a client's lock, so that a call from the app's closure fails instead of hanging.
+struct Inside;
+
+thread_local!(static IS_INSIDE: Cell<bool> = const { Cell::new(false) });
+
+impl Inside {
+    fn enter() -> Result<Inside> {
+        if IS_INSIDE.replace(true) { Err(Error::NestedCall) } else { Ok(Inside) }
+    }
+}
+
+impl Drop for Inside {
+    fn drop(&mut self) {
+        IS_INSIDE.set(false);
     }
 }
 

@@ -1,17 +1,15 @@
 //! Making a user, and managing the user's devices.
 
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::OpenOptions;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use anyhow::Context;
 use clap::{Args, Subcommand};
 use serde_json::json;
-use tessellate_sdk::{DeviceId, Enrolment, FederationFile, RecoveryKey, generate_recovery_key};
+use tessellate_sdk::{DeviceId, Enrolment, FederationFile, generate_recovery_key};
 
 use super::output::{self, Format};
-use super::session::{Session, SessionArguments, print_unless_failed};
+use super::session::{Session, SessionArguments, print_unless_failed, write_private};
 
 #[derive(Args)]
 pub struct Init {
@@ -59,25 +57,25 @@ pub struct Service {
 
 impl Init {
     pub async fn run(self, home: &Path, arguments: SessionArguments) -> anyhow::Result<()> {
-        let (federation, key) = (self.service.load()?, generate_recovery_key());
-        // Before the user exists, since the key cannot be had afterwards.
-        if let Some(path) = &self.recovery_key_file {
-            write_secret(path, &key).with_context(|| format!("cannot create {}", path.display()))?;
-        }
-        Session::enrol(home, arguments, federation, Enrolment::NewUser(key.clone()), async |session| {
-            if self.recovery_key_file.is_none() {
-                eprintln!("Recovery key, shown only now. Keep it secret and away from this device:\n{key}");
+        let new_user = || {
+            // Before the user exists, since the key cannot be had afterwards.
+            let key = generate_recovery_key();
+            match &self.recovery_key_file {
+                Some(path) => write_private(OpenOptions::new().create_new(true), path, &format!("{key}\n"))?,
+                None => eprintln!(
+                    "Recovery key, shown only now. Keep it secret and away from this device:\n{key}"
+                ),
             }
-            announce(session).await
-        })
-        .await
+            Ok(Enrolment::NewUser(key))
+        };
+        Session::enrol(home, arguments, self.service.load()?, new_user, announce).await
     }
 }
 
 impl Recover {
     pub async fn run(self, home: &Path, arguments: SessionArguments) -> anyhow::Result<()> {
         let enrolment = Enrolment::Recover(read_secret(self.key, "recovery key")?);
-        Session::enrol(home, arguments, self.service.load()?, enrolment, announce).await
+        Session::enrol(home, arguments, self.service.load()?, || Ok(enrolment), announce).await
     }
 }
 
@@ -87,7 +85,7 @@ impl DeviceCommand {
             DeviceCommand::Link => Session::resume(home, arguments, link).await,
             DeviceCommand::Join { service, code } => {
                 let enrolment = Enrolment::Link(read_secret(code, "link code")?);
-                Session::enrol(home, arguments, service.load()?, enrolment, announce).await
+                Session::enrol(home, arguments, service.load()?, || Ok(enrolment), announce).await
             }
             DeviceCommand::List(format) => {
                 Session::resume(home, arguments, async |session| list(session, format).await).await
@@ -116,12 +114,6 @@ pub fn read_secret<T: FromStr<Err = tessellate_wire::Malformed>>(
 ) -> anyhow::Result<T> {
     let text = argument.map(Ok).or_else(|| std::io::stdin().lines().next()).transpose()?.unwrap_or_default();
     text.parse().map_err(|error: T::Err| anyhow::anyhow!("this is not a valid {what}: {}", error.0))
-}
-
-fn write_secret(path: &Path, key: &RecoveryKey) -> std::io::Result<()> {
-    let mut file = std::fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-    writeln!(file, "{key}")?;
-    file.sync_all()
 }
 
 async fn announce(session: &Session) -> anyhow::Result<()> {

@@ -1,5 +1,7 @@
 //! Creating groups and changing their members.
 
+use std::collections::HashMap;
+
 use anyhow::bail;
 use clap::{Subcommand, ValueEnum};
 use serde_json::json;
@@ -64,7 +66,7 @@ impl Command {
                 print_unless_failed(session.confirm(created).await.map(drop), || output::line(group.id()))
             }
             Command::Add { group, users, role } => add(session, group, &users, role.into()).await,
-            Command::Remove { group, user } => session.commit(group, |group| group.remove(user)).await,
+            Command::Remove { group, user } => remove(session, group, user).await,
             Command::Role { group, user, role } => {
                 session.commit(group, |group| group.set_role(user, role.into())).await
             }
@@ -99,7 +101,12 @@ impl From<RoleName> for Role {
 }
 
 async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) -> anyhow::Result<()> {
-    let committed = session.confirm(session.prepare(group).await?.add(users, role)?).await?;
+    let (group, changed) = prepare_for_retry(session, group).await?;
+    let users: Vec<_> = users.iter().copied().filter(|user| changed.get(user) != Some(&Some(role))).collect();
+    if users.is_empty() {
+        return Ok(());
+    }
+    let committed = session.confirm(group.add(&users, role)?).await?;
     for (user, reason) in &committed.left_out {
         eprintln!("{user} was left out: {}", output::printable(reason));
     }
@@ -107,6 +114,31 @@ async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) ->
         bail!("{} of {} users were not added", committed.left_out.len(), users.len());
     }
     Ok(())
+}
+
+async fn remove(session: &Session, group: GroupId, user: UserId) -> anyhow::Result<()> {
+    let (group, changed) = prepare_for_retry(session, group).await?;
+    if changed.get(&user) != Some(&None) {
+        session.confirm(group.remove(user)?).await?;
+    }
+    Ok(())
+}
+
+/// Prepares the group, and also returns the roles that changed meanwhile, with `None` for a user who went.
+/// A command that is run again after exit 3 commits its first attempt here, and should not then be refused.
+async fn prepare_for_retry(
+    session: &Session,
+    id: GroupId,
+) -> anyhow::Result<(Group, HashMap<UserId, Option<Role>>)> {
+    let roles = |group: &Group| -> anyhow::Result<HashMap<_, _>> {
+        Ok(group.members()?.into_iter().map(|member| (member.user, member.role)).collect())
+    };
+    let before = roles(&session.client.group(id))?;
+    let group = session.prepare(id).await?;
+    // A device that has only just joined made no earlier attempt.
+    let after = if before.is_empty() { HashMap::new() } else { roles(&group)? };
+    let changed = before.keys().chain(after.keys()).filter(|user| before.get(user) != after.get(user));
+    Ok((group, changed.map(|user| (*user, after.get(user).copied())).collect()))
 }
 
 fn print_status(group: &Group, format: Format) -> anyhow::Result<()> {

@@ -5,6 +5,7 @@ mod attachment;
 mod board;
 mod group;
 mod invite;
+mod notices;
 mod output;
 mod session;
 

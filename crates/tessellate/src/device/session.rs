@@ -1,16 +1,19 @@
 //! One run of a device: its home folder, its client and its deadline.
 
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
 use futures_util::future::try_join_all;
-use tessellate_sdk::{Board, Client, Connectivity, Enrolment, Error, Event, FederationFile, Group, GroupId};
+use tessellate_sdk::{Board, Client, Connectivity, Enrolment, Error, FederationFile, Group, GroupId};
 use tessellate_sdk::{Options, Pending, RelayId, SqliteStorage, Status, Store};
-use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::{Refusal, RelaySet};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
+
+use super::notices::Notices;
 
 const FEDERATION_FILE: &str = "federation.toml";
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -33,14 +36,7 @@ pub struct NotConfirmed(String);
 pub struct Session {
     pub client: Client,
     deadline: Instant,
-    refusals: watch::Receiver<Refusals>,
-}
-
-#[derive(Default)]
-struct Refusals {
-    /// Relays that will not have this device at all. One alone may be lying.
-    closed_doors: RelaySet,
-    latest: Option<Refusal>,
+    notices: watch::Receiver<Notices>,
 }
 
 impl Session {
@@ -55,30 +51,28 @@ impl Session {
         if !path.exists() {
             bail!("{} holds no device; run `tessellate init` first", home.display());
         }
-        let (options, refusals) = options(FederationFile::load(&path)?, &arguments)?;
+        let (options, notices) = options(FederationFile::load(&path)?, &arguments)?;
         let client = Client::open(open_storage(home, deadline).await?, options)?;
-        Session { client, deadline, refusals }.run(work).await
+        Session { client, deadline, notices }.run(work).await
     }
 
-    /// Sets up a device in `home`, and runs `work` as that device.
+    /// Sets up a device in `home`, and runs `work` as that device. Calls `enrolment` only if the home is free.
     pub async fn enrol(
         home: &Path,
         arguments: SessionArguments,
         federation: FederationFile,
-        enrolment: Enrolment,
+        enrolment: impl FnOnce() -> anyhow::Result<Enrolment>,
         work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let deadline = Instant::now() + arguments.timeout;
         let text = federation.to_toml();
-        let (options, refusals) = options(federation, &arguments)?;
+        let (options, notices) = options(federation, &arguments)?;
         let storage = open_storage(home, deadline).await?;
         if !storage.scan(&[])?.is_empty() {
             bail!("{} already holds a device", home.display());
         }
-        let path = home.join(FEDERATION_FILE);
-        let written = std::fs::write(&path, text).and_then(|()| std::fs::File::open(&path)?.sync_all());
-        written.with_context(|| format!("cannot write {}", path.display()))?;
-        Session { client: Client::create(storage, options, enrolment)?, deadline, refusals }.run(work).await
+        write_private(OpenOptions::new().create(true).truncate(true), &home.join(FEDERATION_FILE), &text)?;
+        Session { client: Client::create(storage, options, enrolment()?)?, deadline, notices }.run(work).await
     }
 
     /// Fails with [`NotConfirmed`] at the deadline.
@@ -149,6 +143,7 @@ impl Session {
         let result = work(&self).await;
         // "Kept on the device" is only true once this has succeeded.
         self.client.close().await?;
+        self.notices.borrow().report_earlier_refusals(result.as_ref().err());
         result
     }
 
@@ -158,12 +153,12 @@ impl Session {
         deadline: Instant,
         wait: impl Future<Output = Result<T, Error>>,
     ) -> anyhow::Result<Option<T>> {
-        let mut refusals = self.refusals.clone();
+        let mut notices = self.notices.clone();
         tokio::select! {
             biased;
             ended = timeout_at(deadline, wait) => Ok(ended.ok().transpose()?),
-            Ok(refusals) = refusals.wait_for(|refusals| refusals.closed_doors.len() >= MAJORITY) => {
-                bail!("the relays refuse this device: {}", refusals.latest.as_ref().expect("set together"))
+            Ok(notices) = notices.wait_for(|notices| notices.reason_shut_out().is_some()) => {
+                bail!("the relays refuse this device: {}", notices.reason_shut_out().expect("just seen"))
             }
         }
     }
@@ -185,7 +180,7 @@ impl Session {
 
     fn reason_for_delay(&self) -> Result<String, Error> {
         let is_joining = self.client.groups()?.iter().any(|info| info.status == Status::Joining);
-        Ok(match (&self.refusals.borrow().latest, self.client.connectivity()?) {
+        Ok(match (&self.notices.borrow().latest_refusal, self.client.connectivity()?) {
             (Some(refusal), _) => refusal.to_string(),
             (None, Connectivity::Offline) => "no relay can be reached".into(),
             (None, Connectivity::CutOff { reachable, .. }) => {
@@ -239,7 +234,7 @@ async fn open_storage(home: &Path, deadline: Instant) -> Result<SqliteStorage, E
 fn options(
     file: FederationFile,
     arguments: &SessionArguments,
-) -> anyhow::Result<(Options, watch::Receiver<Refusals>)> {
+) -> anyhow::Result<(Options, watch::Receiver<Notices>)> {
     let mut options = Options::from(file);
     options.config.watch_closed_boards = false;
     if let Some(wanted) = &arguments.relay {
@@ -249,25 +244,15 @@ fn options(
             relay.with_context(|| format!("no relay is called {wanted}; try {}", names.join(", ")))?;
         options.config.preferred_relay = Some(relay);
     }
-    let (sender, refusals) = watch::channel(Refusals::default());
-    Ok((options.on_event(move |event| note_refusal(&sender, event)), refusals))
+    let (sender, notices) = watch::channel(Notices::default());
+    Ok((options.on_event(move |event| _ = sender.send_if_modified(|notices| notices.note(event))), notices))
 }
 
-fn note_refusal(refusals: &watch::Sender<Refusals>, event: &Event) {
-    let (Event::Dismissed { refusal, .. } | Event::Throttled { refusal, .. }) = event else { return };
-    refusals.send_modify(|refusals| {
-        let is_lasting =
-            matches!(refusal, Refusal::Version { .. } | Refusal::BadCredential | Refusal::NotAdmitted);
-        if let (Event::Dismissed { node, .. }, true) = (event, is_lasting) {
-            refusals.closed_doors.insert(node.relay);
-        }
-        if matches!(refusal, Refusal::Quota(_) | Refusal::DiskFull)
-            && refusals.latest.as_ref() != Some(refusal)
-        {
-            eprintln!("waiting: {}", super::output::printable(&refusal.to_string()));
-        }
-        refusals.latest = Some(refusal.clone());
-    });
+/// Writes and syncs a file that only its owner can read.
+pub fn write_private(options: &mut OpenOptions, path: &Path, text: &str) -> anyhow::Result<()> {
+    let file = options.write(true).mode(0o600).open(path);
+    let written = file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()));
+    written.with_context(|| format!("cannot write {}", path.display()))
 }
 
 pub fn parse_seconds(text: &str) -> Result<Duration, &'static str> {

@@ -53,6 +53,26 @@ fn without_a_majority_edits_are_saved_and_changes_wait() {
 }
 
 #[test]
+fn a_change_that_had_to_wait_can_be_retried_and_its_refusal_is_reported() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[]);
+    for (verb, members) in [("add", &[&alice, &bob][..]), ("remove", &[&alice])] {
+        relays.kill(0..3);
+        alice.unconfirmed(&["group", verb, &group, &bob.user]);
+        relays.restart(0..3);
+        alice.ok(&["group", verb, &group, &bob.user]);
+        alice.assert_members(&group, members);
+    }
+
+    relays.kill(0..5);
+    alice.unconfirmed(&["group", "add", &group, &"5a".repeat(32)]);
+    relays.restart(0..5);
+    let outcome = alice.run(&["group", "status", &group]);
+    assert!(outcome.stderr.contains("an earlier change was refused"), "{outcome:?}");
+}
+
+#[test]
 fn another_member_commits_a_change_whose_author_has_gone() {
     let mut relays = Relays::start();
     let [alice, bob, carol] = ["alice", "bob", "carol"].map(|name| relays.user(name));

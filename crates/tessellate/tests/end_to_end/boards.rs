@@ -64,10 +64,13 @@ async fn an_app_follows_remote_edits_presence_and_its_own_edits_states() {
 async fn closing_or_a_panic_in_an_edit_ends_every_wait() {
     let relays = Relays::start();
     let [(alice, alices), (bob, bobs)] = team([relays.options(0), relays.options(1)]).await;
+    assert_eq!(alices.read(|_| alice.groups()), Ok(Err(Error::NestedCall)));
     alice.set_online(false).unwrap();
+    let mut events = alice.events();
     let (edit, change) = (set(&alices, "a", "1"), alices.group().rotate().unwrap());
     let (saved, closed) = soon(async { tokio::join!(alices.saved(edit), alice.close()) }).await;
     assert_eq!((saved, closed, change.await), (Err(Error::Closed), Ok(()), Err(Error::Closed)));
+    while soon(events.recv()).await.is_ok() {}
 
     let panicking = std::panic::AssertUnwindSafe(|| bobs.edit(|_| panic!("in the app")));
     assert!(std::panic::catch_unwind(panicking).is_err());

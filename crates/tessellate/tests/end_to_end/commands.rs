@@ -116,6 +116,20 @@ fn text_stays_text() {
 }
 
 #[test]
+fn secrets_can_stay_off_the_screen_and_the_command_line() {
+    let relays = Relays::start();
+    let (alice, file) = (Home::empty(relays.path("alice")), relays.path("recovery-key"));
+    let init = ["init", "--federation", &relays.federation(), "--recovery-key-file", file.to_str().unwrap()];
+    let outcome = alice.run(&init);
+    assert_eq!(outcome.stderr, "");
+    Home::empty(relays.path("bob")).refused(&init, "File exists");
+
+    let mut recover =
+        Home::empty(relays.path("new")).command(&["recover", "--federation", &relays.federation()]);
+    assert_eq!(Outcome::of(recover.stdin(std::fs::File::open(file).unwrap())).expect(0), outcome.expect(0));
+}
+
+#[test]
 fn commands_on_one_home_take_turns() {
     let relays = Relays::start();
     let alice = relays.user("alice");

@@ -1,0 +1,61 @@
+//! What a device hears in passing that its user should know.
+
+use tessellate_sdk::{EditState, Event, MembershipEvent};
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::{Refusal, RelaySet};
+
+use super::output::printable;
+
+#[derive(Default)]
+pub struct Notices {
+    /// The likeliest cause of a delay.
+    pub latest_refusal: Option<Refusal>,
+    /// Relays that will not have this device at all.
+    closed_doors: RelaySet,
+    /// Reasons why changes were refused, those of earlier commands included.
+    refused_changes: Vec<String>,
+    has_refused_edits: bool,
+}
+
+impl Notices {
+    /// Returns whether anything changed.
+    pub fn note(&mut self, event: &Event) -> bool {
+        match event {
+            Event::Dismissed { node, refusal } => {
+                if matches!(refusal, Refusal::Version { .. } | Refusal::BadCredential | Refusal::NotAdmitted)
+                {
+                    self.closed_doors.insert(node.relay);
+                }
+                self.latest_refusal = Some(refusal.clone());
+            }
+            Event::Throttled { refusal, .. } => {
+                let is_news = self.latest_refusal.replace(refusal.clone()).as_ref() != Some(refusal);
+                if is_news && matches!(refusal, Refusal::Quota(_) | Refusal::DiskFull) {
+                    eprintln!("waiting: {}", printable(&refusal.to_string()));
+                }
+            }
+            Event::Membership(MembershipEvent::Outcome { result: Err(refused), .. }) => {
+                self.refused_changes.push(refused.0.clone());
+            }
+            Event::Edits { state: EditState::Refused, .. } => self.has_refused_edits = true,
+            _ => return false,
+        }
+        true
+    }
+
+    /// It takes a majority, since one relay may be lying.
+    pub fn reason_shut_out(&self) -> Option<&Refusal> {
+        self.latest_refusal.as_ref().filter(|_| self.closed_doors.len() >= MAJORITY)
+    }
+
+    /// A command that exited with 3 is no longer there to report its refusal, so this one does.
+    pub fn report_earlier_refusals(&self, own_error: Option<&anyhow::Error>) {
+        let own_error = own_error.map(ToString::to_string).unwrap_or_default();
+        for reason in self.refused_changes.iter().filter(|reason| !own_error.contains(*reason)) {
+            eprintln!("note: an earlier change was refused: {}", printable(reason));
+        }
+        if self.has_refused_edits {
+            eprintln!("note: some of this device's edits were refused; `board export` still shows them");
+        }
+    }
+}
