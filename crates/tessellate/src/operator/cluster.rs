@@ -28,23 +28,35 @@ pub enum Command {
         /// Nodes in each relay of a new cluster [default: 1]
         #[arg(long)]
         nodes: Option<usize>,
+        /// Delete the cluster on stopping. The folder must be new or empty
+        #[arg(long)]
+        temporary: bool,
     },
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
-        let Command::Up { dir, nodes } = self;
+        let Command::Up { dir, nodes, temporary } = self;
+        let is_used = dir.read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(!(temporary && is_used), "--temporary would delete what is in {}", dir.display());
         let cluster = open_or_create(&dir, nodes)?;
-        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
-            let (mut terminate, mut interrupt) =
-                (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-            let mut children = Children::start(&cluster)?;
-            tokio::select! {
-                failure = children.watch() => failure,
-                _ = terminate.recv() => Ok(()),
-                _ = interrupt.recv() => Ok(()),
-            }
-        })
+        let outcome =
+            tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(&cluster));
+        if temporary {
+            cluster.forget_proofs()?;
+            std::fs::remove_dir_all(&dir).with_context(|| format!("cannot delete {}", dir.display()))?;
+        }
+        outcome
+    }
+}
+
+async fn serve(cluster: &Cluster) -> anyhow::Result<()> {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut children = Children::start(cluster)?;
+    tokio::select! {
+        failure = children.watch() => failure,
+        _ = terminate.recv() => Ok(()),
+        _ = interrupt.recv() => Ok(()),
     }
 }
 

@@ -1,10 +1,11 @@
 //! Watching, stopping and starting one node.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::process::Stdio;
 use std::sync::Arc;
 
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tessellate_node::config::{CertificateFiles, LogFormat};
 use tessellate_wire::device::ToDevice;
@@ -175,4 +176,19 @@ fn nothing_unencrypted_listens_on_a_public_address() {
             .unwrap();
         Outcome::of(tessellate().args(["node", "--config"]).arg(&path)).expect_failure(cause);
     }
+}
+
+#[test]
+fn a_temporary_cluster_deletes_its_own_files_and_no_others() {
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, mut up) = (folder.path().join("cluster"), tessellate());
+    up.args(["cluster", "up", "--temporary", "--dir"]).arg(&dir);
+    let mut running = up.stdout(Stdio::piped()).spawn().unwrap();
+    let first_line = BufReader::new(running.stdout.take().unwrap()).lines().next();
+    let second = Outcome::of(&mut up);
+    kill_process(Pid::from_child(&running), Signal::INT).unwrap();
+    assert!(running.wait().unwrap().success());
+    assert_eq!(first_line.unwrap().unwrap(), "ready");
+    second.expect_failure("would delete");
+    assert!(!dir.exists());
 }

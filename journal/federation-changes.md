@@ -1,0 +1,25 @@
+# Changing the federation without a master
+
+## Problem
+
+Operators add nodes often and alone. Keys change rarely, and no single operator may decide that. Devices hold a file from the day that their app was built.
+
+## Options
+
+| | Verdict |
+|---|---|
+| One file, signed by a majority at each change | Adding a node would need two other operators. |
+| Order changes with Paxos, as a special group | Relays would have to be proposers, and a change of acceptors would depend on the acceptors being changed. |
+| **A signed map for each seat, and a chain of endorsed amendments for keys** | Chosen. Copies merge seat by seat, so any node or device can pass them on, and one function, `Charter::merge`, checks them for all. |
+
+The chain could fork if two majorities endorsed different amendments. They share an operator, whose command keeps a ledger and refuses the second. That protects against mistakes, not against
+a lying operator whom two pairs of honest ones endorse separately. Holders of the two branches then refuse each other's files, and say so.
+
+TLS uses the operator's key as a raw public key. Self-signed certificates would have needed an X.509 parser on every device only to get the same 32 bytes back.
+
+## Two traps
+
+As first written, a node that learned of its own new key restarted at once. Its peers might not have fetched the amendment yet, and would refuse the only node that could tell them.
+It now stays two seconds on its old trunks. A test gives the amended file to that node alone.
+
+Sharing all shards out evenly on `add-node` would make nearly every node of the relay gain shards and recover at the same time. It halves the largest owner, so only the new node recovers.
