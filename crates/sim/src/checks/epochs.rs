@@ -77,6 +77,11 @@ impl Epochs {
         }
     }
 
+    /// Stops holding the node to what it has said so far.
+    pub fn forgive(&mut self, node: NodeId) {
+        self.acceptors.entry(node).or_default().words.clear();
+    }
+
     pub fn see_synced_row(&mut self, node: NodeId, value: Bytes) {
         self.acceptors.entry(node).or_default().rows.push(value);
     }

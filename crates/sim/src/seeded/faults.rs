@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tessellate_storage::SimDisk;
-use tessellate_wire::{NodeId, RelayId, Rng, Time};
+use tessellate_wire::{NodeId, RelayId, Rng, Time, UserId};
 
 use super::{Plan, pick, some};
 use crate::{Place, Weather, World, ms};
@@ -18,9 +18,11 @@ pub struct Faults {
     repairs: Vec<(Time, Repair)>,
     backups: Vec<(NodeId, SimDisk)>,
     forgetful: Option<RelayId>,
+    /// Users whose devices are never destroyed.
+    spared: [UserId; 2],
 }
 
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Fault {
     Weather,
     Cut,
@@ -28,6 +30,7 @@ pub enum Fault {
     Pause,
     Kill,
     KillMidStep,
+    ShutDown,
     PowerOff,
     PowerOffAll,
     JumpClock,
@@ -41,6 +44,7 @@ pub enum Fault {
     CutDevice,
     FailDeviceStore,
     CopyDevice,
+    DestroyDevice,
 }
 
 enum Repair {
@@ -52,7 +56,7 @@ enum Repair {
 }
 
 impl Faults {
-    pub fn begin(plan: &Plan, world: &mut World, rng: &mut Rng) -> Faults {
+    pub fn begin(plan: &Plan, spared: [UserId; 2], world: &mut World, rng: &mut Rng) -> Faults {
         if let Some(liar) = &plan.liar {
             world.make_liar(liar.relay, &liar.lies, liar.chance);
             let victims = some(rng, &world.devices(), 0.5);
@@ -65,6 +69,7 @@ impl Faults {
             repairs: Vec::new(),
             backups: Vec::new(),
             forgetful: None,
+            spared,
         }
     }
 
@@ -147,6 +152,7 @@ impl Faults {
                 }
                 return vec![Repair::Start(device.into())];
             }
+            Fault::ShutDown => world.shut_down(node),
             Fault::Kill => world.kill(server),
             Fault::KillMidStep => world.kill_after_steps(node, rng.random_range(0..40)),
             Fault::PowerOff => world.power_off(server),
@@ -156,7 +162,10 @@ impl Faults {
             }
             Fault::ResetConnections => world.reset_connections(anything),
             Fault::CopyDevice if world.devices().len() < 7 => _ = world.copy_device(device),
-            Fault::CopyDevice => {}
+            Fault::DestroyDevice if !self.spared.contains(&world.user(device)) => {
+                world.destroy(device);
+            }
+            Fault::CopyDevice | Fault::DestroyDevice => {}
             Fault::Wipe | Fault::RollBack | Fault::FlipBit => return self.lose_data(fault, node, world, rng),
         }
         vec![Repair::Start(server)]
@@ -175,7 +184,12 @@ impl Faults {
             let mut nodes = world.nodes().into_iter().filter(|node| node.relay == relay);
             nodes.all(|node| world.status(node).is_some_and(|status| status.can_vote && status.is_repaired))
         };
-        if self.forgetful.is_some_and(|relay| relay != node.relay && !has_recovered(relay)) {
+        // A saved edit may be on just two relays, with only its author's outbox behind them.
+        let are_authors_mortal = self.kinds.contains(&Fault::DestroyDevice);
+        if self
+            .forgetful
+            .is_some_and(|relay| relay != node.relay && (are_authors_mortal || !has_recovered(relay)))
+        {
             return Vec::new();
         }
         self.forgetful = Some(node.relay);

@@ -21,7 +21,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> u64 {
     let plan = Plan::of(seed);
     let mut world = build_world(&plan, seed, is_tracing, rng);
     let mut work = Work::begin(&plan, &mut world);
-    let mut faults = Faults::begin(&plan, &mut world, rng);
+    let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
     let longest_gap_ms = pick(rng, &[30, 150, 400]);
     for _ in 0..STEPS {
         faults.step(&mut world, rng);

@@ -61,7 +61,9 @@ fn draw_faults(rng: &mut Rng) -> (Vec<Fault>, Vec<Lie>) {
     use Lie::*;
     let mut faults = some(rng, &[CrashDevice, CutDevice, FailDeviceStore, ResetConnections], 0.5);
     faults.extend(some(rng, &[CopyDevice], 0.15));
-    let of_relays = [Weather, Cut, Partition, Pause, Kill, KillMidStep, PowerOff, JumpClock, SlowDisk];
+    faults.extend(some(rng, &[DestroyDevice], 0.2));
+    let of_relays =
+        [Weather, Cut, Partition, Pause, Kill, KillMidStep, ShutDown, PowerOff, JumpClock, SlowDisk];
     let lies =
         [FakeSaved, FakeChosen, Withhold, Replay, TwoStories, Corrupt, SwapKeyPackages, IgnoreRemovals];
     let mut lies = some(rng, &lies, 0.3);
@@ -81,7 +83,7 @@ fn draw_tasks(rng: &mut Rng) -> Vec<Task> {
     use Task::*;
     let mut tasks =
         some(rng, &[Add, Add, Remove, Remove, SetRole, Rotate, Rotate, ChangeRelay, ChangeRelay], 0.6);
-    tasks.extend(some(rng, &[Leave, CreateGroup, LinkDevice, RevokeDevice, Reopen], 0.3));
+    tasks.extend(some(rng, &[Leave, CreateGroup, LinkDevice, RevokeDevice, Reopen, Attach], 0.3));
     tasks.extend(some(rng, &[PasteLargeEdit], 0.05));
     tasks
 }

@@ -2,12 +2,13 @@
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
-use tessellate_wire::{GroupId, RelayId, Rng};
+use tessellate_wire::{GroupId, RelayId, Rng, UserId};
 
 use super::{Plan, pick};
 use crate::checks::PLAINTEXT;
-use crate::{Dev, World};
+use crate::{Dev, World, ms};
 
 pub struct Work {
     /// An admin of every group, who stays one, so that each group outlives the run.
@@ -32,6 +33,7 @@ pub enum Task {
     ChangeRelay,
     Reopen,
     PasteLargeEdit,
+    Attach,
 }
 
 const MAX_DEVICES: usize = 7;
@@ -52,6 +54,11 @@ impl Work {
         }
     }
 
+    /// The users that must last until the end.
+    pub fn needed_users(&self, world: &World) -> [UserId; 2] {
+        [self.founder, self.latecomer].map(|device| world.user(device))
+    }
+
     pub fn step(&mut self, world: &mut World, rng: &mut Rng) {
         let group = pick(rng, &self.groups);
         let awake: Vec<_> = world.devices().into_iter().filter(|device| world.is_awake(*device)).collect();
@@ -70,17 +77,38 @@ impl Work {
         let groups: Vec<_> =
             self.groups.iter().filter(|group| world.is_member(self.founder, **group)).collect();
         assert_eq!(groups.first(), self.groups.first().as_ref(), "the founder is out of the first group");
-        for group in &groups {
+        for group in groups.into_iter().copied() {
+            let is_working_founder = |device: &Dev| {
+                world.device_id(*device) == world.device_id(self.founder)
+                    && world.device(*device).membership().is_current(group)
+            };
+            let admin =
+                world.devices().into_iter().find(is_working_founder).expect("a copy of the founder works");
             let users = vec![world.user(self.latecomer)];
-            world.commit(self.founder, **group, Change::Add { users, role: Role::Editor });
-            let edit = world.set(self.founder, **group, "last", PLAINTEXT);
+            world.commit(admin, group, Change::Add { users, role: Role::Editor });
+            let edit = world.set(admin, group, "last", PLAINTEXT);
             world.run_until("an edit after the faults is saved", |world| world.is_saved(edit));
+            world.start(self.latecomer);
+            world.run_until("the latecomer is in", |world| world.is_member(self.latecomer, group));
         }
         world.settle();
-        assert!(
-            groups.iter().all(|group| world.is_member(self.latecomer, **group)),
-            "the latecomer is not in"
-        );
+        self.fetch_attachments(world);
+    }
+
+    fn fetch_attachments(&self, world: &mut World) {
+        let events = self.users.iter().chain([&self.founder]).flat_map(|device| world.events(*device));
+        let saved = events.filter_map(|event| match event {
+            Event::AttachmentSaved { group, blob } => Some((*group, *blob)),
+            _ => None,
+        });
+        for (group, blob) in saved.collect::<Vec<_>>() {
+            let fetch = |world: &mut World| world.act(self.latecomer, |core| core.attachment(group, blob));
+            let has_arrived = (0..240).any(|_| {
+                world.run_for(ms(250));
+                fetch(world).is_ok_and(|content| content.as_deref() == Some(PLAINTEXT.as_bytes()))
+            });
+            assert!(has_arrived, "no progress: the latecomer cannot fetch the saved attachment {blob:?}");
+        }
     }
 
     fn perform(&mut self, task: Task, device: Dev, group: GroupId, world: &mut World, rng: &mut Rng) {
@@ -116,6 +144,7 @@ impl Work {
                 }
             }
             Task::ChangeRelay => world.prefer_relay(device, pick(rng, &RelayId::ALL)),
+            Task::Attach => _ = world.act(device, |core| core.add_attachment(group, PLAINTEXT.as_bytes())),
             Task::Reopen => world.close(device, group),
             Task::PasteLargeEdit => edit(world, device, group, rng, 8_000),
             Task::Leave | Task::CreateGroup | Task::LinkDevice => {}

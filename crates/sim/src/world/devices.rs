@@ -23,6 +23,7 @@ pub struct Handset {
     pub region: usize,
     /// Opened again at every start.
     pub boards: BTreeSet<GroupId>,
+    pub is_destroyed: bool,
     id: (UserId, DeviceId),
     preferred_relay: Option<RelayId>,
     events: Vec<Event>,
@@ -44,7 +45,8 @@ impl World {
 
     /// Starts another device of the same user, without waiting.
     pub fn link_device(&mut self, device: Dev) -> Dev {
-        let code = self.act(device, |core| core.with_membership(|membership, host| membership.link_device(host)));
+        let code =
+            self.act(device, |core| core.with_membership(|membership, host| membership.link_device(host)));
         self.add_device(Enrolment::Link(code.expect("the device can link another")))
     }
 
@@ -52,7 +54,8 @@ impl World {
         let unknown = (UserId([0; 32]), DeviceId([0; 32]));
         let device = self.add_handset(DeviceDisk::default(), unknown, BTreeSet::new());
         let (config, clock) = (self.config_of(device), self.clock(device.into()));
-        let mut core = Device::create(config, DeviceDisk::default(), enrolment, clock).expect("the store is empty");
+        let mut core =
+            Device::create(config, DeviceDisk::default(), enrolment, clock).expect("the store is empty");
         self.handsets[device.0].id = (core.user(), core.id());
         // An app does not report a new device before its keys are on disk.
         core.end_turn();
@@ -79,8 +82,9 @@ impl World {
         });
     }
 
+    /// All but the destroyed ones.
     pub fn devices(&self) -> Vec<Dev> {
-        (0..self.handsets.len()).map(Dev).collect()
+        (0..self.handsets.len()).filter(|index| !self.handsets[*index].is_destroyed).map(Dev).collect()
     }
 
     pub fn user(&self, device: Dev) -> UserId {
@@ -119,7 +123,11 @@ impl World {
         &handset.core.as_ref().map_or(&handset.disk, |core| core.store()).history
     }
 
-    pub(super) fn feed_device<T>(&mut self, device: Dev, input: impl FnOnce(&mut SimDevice) -> T) -> Option<T> {
+    pub(super) fn feed_device<T>(
+        &mut self,
+        device: Dev,
+        input: impl FnOnce(&mut SimDevice) -> T,
+    ) -> Option<T> {
         let clock = self.clock(device.into());
         let core = self.handsets[device.0].core.as_mut()?;
         core.set_clock(clock);
@@ -184,7 +192,17 @@ impl World {
 
     fn add_handset(&mut self, disk: DeviceDisk, id: (UserId, DeviceId), boards: BTreeSet<GroupId>) -> Dev {
         let (host, region) = (Host::default(), self.handsets.len() % RELAYS);
-        self.handsets.push(Handset { host, core: None, disk, region, boards, id, preferred_relay: None, events: Vec::new() });
+        self.handsets.push(Handset {
+            host,
+            core: None,
+            disk,
+            region,
+            boards,
+            is_destroyed: false,
+            id,
+            preferred_relay: None,
+            events: Vec::new(),
+        });
         Dev(self.handsets.len() - 1)
     }
 

@@ -55,6 +55,29 @@ impl World {
         }
     }
 
+    /// The device is gone for good, with whatever was in its outbox.
+    pub fn destroy(&mut self, device: Dev) {
+        self.power_off(device);
+        self.note(format_args!("FAULT {device:?} is destroyed"));
+        self.handsets[device.0].is_destroyed = true;
+    }
+
+    /// Stops the node cleanly, so that its next start continues its logs.
+    pub fn shut_down(&mut self, node: NodeId) {
+        self.resume(node);
+        let Some(core) = self.machine(node).core.take() else { return };
+        self.note(format_args!("FAULT {:?} shuts down", Place::from(node)));
+        let mut store = core.stop().inner;
+        while store.has_log_work() {
+            if store.step_log().is_some() {
+                let machine = self.machine(node);
+                (machine.boot, machine.proven) = (Boot::Current, store.counter());
+            }
+        }
+        self.machine(node).disk = store.disk();
+        self.kill(node);
+    }
+
     /// Starts whatever is not running there.
     pub fn start(&mut self, place: impl Into<Place>) {
         for place in self.hosts_of(place) {
@@ -127,6 +150,14 @@ impl World {
         }
     }
 
+    /// Like [`World::restore_disk`], but the node takes the disk for current, as a liar may.
+    pub fn restore_disk_unnoticed(&mut self, node: NodeId, disk: SimDisk) {
+        self.restore_disk(node, disk);
+        let machine = self.machine(node);
+        (machine.boot, machine.proven) = (Boot::Current, 0);
+        self.checks.epochs.forgive(node);
+    }
+
     /// Kills the node and flips a bit in its write-ahead log.
     pub fn damage_disk(&mut self, node: NodeId) {
         self.kill(node);
@@ -170,7 +201,10 @@ impl World {
 
     fn stop(&mut self, place: Place, is_power_lost: bool) {
         self.resume(place);
-        self.note(format_args!("FAULT {place:?} {}", if is_power_lost { "loses power" } else { "is killed" }));
+        self.note(format_args!(
+            "FAULT {place:?} {}",
+            if is_power_lost { "loses power" } else { "is killed" }
+        ));
         let host = self.host(place);
         (host.life, host.fuse, host.next_turn) = (host.life + 1, None, None);
         host.is_powered_off |= is_power_lost;

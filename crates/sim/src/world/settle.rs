@@ -1,5 +1,7 @@
 //! What must come true once faults stop.
 
+use std::time::Duration;
+
 use tessellate_device::membership::{Authority, Status};
 use tessellate_device::{Document, EditState};
 use tessellate_wire::log::LogId;
@@ -7,6 +9,8 @@ use tessellate_wire::{GroupId, RelayId, Topic};
 
 use super::{Dev, PATIENCE, Place, World, ms};
 use crate::checks::{read_map, read_text};
+
+const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(340);
 
 type Unmet = Result<(), String>;
 
@@ -17,7 +21,7 @@ impl World {
     #[track_caller]
     pub fn settle(&mut self) {
         self.end_faults();
-        let (end, frames) = (self.now + PATIENCE, self.network.frames);
+        let (end, frames) = (self.now + PATIENCE + self.paging_time(), self.network.frames);
         loop {
             self.run_for(ms(250));
             // A store may have failed just before the faults ended.
@@ -48,6 +52,22 @@ impl World {
         self.devices().into_iter().filter(is_listed).collect()
     }
 
+    /// Pages so small that they hold one record make a reader spend a round trip on each.
+    fn paging_time(&mut self) -> Duration {
+        if self.device_config.page_bytes >= 1_000 {
+            return Duration::ZERO;
+        }
+        let mut records = 0;
+        for group in self.checks.epochs.groups() {
+            let owners = RelayId::ALL.map(|relay| self.federation().owner(relay, group.shard()));
+            let held = |owner| {
+                self.store(owner).logs(&Topic::Board(group)).iter().map(|span| span.head.position).sum()
+            };
+            records += owners.map(held).into_iter().max().unwrap_or(0);
+        }
+        LONGEST_ROUND_TRIP * records as u32
+    }
+
     /// Far more than coming to rest takes. It ends a livelock early.
     fn storm_frames(&self) -> u64 {
         2_000 * self.places().len() as u64
@@ -61,26 +81,35 @@ impl World {
         }
         for group in self.checks.epochs.groups() {
             let members = self.members(group);
+            let working = self.without_locked_out_copies(group, &members);
             members.iter().for_each(|member| self.open(*member, group));
-            self.unmet_epochs(group, &members)?;
-            self.unmet_boards(group, &members)?;
+            self.unmet_epochs(group, &members, &working)?;
+            self.unmet_boards(group, &working)?;
             self.unmet_copies(group)?;
-            members.first().into_iter().for_each(|member| self.check_removed_writers(group, *member));
+            working.first().into_iter().for_each(|member| self.check_removed_writers(group, *member));
         }
         Ok(())
     }
 
-    fn unmet_epochs(&self, group: GroupId, members: &[Dev]) -> Unmet {
+    /// Copies of one device share a leaf. With no other member to help, only one of them is sure to work.
+    fn without_locked_out_copies(&self, group: GroupId, members: &[Dev]) -> Vec<Dev> {
+        let is_alone = members.windows(2).all(|pair| self.device_id(pair[0]) == self.device_id(pair[1]));
+        let is_current = |member: &Dev| self.device(*member).membership().is_current(group);
+        let is_excusable = is_alone && members.iter().any(is_current);
+        members.iter().copied().filter(|member| !is_excusable || is_current(member)).collect()
+    }
+
+    fn unmet_epochs(&self, group: GroupId, members: &[Dev], working: &[Dev]) -> Unmet {
         let newest = self.checks.epochs.newest(group);
         for device in self.devices() {
             let (info, place) = (self.group(device, group), device);
             let state = info.map(|info| (info.status, info.epoch));
-            if members.contains(&device) {
+            if working.contains(&device) {
                 let is_current = state == newest.map(|newest| (Status::Member, newest));
                 require(is_current, || format!("{place:?} is at {state:?} of {group:?}, not {newest:?}"))?;
                 let is_settled = self.device(device).membership().is_settled(group);
                 require(is_settled, || format!("{place:?} still has changes waiting in {group:?}"))?;
-            } else {
+            } else if !members.contains(&device) {
                 require(!self.is_member(device, group), || {
                     format!("{place:?} thinks it is in {group:?}: {state:?}")
                 })?;
@@ -111,7 +140,8 @@ impl World {
             })?;
         }
         for made in self.checks.edits.made.iter().filter(|made| made.group == group) {
-            if made.state == Some(EditState::Local) {
+            let is_locked_out = self.is_member(made.device, group) && !members.contains(&made.device);
+            if made.state == Some(EditState::Local) && !is_locked_out && self.is_running(made.device) {
                 let state = self.device(made.device).edit_state(group, made.id);
                 require(matches!(state, Ok(EditState::Saved | EditState::Refused)), || {
                     format!("{made:?} is {state:?}")
@@ -159,6 +189,21 @@ impl World {
         Ok(())
     }
 
+    /// Honest relays hand a removed device nothing that was made after they all knew, whatever key sealed it.
+    fn check_cut_off(&self, removed: Dev, group: GroupId, removal: u64) {
+        let Some(document) = self.device(removed).document(group).filter(|_| self.checks.liars.is_empty())
+        else {
+            return;
+        };
+        let text = read_text(document);
+        for made in
+            self.checks.edits.made.iter().filter(|made| made.group == group && made.enforced_epoch >= removal)
+        {
+            let is_leaked = made.id.author != self.device_id(removed) && text.contains(&made.mark);
+            assert!(!is_leaked, "{removed:?} was removed in epoch {removal}, and was handed {made:?}");
+        }
+    }
+
     fn probe_secrecy(&mut self) {
         for node in self.nodes() {
             let contents = self.copy_disk(node).contents();
@@ -169,6 +214,7 @@ impl World {
                 if let Some(info) = self.group(device, group).filter(|info| info.status == Status::Removed) {
                     let removal = self.checks.secrecy.removal(device, group).unwrap_or(info.epoch + 1);
                     self.checks.secrecy.probe_removed(device, group, removal, self.disk_history(device));
+                    self.check_cut_off(device, group, removal);
                 }
             }
         }
