@@ -49,7 +49,7 @@ pub enum Event {
         state: EditState,
     },
     /// Edits from elsewhere, sealed in `epoch`, are now in the document. Each is reported once, unless
-    /// the board is rebuilt or the device restarts before it has stored them.
+    /// the board is rebuilt, the device restarts before it has stored them, or they were in doubt.
     Merged {
         group: GroupId,
         edits: Edits,

@@ -8,7 +8,7 @@ use tessellate_wire::{GroupId, Set, Time, Topic};
 
 use super::journal::Journal;
 use super::kept::Kept;
-use super::replica::{Accepted, Replica, stream_of};
+use super::replica::{Accepted, Opened, Replica, stream_of};
 use crate::context::{Core, Standing};
 use crate::cursor::{Arrival, Cursor};
 use crate::document::apply_all;
@@ -16,7 +16,7 @@ use crate::membership::Authority;
 use crate::outbox::Outbox;
 use crate::rows::Table;
 use crate::sealing::parse_authored;
-use crate::{Document, Edits, Event, Store};
+use crate::{Document, EditId, Edits, Event, Store};
 
 /// What was only read can be read again, so it is stored in batches.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
@@ -36,6 +36,8 @@ pub(super) struct Content<D> {
     checkpoint_at: Option<Time>,
     /// Whether anything has arrived since doubtful records were last searched for a missing dependency.
     may_need_doubtful: bool,
+    /// Doubtful records that were merged for that reason.
+    borrowed: Set<EditId>,
 }
 
 impl<D: Document> Content<D> {
@@ -57,6 +59,7 @@ impl<D: Document> Content<D> {
             unapplied_bytes: 0,
             checkpoint_at: None,
             may_need_doubtful: true,
+            borrowed: Set::default(),
         };
         apply_all(&mut content.document, &updates.iter().map(|update| &update[..]).collect::<Vec<_>>());
         // Edits that were made while the board was closed are only in the outbox.
@@ -119,10 +122,14 @@ impl<D: Document> Content<D> {
             for accepted in self.replica.retry(core, cursor) {
                 self.checkpoint_at.get_or_insert(core.context.now() + CHECKPOINT_EVERY);
                 self.may_need_doubtful = true;
+                let is_behind_kept =
+                    self.kept.has_doubts() && self.kept.has_stream(stream_of(&accepted.edits));
                 let arrival = self.take(accepted);
                 let authority =
                     parse_authored(&arrival.record).map(|record| core.authority(self.group, &record.header));
-                if authority == Some(Authority::Holds) && !cursor.is_confirmed(arrival.place) {
+                if is_behind_kept
+                    || (authority == Some(Authority::Holds) && !cursor.is_confirmed(arrival.place))
+                {
                     self.kept.push(cursor, arrival);
                 }
             }
@@ -172,10 +179,14 @@ impl<D: Document> Content<D> {
     }
 
     fn take(&mut self, Accepted { edits, epoch, update, arrival }: Accepted) -> Arrival {
+        self.queue(edits, epoch, update);
+        arrival
+    }
+
+    fn queue(&mut self, edits: Edits, epoch: u64, update: Bytes) {
         self.journal.push(update.clone());
         self.unapplied_bytes += update.len();
         self.unapplied.push((edits, epoch, update));
-        arrival
     }
 
     fn apply<S: Store>(&mut self, core: &mut Core<S>) {
@@ -198,20 +209,23 @@ impl<D: Document> Content<D> {
         {
             return false;
         }
-        for accepted in self.replica.accept_needed(core, |update| self.document.supplies_missing(update)) {
-            self.take(accepted);
-            self.may_need_doubtful = true;
+        for Opened { edits, epoch, update, .. } in
+            self.replica.needed(core, |update| self.document.supplies_missing(update))
+        {
+            if self.borrowed.insert(edits.first) {
+                self.queue(edits, epoch, update);
+                self.may_need_doubtful = true;
+            }
         }
         self.may_need_doubtful
     }
 
     /// Makes lost records count, by sending their updates as an own edit.
     fn republish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
-        let (mut digests, mut updates, mut has_all) = (Set::default(), Vec::new(), true);
-        for (digest, record) in self.kept.lost(core.context.now()) {
-            let update = parse_authored(&record).and_then(|record| self.replica.open_inline(core, &record));
+        let (lost, mut updates, mut has_all) = (self.kept.lost(core.context.now()), Vec::new(), true);
+        for (_, record, _) in &lost {
+            let update = parse_authored(record).and_then(|record| self.replica.open_inline(core, &record));
             has_all &= update.is_some();
-            digests.insert(digest);
             updates.extend(update.filter(|update| !update.is_empty()));
         }
         let merged = D::merge_updates(&updates.iter().map(|update| &update[..]).collect::<Vec<_>>());
@@ -220,7 +234,8 @@ impl<D: Document> Content<D> {
             _ if self.is_whole() => self.document.encode_state().into(),
             _ => return,
         };
-        self.kept.remove(&digests);
+        self.kept.remove(&lost.iter().map(|(digest, ..)| *digest).collect());
+        lost.iter().for_each(|(digest, record, place)| self.replica.take_back(*digest, record, *place));
         let (edits, blob) = outbox.push_edit(core, self.group, update.clone());
         blob.into_iter().for_each(|blob| self.replica.spend(blob));
         self.note_own(&edits, update);

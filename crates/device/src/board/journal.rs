@@ -54,6 +54,7 @@ impl Journal {
             replica.streams.extend(row.streams);
             updates.extend(row.updates);
         }
+        replica.streams.retain(|_, next| *next > 0);
         (journal, cursor, replica, updates)
     }
 

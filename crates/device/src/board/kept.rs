@@ -86,6 +86,10 @@ impl Kept {
         !self.orphans.is_empty()
     }
 
+    pub fn has_stream(&self, stream: StreamKey) -> bool {
+        self.records.iter().any(|merged| merged.stream == Some(stream))
+    }
+
     pub fn places(&self) -> impl Iterator<Item = Place> {
         self.records.iter().filter_map(|merged| merged.place)
     }
@@ -162,7 +166,7 @@ impl Kept {
     }
 
     /// The records that other members may never merge.
-    pub fn lost(&self, now: Time) -> Vec<(Hash, Bytes)> {
+    pub fn lost(&self, now: Time) -> Vec<(Hash, Bytes, Option<Place>)> {
         let are_orphans_lost = self.missed_at.is_some_and(|since| since + COPY_WITHIN <= now);
         let mut broken = Set::default();
         let lost = self.records.iter().filter(|merged| {
@@ -171,7 +175,7 @@ impl Kept {
             }
             broken.contains(&merged.stream)
         });
-        lost.map(|merged| (merged.digest, merged.record.clone())).collect()
+        lost.map(|merged| (merged.digest, merged.record.clone(), merged.place)).collect()
     }
 
     /// A snapshot has taken the cursor past records that will now not be delivered again.

@@ -59,10 +59,10 @@ pub(super) struct Accepted {
     pub arrival: Arrival,
 }
 
-struct Opened {
-    edits: Edits,
-    epoch: u64,
-    update: Bytes,
+pub(super) struct Opened {
+    pub edits: Edits,
+    pub epoch: u64,
+    pub update: Bytes,
     spends: Option<BlobId>,
 }
 
@@ -196,17 +196,13 @@ impl Replica {
         accepted
     }
 
-    /// Finds a doubtful record that a counting edit builds on, and accepts its stream up to there.
-    pub fn accept_needed<S: Store>(
-        &mut self,
-        core: &mut Core<S>,
-        is_needed: impl Fn(&[u8]) -> bool,
-    ) -> Vec<Accepted> {
-        let mut chain: Vec<(WaitingKey, Opened)> = Vec::new();
-        for (key, waiting) in self.pending.waiting.clone() {
-            let (stream, sequence, _) = key;
-            chain.retain(|(link, _)| link.0 == stream);
-            let next = chain.last().map_or(self.next(&stream), |(_, link)| link.edits.sequences().end);
+    /// Finds a doubtful record that a counting edit builds on, and returns its stream up to there.
+    /// They stay waiting, so that the streams depend on the logs alone and are equal on every device.
+    pub fn needed<S: Store>(&mut self, core: &mut Core<S>, is_needed: impl Fn(&[u8]) -> bool) -> Vec<Opened> {
+        let mut chain: Vec<Opened> = Vec::new();
+        for ((stream, sequence, _), waiting) in self.pending.waiting.clone() {
+            chain.retain(|link| stream_of(&link.edits) == stream);
+            let next = chain.last().map_or(self.next(&stream), |link| link.edits.sequences().end);
             if sequence <= next
                 && let Some((record, edits)) = parse_edit(&waiting.record)
                 && edits.sequences().end > next
@@ -214,16 +210,25 @@ impl Replica {
                 && let Some(opened) = self.open(core, &record, edits)
             {
                 let ends_chain = is_needed(&opened.update);
-                chain.push((key, opened));
+                chain.push(opened);
                 if ends_chain {
-                    return chain
-                        .into_iter()
-                        .filter_map(|(key, opened)| self.accept_waiting(core, &key, opened))
-                        .collect();
+                    return chain;
                 }
             }
         }
         Vec::new()
+    }
+
+    /// Makes a merged record wait again, as it does on devices that never merged it.
+    pub fn take_back(&mut self, digest: Hash, record: &[u8], place: Option<Place>) {
+        let Some((_, edits)) = parse_edit(record) else { return };
+        let (stream, sequence) = (stream_of(&edits), edits.first.sequence);
+        match sequence.min(self.next(&stream)) {
+            0 => self.streams.remove(&stream),
+            next => self.streams.insert(stream, next),
+        };
+        self.changed_streams.insert(stream);
+        place.into_iter().for_each(|place| self.hold((stream, sequence, digest), record, place));
     }
 
     /// The update of a record that was merged earlier, unless it came in a blob.

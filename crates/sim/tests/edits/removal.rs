@@ -17,7 +17,7 @@ fn add_newcomer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
 }
 
 /// Eve and Bob are alone with relay 4 while Eve is removed. She then edits, and Bob merges it.
-fn merge_a_removed_writers_edit(seed: u64, bobs_role: Role) -> (World, [Dev; 3], GroupId) {
+pub fn merge_a_removed_writers_edit(seed: u64, bobs_role: Role) -> (World, [Dev; 3], GroupId) {
     let mut world = World::new(seed);
     let ([ann, bob, eve], group) = team(&mut world);
     if bobs_role == Role::Viewer {

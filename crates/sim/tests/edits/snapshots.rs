@@ -106,9 +106,14 @@ fn a_saved_edit_that_the_snapshots_taker_has_not_seen_outlives_trimming() {
 fn ask_to_confirm(world: &mut World, device: Dev, seat: usize, group: GroupId) {
     let (topic, owner) = (Topic::Board(group), world.federation().owner(relay(seat), group.shard()));
     let store = world.store(owner);
-    let runs: Vec<_> = store.logs(&topic).iter().filter_map(|span| store.read(&topic, span.log, span.base.position, 1 << 20)).collect();
+    let runs: Vec<_> = store
+        .logs(&topic)
+        .iter()
+        .filter_map(|span| store.read(&topic, span.log, span.base.position, 1 << 20))
+        .collect();
     for notice in runs.iter().flat_map(|run| run.records.iter()).filter(|record| is_notice(record)) {
-        let message = Message::ToDevice(ToDevice::SnapshotWanted { group, confirm: Some(notice.to_vec().into()) });
+        let message =
+            Message::ToDevice(ToDevice::SnapshotWanted { group, confirm: Some(notice.to_vec().into()) });
         world.inject(Packet { from: owner.into(), to: device.into(), message });
     }
 }
@@ -164,7 +169,9 @@ fn a_crash_at_each_step_of_snapshotting_and_trimming_loses_nothing() {
             let mut world = world(step, 16);
             let ([ann, bob], group) = team(&mut world);
             let newcomer = absent_viewer(&mut world, ann, group);
-            let asked = meter(&mut world, |packet| usize::from(matches!(packet.message, Message::ToDevice(ToDevice::SnapshotWanted { .. }))));
+            let asked = meter(&mut world, |packet| {
+                usize::from(matches!(packet.message, Message::ToDevice(ToDevice::SnapshotWanted { .. })))
+            });
             while asked.get() == 0 {
                 write(&mut world, ann, group, 1);
             }
@@ -176,7 +183,10 @@ fn a_crash_at_each_step_of_snapshotting_and_trimming_loses_nothing() {
             world.start(victim);
             world.run_until("Bob is back", |world| world.is_member(bob, group));
             while trimmed(&mut world, group).0 == 0 {
-                assert!(world.now().0 < 300_000_000, "nothing is trimmed after a crash of {victim:?} at step {step}");
+                assert!(
+                    world.now().0 < 300_000_000,
+                    "nothing is trimmed after a crash of {victim:?} at step {step}"
+                );
                 write(&mut world, bob, group, 1);
                 world.run_for(Duration::from_secs(2));
             }
@@ -207,16 +217,30 @@ fn a_device_whose_cursor_was_trimmed_away_keeps_its_own_edits() {
 fn a_sole_writers_board_is_trimmed_and_its_unused_blobs_are_freed() {
     let mut world = world(5, 16);
     let ([ann], group) = team(&mut world);
-    let [unused, used] = [1, 2].map(|fill| world.act(ann, |core| core.add_attachment(group, &[fill; 1000])).unwrap());
+    let [unused, used] =
+        [1, 2].map(|fill| world.act(ann, |core| core.add_attachment(group, &[fill; 1000])).unwrap());
     world.set(ann, group, "large", &"x".repeat(60_000));
     world.act(ann, |core| core.remove_attachment(group, unused)).unwrap();
     write(&mut world, ann, group, 40);
     await_trim(&mut world, group);
     let owner = world.federation().owner(relay(2), group.shard());
-    let holds = |world: &mut World, blob| world.store(owner).logs(&Topic::Blob(group, blob)).iter().any(|span| span.head != span.base);
+    let holds = |world: &mut World, blob| {
+        world.store(owner).logs(&Topic::Blob(group, blob)).iter().any(|span| span.head != span.base)
+    };
     world.run_until("the unused attachment is freed", |world| !holds(world, unused));
     assert!(holds(&mut world, used));
     let newcomer = absent_viewer(&mut world, ann, group);
     open_from_snapshot(&mut world, newcomer, group);
     assert_eq!(world.board(newcomer, group)["large"].len(), 60_000);
+}
+
+#[test]
+fn a_board_with_a_doubtful_edit_is_still_snapshotted() {
+    let (mut world, [ann, bob, _], group) = crate::removal::merge_a_removed_writers_edit(6, Role::Editor);
+    world.settle();
+    let confirmations = meter(&mut world, notices_from(ann));
+    ask_for_snapshot(&mut world, bob, 4, group);
+    world.run_for(Duration::from_secs(3));
+    ask_to_confirm(&mut world, ann, 0, group);
+    world.run_until("it is confirmed", |_| confirmations.get() > 0);
 }
