@@ -5,7 +5,7 @@ use tessellate_wire::epoch::{Accept, AcceptorState, Ballot, Claim, Incarnations,
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{DeviceId, Federation, GroupId, Hash};
 
-use crate::phase1;
+use crate::{Verifier, phase1};
 
 /// The caller checks signatures first, syncs every change before a promise or vote leaves, and signs
 /// neither until it has recovered the group.
@@ -99,7 +99,7 @@ impl Acceptor {
         let votes: &[Proposal] = if peer.slot == self.slot() { &peer.voted } else { &[] };
         let is_sound = peer.slot <= self.slot()
             && (peer.promised.ballot <= self.ballot()
-                || phase1::is_valid_claim(federation, group, &peer.promised))
+                || phase1::is_valid_claim(federation, &mut Verifier::default(), group, &peer.promised))
             && votes.iter().all(|vote| vote.choice.ballot <= peer.promised.ballot)
             && phase1::are_genuine(votes, group, self.slot(), is_member);
         if !is_sound {

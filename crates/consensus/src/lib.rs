@@ -9,9 +9,11 @@ mod phase1;
 mod proposer;
 mod quorum;
 mod recovery;
+mod verifier;
 
 pub use acceptor::{Acceptor, Rejection};
 pub use certificate::{Tally, is_certified, is_fork, is_valid_certificate};
 pub use phase1::{is_justified, is_signed_prepare, is_signed_proposal, is_valid_claim};
 pub use proposer::{Proposer, Step};
 pub use recovery::Ledger;
+pub use verifier::Verifier;

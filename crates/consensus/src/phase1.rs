@@ -5,11 +5,17 @@ use tessellate_wire::epoch::{Accept, Ballot, Claim, Prepare, Promise, Proposal};
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelaySet, Signable};
 
+use crate::Verifier;
 use crate::quorum::{Signer, is_quorum};
 
 /// Whether a majority has signed for the round before the claim's.
 #[must_use]
-pub fn is_valid_claim(federation: &Federation, group: GroupId, claim: &Claim) -> bool {
+pub fn is_valid_claim(
+    federation: &Federation,
+    verifier: &mut Verifier,
+    group: GroupId,
+    claim: &Claim,
+) -> bool {
     let Claim { ballot, backing } = claim;
     let backers: RelaySet = backing.iter().map(|mark| mark.relay).collect();
     backers.len() == backing.len()
@@ -17,7 +23,7 @@ pub fn is_valid_claim(federation: &Federation, group: GroupId, claim: &Claim) ->
         && backing.iter().all(|mark| {
             mark.statement.group == group
                 && mark.statement.round >= ballot.round.saturating_sub(1)
-                && mark.is_valid(federation)
+                && verifier.is_valid(federation, mark)
         })
 }
 
@@ -36,7 +42,12 @@ pub fn is_signed_proposal(proposal: &Proposal) -> bool {
 /// Whether a member signed the proposal, and its value follows from a quorum of genuine promises.
 /// `is_member` answers for the epoch before the proposal's slot.
 #[must_use]
-pub fn is_justified(federation: &Federation, accept: &Accept, is_member: impl Fn(&DeviceId) -> bool) -> bool {
+pub fn is_justified(
+    federation: &Federation,
+    verifier: &mut Verifier,
+    accept: &Accept,
+    is_member: impl Fn(&DeviceId) -> bool,
+) -> bool {
     let choice = accept.proposal.choice;
     let promises: Vec<&Promise> = accept.promises.iter().collect();
     is_member(&choice.ballot.device)
@@ -44,7 +55,7 @@ pub fn is_justified(federation: &Federation, accept: &Accept, is_member: impl Fn
         && promises.iter().all(|promise| {
             (promise.statement.group, promise.statement.ballot) == (choice.group, choice.ballot)
                 && speaks_for(promise, choice.slot, &is_member)
-                && promise.is_valid(federation)
+                && verifier.is_valid(federation, promise)
         })
         && match allowed(&promises, choice.slot) {
             Allowed::Any => true,
@@ -54,6 +65,7 @@ pub fn is_justified(federation: &Federation, accept: &Accept, is_member: impl Fn
         && is_signed_proposal(&accept.proposal)
         && is_valid_claim(
             federation,
+            verifier,
             choice.group,
             &Claim { ballot: choice.ballot, backing: accept.backing.clone() },
         )

@@ -7,6 +7,7 @@ use tessellate_wire::epoch::{Accept, Ballot, Choice, Claim, Prepare, Promise, Pr
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelayId, SecretKey, StreamId, Time};
 
+use crate::Verifier;
 use crate::phase1::{self, Allowed, Prepares};
 use crate::quorum::quorums;
 
@@ -82,7 +83,9 @@ impl Proposer {
     /// Starts a turn. `claim` is what the relay has promised.
     pub fn begin(&mut self, federation: &Federation, claim: Claim) {
         self.turn = Some(Turn::default());
-        if claim.ballot != self.claim.ballot && phase1::is_valid_claim(federation, self.group, &claim) {
+        if claim.ballot != self.claim.ballot
+            && phase1::is_valid_claim(federation, &mut Verifier::default(), self.group, &claim)
+        {
             claim.backing.iter().for_each(|mark| self.note_mark(mark.clone()));
             self.note_rival(claim.ballot);
         }
@@ -106,7 +109,9 @@ impl Proposer {
         if is_higher && mark.is_valid(federation) {
             self.note_mark(mark);
         }
-        if ballot < self.claim.ballot || !promise.is_valid(federation) {
+        let is_known = self.promises.get(&promise.relay) == Some(&promise)
+            || ballot > self.claim.ballot && Some(ballot) <= self.to_beat;
+        if ballot < self.claim.ballot || is_known || !promise.is_valid(federation) {
             return;
         }
         if ballot == self.claim.ballot {

@@ -123,7 +123,7 @@ pub enum Denial {
     /// Carries the relay's newest epoch. The relay asks its peers for newer ones, so a retry may succeed.
     #[error("this device is not a member")]
     NotMember { epoch: Option<u64> },
-    #[error("the relay is catching up on this group")]
+    #[error("the relay is busy, or catching up on this group")]
     CatchingUp,
     #[error("the proposal for epoch {slot} is invalid: {reason}")]
     Invalid { slot: u64, reason: String },

@@ -8,12 +8,12 @@ use std::collections::VecDeque;
 use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
 
-use tessellate_consensus::{Tally, is_justified, is_valid_certificate};
-use tessellate_wire::epoch::{Promised, Proposal, Voted};
-use tessellate_wire::{Map, Rng, encode};
 use foldhash::fast::FixedState;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use tessellate_consensus::{Tally, Verifier, is_justified, is_valid_certificate};
+use tessellate_wire::epoch::{Promised, Proposal, Voted};
+use tessellate_wire::{Map, Rng, encode};
 
 use crate::cast::{Cast, GROUP, SLOT, STRANGER, accept};
 use crate::node::Node;
@@ -23,7 +23,7 @@ pub struct Verdict {
     pub states: usize,
     /// States in which a value is chosen after every fault has struck, which shows that the model gets there.
     pub decided_states: usize,
-        pub fork: Option<Vec<Step>>,
+    pub fork: Option<Vec<Step>>,
 }
 
 /// Seats are as they stood at that step.
@@ -66,7 +66,12 @@ struct State {
     proposed: [u8; 3],
 }
 
-impl State { fn sorted_from(mut self, seat: usize) -> State { self.nodes[seat..].sort_unstable(); self } }
+impl State {
+    fn sorted_from(mut self, seat: usize) -> State {
+        self.nodes[seat..].sort_unstable();
+        self
+    }
+}
 
 const VALUES: [u8; 2] = [0, 1];
 const LIAR: usize = 0;
@@ -86,8 +91,8 @@ struct Model<'a> {
 }
 
 pub fn check(scenario: &Scenario) -> Verdict {
- let mut model = Model::new(scenario);
-let start = model.start();
+    let mut model = Model::new(scenario);
+    let start = model.start();
     let mut parents: Map<State, Option<(State, Step)>> = [(start, None)].into_iter().collect();
     let mut queue = VecDeque::from([start]);
     let mut decided_states = 0;
@@ -114,60 +119,66 @@ let start = model.start();
 
 /// For scenarios with too many states to visit: walks at random until nothing more can happen, many times.
 pub fn sample(scenario: &Scenario, walks: usize) -> Verdict {
-let (mut model, mut rng) = (Model::new(scenario), Rng::seed_from_u64(0));
-let mut verdict = Verdict { states: 0, decided_states: 0, fork: None };
-for _ in 0..walks {
-let (mut state, mut path) = (model.start(), Vec::new());
-// A weight for each step, kept for the whole walk, makes some messages very late. Even odds would not.
-let (salt, waits_for_vote): (u64, bool) = (rng.random(), rng.random_bool(0.7));
-let weight = |step: &Step| 1u32 << (FixedState::with_seed(salt).hash_one(step) % 12);
-loop {
-let mut steps = model.steps_from(&state);
-// A fault matters most after its relay has voted, and a fork needs a second value.
-let is_early = |seat| waits_for_vote && model.node(&state, seat).votes.is_empty();
-steps.retain(|step| match *step {
-Step::Fault { seat } => !is_early(seat),
-Step::Propose { value, .. } => state.proposed.iter().all(|values| values >> value & 1 == 0) || scenario.has_equivocator,
-_ => true,
-});
-let next = std::iter::from_fn(|| {
-let step = *steps.choose_weighted(&mut rng, weight).ok()?;
-steps.retain(|other| *other != step);
-Some(step)
-})
-.find_map(|step| Some((step, model.take(state, step).filter(|next| *next != state)?)));
-let Some((step, next)) = next else { break };
-path.push(step);
-state = next;
-}
-verdict.states += path.len();
-match model.chosen_values(&state) {
-0 => {}
-1 => verdict.decided_states += usize::from(model.has_suffered_all(&state)),
-_ => return Verdict { fork: Some(path), ..verdict },
-}
-}
-verdict
+    let (mut model, mut rng) = (Model::new(scenario), Rng::seed_from_u64(0));
+    let mut verdict = Verdict { states: 0, decided_states: 0, fork: None };
+    for _ in 0..walks {
+        let (mut state, mut path) = (model.start(), Vec::new());
+        // A weight for each step, kept for the whole walk, makes some messages very late. Even odds would not.
+        let (salt, waits_for_vote): (u64, bool) = (rng.random(), rng.random_bool(0.7));
+        let weight = |step: &Step| 1u32 << (FixedState::with_seed(salt).hash_one(step) % 12);
+        loop {
+            let mut steps = model.steps_from(&state);
+            // A fault matters most after its relay has voted, and a fork needs a second value.
+            let is_early = |seat| waits_for_vote && model.node(&state, seat).votes.is_empty();
+            steps.retain(|step| match *step {
+                Step::Fault { seat } => !is_early(seat),
+                Step::Propose { value, .. } => {
+                    state.proposed.iter().all(|values| values >> value & 1 == 0) || scenario.has_equivocator
+                }
+                _ => true,
+            });
+            let next = std::iter::from_fn(|| {
+                let step = *steps.choose_weighted(&mut rng, weight).ok()?;
+                steps.retain(|other| *other != step);
+                Some(step)
+            })
+            .find_map(|step| Some((step, model.take(state, step).filter(|next| *next != state)?)));
+            let Some((step, next)) = next else { break };
+            path.push(step);
+            state = next;
+        }
+        verdict.states += path.len();
+        match model.chosen_values(&state) {
+            0 => {}
+            1 => verdict.decided_states += usize::from(model.has_suffered_all(&state)),
+            _ => return Verdict { fork: Some(path), ..verdict },
+        }
+    }
+    verdict
 }
 
 impl Model<'_> {
-fn new(scenario: &Scenario) -> Model<'_> {
-    let cast = Cast::new();
-    Model {
-        proposals: (0..=STRANGER).map(|device| VALUES.map(|value| cast.proposal(device, value))).collect(),
-        cast,
-        scenario,
-        nodes: Vec::new(),
-        indexes: Map::default(),
-        steps: Map::default(),
-        justified: Map::default(),
-        justifiable: Map::default(),
-        certified: Map::default(),
-        chosen: Map::default(),
+    fn new(scenario: &Scenario) -> Model<'_> {
+        let cast = Cast::new();
+        Model {
+            proposals: (0..=STRANGER)
+                .map(|device| VALUES.map(|value| cast.proposal(device, value)))
+                .collect(),
+            cast,
+            scenario,
+            nodes: Vec::new(),
+            indexes: Map::default(),
+            steps: Map::default(),
+            justified: Map::default(),
+            justifiable: Map::default(),
+            certified: Map::default(),
+            chosen: Map::default(),
+        }
     }
-}
 
-fn start(&mut self) -> State { State { nodes: [self.intern(Node::new()); 5], proposed: [0; 3] } }
+    fn start(&mut self) -> State {
+        State { nodes: [self.intern(Node::new()); 5], proposed: [0; 3] }
+    }
 
     fn steps_from(&mut self, state: &State) -> Vec<Step> {
         let mut steps = Vec::new();
@@ -302,7 +313,12 @@ fn start(&mut self) -> State { State { nodes: [self.intern(Node::new()); 5], pro
         *self.justified.entry(encode(&(quorum, proposal))).or_insert_with(|| {
             let promises = quorum.iter().map(|(seat, promised)| cast.relays[*seat].sign((*promised).clone()));
             let is_member = |device: &_| cast.is_member(device) || !scenario.keeps(Rule::SignReportedVotes);
-            is_justified(&cast.federation, &accept(proposal.clone(), promises.collect()), is_member)
+            is_justified(
+                &cast.federation,
+                &mut Verifier::default(),
+                &accept(proposal.clone(), promises.collect()),
+                is_member,
+            )
         })
     }
 

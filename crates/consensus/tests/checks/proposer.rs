@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_consensus::{Proposer, Step, is_justified};
+use tessellate_consensus::{Proposer, Step, Verifier, is_justified};
 use tessellate_wire::epoch::{Accept, Ballot, Claim, Proposal};
 use tessellate_wire::{Hash, StreamId, Time};
 
@@ -109,7 +109,9 @@ impl Script {
 
     fn propose(&mut self, slot: u64, value: u8) -> Accept {
         let accept = self.proposer.propose(self.now, slot, Hash([value; 32])).unwrap();
-        assert!(is_justified(&self.cast.federation, &accept, |device| self.cast.is_member(device)));
+        assert!(is_justified(&self.cast.federation, &mut Verifier::default(), &accept, |device| self
+            .cast
+            .is_member(device)));
         accept
     }
 }

@@ -1,7 +1,7 @@
 //! Checks on single messages, which the model takes for granted.
 
 use tessellate_consensus::{
-    Acceptor, Ledger, Tally, is_fork, is_justified, is_valid_certificate, is_valid_claim,
+    Acceptor, Ledger, Tally, Verifier, is_fork, is_justified, is_valid_certificate, is_valid_claim,
 };
 use tessellate_wire::epoch::{AcceptorState, Ballot, Certificate, Claim, Promised, Voted};
 use tessellate_wire::{Hash, NodeId, RelayId, RelaySigner, Shard};
@@ -36,6 +36,7 @@ fn a_round_needs_a_majority_in_the_round_before() {
         let backing = marks.iter().map(|(seat, round)| cast.mark(*seat, *round)).collect();
         is_valid_claim(
             &cast.federation,
+            &mut Verifier::default(),
             GROUP,
             &Claim { ballot: Ballot { round, ..cast.ballot(0) }, backing },
         )
@@ -53,17 +54,30 @@ fn a_promise_covers_its_own_slot_and_later_ones() {
         let promise = |seat| cast.promise(seat, cast.ballot(1), Vec::new());
         let third = cast.relays[2].sign(Promised { slot, ..promise(2).statement });
         let accept = accept(cast.proposal(1, 1), vec![promise(0), promise(1), third]);
-        is_justified(&cast.federation, &accept, |device| cast.is_member(device))
+        is_justified(&cast.federation, &mut Verifier::default(), &accept, |device| cast.is_member(device))
     };
     assert!(is_enough(SLOT - 1) && is_enough(SLOT) && !is_enough(SLOT + 1));
+}
+
+#[test]
+fn a_verifier_remembers_only_what_it_checked() {
+    let (cast, mut verifier) = (Cast::new(), Verifier::default());
+    let mut mark = cast.mark(0, 1);
+    assert!(verifier.is_valid(&cast.federation, &mark));
+    mark.statement.round = 2;
+    assert!((0..2).all(|_| !verifier.is_valid(&cast.federation, &mark)));
 }
 
 #[test]
 fn a_stranger_cannot_propose() {
     let cast = Cast::new();
     let promises = (0..3).map(|seat| cast.promise(seat, cast.ballot(STRANGER), Vec::new())).collect();
-    assert!(!is_justified(&cast.federation, &accept(cast.proposal(STRANGER, 1), promises), |device| cast
-        .is_member(device)));
+    assert!(!is_justified(
+        &cast.federation,
+        &mut Verifier::default(),
+        &accept(cast.proposal(STRANGER, 1), promises),
+        |device| cast.is_member(device)
+    ));
 }
 
 #[test]

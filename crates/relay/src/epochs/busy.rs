@@ -11,6 +11,7 @@ use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::{DeviceId, GroupId, NodeId, Time};
 
 use super::learning::Learner;
+use super::load::Load;
 use super::memory::Memory;
 use super::merging::Merging;
 use super::pool::Pool;
@@ -45,6 +46,7 @@ pub struct Group<'a, H> {
     pub id: GroupId,
     pub now: Time,
     pub memory: &'a Memory,
+    pub load: &'a mut Load,
     pub learned: &'a mut VecDeque<Learned>,
     pub busy: &'a mut Busy,
 }
@@ -59,7 +61,7 @@ impl Busy {
         Busy {
             is_forked: needs_attention && rows::FORKS.get(store, id, &()).is_some(),
             roster: None,
-            voter: Voter::default(),
+            voter: Voter::new(&row.acceptor),
             learner: Learner::default(),
             audience: Audience::new(row.acceptor.slot()),
             turns: Turns::new(row.acceptor.state().promised.clone(), !pool.is_empty()),

@@ -7,12 +7,13 @@ use bytes::Bytes;
 use tessellate_consensus::is_certified;
 use tessellate_group::{Access, EpochValue, Error, Observer, Roster, Transition};
 use tessellate_wire::epoch::{Epoch, Value};
-use tessellate_wire::{DeviceId, Federation, GroupId, NodeId, encode};
+use tessellate_wire::{DeviceId, Federation, GroupId, NodeId, Time, encode};
 
 use super::Standing;
 
 pub struct Job {
     pub(super) group: GroupId,
+    pub(super) started_at: Time,
     pub(super) base: Base,
     pub(super) work: Work,
 }
@@ -20,6 +21,7 @@ pub struct Job {
 pub struct JobDone {
     pub(super) group: GroupId,
     pub(super) work: Work,
+    pub(super) started_at: Time,
     pub(super) result: Result<Advance, Error>,
 }
 
@@ -55,7 +57,7 @@ pub struct Step {
 impl Job {
     pub fn run(self) -> JobDone {
         let result = advance(self.group, self.base, &self.work);
-        JobDone { group: self.group, work: self.work, result }
+        JobDone { group: self.group, work: self.work, started_at: self.started_at, result }
     }
 }
 

@@ -63,7 +63,10 @@ impl<H: Host> Group<'_, H> {
     pub fn handle_vote(&mut self, from: NodeId, vote: Vote) {
         self.memory.check_incarnation(self.host, from, &vote.statement);
         let slot = vote.statement.choice.slot;
-        if slot >= self.slot() && vote.relay == from.relay && vote.is_valid(self.host.federation()) {
+        if slot >= self.slot()
+            && vote.relay == from.relay
+            && self.busy.voter.verifier.is_valid(self.host.federation(), &vote)
+        {
             self.expect(from, slot);
             self.learner.tally.add(vote);
         }
@@ -149,11 +152,13 @@ impl<H: Host> Group<'_, H> {
         };
         self.learner.is_working = true;
         self.wake_by(self.now + FETCH_TIMEOUT);
-        self.host.spawn(Job { group: self.id, base, work });
+        self.load.note_started();
+        self.host.spawn(Job { group: self.id, started_at: self.now, base, work });
     }
 
     pub fn handle_job_done(&mut self, done: JobDone) {
         self.learner.is_working = false;
+        self.load.note_finished(self.now - done.started_at);
         match (done.work, done.result) {
             (Work::Validate(value), Ok(advance)) => {
                 self.learner.validated = Some((value.hash(), value, advance))

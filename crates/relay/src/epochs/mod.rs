@@ -6,6 +6,7 @@ mod busy;
 mod host;
 mod job;
 mod learning;
+mod load;
 mod memory;
 mod merging;
 mod pool;
@@ -20,6 +21,7 @@ use std::collections::{BTreeSet, VecDeque};
 use busy::{Busy, Group};
 pub use host::{Caller, Host};
 pub use job::{Job, JobDone};
+use load::Load;
 use memory::Memory;
 use serde::{Deserialize, Serialize};
 use sweep::Sweep;
@@ -35,6 +37,7 @@ const MAX_PROBED_GROUPS: usize = 50_000;
 pub struct Epochs {
     memory: Memory,
     sweep: Sweep,
+    load: Load,
     busy: Map<GroupId, Box<Busy>>,
     timers: BTreeSet<(Time, GroupId)>,
     learned: VecDeque<Learned>,
@@ -71,6 +74,7 @@ impl Epochs {
         Epochs {
             sweep: Sweep::new(host, &memory),
             memory,
+            load: Load::default(),
             busy: Map::default(),
             timers: BTreeSet::new(),
             learned: VecDeque::new(),
@@ -96,7 +100,13 @@ impl Epochs {
         rows::STANDING.across_groups(host.store(), from, limit).into_iter().map(|(group, _)| group).collect()
     }
 
-    pub fn handle_request(&mut self, host: &mut impl Host, caller: Caller, group: GroupId, request: EpochRequest) {
+    pub fn handle_request(
+        &mut self,
+        host: &mut impl Host,
+        caller: Caller,
+        group: GroupId,
+        request: EpochRequest,
+    ) {
         self.visit(host, group, |group| group.handle_request(caller, request));
     }
 
@@ -106,25 +116,39 @@ impl Epochs {
             Message::Create(value) => {
                 self.visit(host, GroupId(value.hash().0), |group| group.handle_create(from, value));
             }
-            Message::Prepare { group, prepare } => self.visit(host, group, |group| group.handle_prepare(from, prepare)),
+            Message::Prepare { group, prepare } => {
+                self.visit(host, group, |group| group.handle_prepare(from, prepare))
+            }
             Message::Promise { promise, mark, values } => {
-                self.visit(host, promise.statement.group, |group| group.handle_promise(promise, mark, values));
+                self.visit(host, promise.statement.group, |group| {
+                    group.handle_promise(promise, mark, values)
+                });
             }
             Message::Accept { accept, value } => {
-                self.visit(host, accept.proposal.choice.group, |group| group.handle_accept(from, accept, value));
+                self.visit(host, accept.proposal.choice.group, |group| {
+                    group.handle_accept(from, accept, value)
+                });
             }
-            Message::Vote(vote) => self.visit(host, vote.statement.choice.group, |group| group.handle_vote(from, vote)),
+            Message::Vote(vote) => {
+                self.visit(host, vote.statement.choice.group, |group| group.handle_vote(from, vote))
+            }
             Message::Holds { group, epoch, value } => {
                 self.visit(host, group, |group| group.handle_holds(from, epoch, value));
             }
-            Message::Vacated { group, ballot } => self.visit(host, group, |group| group.handle_vacated(from, ballot)),
+            Message::Vacated { group, ballot } => {
+                self.visit(host, group, |group| group.handle_vacated(from, ballot))
+            }
             Message::Wanted(group) => self.visit(host, group, |group| group.handle_wanted()),
             Message::Fetch { group, from: first } => learning::answer_fetch(host, from, group, first),
             Message::Epochs { group, epochs, newest } => {
                 self.visit(host, group, |group| group.handle_epochs(from, epochs, newest));
             }
-            Message::Fork(evidence) => self.visit(host, evidence[0].choice.group, |group| group.handle_fork(evidence)),
-            Message::Recover { announcement, subject } => self.memory.answer(host, from, &announcement, subject),
+            Message::Fork(evidence) => {
+                self.visit(host, evidence[0].choice.group, |group| group.handle_fork(evidence))
+            }
+            Message::Recover { announcement, subject } => {
+                self.memory.answer(host, from, &announcement, subject)
+            }
             Message::Outdated(known) => self.memory.absorb(host, &known),
             Message::Report(report) if self.memory.trusts(host, from, &report) => match report.findings {
                 Findings::Group { group, state, values } => {
@@ -166,7 +190,9 @@ impl Epochs {
     /// A peer holds this epoch, which is newer than ours: fetch it. `None` asks every peer what it holds.
     pub fn catch_up(&mut self, host: &mut impl Host, group: GroupId, from: Option<(NodeId, u64)>) {
         match from {
-            Some((peer, epoch)) => self.visit(host, group, |group| group.expect(peer, epoch.saturating_add(1))),
+            Some((peer, epoch)) => {
+                self.visit(host, group, |group| group.expect(peer, epoch.saturating_add(1)))
+            }
             None if self.busy.len() < MAX_PROBED_GROUPS => self.visit(host, group, |group| group.probe()),
             None => {}
         }
@@ -194,7 +220,8 @@ impl Epochs {
         for group in self.sweep.step(host, &mut self.memory) {
             self.visit(host, group, |group| group.merging.is_wanted = true);
         }
-        let due: Vec<GroupId> = self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, id)| *id).collect();
+        let due: Vec<GroupId> =
+            self.timers.iter().take_while(|(at, _)| *at <= now).map(|(_, id)| *id).collect();
         for group in due {
             self.with_group(host, group, |group| group.tend());
         }
@@ -233,7 +260,12 @@ impl Epochs {
     }
 
     /// Leaves the consequences to the end of the node's turn, so that a batch of intents makes one prompt.
-    fn visit_lazily<H: Host, R>(&mut self, host: &mut H, id: GroupId, act: impl FnOnce(&mut Group<H>) -> R) -> R {
+    fn visit_lazily<H: Host, R>(
+        &mut self,
+        host: &mut H,
+        id: GroupId,
+        act: impl FnOnce(&mut Group<H>) -> R,
+    ) -> R {
         self.with_group(host, id, |group| {
             group.touch();
             group.wake_at = Some(group.now);
@@ -241,13 +273,26 @@ impl Epochs {
         })
     }
 
-    fn with_group<H: Host, R>(&mut self, host: &mut H, id: GroupId, act: impl FnOnce(&mut Group<H>) -> R) -> R {
+    fn with_group<H: Host, R>(
+        &mut self,
+        host: &mut H,
+        id: GroupId,
+        act: impl FnOnce(&mut Group<H>) -> R,
+    ) -> R {
         let mut busy = self.busy.remove(&id).unwrap_or_else(|| Box::new(Busy::load(host, id)));
         if let Some(at) = busy.wake_at {
             self.timers.remove(&(at, id));
         }
         let now = host.clock().now;
-        let mut group = Group { host, id, now, memory: &self.memory, learned: &mut self.learned, busy: &mut busy };
+        let mut group = Group {
+            host,
+            id,
+            now,
+            memory: &self.memory,
+            load: &mut self.load,
+            learned: &mut self.learned,
+            busy: &mut busy,
+        };
         let result = act(&mut group);
         if group.merging.is_wanted && group.is_recovered() {
             self.sweep.handle_recovered(id, now);

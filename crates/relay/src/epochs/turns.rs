@@ -21,10 +21,11 @@ use super::{Caller, Host};
 const IN_USE: Duration = Duration::from_millis(1000);
 /// The holder's relay keeps the turn a little longer, for intents that are on their way to it.
 const KEEP_IDLE_TURN: Duration = Duration::from_millis(1800);
-/// How long a committer has for each step. It doubles with each committer that fails in a row.
+/// The least that a committer has for each step. It doubles with each committer that fails in a row.
 const PATIENCE: Duration = Duration::from_millis(1200);
 const PATIENCE_PER_INTENT: Duration = Duration::from_millis(1);
-const MOST_DOUBLINGS: u32 = 2;
+const MOST_DOUBLINGS: u32 = 3;
+const MOST_PATIENCE: Duration = Duration::from_secs(15);
 /// How often to look for a committer that has left, or a majority that is back.
 const POLL: Duration = Duration::from_millis(100);
 const MAX_CANDIDATES: usize = 1024;
@@ -247,9 +248,9 @@ impl<H: Host> Group<'_, H> {
         self.tend_own_turn(&roster);
         let Some((_, oldest)) = self.pool.waiting(self.slot()).next() else { return };
         let answering = self.peers().into_iter().filter(|peer| self.host.round_trip(*peer).is_some()).count();
-        if answering + 1 < MAJORITY {
+        if answering + 1 < MAJORITY || self.load.is_full() {
             // Nobody is to blame, and nobody else would do better.
-            if self.turns.turn.is_some() || self.candidate(&roster).is_some() {
+            if self.load.is_full() || self.turns.turn.is_some() || self.candidate(&roster).is_some() {
                 self.wake_by(self.now + POLL);
             }
             self.turns.failed_at = Some(self.now);
@@ -359,8 +360,13 @@ impl<H: Host> Group<'_, H> {
 
     fn patience(&self) -> Duration {
         let waiting = self.pool.waiting(self.slot()).count() as u32;
-        (PATIENCE + PATIENCE_PER_INTENT * waiting)
-            * (1 << self.turns.failures.saturating_sub(1).min(MOST_DOUBLINGS))
+        // Busy nodes show in slow heartbeats and slow jobs. The second slowest peer is the last that phase 1 needs.
+        let mut round_trips: Vec<Duration> =
+            self.peers().into_iter().filter_map(|peer| self.host.round_trip(peer)).collect();
+        round_trips.sort_unstable();
+        let round_trip = round_trips.into_iter().take(MAJORITY).next_back().unwrap_or_default();
+        let step = PATIENCE.max(3 * (round_trip + self.load.job_time())) + PATIENCE_PER_INTENT * waiting;
+        (step * (1 << self.turns.failures.saturating_sub(1).min(MOST_DOUBLINGS))).min(MOST_PATIENCE)
     }
 
     fn has_waiting(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessellate_consensus::{Rejection, is_justified, is_signed_prepare, is_valid_claim};
+use tessellate_consensus::{Acceptor, Rejection, Verifier, is_justified, is_signed_prepare, is_valid_claim};
 use tessellate_group::EpochValue;
 use tessellate_wire::epoch::{
     Accept, Ballot, Choice, Claim, Denial, EpochPeerMessage, EpochReply, Prepare, Promise, Reached,
@@ -31,6 +31,9 @@ pub struct Voter {
     prepares: BTreeMap<RelayId, Pending<Prepare>>,
     accepts: BTreeMap<RelayId, Pending<(Accept, Value)>>,
     creation: Option<(NodeId, Value)>,
+    pub verifier: Verifier,
+    /// Kept so that a repeated request costs no signature.
+    last_promise: Option<(Promise, RoundMark)>,
     /// Values that promises reported, for the local committer to finish.
     reported: BTreeMap<RelayId, Vec<(Hash, Value)>>,
     /// How many ballots each relay has started in this slot, and when the last.
@@ -44,6 +47,12 @@ struct Pending<T> {
 }
 
 impl Voter {
+    pub fn new(acceptor: &Acceptor) -> Voter {
+        let mut voter = Voter::default();
+        acceptor.state().promised.backing.iter().for_each(|mark| voter.verifier.trust(mark));
+        voter
+    }
+
     /// A copy of the value that has reached this node, but may not be on its disk.
     pub fn value(&self, hash: &Hash) -> Option<&Value> {
         let proposed = self.accepts.values().map(|pending| &pending.request);
@@ -80,6 +89,9 @@ impl<H: Host> Group<'_, H> {
     pub fn forward_create(&mut self, caller: Caller, value: Value) {
         if value.hash().0 != self.id.0 || value.size() > MAX_VALUE_BYTES {
             return self.deny_value(caller.session, 0, "it is too large, or is not this group's first epoch");
+        }
+        if self.slot() == 0 && self.voter.creation.is_none() && self.load.is_full() {
+            return self.reply(caller.session, EpochReply::Denied(Denial::CatchingUp));
         }
         self.follow(caller.session, 0, 1);
         if self.slot() == 0 {
@@ -230,14 +242,20 @@ impl<H: Host> Group<'_, H> {
         if prepare.slot < self.slot() {
             self.tell_newest(pending.from);
         }
-        if !pending.is_checked {
+        // A ballot that has lost changes nothing, so it need not be checked.
+        if !pending.is_checked && prepare.claim.ballot >= self.row.acceptor.ballot() {
             let (relay, is_new) = (pending.from.relay, prepare.claim.ballot > self.row.acceptor.ballot());
             if is_new && !self.is_due(self.voter.next_ballot_at(relay)) {
                 return false;
             }
             pending.is_checked = self.members()(&prepare.claim.ballot.device)
                 && is_signed_prepare(self.id, prepare)
-                && is_valid_claim(self.host.federation(), self.id, &prepare.claim);
+                && is_valid_claim(
+                    self.host.federation(),
+                    &mut self.busy.voter.verifier,
+                    self.id,
+                    &prepare.claim,
+                );
             if !pending.is_checked {
                 return true;
             }
@@ -269,7 +287,8 @@ impl<H: Host> Group<'_, H> {
         }
         if !pending.is_checked {
             let members = self.members();
-            pending.is_checked = is_justified(self.host.federation(), accept, members);
+            pending.is_checked =
+                is_justified(self.host.federation(), &mut self.busy.voter.verifier, accept, members);
             if !pending.is_checked {
                 return true;
             }
@@ -303,8 +322,18 @@ impl<H: Host> Group<'_, H> {
     fn send_promise(&mut self, to: NodeId) {
         let acceptor = &self.busy.row.acceptor;
         let incarnations = self.memory.incarnations(self.id);
-        let promise = self.host.signer().sign(acceptor.promised(self.id, incarnations));
-        let mark = self.host.signer().sign(Reached { group: self.id, round: acceptor.ballot().round });
+        let (promised, voter) = (acceptor.promised(self.id, incarnations), &mut self.busy.voter);
+        voter.last_promise.take_if(|(last, _)| last.statement != promised);
+        let (promise, mark) = voter
+            .last_promise
+            .get_or_insert_with(|| {
+                let mark = self.host.signer().sign(Reached { group: self.id, round: promised.ballot.round });
+                let promise = self.host.signer().sign(promised);
+                voter.verifier.trust(&mark);
+                voter.verifier.trust(&promise);
+                (promise, mark)
+            })
+            .clone();
         let values = rows::voted_values(self.host.store(), self.id, acceptor);
         self.host.send_when_synced(to, EpochPeerMessage::Promise { promise, mark, values });
     }
@@ -312,6 +341,7 @@ impl<H: Host> Group<'_, H> {
     fn cast(&mut self, choice: Choice, value: &Value) {
         rows::put_value(self.host.store(), self.id, &choice.value, value);
         let vote = self.host.signer().sign(Voted { choice, incarnations: self.memory.incarnations(self.id) });
+        self.voter.verifier.trust(&vote);
         for to in self.peers().into_iter().chain([self.host.id()]) {
             self.host.send_when_synced(to, EpochPeerMessage::Vote(vote.clone()));
         }

@@ -1,0 +1,36 @@
+//! How far behind this node's jobs are.
+//!
+//! A slow node must not blame committers, since each takeover would add to its work.
+
+use std::time::Duration;
+
+/// With this many jobs unfinished, the node starts no new group and prompts no new committer.
+const MAX_JOBS: usize = 128;
+/// A longer time means a pause, which says nothing about the next job.
+const LONGEST_SAMPLE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Load {
+    jobs: usize,
+    /// A moving average of the time from starting a job to hearing its result.
+    job_time: Duration,
+}
+
+impl Load {
+    pub fn note_started(&mut self) {
+        self.jobs += 1;
+    }
+
+    pub fn note_finished(&mut self, took: Duration) {
+        self.jobs -= 1;
+        self.job_time = (self.job_time * 7 + took.min(LONGEST_SAMPLE)) / 8;
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.jobs >= MAX_JOBS
+    }
+
+    pub fn job_time(&self) -> Duration {
+        self.job_time
+    }
+}
