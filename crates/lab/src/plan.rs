@@ -169,7 +169,7 @@ impl Iterator for Arrivals {
 }
 
 /// Picks the first, and after it at least `share` of any number of candidates, evenly.
-fn is_chosen(nth: usize, share: f64) -> bool {
+pub fn is_chosen(nth: usize, share: f64) -> bool {
     ((nth + 1) as f64 * share).ceil() > (nth as f64 * share).ceil()
 }
 

@@ -35,7 +35,6 @@ pub struct Opening {
 impl Device {
     /// Ends once others can add the device's user.
     pub async fn enrol(run: &Run, region: Region, seed: u64, enrolment: Enrolment) -> Result<Arc<Device>> {
-        let _slot = run.set_up_slots.acquire().await?;
         let recorder =
             Arc::new(Recorder::new(Access::new(run.network.clone(), run.clock.clone(), region, seed)));
         lock(&run.recorders).push(recorder.clone());

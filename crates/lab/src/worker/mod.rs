@@ -3,6 +3,7 @@
 mod changes;
 mod device;
 mod edits;
+mod gate;
 mod recorder;
 mod team;
 
@@ -15,6 +16,7 @@ use tessellate_sdk::{Config, FederationFile, Options};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 
+use self::gate::Gate;
 use self::recorder::Recorder;
 use crate::check::{self, Promise, Violation};
 use crate::history::GroupHistory;
@@ -26,10 +28,11 @@ use crate::report::tally::{Count, PhaseTally, Tally};
 use crate::time::{self, Micros, RunClock};
 use crate::workload::{Timeline, Workload};
 
-/// Devices being enrolled, and groups being founded, at once. Each takes several round trips.
-const SET_UP_WIDTH: usize = 512;
-/// The width above applies to groups within a team, so that few teams are half set up at a time.
-const TEAMS_IN_SET_UP: usize = 384;
+const SLOW_ENROLMENT: Duration = Duration::from_millis(2000);
+const SLOW_FOUNDING: Duration = Duration::from_millis(3500);
+/// Keeps devices from waiting, connected, for the rest of their team.
+const TEAMS_IN_SET_UP: usize = 1024;
+const PROGRESS_EVERY: Duration = Duration::from_secs(10);
 
 /// For teams to hand in their histories once time is up.
 const LAST_WORD: Micros = 5_000_000;
@@ -51,7 +54,8 @@ struct Run {
     config: Config,
     has_start: watch::Sender<bool>,
     team_slots: Semaphore,
-    set_up_slots: Semaphore,
+    enrolling: Gate,
+    founding: Gate,
     recorders: Mutex<Vec<Arc<Recorder>>>,
     groups: AtomicU64,
     /// Teams that were not ready in time.
@@ -84,13 +88,14 @@ pub async fn work(
         Start::At(unix_s) => Duration::from_secs_f64((unix_s - time::unix_seconds()).max(0.0)),
         Start::Agreed(_) => Duration::MAX,
     };
-    if tokio::time::timeout(patience, set_up_over.recv()).await.is_err() {
-        eprintln!(
-            "worker {} is still setting up at the start, with {} groups",
-            share.index,
-            run.groups.load(Relaxed)
-        );
-    }
+    let set_up = async {
+        while tokio::time::timeout(PROGRESS_EVERY, set_up_over.recv()).await.is_err() {
+            let (devices, groups) = (lock(&run.recorders).len(), run.groups.load(Relaxed));
+            eprintln!("worker {}: {devices} devices and {groups} groups so far", share.index);
+        }
+    };
+    // Teams that are late join in when they can, and void the run.
+    let _ = tokio::time::timeout(patience, set_up).await;
     tally.set_up_s = began.elapsed().as_secs_f64();
     run.clock.start_at(match start {
         Start::At(unix_s) => unix_s,
@@ -139,7 +144,8 @@ impl Run {
             config,
             has_start: watch::Sender::new(false),
             team_slots: Semaphore::new(TEAMS_IN_SET_UP),
-            set_up_slots: Semaphore::new(SET_UP_WIDTH),
+            enrolling: Gate::new(SLOW_ENROLMENT),
+            founding: Gate::new(SLOW_FOUNDING),
             recorders: Mutex::default(),
             groups: 0.into(),
             late_teams: 0.into(),

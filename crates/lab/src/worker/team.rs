@@ -15,7 +15,7 @@ use super::device::{Device, Opening, step};
 use super::{Run, changes, edits, lock};
 use crate::check;
 use crate::history::{Change, ChangeKind, GroupHistory, Seat};
-use crate::plan::{TeamPlan, Weights, derive_seed};
+use crate::plan::{TeamPlan, Weights, derive_seed, is_chosen};
 use crate::time::Micros;
 use crate::workload::{Action, TeamClass};
 
@@ -99,31 +99,34 @@ impl Team {
             team.devices.push(team.enrol(team.devices.len(), team.plan.regions[0], Some(link)).await?);
         }
         let groups = 0..team.plan.groups.len() + team.class().idle_groups;
-        team.groups = try_join_all(groups.map(|group| team.found(group))).await?;
+        team.groups = try_join_all(groups.map(|group| run.founding.pass(team.found(group)))).await?;
         Ok(team)
     }
 
     async fn enrol(&self, device: usize, region: RelayId, link: Option<Enrolment>) -> Result<Arc<Device>> {
         let enrolment = link.unwrap_or_else(|| Enrolment::NewUser(generate_recovery_key()));
-        Device::enrol(&self.run, region, derive_seed(self.plan.seed, "link", device), enrolment).await
+        let seed = derive_seed(self.plan.seed, "link", device);
+        self.run.enrolling.pass(Device::enrol(&self.run, region, seed, enrolment)).await
     }
 
     async fn found(&self, index: usize) -> Result<Arc<TeamGroup>> {
-        let _slot = self.run.set_up_slots.acquire().await?;
         // Founders take turns, since one device works on one thread.
-        let founders = &self.devices[..self.plan.founders];
-        let creator = &founders[index % founders.len()].client;
-        let (group, created) = creator.create_group("")?;
+        let creator = index % self.plan.founders;
+        let (group, created) = self.devices[creator].client.create_group("")?;
         step("creating a group", created).await?;
-        let users = founders.iter().map(|device| device.client.user());
-        let users: Vec<_> = users.filter(|user| *user != creator.user()).collect();
+        let nth_idle = index.checked_sub(self.plan.groups.len());
+        let is_personal = nth_idle.is_some_and(|nth| is_chosen(nth, self.class().personal_share));
+        let founders = if is_personal { creator..creator + 1 } else { 0..self.plan.founders };
+        let others = founders.clone().filter(|device| *device != creator);
+        let users: Vec<_> = others.map(|device| self.devices[device].client.user()).collect();
         if !users.is_empty() {
             let left_out = step("adding the founders", group.add(&users, Role::Admin)?).await?.left_out;
             ensure!(left_out.is_empty(), "founders were left out: {left_out:?}");
         }
-        let members = (0..self.plan.founders).chain(self.plan.regions.len()..self.devices.len());
+        let linked = (self.plan.regions.len()..self.devices.len()).filter(|_| founders.contains(&0));
+        let members = founders.clone().chain(linked);
         try_join_all(members.map(|device| self.join(index, group.id(), device))).await?;
-        if index >= self.plan.groups.len() {
+        if nth_idle.is_some() {
             let board = group.open_light_board(false)?;
             step("saving a first edit", board.saved(board.apply_update(vec![0; 20])?)).await?;
         }

@@ -23,6 +23,9 @@ pub struct TeamClass {
     /// Further groups, which are created, edited once and left.
     #[serde(default)]
     pub idle_groups: usize,
+    /// The share of those that are personal notes, with their creator as the only member.
+    #[serde(default)]
+    pub personal_share: f64,
     /// How many devices edit, counted from the first. All, guests included, if not given.
     pub writers: Option<usize>,
     #[serde(default = "yes")]
@@ -106,7 +109,7 @@ impl TeamClass {
         ensure!(self.writers != Some(0), "a team needs a writer");
         ensure!(self.full_devices != Some(0), "a full group needs a full device");
         ensure!(self.full_share >= 0.01, "at least 1% of groups must run full devices");
-        for share in [self.full_share, self.audit_share, self.spanning] {
+        for share in [self.full_share, self.audit_share, self.personal_share, self.spanning] {
             ensure!((0.0..=1.0).contains(&share), "a share of {share} is not between 0 and 1");
         }
         let EditMix { typing, dragging, pasting, .. } = self.mix;
