@@ -7,7 +7,9 @@ use serde::{Deserialize, Serialize};
 pub struct Malformed(pub String);
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
-    let mut bytes = Vec::new();
+    // Measuring is far cheaper than growing.
+    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
+    let mut bytes = Vec::with_capacity(size.expect("measuring cannot fail"));
     encode_into(value, &mut bytes);
     bytes
 }
