@@ -20,6 +20,7 @@ TLS uses the operator's key as a raw public key. Self-signed certificates would 
 ## Two traps
 
 As first written, a node that learned of its own new key restarted at once. Its peers might not have fetched the amendment yet, and would refuse the only node that could tell them.
-It now stays two seconds on its old trunks. A test gives the amended file to that node alone.
+It now stays two seconds on its old trunks. Its siblings had the opposite problem: every peer that knew of the change refused their old key, so nobody told them.
+A retired key now passes the handshake and is sent the charter and nothing else. A test gives the amended file to one node alone, with one sibling running and one stopped.
 
 Sharing all shards out evenly on `add-node` would make nearly every node of the relay gain shards and recover at the same time. It halves the largest owner, so only the new node recovers.

@@ -151,3 +151,20 @@ fn a_newer_charter_spreads() {
     pair.run_until(|pair| !pair.charters.is_empty());
     assert_eq!(pair.charters, [newer]);
 }
+
+#[test]
+fn a_retired_key_is_told_so_and_carries_no_frame() {
+    let wan = Wan::new(Conditions::clean(ROUND_TRIP));
+    let mut pair = Pair::new([wan.config(0), wan.config(1)]);
+    pair.reach(1, 0);
+    let mut newer = wan.cluster.federation.charter.clone();
+    newer.federation.relays[1].keys.push(new_secret().public());
+    pair.ends[0].trunks.set_charter(Instant::now(), newer.clone().into());
+    // Once on the old link, and again when it dials anew.
+    pair.run_until(|pair| {
+        (0..2).for_each(|from| LANES.into_iter().for_each(|lane| pair.send(from, lane, 1, 4)));
+        pair.charters.len() >= 2
+    });
+    assert!(pair.charters.iter().all(|charter| *charter == newer));
+    assert!(pair.arrived.iter().flatten().all(|(_, number, _)| *number == 0));
+}

@@ -22,6 +22,8 @@ use crate::report::TrunkReport;
 /// A link that carries no frame for this long is closed, as is one left over from a failover.
 const UNUSED: Duration = Duration::from_secs(120);
 
+const FAREWELL: Duration = Duration::from_secs(2);
+
 /// What the two ends say about the link itself, in order.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LinkMessage {
@@ -51,6 +53,8 @@ pub struct Link {
     ration: BulkRation,
     dropped_frames: u64,
     last_used: Instant,
+    /// Set once the peer's key is retired. Nothing more is heard from it.
+    farewell_ends: Option<Instant>,
     deadline: Option<Instant>,
     has_input: bool,
     has_output: bool,
@@ -74,6 +78,7 @@ impl Link {
             ration: BulkRation::default(),
             dropped_frames: 0,
             last_used: now,
+            farewell_ends: None,
             deadline: None,
             has_input: true,
             has_output: true,
@@ -100,6 +105,17 @@ impl Link {
         self.peer.is_some()
     }
 
+    /// Tells the holder of a retired key what replaced it, since no node will tell it anything else.
+    pub fn retire(&mut self, now: Instant, charter: &Charter) {
+        self.say(&LinkMessage::Charter(Box::new(charter.clone())));
+        (self.peer, self.farewell_ends) = (None, Some(now + FAREWELL));
+    }
+
+    /// Whether the link has ended, or is only seeing off a retired key.
+    pub fn is_over(&self) -> bool {
+        self.connection.is_closed() || self.farewell_ends.is_some()
+    }
+
     pub fn say(&mut self, message: &LinkMessage) {
         self.push(Instant::now(), Channel::Link, encode(message).into());
     }
@@ -116,10 +132,6 @@ impl Link {
     pub fn close(&mut self, now: Instant, reason: &'static str) {
         self.connection.close(now, 0u32.into(), Bytes::from_static(reason.as_bytes()));
         self.has_output = true;
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.connection.is_closed()
     }
 
     pub fn is_drained(&self) -> bool {
@@ -154,7 +166,7 @@ impl Link {
                 self.close(now, reason);
             }
         }
-        if now > self.last_used + UNUSED {
+        if now > self.farewell_ends.unwrap_or(self.last_used + UNUSED) {
             self.close(now, "");
         }
     }
@@ -209,6 +221,7 @@ impl Link {
         deliver: &mut impl FnMut(Heard<'_>),
     ) -> Result<(), &'static str> {
         match event {
+            _ if self.farewell_ends.is_some() => {}
             Event::Connected => deliver(Heard::Connected),
             Event::ConnectionLost { reason } => self.log_loss(&reason),
             Event::Stream(StreamEvent::Opened { .. }) => {

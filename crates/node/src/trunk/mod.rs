@@ -114,7 +114,12 @@ impl Trunks {
 
     /// Queues a frame, and dials if need be. Drops it if the peer stays out of reach or the lane is full.
     pub fn send(&mut self, now: Instant, to: NodeId, lane: Lane, frame: Bytes) {
-        match self.chosen.get(&to).and_then(|handle| self.links.get_mut(handle)) {
+        match self
+            .chosen
+            .get(&to)
+            .and_then(|handle| self.links.get_mut(handle))
+            .filter(|link| !link.is_over())
+        {
             Some(link) => link.send(now, lane, frame),
             None => self.dials.entry(to).or_insert_with(|| Dial::new(now)).hold(now, lane, frame),
         }
@@ -134,7 +139,7 @@ impl Trunks {
         links.chain(self.dials.values().map(Dial::deadline)).chain(unread).min()
     }
 
-    /// Takes a verified charter: drops links made with retired keys, and offers it on the rest.
+    /// Takes a verified charter: ends links made with retired keys, and offers it on the rest.
     pub fn set_charter(&mut self, now: Instant, charter: Arc<Charter>) {
         self.config.charter = charter;
         self.endpoint.set_server_config(Some(settings::server(&self.config)));
@@ -144,7 +149,7 @@ impl Trunks {
             if link.key() == Some(federation.operator(peer.relay).current_key()) {
                 link.say(&LinkMessage::Edition(federation.edition()));
             } else {
-                link.close(now, "your key is retired");
+                link.retire(now, &self.config.charter);
             }
         }
     }
@@ -245,10 +250,14 @@ impl Trunks {
         let (own_id, charter) = (self.config.id, self.config.charter.clone());
         let link = self.link(handle);
         match (message, link.peer()) {
-            _ if link.is_closed() => {}
+            _ if link.is_over() => {}
             (LinkMessage::Hello { from, edition }, None) => {
-                let key = charter.federation.operator(from.relay).current_key();
-                if from == own_id || !link.identify(from, key) {
+                let (key, retired) =
+                    charter.federation.operator(from.relay).keys.split_last().expect("a seat has a key");
+                if link.key().is_some_and(|key| retired.contains(&key)) {
+                    return link.retire(now, &charter);
+                }
+                if from == own_id || !link.identify(from, *key) {
                     return link.close(now, "you are not the node that I expected");
                 }
                 let peers = self.links.values().filter_map(Link::peer);
@@ -295,7 +304,7 @@ impl Trunks {
 
     fn forget_closed_links(&mut self) {
         self.chosen.retain(|peer, handle| {
-            let is_open = !self.links[handle].is_closed();
+            let is_open = !self.links[handle].is_over();
             if !is_open {
                 tracing::info!(peer = node_name(&self.config.charter.federation, *peer), "trunk is down");
                 self.attempts.remove(peer);

@@ -36,8 +36,9 @@ pub fn endpoint(config: &TrunkConfig) -> Arc<EndpointConfig> {
     Arc::new(endpoint)
 }
 
+/// A retired key passes the handshake, only to be told of its retirement.
 pub fn server(config: &TrunkConfig) -> Arc<ServerConfig> {
-    let keys = config.charter.federation.relays.iter().map(|operator| operator.current_key()).collect();
+    let keys = config.charter.federation.relays.iter().flat_map(|operator| operator.keys.clone()).collect();
     let mut tls = tls::server_config(&config.secret, Some(keys));
     tls.alpn_protocols = protocols();
     let tls = QuicServerConfig::try_from(tls).expect("the provider has QUIC's cipher");

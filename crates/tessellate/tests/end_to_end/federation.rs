@@ -212,8 +212,8 @@ async fn nodes_are_drained_and_replaced_while_one_misses_it_all() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn a_rotated_key_spreads_from_its_own_relay_to_peers_and_devices() {
-    // Only the first relay's node will see the new file.
-    let mut relays = Relays::start();
+    // Of the first relay's nodes, one gets the new file, one is running, and one is stopped.
+    let mut relays = Relays::start_with(3, |_| {});
     let (dir, node) = (relays.cluster.dir.clone(), &mut relays.cluster.nodes[0]);
     std::fs::copy(dir.join("federation.toml"), dir.join("own.toml")).unwrap();
     node.config.federation = dir.join("own.toml");
@@ -223,6 +223,14 @@ async fn a_rotated_key_spreads_from_its_own_relay_to_peers_and_devices() {
     let editors = Editors::start(&relays).await;
 
     operator(&dir, "keygen --add --keys nodes/washington-0/operator.keys").expect(0);
+    for sibling in [1, 2] {
+        std::fs::copy(
+            relays.node(0).dir.join("operator.keys"),
+            relays.node(sibling).dir.join("operator.keys"),
+        )
+        .unwrap();
+    }
+    relays.kill([2]);
     write(&dir, "proposal.toml", operator(&dir, &format!("propose-key {}", seat("washington"))).expect(0));
     for name in ["washington", "tokyo", "tokyo"] {
         operator(&dir, &format!("endorse {} proposal.toml", seat(name))).expect(0);
@@ -231,6 +239,8 @@ async fn a_rotated_key_spreads_from_its_own_relay_to_peers_and_devices() {
     operator(&dir, &format!("endorse {} proposal.toml", seat("sydney"))).expect(0);
     operator(&dir, "amend --federation own.toml proposal.toml").expect(0);
 
+    relays.wait_until(|report| report.edition.generation == 1 && !report.is_draining);
+    relays.restart([2]);
     relays.wait_until(|report| report.edition.generation == 1 && !report.is_draining);
     let returning = new_user(relays.options(0)).await;
     returning.prefer_relay(Some(RelayId::ALL[0])).unwrap();
