@@ -1,15 +1,14 @@
 //! Changes of membership: a steady trickle, and the timeline's events.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::FutureExt;
-use futures_util::future::{join_all, select_all};
+use futures_util::future::select_all;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
-use tessellate_sdk::{Pending, Role};
+use tessellate_sdk::{MemberInfo, Pending, Role};
 
 use super::lock;
 use super::team::{Team, TeamGroup};
@@ -17,8 +16,6 @@ use crate::history::{Change, ChangeKind, Outcome};
 use crate::plan::{Arrivals, derive_seed};
 use crate::time::{self, Micros, NEVER};
 use crate::workload::Action;
-
-const REVOCATION_POLL: Duration = Duration::from_millis(10);
 
 /// Where there are guests, two changes in three add or remove one. The rest update keys.
 pub async fn churn(team: Arc<Team>) {
@@ -45,7 +42,7 @@ pub async fn stage_events(team: Arc<Team>) {
     let (clock, plan) = (&team.run.clock, &team.plan);
     for (at, event) in team.run.timeline.events_of(&team.class().name) {
         let within = time::from_seconds(event.within_s);
-        let readers = &team.devices[plan.writers..plan.regions.len()];
+        let readers = &team.devices[plan.writers.min(plan.founders)..plan.founders];
         match event.action {
             Action::Burst { each, kill_committer } => burst(&team, at, within, each, kill_committer).await,
             Action::Onboard {} => {
@@ -130,17 +127,19 @@ fn is_in(team: &Team, group: usize, device: usize) -> Option<bool> {
     }
 }
 
-/// Removes from the end of the founders and asks from their start, so that no change conflicts with another.
+/// Removes from the end of the members that are online and asks from their start, so that no change conflicts with another.
 async fn burst(team: &Arc<Team>, at: Micros, within: Micros, each: usize, kill_committer: bool) {
     let (clock, plan) = (&team.run.clock, &team.plan);
     clock.sleep_until(at).await;
-    let members = || (0..plan.founders).filter(|device| is_in(team, 0, *device) == Some(true));
+    let is_online =
+        |device: usize| !team.devices[device].recorder.with_seat(team.groups[0].id, |seat| seat.is_away);
+    let members =
+        || (0..plan.founders).filter(|device| is_online(*device) && is_in(team, 0, *device) == Some(true));
     let guests = (plan.founders..plan.regions.len()).filter(|guest| is_in(team, 0, *guest) == Some(false));
     let kinds = guests.zip(members().rev()).take(each).flat_map(|(guest, member)| {
         [ChangeKind::Add(guest..guest + 1), ChangeKind::Remove(member), ChangeKind::Rotate]
     });
-    let askers = members().filter(|device| !team.devices[*device].is_cut_off());
-    let asks = spread(at, within, 3 * each).zip(askers).zip(kinds).map(|((due, asker), kind)| {
+    let asks = spread(at, within, 3 * each).zip(members()).zip(kinds).map(|((due, asker), kind)| {
         let team = team.clone();
         let asked = tokio::spawn(async move {
             team.run.clock.sleep_until(due).await;
@@ -164,27 +163,26 @@ fn cut_off_committer(team: &Team, witness: usize) {
     device.expect("a committed epoch has an author in the team").cut_off();
 }
 
-/// Recorded as a removal from each group, which ends when the first device no longer lists the second.
+/// Recorded as a removal from each group. All of them end when the SDK says that the last has.
 async fn revoke(team: Arc<Team>, at: Micros) {
     let (owner, second) = (&team.devices[0].client, team.plan.regions.len());
     let lost = team.devices[second].client.device();
-    let entries: Vec<_> =
-        (0..team.groups.len()).map(|group| note(&team, group, 0, ChangeKind::Remove(second), at)).collect();
+    let groups = 0..team.plan.groups.len();
+    let entries: Vec<_> = groups.map(|group| note(&team, group, 0, ChangeKind::Remove(second), at)).collect();
     // A revoked device is told nothing more, so only what it is handed can be checked.
     team.devices[second].mark_away();
-    let requested = owner.revoke_device(lost).map(drop);
-    let removals = team.groups.iter().zip(entries).map(async |(group, entry)| {
+    let revoked = async { owner.revoke_device(lost)?.await }.await;
+    let now = team.run.clock.now();
+    for (group, entry) in team.groups.iter().zip(entries) {
         let handle = owner.group(group.id);
-        let removed = async {
-            requested.clone()?;
-            while handle.user_of(lost)?.is_some() {
-                tokio::time::sleep(REVOCATION_POLL).await;
-            }
-            Ok(handle.info()?.map_or(0, |info| info.epoch))
-        };
-        conclude(group, entry, removed.await, team.run.clock.now());
-    });
-    join_all(removals.collect::<Vec<_>>()).await;
+        let is_listed =
+            |members: Vec<MemberInfo>| members.iter().any(|member| member.devices.contains(&lost));
+        // A revocation that failed or missed a group is left waiting, which the checker reports.
+        if let (Ok(_), Ok(false), Ok(Some(info))) = (&revoked, handle.members().map(is_listed), handle.info())
+        {
+            conclude(group, entry, Ok(info.epoch), now);
+        }
+    }
 }
 
 fn spread(at: Micros, within: Micros, count: usize) -> impl Iterator<Item = Micros> {

@@ -86,7 +86,7 @@ pub enum Action {
     Onboard {},
     /// The first user revokes a second device, which is in all the team's groups.
     Revoke {},
-    /// The devices that do not write go offline.
+    /// The founders that do not write go offline.
     Leave {},
     /// They come back.
     Return {},
