@@ -40,6 +40,7 @@ pub enum Fault {
     Wipe,
     RollBack,
     FlipBit,
+    MoveShards,
     CrashDevice,
     CutDevice,
     FailDeviceStore,
@@ -53,6 +54,7 @@ enum Repair {
     Start(Place),
     Resume(Place),
     MendDisk(NodeId),
+    TellMap(NodeId),
 }
 
 impl Faults {
@@ -80,6 +82,7 @@ impl Faults {
                 Repair::Heal => world.heal(),
                 Repair::ClearWeather => world.weather = Weather::default(),
                 Repair::Start(place) => world.start(place),
+                Repair::TellMap(node) => world.tell_map(node),
                 Repair::Resume(place) => world.resume(place),
                 Repair::MendDisk(node) => {
                     world.slow_disk(node, Duration::ZERO);
@@ -166,9 +169,22 @@ impl Faults {
                 world.destroy(device);
             }
             Fault::CopyDevice | Fault::DestroyDevice => {}
-            Fault::Wipe | Fault::RollBack | Fault::FlipBit => return self.lose_data(fault, node, world, rng),
+            Fault::Wipe | Fault::RollBack | Fault::FlipBit | Fault::MoveShards => {
+                return self.lose_data(fault, node, world, rng);
+            }
         }
         vec![Repair::Start(server)]
+    }
+
+    /// Each node hears of the new map in its own time, so two may take themselves for a shard's owner.
+    fn move_shards(&mut self, relay: RelayId, world: &mut World, rng: &mut Rng) -> Vec<Repair> {
+        world.move_shards(relay, pick(rng, &[&[0][..], &[1], &[0, 1], &[1, 0], &[2, 0, 1]]));
+        self.backups.clear();
+        for node in world.nodes() {
+            self.repairs
+                .push((world.now() + ms(pick(rng, &[0, 200, 200, 1_000, 3_000])), Repair::TellMap(node)));
+        }
+        Vec::new()
     }
 
     fn lose_data(&mut self, fault: Fault, node: NodeId, world: &mut World, rng: &mut Rng) -> Vec<Repair> {
@@ -180,15 +196,11 @@ impl Faults {
             Fault::RollBack => self.backups[0].0,
             _ => node,
         };
-        let has_recovered = |relay: RelayId| {
-            let mut nodes = world.nodes().into_iter().filter(|node| node.relay == relay);
-            nodes.all(|node| world.status(node).is_some_and(|status| status.can_vote && status.is_repaired))
-        };
         // A saved edit may be on just two relays, with only its author's outbox behind them.
         let are_authors_mortal = self.kinds.contains(&Fault::DestroyDevice);
         if self
             .forgetful
-            .is_some_and(|relay| relay != node.relay && (are_authors_mortal || !has_recovered(relay)))
+            .is_some_and(|relay| relay != node.relay && (are_authors_mortal || !world.has_recovered(relay)))
         {
             return Vec::new();
         }
@@ -196,6 +208,7 @@ impl Faults {
         match fault {
             Fault::RollBack => world.restore_disk(node, self.backups.remove(0).1),
             Fault::FlipBit => world.damage_disk(node),
+            Fault::MoveShards => return self.move_shards(node.relay, world, rng),
             _ => world.wipe(node),
         }
         if rng.random() {

@@ -74,6 +74,7 @@ fn draw_faults(rng: &mut Rng) -> (Vec<Fault>, Vec<Lie>) {
             lies.clear();
             faults.extend(some(rng, &of_relays, 0.5));
             faults.extend(some(rng, &[PowerOffAll, FullDisk, Wipe, RollBack, FlipBit], 0.4));
+            faults.extend(some(rng, &[MoveShards], 0.2));
         }
     }
     (faults, lies)

@@ -187,6 +187,7 @@ impl World {
             self.resume(place);
             match place {
                 Place::Node(node) => {
+                    self.tell_map(node);
                     self.machine(node).sync_time = Duration::ZERO;
                     self.feed_node(node, |core| core.set_disk_nearly_full(false));
                 }

@@ -5,6 +5,7 @@ mod brief;
 mod device_disk;
 mod devices;
 mod faults;
+mod maps;
 mod network;
 mod node_disk;
 mod nodes;
@@ -21,8 +22,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
-use tessellate_relay::{Job, Limits};
-use tessellate_wire::federation::{NodeInfo, Operator};
+use tessellate_relay::{Boot, Job, Limits};
+use tessellate_wire::federation::Operator;
 use tessellate_wire::identity::{AdmissionToken, Grant};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{Charter, Clock, Federation, NodeId, RelayId, RelaySigner, Rng, SecretKey, Time};
@@ -113,19 +114,6 @@ impl Setup {
         let is_tracing = std::env::var_os("TESSELLATE_SIM_TRACE").is_some();
         Setup { seed, owners: [1; RELAYS], gateways: [0; RELAYS], limits: Limits::default(), is_tracing }
     }
-
-    fn nodes(&self, relay: RelayId) -> Vec<NodeInfo> {
-        let (owners, gateways) = (self.owners[relay.index()], self.gateways[relay.index()]);
-        let node = |index: usize| NodeInfo {
-            number: index as u16,
-            device_address: (gateways == 0 || index >= owners).then(|| "simulated:1".into()),
-            browser_url: None,
-            trunk_address: "simulated:2".into(),
-            shards: if index < owners { Federation::even_shards(index, owners) } else { 0..0 },
-            gained_at: 0,
-        };
-        (0..owners + gateways).map(node).collect()
-    }
 }
 
 impl World {
@@ -144,7 +132,7 @@ impl World {
             name: format!("r{}", signer.relay.index()),
             keys: vec![signer.secret.public()],
             map_version: 0,
-            nodes: setup.nodes(signer.relay),
+            nodes: maps::first_map(setup.owners[signer.relay.index()], setup.gateways[signer.relay.index()]),
         });
         let map_signatures =
             RelayId::ALL.map(|relay| signers[relay.index()].secret.sign(&relays[relay.index()].map()));
@@ -153,9 +141,13 @@ impl World {
         let federation = Arc::new(charter.federation.clone());
         let mut device_config = tessellate_device::Config::new(federation.clone(), [0; 32]);
         device_config.idle_check_every = Duration::from_secs(20);
+        device_config.charter = Some(charter.clone());
         device_config.token = Some(AdmissionToken::issue(&maker, Grant { user: None, expires_unix_s: None }));
         let mut world = World {
-            machines: federation.nodes().map(|(id, _)| (id, Machine::new(&mut rng))).collect(),
+            machines: federation
+                .nodes()
+                .map(|(id, _)| (id, Machine::new(charter.clone(), Boot::First, &mut rng)))
+                .collect(),
             checks: Checks::new(federation.clone()),
             rng,
             device_config,

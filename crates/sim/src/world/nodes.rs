@@ -1,11 +1,12 @@
 //! Drives the relay core as a node's process does.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
 use tessellate_relay::{Boot, Node, NodeConfig, Output, Status};
 use tessellate_storage::{SimDisk, SimStore, Store};
-use tessellate_wire::{NodeId, Rng, Time};
+use tessellate_wire::{Charter, NodeId, Rng, Time};
 
 use super::node_disk::WatchedStore;
 use super::{Host, Step, World};
@@ -21,14 +22,25 @@ pub struct Machine {
     pub boot: Boot,
     /// The disk's counter at the last sync that was reported.
     pub proven: u64,
+    /// The maps that the node has been told of.
+    pub charter: Arc<Charter>,
     pub sync_time: Duration,
     is_log_busy: bool,
 }
 
 impl Machine {
-    pub fn new(rng: &mut Rng) -> Machine {
+    pub fn new(charter: Arc<Charter>, boot: Boot, rng: &mut Rng) -> Machine {
         let (host, disk) = (Host::default(), SimDisk::new(rng));
-        Machine { host, core: None, disk, boot: Boot::First, proven: 0, sync_time: Duration::ZERO, is_log_busy: false }
+        Machine {
+            host,
+            core: None,
+            disk,
+            boot,
+            charter,
+            proven: 0,
+            sync_time: Duration::ZERO,
+            is_log_busy: false,
+        }
     }
 }
 
@@ -76,8 +88,15 @@ impl World {
         machine.is_log_busy = false;
         self.note(format_args!("FAULT {:?} starts as {boot:?}", super::Place::from(node)));
         self.checks.see_start(node, boot, store.contents());
-        let (charter, signer) = (self.charter.clone(), self.signer(node.relay).clone());
-        let config = NodeConfig { id: node, charter, signer, boot, limits: self.limits.clone(), seed: self.rng.random() };
+        let (charter, signer) = (self.machines[&node].charter.clone(), self.signer(node.relay).clone());
+        let config = NodeConfig {
+            id: node,
+            charter,
+            signer,
+            boot,
+            limits: self.limits.clone(),
+            seed: self.rng.random(),
+        };
         let clock = self.clock(node.into());
         self.machine(node).core = Some(Box::new(Node::new(config, store, clock)));
         self.wake(node.into(), Duration::ZERO);
@@ -101,7 +120,9 @@ impl World {
                 Output::Device { session, frame } => self.send_down(node, session, Some(&frame)),
                 Output::Close { session } => self.send_down(node, session, None),
                 Output::Peer { to, lane, frame } => self.send_to_peer(node, to, lane, &frame),
-                Output::Job(job) => self.schedule_in(200..10_000, Step::Job { node, life, job: Box::new(job) }),
+                Output::Job(job) => {
+                    self.schedule_in(200..10_000, Step::Job { node, life, job: Box::new(job) })
+                }
             }
         }
         self.machine(node).core.as_ref().map(|core| core.deadline())
@@ -111,7 +132,8 @@ impl World {
         let machine = self.machine(node);
         let Some(store) = machine.core.as_mut().map(|core| core.store_mut()) else { return };
         machine.is_log_busy = false;
-        let synced = store.inner.step_log().map(|ticket| (ticket, store.inner.counter(), store.take_synced(ticket)));
+        let synced =
+            store.inner.step_log().map(|ticket| (ticket, store.inner.counter(), store.take_synced(ticket)));
         if self.is_killed_now(node.into()) {
             return;
         }

@@ -1,0 +1,91 @@
+//! Operators' shard maps, and changing one while everything runs.
+
+use std::sync::Arc;
+
+use tessellate_relay::Boot;
+use tessellate_wire::federation::NodeInfo;
+use tessellate_wire::{Federation, NodeId, RelayId};
+
+use super::nodes::Machine;
+use super::{Place, World};
+
+/// The first `owners` nodes share the shards. If there are `gateways`, only they take devices.
+pub fn first_map(owners: usize, gateways: usize) -> Vec<NodeInfo> {
+    let node = |index: usize| NodeInfo {
+        device_address: (gateways == 0 || index >= owners).then(|| "simulated:1".into()),
+        shards: if index < owners { Federation::even_shards(index, owners) } else { 0..0 },
+        ..gateway(index as u16)
+    };
+    (0..owners + gateways).map(node).collect()
+}
+
+impl World {
+    /// Signs a map in which these nodes share the relay's shards, in this order. The others become gateways,
+    /// and a number that is new makes a new machine. No running node knows until [`World::tell_map`].
+    pub fn move_shards(&mut self, relay: RelayId, owners: &[u16]) {
+        self.note(format_args!("FAULT the shards of {:?} move to {owners:?}", Place::from(relay)));
+        let charter = Arc::make_mut(&mut self.charter);
+        let operator = &mut charter.federation.relays[relay.index()];
+        operator.map_version += 1;
+        let new: Vec<_> = owners
+            .iter()
+            .filter(|number| operator.nodes.iter().all(|node| node.number != **number))
+            .collect();
+        operator.nodes.extend(new.iter().map(|number| gateway(**number)));
+        for node in &mut operator.nodes {
+            let place = owners.iter().position(|number| *number == node.number);
+            let shards = place.map_or(0..0, |index| Federation::even_shards(index, owners.len()));
+            if !shards.is_empty() && !node.owns_all(&shards) {
+                node.gained_at = operator.map_version;
+            }
+            node.shards = shards;
+        }
+        charter.sign_map(relay, &self.signers[relay.index()].secret);
+        for node in new.into_iter().map(|number| NodeId { relay, number: *number }) {
+            let machine = Machine::new(self.charter.clone(), Boot::Lost, &mut self.rng);
+            self.machines.insert(node, machine);
+            self.start(node);
+        }
+    }
+
+    /// Gives the node the newest maps. As in production, it restarts if its own shards have changed.
+    pub fn tell_map(&mut self, node: NodeId) {
+        let charter = self.charter.clone();
+        let earlier = std::mem::replace(&mut self.machine(node).charter, charter.clone());
+        let [before, after] =
+            [&earlier, &charter].map(|charter| charter.federation.node(node).expect("nodes stay listed"));
+        if before == after {
+            if !Arc::ptr_eq(&earlier, &charter) {
+                self.feed_node(node, |core| core.set_charter(charter));
+            }
+            return;
+        }
+        let was_running = self.is_running(node);
+        self.shut_down(node);
+        if before.gained_at != after.gained_at {
+            self.machine(node).boot = Boot::Lost;
+        }
+        if was_running {
+            self.start(node);
+        }
+    }
+
+    /// Whether every node of the relay runs with the newest maps, votes and has finished repairing.
+    pub fn has_recovered(&self, relay: RelayId) -> bool {
+        self.machines.iter().filter(|(node, _)| node.relay == relay).all(|(node, machine)| {
+            Arc::ptr_eq(&machine.charter, &self.charter)
+                && self.status(*node).is_some_and(|status| status.can_vote && status.is_repaired)
+        })
+    }
+}
+
+fn gateway(number: u16) -> NodeInfo {
+    NodeInfo {
+        number,
+        device_address: Some("simulated:1".into()),
+        browser_url: None,
+        trunk_address: "simulated:2".into(),
+        shards: 0..0,
+        gained_at: 0,
+    }
+}
