@@ -191,7 +191,9 @@ impl<S: Store, D: Document> Device<S, D> {
                     .into_iter()
                     .for_each(|download| download.handle_page(core, group, runs));
             }
-            _ => self.mailboxes.get_mut(&topic).into_iter().for_each(|mailbox| mailbox.handle_page(core, runs)),
+            _ => {
+                self.mailboxes.get_mut(&topic).into_iter().for_each(|mailbox| mailbox.handle_page(core, runs))
+            }
         }
     }
 

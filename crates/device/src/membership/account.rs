@@ -37,7 +37,10 @@ struct Stored {
 impl Account {
     pub fn enrol(host: &mut dyn Host, changes: &mut Changes, enrolment: &Enrolment) -> Account {
         let (identity, unix_s) = (enrolment.identity(host.rng()), host.clock().unix_s);
-        let mut keyring = match enrolment { Enrolment::Link(code) => code.keyring(), _ => Keyring::new(&identity, host.rng()) };
+        let mut keyring = match enrolment {
+            Enrolment::Link(code) => code.keyring(),
+            _ => Keyring::new(&identity, host.rng()),
+        };
         keyring.refill(&identity, unix_s, host.rng());
         let directory = Directory::new(identity.user());
         let stored = Stored { identity, user_key: None, linked: Vec::new() };

@@ -1,7 +1,7 @@
 //! How a device gets its identity, and the two secrets that a user carries from one device to another.
 
-use serde::{Deserialize, Serialize};
 use rand::SeedableRng;
+use serde::{Deserialize, Serialize};
 use tessellate_group::{Identity, Keyring};
 use tessellate_wire::identity::Credential;
 use tessellate_wire::limits::MAX_CREDENTIAL_LINKS;
@@ -42,8 +42,6 @@ impl Enrolment {
     }
 }
 
-
-
 impl RecoveryKey {
     pub fn generate(rng: &mut Rng) -> RecoveryKey {
         RecoveryKey(SecretKey::generate(rng))
@@ -60,11 +58,11 @@ impl LinkCode {
     }
 
     /// Follows from the code, so that the linker can seat the new device before that has started.
-pub(super) fn keyring(&self) -> Keyring {
-    Keyring::new(&self.0, &mut Rng::from_seed(Hash::of("tessellate linked keyring", &self.0.key).0))
-}
+    pub(super) fn keyring(&self) -> Keyring {
+        Keyring::new(&self.0, &mut Rng::from_seed(Hash::of("tessellate linked keyring", &self.0.key).0))
+    }
 
-pub(super) fn issue(linker: &Identity, rng: &mut Rng) -> Result<LinkCode, Error> {
+    pub(super) fn issue(linker: &Identity, rng: &mut Rng) -> Result<LinkCode, Error> {
         if linker.credential.links.len() >= MAX_CREDENTIAL_LINKS {
             return Err(Error::TooManyLinks);
         }

@@ -31,7 +31,8 @@ impl Membership {
             return;
         };
         for group in groups {
-            if let (Some(group), Some(directory)) = (self.groups.touch(group), &directory) { group.handle_directory(user, directory.clone());
+            if let (Some(group), Some(directory)) = (self.groups.touch(group), &directory) {
+                group.handle_directory(user, directory.clone());
             }
         }
     }

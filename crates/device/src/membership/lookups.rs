@@ -50,7 +50,12 @@ impl Lookups {
 
     /// The groups that wanted the user, with its directory unless that is still in doubt.
     /// The directory of a user who does not exist is empty.
-    pub fn handle_answer(&mut self, host: &mut dyn Host, user: UserId, records: &Records) -> Option<(Vec<GroupId>, Option<Directory>)> {
+    pub fn handle_answer(
+        &mut self,
+        host: &mut dyn Host,
+        user: UserId,
+        records: &Records,
+    ) -> Option<(Vec<GroupId>, Option<Directory>)> {
         let lookup = self.in_flight.get_mut(&user)?;
         let mut directory = Directory::new(user);
         for record in records.iter() {
@@ -77,8 +82,10 @@ impl Lookups {
         self.in_flight.extend(self.queued.drain(..room).map(|user| (user, InFlight::default())));
         for (user, lookup) in &mut self.in_flight {
             if lookup.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
-                if lookup.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) { host.change_relay(); }
-host.send(Request::Lookup { user: *user });
+                if lookup.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
+                    host.change_relay();
+                }
+                host.send(Request::Lookup { user: *user });
             }
         }
     }

@@ -47,8 +47,9 @@ struct Shared {
     changes: Changes,
     lookups: Lookups,
     events: VecDeque<Event>,
-/// Until then, a Welcome that does not come is no reason to change relay.
-next_move_for_welcome: Time, }
+    /// Until then, a Welcome that does not come is no reason to change relay.
+    next_move_for_welcome: Time,
+}
 
 impl Membership {
     /// Sets up a new store. Publishing the device's key packages is part of [`Self::is_account_settled`].
@@ -95,8 +96,14 @@ impl Membership {
     ) -> Membership {
         let unread = vec![account.keys_topic(), Topic::Inbox(account.identity().user())];
         unread.iter().for_each(|topic| host.follow(*topic));
-        let shared =
-            Shared { settings, account, changes, lookups: Lookups::default(), events: VecDeque::new(), next_move_for_welcome: Time::default() };
+        let shared = Shared {
+            settings,
+            account,
+            changes,
+            lookups: Lookups::default(),
+            events: VecDeque::new(),
+            next_move_for_welcome: Time::default(),
+        };
         Membership { shared, groups, unread, upkeep_at: Time::default(), is_connected: false }
     }
 
@@ -121,6 +128,7 @@ impl Membership {
 
 impl Shared {
     fn with<'a>(&'a mut self, host: &'a mut dyn Host) -> Context<'a> {
-        let Shared { settings, account, changes, lookups, events, next_move_for_welcome } = self; Context { host, settings, account, changes, lookups, events, next_move_for_welcome }
+        let Shared { settings, account, changes, lookups, events, next_move_for_welcome } = self;
+        Context { host, settings, account, changes, lookups, events, next_move_for_welcome }
     }
 }

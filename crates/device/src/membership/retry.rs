@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use rand::RngExt;
 use tessellate_wire::Time;
 
 use super::Host;
@@ -31,12 +32,12 @@ impl Retry {
     }
 
     /// Whether the latest attempt is the `first`, or twice, four times or any such multiple of it.
-/// These are the moments to try another relay, in case this one is the cause.
-pub fn calls_for_another_relay(&self, first: u32) -> bool {
-    self.attempts.is_multiple_of(first) && (self.attempts / first).is_power_of_two()
-}
+    /// These are the moments to try another relay, in case this one is the cause.
+    pub fn calls_for_another_relay(&self, first: u32) -> bool {
+        self.attempts.is_multiple_of(first) && (self.attempts / first).is_power_of_two()
+    }
 
-/// Makes the next attempt due now.
+    /// Makes the next attempt due now.
     pub fn hasten(&mut self) {
         self.at = Time::default();
     }
@@ -48,4 +49,9 @@ pub fn calls_for_another_relay(&self, first: u32) -> bool {
     pub fn attempts(&self) -> u32 {
         self.attempts
     }
+}
+
+/// A wait drawn evenly from zero to `longest`.
+pub(super) fn up_to(host: &mut dyn Host, longest: Duration) -> Duration {
+    longest.mul_f64(host.rng().random())
 }

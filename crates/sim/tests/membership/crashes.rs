@@ -164,3 +164,17 @@ fn two_running_copies_of_a_device_stop_locking_each_other_out() {
         [bob, copy].into_iter().for_each(|reader| world.await_key(reader, group, key));
     }
 }
+
+#[test]
+fn two_copied_devices_stop_letting_each_others_copies_back_in() {
+    let (mut world, group, [ann, bob, cat]) = echoing_world(1);
+    world.kill(cat);
+    for device in [ann, bob] {
+        world.copy_device(device);
+    }
+    world.commit(bob, group, Change::Rotate);
+    world.run_for(seconds(50));
+    let epoch = world.epoch(bob, group);
+    world.run_for(seconds(60));
+    assert_eq!(world.epoch(bob, group), epoch);
+}

@@ -26,8 +26,8 @@ pub(super) struct Committer {
     turn: Option<Turn>,
     /// The device's latest value, with its slot.
     offered: Option<(u64, Value)>,
-/// Phase 2, held back until the member has been stored.
-unsent: Option<Accept>,
+    /// Phase 2, held back until the member has been stored.
+    unsent: Option<Accept>,
 }
 
 #[derive(Default)]
@@ -36,8 +36,9 @@ struct Turn {
     epoch: u64,
     intents: Vec<Intent>,
     known: Set<IntentId>,
-/// An intent was left for another member.
-has_skipped: bool, }
+    /// An intent was left for another member.
+    has_skipped: bool,
+}
 
 impl Committer {
     pub fn new(group: GroupId, key: SecretKey) -> Committer {
@@ -69,7 +70,16 @@ impl Committer {
         }
     }
 
-    fn handle_prompt(&mut self, host: &mut dyn Host, epoch: u64, claim: Option<Claim>, intents: &Records, is_wished: impl Fn(&Intent) -> bool) { let seat = self.seat(); if let Some(claim) = claim {
+    fn handle_prompt(
+        &mut self,
+        host: &mut dyn Host,
+        epoch: u64,
+        claim: Option<Claim>,
+        intents: &Records,
+        is_wished: impl Fn(&Intent) -> bool,
+    ) {
+        let seat = self.seat();
+        if let Some(claim) = claim {
             // A stream of its own keeps this proposer's ballots apart from those of any copy of the device.
             let stream = StreamId(random_bytes(host.rng()));
             let fresh = || Box::new(Proposer::new(self.group, self.key.clone(), stream));
@@ -82,13 +92,14 @@ impl Committer {
         let room = MAX_PROMPTED_INTENTS.saturating_sub(turn.intents.len());
         let parsed = intents.iter().take(room).filter_map(|record| Intent::parse(self.group, record).ok());
         for intent in parsed {
-    // A copy of this device is locked out, and only a member with another leaf can replace theirs.
-    if intent.author() == seat && matches!(intent.action(), Action::Rejoin(_)) && !is_wished(&intent) {
-        turn.has_skipped = true;
-    } else if turn.known.insert(intent.id()) {
-        turn.intents.push(intent);
-    }
-}
+            // A copy of this device is locked out, and only a member with another leaf can replace theirs.
+            if intent.author() == seat && matches!(intent.action(), Action::Rejoin(_)) && !is_wished(&intent)
+            {
+                turn.has_skipped = true;
+            } else if turn.known.insert(intent.id()) {
+                turn.intents.push(intent);
+            }
+        }
     }
 
     /// Takes the proposer as far as it can go. Returns whether the member now holds a new pending commit.
@@ -116,7 +127,7 @@ impl Committer {
 
     /// Call once the member's row is written. A device that loses its pending commit cannot enter that epoch.
     pub fn send_accept(&mut self, host: &mut dyn Host) {
-    let Some(accept) = self.unsent.take() else { return };
+        let Some(accept) = self.unsent.take() else { return };
         let own = self.offered.as_ref().map(|(_, value)| value);
         let value = own.filter(|value| value.hash() == accept.proposal.choice.value).cloned();
         host.send_when_durable(Request::Epoch {
@@ -140,7 +151,9 @@ impl Replica {
         });
         let mut waiting = turn.intents.iter().filter(|intent| intent.epoch() <= roster.epoch()).peekable();
         if reset.is_none() {
-            if waiting.peek().is_none() && !turn.has_skipped { return None; }
+            if waiting.peek().is_none() && !turn.has_skipped {
+                return None;
+            }
             // Declining any sooner would leave two admins who remove each other with no committer.
             let is_powerless = waiting.all(|intent| roster.would_unseat(intent, seat));
             if is_powerless || self.member.key(roster.epoch()).is_none() {
@@ -175,8 +188,10 @@ impl Group {
         }
         let may_commit = is_member || self.seeking.is_some();
         let rejoin = self.rejoin_wish().and_then(|wish| wish.intent.as_ref()).map(Intent::id);
-match self.acting_replica().filter(|_| may_commit) {
-            Some(replica) => replica.committer.handle_prompt(context.host, epoch, claim, intents, |intent| Some(intent.id()) == rejoin),
+        match self.acting_replica().filter(|_| may_commit) {
+            Some(replica) => replica
+                .committer
+                .handle_prompt(context.host, epoch, claim, intents, |intent| Some(intent.id()) == rejoin),
             None => ask(context.host, self.id(), EpochRequest::Decline),
         }
         if let Some(nudge) = &mut self.nudge {
@@ -194,7 +209,8 @@ match self.acting_replica().filter(|_| may_commit) {
     }
 
     pub(super) fn advance_commit(&mut self, context: &mut Context) -> Option<Time> {
-        self.replica.as_mut()?.commit(context.host, self.upkeep.reset_packages())
+        let reset = self.lockout.as_ref().and_then(|lockout| lockout.packages.as_deref());
+        self.replica.as_mut()?.commit(context.host, reset)
     }
 }
 

@@ -106,8 +106,10 @@ impl Group {
     pub(super) fn advance_creation(&mut self, context: &mut Context) -> Option<Time> {
         let group = self.id();
         if self.catch_up.retry.fire(context.host, LONGEST_RETRY, LONGEST_CREATE_RETRY) {
-            if self.catch_up.retry.calls_for_another_relay(FETCHES_PER_RELAY) { context.host.change_relay(); }
-let request = EpochRequest::Create(Table::Genesis.get(context.host, &group).ok()?);
+            if self.catch_up.retry.calls_for_another_relay(FETCHES_PER_RELAY) {
+                context.host.change_relay();
+            }
+            let request = EpochRequest::Create(Table::Genesis.get(context.host, &group).ok()?);
             context.host.send_when_durable(Request::Epoch { group, request });
         }
         Some(self.catch_up.retry.at())

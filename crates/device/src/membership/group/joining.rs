@@ -191,11 +191,13 @@ impl Group {
         let longest = if is_keen { LONGEST_URGENT_RETRY } else { LONGEST_RETRY };
         if seeking.retry.fire(context.host, FIRST_RETRY, longest) {
             let now = context.host.clock().now;
-if seeking.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) && now >= *context.next_move_for_welcome {
-    *context.next_move_for_welcome = now + MOVE_INTERVAL;
-    context.host.change_relay();
-}
-ask(context.host, group, EpochRequest::FetchWelcome { leaf: None });
+            if seeking.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY)
+                && now >= *context.next_move_for_welcome
+            {
+                *context.next_move_for_welcome = now + MOVE_INTERVAL;
+                context.host.change_relay();
+            }
+            ask(context.host, group, EpochRequest::FetchWelcome { leaf: None });
             seeking.guest.iter_mut().for_each(|guest| guest.ask_again(context.host));
         }
         let retry_at = (is_keen || is_invited).then(|| seeking.retry.at());

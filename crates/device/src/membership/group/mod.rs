@@ -4,7 +4,10 @@ mod committer;
 mod epochs;
 mod guest;
 mod joining;
+mod lockout;
+mod nudge;
 mod replica;
+mod signing;
 mod upkeep;
 mod wishes;
 
@@ -12,6 +15,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use epochs::CatchUp;
 use joining::Seeking;
+use lockout::Lockout;
+use nudge::Nudge;
 use replica::Replica;
 use serde::{Deserialize, Serialize};
 use tessellate_group::{ContentKey, Directory, Mail, Member};
@@ -20,7 +25,7 @@ use tessellate_wire::epoch::{Denial, EpochReply, EpochRequest};
 use tessellate_wire::{GroupId, Hash, Refusal, Time, Topic, UserId};
 use upkeep::Upkeep;
 pub(super) use wishes::Goal;
-use wishes::{Nudge, Wish};
+use wishes::Wish;
 
 use super::account::{Account, sign_mail};
 use super::changes::Changes;
@@ -41,6 +46,9 @@ pub(super) struct Group {
     /// Answers to lookups, kept only until the adds or the reset that wanted them have been made.
     directories: BTreeMap<UserId, Directory>,
     upkeep: Upkeep,
+    lockout: Option<Box<Lockout>>,
+    /// Commits under this device's id, not made here, that have locked it out since the store was opened.
+    lockouts_by_copy: u32,
 }
 
 /// All that an idle group keeps in memory.
@@ -59,11 +67,11 @@ pub(super) struct Summary {
 pub(super) struct Context<'a> {
     pub host: &'a mut dyn Host,
     pub settings: &'a Settings,
-pub account: &'a mut Account,
+    pub account: &'a mut Account,
     pub changes: &'a mut Changes,
     pub lookups: &'a mut Lookups,
     pub events: &'a mut VecDeque<Event>,
-pub next_move_for_welcome: &'a mut Time,
+    pub next_move_for_welcome: &'a mut Time,
 }
 
 impl Group {
@@ -79,6 +87,8 @@ impl Group {
             nudge: None,
             directories: BTreeMap::new(),
             upkeep: Upkeep::default(),
+            lockout: None,
+            lockouts_by_copy: 0,
         }
     }
 
@@ -122,7 +132,9 @@ impl Group {
     pub fn is_settled(&self) -> bool {
         match self.info().status {
             Status::Creating => false,
-            Status::Member => self.is_current() && self.wishes.is_empty() && self.nudge.is_none() && !self.is_committing(),
+            Status::Member => {
+                self.is_current() && self.wishes.is_empty() && self.nudge.is_none() && !self.is_committing()
+            }
             Status::Joining | Status::Removed => {
                 self.seeking.as_ref().is_none_or(|seeking| seeking.is_settled())
             }
@@ -144,7 +156,7 @@ impl Group {
         self.replica.as_ref().is_some_and(|replica| !replica.committer.has_turn()) && self.wishes.is_empty()
     }
 
-pub fn unload(&mut self) {
+    pub fn unload(&mut self) {
         self.replica = None;
     }
 
@@ -225,11 +237,13 @@ pub fn unload(&mut self) {
     pub fn advance(&mut self, context: &mut Context) -> Option<Time> {
         let deadlines = match self.info().status {
             Status::Creating => vec![self.advance_creation(context)],
-            Status::Member => {
-                let upkeep = self.advance_upkeep(context);
-                let (catch_up, wishes) = (self.advance_catch_up(context), self.advance_wishes(context));
-                vec![upkeep, catch_up, wishes, self.advance_reset(context), self.advance_commit(context)]
-            }
+            Status::Member => vec![
+                self.advance_lockout(context),
+                self.advance_upkeep(context),
+                self.advance_catch_up(context),
+                self.advance_wishes(context),
+                self.advance_commit(context),
+            ],
             Status::Joining | Status::Removed => vec![self.advance_joining(context)],
             Status::Deleted | Status::Forked => {
                 self.abandon_wishes(context);
@@ -253,8 +267,11 @@ pub fn unload(&mut self) {
         if self.is_forgotten() {
             Table::Groups.delete(host, &group);
         } else if !std::mem::replace(&mut self.is_summary_stored, true) {
-            Table::Groups.put(host, &group, &self.summary); }
-if let Some(replica) = self.acting_replica() { replica.committer.send_accept(host); }
+            Table::Groups.put(host, &group, &self.summary);
+        }
+        if let Some(replica) = self.acting_replica() {
+            replica.committer.send_accept(host);
+        }
     }
 
     fn summary_mut(&mut self) -> &mut Summary {

@@ -1,25 +1,15 @@
-//! What a member does for a group without being asked: rotating keys, carrying its user's revocations,
-//! and getting out of an epoch whose commit was unusable.
+//! What a member does for a group without being asked: rotating its keys, carrying its user's
+//! revocations, and sharing old keys after a reset.
 
 use std::time::Duration;
 
 use tessellate_group::{Action, KeyPackage, Member, Role, Roster, SeatKind};
 use tessellate_wire::Time;
-use tessellate_wire::epoch::EpochRequest;
 
-use super::{Context, Goal, Group, ask};
+use super::{Context, Goal, Group};
 use crate::membership::Status;
 use crate::membership::account::Account;
-use crate::membership::retry::Retry;
-
-/// How long a member that is locked out waits for another to let it back in, before it resets the group.
-const REJOIN_WAIT: Duration = Duration::from_millis(1500);
-/// Spreads the members' resets, each of which looks up every user. The first one ends the wait for all.
-const RESET_STAGGER_PER_SEAT: Duration = Duration::from_millis(250);
-/// Two running copies of a device share a leaf, and would lock each other out by resets without end.
-const COPY_WAIT: Duration = Duration::from_secs(600);
-const FIRST_RESET_RETRY: Duration = Duration::from_millis(500);
-const LONGEST_RESET_RETRY: Duration = Duration::from_secs(30);
+use crate::membership::retry::up_to;
 
 /// A tree with many blank nodes makes commits large, and only a device that commits its own key update
 /// fills the nodes above it. So devices whose commits would be this wide take turns to rotate early.
@@ -29,29 +19,10 @@ const FILL_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Upkeep {
- fill_at: Option<Time>,
-/// A commit by this device's id, which it did not make, has locked it out.
-has_met_copy: bool,
     needs_review: bool,
+    fill_at: Option<Time>,
     /// Each is asked for once while the store is open, so that a refusal starts no loop.
     asked: Vec<Action>,
-    lockout: Option<Box<Lockout>>,
-}
-
-struct Lockout {
-    reset_at: Time,
-    retry: Retry,
-    packages: Option<Vec<KeyPackage>>,
-}
-
-impl Upkeep {
-    pub fn is_resetting(&self) -> bool {
-        self.lockout.is_some()
-    }
-
-    pub fn reset_packages(&self) -> Option<&[KeyPackage]> {
-        self.lockout.as_ref()?.packages.as_deref()
-    }
 }
 
 impl Group {
@@ -70,15 +41,11 @@ impl Group {
 
     pub(super) fn advance_upkeep(&mut self, context: &mut Context) -> Option<Time> {
         let is_fill_due = self.upkeep.fill_at.take_if(|at| context.host.clock().now >= *at).is_some();
-        if is_fill_due && self.wishes.is_empty() && self.member(context.host, context.account).is_some_and(has_wide_path) {
+        if is_fill_due
+            && self.wishes.is_empty()
+            && self.member(context.host, context.account).is_some_and(has_wide_path)
+        {
             self.rotate_on_schedule(context);
-        }
-                if self.summary.key.is_none() && self.rejoin_wish().is_none() {
-            self.wish(
-                context,
-                Goal::Act(Action::Rejoin(context.account.keyring.last_resort().clone())),
-                None,
-            );
         }
         if self.is_current() && std::mem::take(&mut self.upkeep.needs_review) {
             self.find_chores(context);
@@ -92,7 +59,7 @@ impl Group {
         let mut chores = user_chores(context.account, member.roster());
         chores.extend(member.missing_links());
         if may_fill && has_wide_path(member) {
-            let wait = up_to(context, FILL_INTERVAL * member.roster().seats().count() as u32);
+            let wait = up_to(context.host, FILL_INTERVAL * member.roster().seats().count() as u32);
             self.upkeep.fill_at = Some(context.host.clock().now + wait);
         }
         for action in chores {
@@ -104,54 +71,10 @@ impl Group {
             }
         }
     }
-
-    /// Gathers every user's last-resort packages, then asks for the turn until the device has a key again.
-    pub(super) fn advance_reset(&mut self, context: &mut Context) -> Option<Time> {
-        if self.summary.key.is_some() {
-            self.upkeep.lockout = None;
-            return None;
-        }
-        self.load(context.host, context.account)?;
-        let (group, now, replica) = (self.id(), context.host.clock().now, self.replica.as_ref()?);
-        let roster = replica.member.roster();
-        let lockout = self.upkeep.lockout.get_or_insert_with(|| {
-            let stagger = RESET_STAGGER_PER_SEAT * roster.seats().take(8).count() as u32;
-let is_by_copy = self.summary.info.committer == Some(context.account.identity().device());
-let mut reset_at = now + REJOIN_WAIT + up_to(context, stagger);
-if is_by_copy && std::mem::replace(&mut self.upkeep.has_met_copy, true) {
-    tracing::warn!(?group, "a copy of this device is running; link it as a device of its own instead");
-    reset_at = now + COPY_WAIT;
-}
-            Box::new(Lockout { reset_at, retry: Retry::default(), packages: None })
-        });
-        if now < lockout.reset_at {
-            return Some(lockout.reset_at);
-        }
-        if lockout.packages.is_none() {
-            let unknown: Vec<_> =
-                roster.users().filter(|(user, _)| !self.directories.contains_key(user)).collect();
-            unknown.iter().for_each(|(user, _)| context.lookups.want(*user, group));
-            if !unknown.is_empty() {
-                return None;
-            }
-            lockout.packages =
-                Some(self.directories.values().flat_map(|found| found.last_resort_packages()).collect());
-        }
-        if lockout.retry.fire(context.host, FIRST_RESET_RETRY, LONGEST_RESET_RETRY)
-            && !replica.committer.has_turn()
-        {
-            ask(context.host, group, EpochRequest::Volunteer { has_own_commit: true, leaf: None });
-        }
-        Some(lockout.retry.at())
-    }
 }
 
 fn has_wide_path(member: &Member) -> bool {
     member.path_recipients() > WIDE_PATH_RECIPIENTS
-}
-
-fn up_to(context: &mut Context, longest: Duration) -> Duration {
-    longest.mul_f64(rand::RngExt::random(context.host.rng()))
 }
 
 /// Removes the user's revoked devices, and seats an admin's recovery key.

@@ -3,27 +3,19 @@
 //! A wish is signed into an intent once, and that record is sent until the roster shows its outcome.
 //! It is signed again only when the roster shows that the first can never be decided.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_group::{Action, Intent, InviteLink, Outcome, Progress, Reason, Role};
-use tessellate_wire::epoch::EpochRequest;
+use tessellate_group::{
+    Action, Intent, InviteLink, KeyPackage, Outcome, PackageKind, Progress, Reason, Role,
+};
 use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, Hash, Refusal, Set, Time, Topic, UserId};
+use tessellate_wire::{GroupId, Hash, Refusal, Time, Topic, UserId};
 
-use super::{Context, Group, ask};
+use super::{Context, Group};
 use crate::membership::changes::Part;
-use crate::membership::retry::Retry;
 use crate::membership::rows::Table;
 use crate::membership::{ChangeId, Error, Host, Refused, Status};
 
-const FIRST_NUDGE: Duration = Duration::from_millis(500);
-const LONGEST_NUDGE: Duration = Duration::from_secs(8);
-/// Nudges without a new epoch after which the device tries another relay.
-const NUDGES_PER_RELAY: u32 = 5;
-/// A sync waits this many answers for another member to commit the intents of others.
-const POOL_ANSWERS_PER_SYNC: u32 = 4;
 /// A key update is spoilt whenever the device's leaf changes before it is committed.
 const MAX_REMAKES: u8 = 8;
 
@@ -46,77 +38,22 @@ pub(in crate::membership) enum Goal {
 pub(in crate::membership) struct Wish {
     pub(super) goal: Goal,
     /// `None` for upkeep, which the app never hears of.
-    change: Option<ChangeId>,
-    record: Option<Bytes>,
+    pub(super) change: Option<ChangeId>,
+    pub(super) record: Option<Bytes>,
     remakes: u8,
     #[serde(skip)]
     pub(super) intent: Option<Intent>,
     /// Whether the relay has been asked since the store was opened, and has not refused.
     #[serde(skip)]
-    is_posted: bool,
-}
-
-/// Asks the relay for news and for the turn. A sync does so at once, and a wish when its outcome is late.
-#[derive(Default)]
-pub(super) struct Nudge {
-    retry: Retry,
-    awaits_epochs: bool,
-    pool_answers_left: u32,
-}
-
-/// Wishes about the same subject go out one at a time, since relays keep no order between intents.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Subject {
-    User(UserId),
-    Invites,
-    Title,
-    Keys,
-    /// The user's own rights, on which every other wish depends.
-    Everything,
+    pub(super) is_posted: bool,
 }
 
 impl Goal {
-    fn subject(&self, own_user: UserId) -> Option<Subject> {
-        Some(match self {
-            Goal::Add { user, .. } | Goal::Act(Action::RemoveUser(user) | Action::SetRole { user, .. }) => {
-                if *user == own_user {
-                    Subject::Everything
-                } else {
-                    Subject::User(*user)
-                }
-            }
-            Goal::Act(Action::Leave | Action::Delete) => Subject::Everything,
-            Goal::Act(Action::CreateInvite { .. } | Action::RevokeInvite(_)) => Subject::Invites,
-            Goal::SetTitle(_) => Subject::Title,
-            Goal::Rotate => Subject::Keys,
-            Goal::Create | Goal::Join(_) | Goal::Act(_) => return None,
-        })
-    }
-
-    fn refused(&self, why: Refused) -> Part {
+    pub(super) fn refused(&self, why: Refused) -> Part {
         match self {
             Goal::Add { user, .. } => Part::NotAdded { user: *user, why },
             _ => Part::Refused(why),
         }
-    }
-}
-
-impl Nudge {
-    pub fn for_sync() -> Nudge {
-        Nudge { retry: Retry::default(), awaits_epochs: true, pool_answers_left: POOL_ANSWERS_PER_SYNC }
-    }
-
-    pub fn handle_connected(&mut self) {
-        self.retry.hasten();
-    }
-
-    pub fn handle_epochs(&mut self) {
-        self.awaits_epochs = false;
-    }
-
-    pub fn handle_pool(&mut self, intents_waiting: u32) {
-        self.pool_answers_left =
-            if intents_waiting == 0 { 0 } else { self.pool_answers_left.saturating_sub(1) };
     }
 }
 
@@ -138,9 +75,8 @@ impl Group {
 
     pub(super) fn advance_wishes(&mut self, context: &mut Context) -> Option<Time> {
         self.confirm_seat(context);
-        while self.is_current() && self.sign_wishes(context) {}
-        self.sign_rejoin(context);
-        if !self.upkeep.is_resetting() && self.wishes.values().all(|wish| wish.intent.is_some()) {
+        self.sign_wishes(context);
+        if self.lockout.is_none() && self.wishes.values().all(|wish| wish.intent.is_some()) {
             self.directories.clear();
         }
         self.advance_nudge(context)
@@ -164,7 +100,7 @@ impl Group {
         };
         if !std::mem::replace(&mut wish.is_posted, true) {
             self.sync();
-        } else if self.is_current() && self.nudge.as_ref().is_none_or(|nudge| !nudge.awaits_epochs) {
+        } else if self.is_current() && self.nudge.as_ref().is_none_or(|nudge| !nudge.awaits_epochs()) {
             self.handle_seated(context);
         }
     }
@@ -195,11 +131,17 @@ impl Group {
                 }
                 (Some(Progress::Decided(Outcome::Refused(reason))), goal) => goal.refused(reason.into()),
                 (Some(Progress::Decided(Outcome::Committed { left_out })), goal) => {
-                    match (left_out.first(), goal) {
-                        (Some((_, reason)), Goal::Add { user, .. }) => {
+                    match (
+                        left_out
+                            .first()
+                            .map(|(_, reason)| *reason)
+                            .or(wish.lacks_packages().then_some(Reason::BadKeyPackage)),
+                        goal,
+                    ) {
+                        (Some(reason), Goal::Add { user, .. }) => {
                             // No Welcome will wake these devices, and they can now seat themselves.
                             context.invite(*user, group, None);
-                            Part::PartlyAdded { epoch, user: *user, why: (*reason).into() }
+                            Part::PartlyAdded { epoch, user: *user, why: reason.into() }
                         }
                         _ => Part::Committed { epoch },
                     }
@@ -208,7 +150,7 @@ impl Group {
             self.end_wish(context, id, part);
         }
         if let Some(nudge) = &mut self.nudge {
-            nudge.retry = Retry::after(context.host, 2 * FIRST_NUDGE);
+            nudge.postpone(context.host);
         }
     }
 
@@ -227,8 +169,7 @@ impl Group {
             };
             self.end_wish(context, id, part);
         }
-        self.nudge = None;
-        self.upkeep = Default::default();
+        (self.nudge, self.lockout, self.upkeep) = (None, None, Default::default());
         self.directories.clear();
         self.replica.iter_mut().for_each(|replica| replica.committer.stop());
     }
@@ -268,123 +209,16 @@ impl Group {
             .events
             .extend(wish.change.and_then(|change| context.changes.end_part(context.host, change, part)));
     }
-
-    /// Signs each wish that has what it needs and follows no other. Returns whether one ended instead.
-    fn sign_wishes(&mut self, context: &mut Context) -> bool {
-        let own_user = context.account.identity().user();
-        let mut earlier: Set<Subject> = Set::default();
-        let mut ready = Vec::new();
-        for (id, wish) in &self.wishes {
-            let is_held_back = wish.goal.subject(own_user).is_some_and(|subject| {
-                let follows = earlier.contains(&Subject::Everything)
-                    || subject == Subject::Everything && !earlier.is_empty();
-                !earlier.insert(subject) || follows
-            });
-            if wish.intent.is_none() && !is_held_back {
-                ready.push(*id);
-            }
-        }
-        // One change's adds wait for each other's lookups, so that they share a commit.
-        let mut incomplete = Set::default();
-        for id in &ready {
-            if let Wish { goal: Goal::Add { user, .. }, change, .. } = &self.wishes[id]
-                && !self.directories.contains_key(user)
-            {
-                context.lookups.want(*user, self.id());
-                incomplete.extend((!context.lookups.is_in_doubt(*user)).then_some(*change));
-            }
-        }
-        ready.retain(|id| !incomplete.contains(&self.wishes[id].change));
-        let wishes = self.wishes.len();
-        for id in ready {
-            match self.action_for(context, id) {
-                Ok(Some(action)) => self.sign(context, id, action),
-                Ok(None) => {}
-                Err(why) => self.end_wish(context, id, self.wishes[&id].goal.refused(why)),
-            }
-        }
-        self.wishes.len() < wishes
-    }
-
-    /// A device that is locked out can sign nothing else.
-    fn sign_rejoin(&mut self, context: &mut Context) {
-        for id in
-            self.wish_ids(|wish| wish.intent.is_none() && matches!(wish.goal, Goal::Act(Action::Rejoin(_))))
-        {
-            self.sign(context, id, Action::Rejoin(context.account.keyring.last_resort().clone()));
-        }
-    }
-
-    /// `None` while the action cannot be made yet.
-    fn action_for(&mut self, context: &mut Context, id: u64) -> Result<Option<Action>, Refused> {
-        let group = self.id();
-        let title = match &self.wishes[&id] {
-            Wish { goal: Goal::Create | Goal::Join(_), .. } => return Ok(None),
-            Wish { goal: Goal::Act(action), .. } => return Ok(Some(action.clone())),
-            Wish { goal: Goal::Add { user, role }, change, .. } => {
-                let Some(directory) = self.directories.remove(user) else { return Ok(None) };
-                if directory.records().is_empty() {
-                    return Err(Refused(format!("no user {user} has published keys")));
-                }
-                context.invite(*user, group, *change);
-                return Ok(Some(directory.add(*role, context.host.clock().unix_s, context.host.rng())));
-            }
-            Wish { goal: Goal::SetTitle(title), .. } => Some(title.clone()),
-            Wish { goal: Goal::Rotate, .. } => None,
-        };
-        let Some(replica) = self.load(context.host, context.account) else { return Ok(None) };
-        let action = match title {
-            Some(title) => replica.member.set_title(&title, context.host.rng()),
-            None => {
-                replica.note_new_secrets();
-                replica.member.update_key(context.host.rng())
-            }
-        };
-        action.map(Some).map_err(|error| Refused(error.to_string()))
-    }
-
-    fn sign(&mut self, context: &mut Context, id: u64, action: Action) {
-        let (group, epoch) = (self.id(), self.info().epoch);
-        let Some(wish) = self.wishes.get_mut(&id) else { return };
-        let intent = Intent::sign(context.account.identity(), group, epoch, action, context.host.rng());
-        (wish.record, wish.intent) = (Some(intent.record().clone()), Some(intent));
-        Table::Wishes.put(context.host, &(group, id), wish);
-        wish.post(context.host, group);
-        self.nudge
-            .get_or_insert(Nudge { retry: Retry::after(context.host, 2 * FIRST_NUDGE), ..Nudge::default() });
-    }
-
-    fn advance_nudge(&mut self, context: &mut Context) -> Option<Time> {
-        let (group, from, is_committing) = (self.id(), self.info().epoch + 1, self.is_committing());
-        if self.wishes.is_empty() {
-            self.nudge.take_if(|nudge| !nudge.awaits_epochs && nudge.pool_answers_left == 0);
-        } else if self.wishes.values().any(|wish| wish.intent.is_some()) {
-            self.nudge.get_or_insert_default();
-        }
-        let nudge = self.nudge.as_mut()?;
-        if nudge.retry.fire(context.host, FIRST_NUDGE, LONGEST_NUDGE) {
-            if nudge.retry.calls_for_another_relay(NUDGES_PER_RELAY) {
-                context.host.change_relay();
-                // The relay that took them may be the only one that holds them.
-                self.wishes.values_mut().for_each(|wish| wish.is_posted = false);
-            }
-            self.wishes
-                .values_mut()
-                .filter(|wish| !wish.is_posted)
-                .for_each(|wish| wish.post(context.host, group));
-            ask(context.host, group, EpochRequest::Fetch { from, leaf: None });
-            if is_committing {
-                nudge.handle_pool(0);
-            } else {
-                ask(context.host, group, EpochRequest::Volunteer { has_own_commit: false, leaf: None });
-            }
-        }
-        Some(nudge.retry.at())
-    }
 }
 
 impl Wish {
-    fn post(&mut self, host: &mut dyn Host, group: GroupId) {
+    /// Whether it adds a user of whose devices the lookup showed none.
+    fn lacks_packages(&self) -> bool {
+        let is_device = |package: &KeyPackage| package.kind != PackageKind::Recovery;
+        matches!(self.intent.as_ref().map(Intent::action), Some(Action::Add { packages, .. }) if !packages.iter().any(is_device))
+    }
+
+    pub(super) fn post(&mut self, host: &mut dyn Host, group: GroupId) {
         if let Some(record) = &self.record {
             // The outbox may still hold it from before a restart.
             self.withdraw(host, group);

@@ -1,0 +1,94 @@
+//! Getting out of an epoch whose commit gave this device no usable key.
+//!
+//! The device first asks the other members for a new leaf. If none comes, perhaps because they are all
+//! locked out too, it resets the group: the same members, keyed afresh from their last-resort packages.
+
+use std::time::Duration;
+
+use tessellate_group::{Action, KeyPackage};
+use tessellate_wire::Time;
+use tessellate_wire::epoch::EpochRequest;
+
+use super::{Context, Goal, Group, ask};
+use crate::membership::retry::{Retry, up_to};
+
+const REJOIN_WAIT: Duration = Duration::from_millis(1500);
+/// Spreads the members' resets, each of which looks up every user. The first one ends the wait for all.
+const STAGGER_PER_SEAT: Duration = Duration::from_millis(250);
+const MAX_STAGGERED_SEATS: usize = 8;
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+const LONGEST_RETRY: Duration = Duration::from_secs(30);
+/// Running copies of a device share a leaf, so each commit by one locks the others out. Left alone they
+/// would reset and rejoin in turn without end, so after a few rounds the loser waits this long.
+const COPY_WAIT: Duration = Duration::from_secs(600);
+const RESETS_AGAINST_COPY: u32 = 1;
+const REJOINS_AGAINST_COPY: u32 = 3;
+
+pub(super) struct Lockout {
+    rejoin_at: Time,
+    reset_at: Time,
+    retry: Retry,
+    /// The members' last-resort packages, once a reset is due and all have been looked up.
+    pub packages: Option<Vec<KeyPackage>>,
+}
+
+impl Group {
+    pub(super) fn advance_lockout(&mut self, context: &mut Context) -> Option<Time> {
+        if self.summary.key.is_some() {
+            self.lockout = None;
+            return None;
+        }
+        if self.lockout.is_none() {
+            self.lockout = Some(Box::new(self.begin_lockout(context)?));
+        }
+        let Lockout { rejoin_at, reset_at, .. } = **self.lockout.as_ref()?;
+        let now = context.host.clock().now;
+        if now < rejoin_at {
+            return Some(rejoin_at);
+        }
+        if self.rejoin_wish().is_none() {
+            let package = context.account.keyring.last_resort().clone();
+            self.wish(context, Goal::Act(Action::Rejoin(package)), None);
+        }
+        if now < reset_at { Some(reset_at) } else { self.advance_reset(context) }
+    }
+
+    fn begin_lockout(&mut self, context: &mut Context) -> Option<Lockout> {
+        let seats =
+            self.member(context.host, context.account)?.roster().seats().take(MAX_STAGGERED_SEATS).count();
+        let now = context.host.clock().now;
+        let (mut rejoin_at, mut reset_at) =
+            (now, now + REJOIN_WAIT + up_to(context.host, STAGGER_PER_SEAT * seats as u32));
+        if self.info().committer == Some(context.account.identity().device()) {
+            self.lockouts_by_copy += 1;
+            if self.lockouts_by_copy > RESETS_AGAINST_COPY {
+                tracing::warn!(group = ?self.id(), "a copy of this device is running; link it as a device of its own");
+                reset_at = reset_at + COPY_WAIT;
+            }
+            if self.lockouts_by_copy > REJOINS_AGAINST_COPY {
+                rejoin_at = now + COPY_WAIT;
+            }
+        }
+        Some(Lockout { rejoin_at, reset_at, retry: Retry::default(), packages: None })
+    }
+
+    /// Gathers every user's last-resort packages, then asks for the turn until the device has a key again.
+    fn advance_reset(&mut self, context: &mut Context) -> Option<Time> {
+        self.load(context.host, context.account)?;
+        let (group, replica, lockout) = (self.id(), self.replica.as_ref()?, self.lockout.as_mut()?);
+        if lockout.packages.is_none() {
+            let users = replica.member.roster().users().map(|(user, _)| user);
+            let unknown: Vec<_> = users.filter(|user| !self.directories.contains_key(user)).collect();
+            unknown.iter().for_each(|user| context.lookups.want(*user, group));
+            if !unknown.is_empty() {
+                return None;
+            }
+            lockout.packages =
+                Some(self.directories.values().flat_map(|found| found.last_resort_packages()).collect());
+        }
+        if lockout.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) && !replica.committer.has_turn() {
+            ask(context.host, group, EpochRequest::Volunteer { has_own_commit: true, leaf: None });
+        }
+        Some(lockout.retry.at())
+    }
+}

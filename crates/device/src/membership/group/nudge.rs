@@ -1,0 +1,88 @@
+//! Asking the relay for news and for the turn. A sync does so at once, and a wish when its outcome is late.
+
+use std::time::Duration;
+
+use tessellate_wire::Time;
+use tessellate_wire::epoch::EpochRequest;
+
+use super::{Context, Group, ask};
+use crate::membership::Host;
+use crate::membership::retry::Retry;
+
+const FIRST_NUDGE: Duration = Duration::from_millis(500);
+const LONGEST_NUDGE: Duration = Duration::from_secs(8);
+/// Nudges without a new epoch after which the device tries another relay.
+const NUDGES_PER_RELAY: u32 = 5;
+/// A sync waits this many answers for another member to commit the intents of others.
+const POOL_ANSWERS_PER_SYNC: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Nudge {
+    retry: Retry,
+    awaits_epochs: bool,
+    pool_answers_left: u32,
+}
+
+impl Nudge {
+    pub fn for_sync() -> Nudge {
+        Nudge { retry: Retry::default(), awaits_epochs: true, pool_answers_left: POOL_ANSWERS_PER_SYNC }
+    }
+
+    pub fn for_wish(host: &dyn Host) -> Nudge {
+        let mut nudge = Nudge::default();
+        nudge.postpone(host);
+        nudge
+    }
+
+    pub fn awaits_epochs(&self) -> bool {
+        self.awaits_epochs
+    }
+
+    /// The group is moving, so nothing is late yet.
+    pub fn postpone(&mut self, host: &dyn Host) {
+        self.retry = Retry::after(host, 2 * FIRST_NUDGE);
+    }
+
+    pub fn handle_connected(&mut self) {
+        self.retry.hasten();
+    }
+
+    pub fn handle_epochs(&mut self) {
+        self.awaits_epochs = false;
+    }
+
+    pub fn handle_pool(&mut self, intents_waiting: u32) {
+        self.pool_answers_left =
+            if intents_waiting == 0 { 0 } else { self.pool_answers_left.saturating_sub(1) };
+    }
+}
+
+impl Group {
+    pub(super) fn advance_nudge(&mut self, context: &mut Context) -> Option<Time> {
+        let (group, from, is_committing) = (self.id(), self.info().epoch + 1, self.is_committing());
+        if self.wishes.is_empty() {
+            self.nudge.take_if(|nudge| !nudge.awaits_epochs && nudge.pool_answers_left == 0);
+        } else if self.wishes.values().any(|wish| wish.intent.is_some()) {
+            self.nudge.get_or_insert_default();
+        }
+        let nudge = self.nudge.as_mut()?;
+        if nudge.retry.fire(context.host, FIRST_NUDGE, LONGEST_NUDGE) {
+            if nudge.retry.calls_for_another_relay(NUDGES_PER_RELAY) {
+                context.host.change_relay();
+                // The relay that took them may be the only one that holds them.
+                self.wishes.values_mut().for_each(|wish| wish.is_posted = false);
+            }
+            self.wishes
+                .values_mut()
+                .filter(|wish| !wish.is_posted)
+                .for_each(|wish| wish.post(context.host, group));
+            ask(context.host, group, EpochRequest::Fetch { from, leaf: None });
+            if is_committing {
+                nudge.handle_pool(0);
+            } else {
+                ask(context.host, group, EpochRequest::Volunteer { has_own_commit: false, leaf: None });
+            }
+        }
+        Some(nudge.retry.at())
+    }
+}

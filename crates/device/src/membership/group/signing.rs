@@ -1,0 +1,131 @@
+//! Turning wishes into intents, each as soon as it has what it needs and no earlier wish is in its way.
+
+use tessellate_group::{Action, Intent};
+use tessellate_wire::{Set, UserId};
+
+use super::nudge::Nudge;
+use super::wishes::Wish;
+use super::{Context, Goal, Group};
+use crate::membership::Refused;
+use crate::membership::rows::Table;
+
+/// Wishes about the same subject go out one at a time, since relays keep no order between intents.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Subject {
+    User(UserId),
+    Invites,
+    Title,
+    Keys,
+    /// The user's own rights, on which every other wish depends.
+    Everything,
+}
+
+impl Group {
+    pub(super) fn sign_wishes(&mut self, context: &mut Context) {
+        while self.is_current() && self.sign_ready(context) {}
+        self.sign_rejoin(context);
+    }
+
+    /// Signs each wish that has what it needs and follows no other. Returns whether one ended instead.
+    fn sign_ready(&mut self, context: &mut Context) -> bool {
+        let own_user = context.account.identity().user();
+        let mut earlier: Set<Subject> = Set::default();
+        let mut ready = Vec::new();
+        for (id, wish) in &self.wishes {
+            let is_held_back = wish.goal.subject(own_user).is_some_and(|subject| {
+                let follows = earlier.contains(&Subject::Everything)
+                    || subject == Subject::Everything && !earlier.is_empty();
+                !earlier.insert(subject) || follows
+            });
+            if wish.intent.is_none() && !is_held_back {
+                ready.push(*id);
+            }
+        }
+        // One change's adds wait for each other's lookups, so that they share a commit.
+        let mut incomplete = Set::default();
+        for id in &ready {
+            if let Wish { goal: Goal::Add { user, .. }, change, .. } = &self.wishes[id]
+                && !self.directories.contains_key(user)
+            {
+                context.lookups.want(*user, self.id());
+                incomplete.extend((!context.lookups.is_in_doubt(*user)).then_some(*change));
+            }
+        }
+        ready.retain(|id| !incomplete.contains(&self.wishes[id].change));
+        let wishes = self.wishes.len();
+        for id in ready {
+            match self.action_for(context, id) {
+                Ok(Some(action)) => self.sign(context, id, action),
+                Ok(None) => {}
+                Err(why) => self.end_wish(context, id, self.wishes[&id].goal.refused(why)),
+            }
+        }
+        self.wishes.len() < wishes
+    }
+
+    /// A device that is locked out can sign nothing else.
+    fn sign_rejoin(&mut self, context: &mut Context) {
+        for id in
+            self.wish_ids(|wish| wish.intent.is_none() && matches!(wish.goal, Goal::Act(Action::Rejoin(_))))
+        {
+            self.sign(context, id, Action::Rejoin(context.account.keyring.last_resort().clone()));
+        }
+    }
+
+    /// `None` while the action cannot be made yet.
+    fn action_for(&mut self, context: &mut Context, id: u64) -> Result<Option<Action>, Refused> {
+        let group = self.id();
+        let title = match &self.wishes[&id] {
+            Wish { goal: Goal::Create | Goal::Join(_), .. } => return Ok(None),
+            Wish { goal: Goal::Act(action), .. } => return Ok(Some(action.clone())),
+            Wish { goal: Goal::Add { user, role }, change, .. } => {
+                let Some(directory) = self.directories.remove(user) else { return Ok(None) };
+                if directory.records().is_empty() {
+                    return Err(Refused(format!("no user {user} has published keys")));
+                }
+                context.invite(*user, group, *change);
+                return Ok(Some(directory.add(*role, context.host.clock().unix_s, context.host.rng())));
+            }
+            Wish { goal: Goal::SetTitle(title), .. } => Some(title.clone()),
+            Wish { goal: Goal::Rotate, .. } => None,
+        };
+        let Some(replica) = self.load(context.host, context.account) else { return Ok(None) };
+        let action = match title {
+            Some(title) => replica.member.set_title(&title, context.host.rng()),
+            None => {
+                replica.note_new_secrets();
+                replica.member.update_key(context.host.rng())
+            }
+        };
+        action.map(Some).map_err(|error| Refused(error.to_string()))
+    }
+
+    fn sign(&mut self, context: &mut Context, id: u64, action: Action) {
+        let (group, epoch) = (self.id(), self.info().epoch);
+        let Some(wish) = self.wishes.get_mut(&id) else { return };
+        let intent = Intent::sign(context.account.identity(), group, epoch, action, context.host.rng());
+        (wish.record, wish.intent) = (Some(intent.record().clone()), Some(intent));
+        Table::Wishes.put(context.host, &(group, id), wish);
+        wish.post(context.host, group);
+        self.nudge.get_or_insert_with(|| Nudge::for_wish(context.host));
+    }
+}
+
+impl Goal {
+    fn subject(&self, own_user: UserId) -> Option<Subject> {
+        Some(match self {
+            Goal::Add { user, .. } | Goal::Act(Action::RemoveUser(user) | Action::SetRole { user, .. }) => {
+                if *user == own_user {
+                    Subject::Everything
+                } else {
+                    Subject::User(*user)
+                }
+            }
+            Goal::Act(Action::Leave | Action::Delete) => Subject::Everything,
+            Goal::Act(Action::CreateInvite { .. } | Action::RevokeInvite(_)) => Subject::Invites,
+            Goal::SetTitle(_) => Subject::Title,
+            Goal::Rotate => Subject::Keys,
+            Goal::Create | Goal::Join(_) | Goal::Act(_) => return None,
+        })
+    }
+}
