@@ -37,5 +37,21 @@ The wish's row is deleted in the same write that enters the deciding epoch.
 
 A record, a receipt or a witness can name an epoch that the device has not entered, and it should then seal nothing. But the
 claim carries no proof, so obeying it without limit lets one member or relay stop all editing by naming epoch 10^9. The
-device obeys for twelve fetches across three relays, about 11 s. After that it follows up such claims without stopping,
-until it next enters an epoch.
+device obeys for twelve fetches across three relays, about 10 s. For ten minutes after that it follows up such claims without stopping.
+
+The first version started the count afresh at each new epoch, so a member could have kept a false claim alive for ever by
+rotating its key every few seconds. The count now runs across epochs. The device's own relay is always obeyed, since a
+device that has been away relies on it, and can leave it.
+
+## What the tests found
+
+- **Phase 2 left before the pending commit was on disk.** The request waited for "every row written so far", and the row was
+  written later in the same turn. Twenty runs that cut the committer's power at different moments all passed, because a
+  device that loses its commit asks for a new leaf and recovers. It showed in a trace read for another reason: the proposal
+  left 6 ms after the prompt, with no time for a sync. The test now checks the disk at the moment of proposing.
+- **An invite link "succeeded" for a removed device** that had been offline and still thought itself a member. It was the only
+  wish that ended on the stored roster, and now waits for the relay's newest epoch.
+- **A lost device could revoke the device that revoked it.** The directory is a fold with no order, so both fell. Relays now refuse
+  a revocation whose signer they know to be revoked. With a lying relay it takes the recovery key to settle it.
+- **Two running copies of one device made 236 epochs in a minute,** each resetting the group to get back in. They share a leaf, and
+  no commit can serve both without giving up the secrecy that a key update is for. The loser now waits ten minutes.

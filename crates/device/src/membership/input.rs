@@ -95,11 +95,11 @@ impl Membership {
     }
 
     /// A witness, a stale receipt or a record says that at least this epoch exists. Cheap if it is not news.
-    pub fn handle_epoch_heard(&mut self, _host: &mut impl Host, group: GroupId, epoch: u64) {
+    pub fn handle_epoch_heard(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) {
         if self.group(group).is_some_and(|info| info.epoch < epoch)
             && let Some(group) = self.groups.touch(group)
         {
-            group.hear_of(epoch);
+            group.note_rumour(host.clock().now, epoch);
         }
     }
 

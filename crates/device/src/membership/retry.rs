@@ -25,8 +25,8 @@ impl Retry {
         let now = host.clock().now;
         let is_due = now >= self.at && host.relay().is_some();
         if is_due {
-            self.at = now + longest.min(first * (1 << self.attempts.min(16)));
             self.attempts = self.attempts.saturating_add(1);
+            self.at = now + self.wait(first, longest);
         }
         is_due
     }
@@ -35,6 +35,12 @@ impl Retry {
     /// These are the moments to try another relay, in case this one is the cause.
     pub fn calls_for_another_relay(&self, first: u32) -> bool {
         self.attempts.is_multiple_of(first) && (self.attempts / first).is_power_of_two()
+    }
+
+    /// The latest attempt got an answer that did not help. Unlike silence, that rules out a large answer
+    /// still on its way, so the next attempt can follow a quicker schedule.
+    pub fn answered(&mut self, host: &dyn Host, first: Duration, longest: Duration) {
+        self.at = self.at.min(host.clock().now + self.wait(first, longest));
     }
 
     /// Makes the next attempt due now.
@@ -48,6 +54,10 @@ impl Retry {
 
     pub fn attempts(&self) -> u32 {
         self.attempts
+    }
+
+    fn wait(&self, first: Duration, longest: Duration) -> Duration {
+        longest.min(first * (1 << self.attempts.saturating_sub(1).min(16)))
     }
 }
 

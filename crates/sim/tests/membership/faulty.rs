@@ -22,7 +22,11 @@ fn group_of_four(seed: u64) -> (World, GroupId, [Dev; 4]) {
 }
 
 /// Has the device sign a spoilt value in place of each that it proposes, and counts them.
-fn spoil_commits(world: &mut World, device: Dev, spoil: fn(&EpochValue, &Identity) -> Result<EpochValue, Error>) -> Rc<Cell<u32>> {
+fn spoil_commits(
+    world: &mut World,
+    device: Dev,
+    spoil: fn(&EpochValue, &Identity) -> Result<EpochValue, Error>,
+) -> Rc<Cell<u32>> {
     let (identity, count) = (world.device(device).membership().identity().clone(), Rc::new(Cell::new(0)));
     let counter = count.clone();
     world.tamper(move |packet| {
@@ -97,7 +101,8 @@ fn a_busy_committer_cannot_censor_an_intent() {
     let (own_id, censored) = (world.device_id(eve), Rc::new(Cell::new(0)));
     let counter = censored.clone();
     world.tamper(move |packet| {
-        if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { intents, .. }, .. }) = &mut packet.message
+        if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { intents, .. }, .. }) =
+            &mut packet.message
             && packet.to == eve.into()
         {
             let is_own = |record: &&[u8]| Intent::parse(group, record).unwrap().author() == own_id;
@@ -118,11 +123,20 @@ fn a_busy_committer_cannot_censor_an_intent() {
 fn word_of_an_epoch_that_does_not_exist_stops_edits_only_for_a_while() {
     let (mut world, group, [ann, bob, ..]) = group_of_four(1);
     let lie = |world: &mut World| {
-        world.act(ann, |core| core.with_membership(|membership, host| membership.handle_epoch_heard(host, group, 1 << 30)));
+        world.act(ann, |core| {
+            core.with_membership(|membership, host| membership.handle_epoch_heard(host, group, 1 << 30))
+        });
     };
     lie(&mut world);
     assert!(!world.device(ann).membership().is_current(group));
-    world.save(ann, group, "late");
+    let edit = world.set(ann, group, "late", "yes");
+    // Real epochs must not keep the rumour alive.
+    for _ in 0..10 {
+        world.commit(bob, group, Change::Rotate);
+        lie(&mut world);
+        world.run_for(seconds(2));
+    }
+    assert!(world.is_saved(edit));
     lie(&mut world);
     assert!(world.device(ann).membership().is_current(group));
     world.await_key(bob, group, "late");

@@ -183,7 +183,7 @@ impl Group {
     ) {
         let is_member = self.info().status == Status::Member;
         if is_member {
-            self.hear_of(epoch);
+            self.note_offer(epoch);
             self.load(context.host, context.account);
         }
         let may_commit = is_member || self.seeking.is_some();

@@ -8,41 +8,15 @@ use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Certificate, Epoch, EpochRequest};
 use tessellate_wire::{DeviceId, Hash, Time};
 
+use super::catch_up::CatchUp;
 use super::replica::{Rejected, Replica, keep_epoch, kept_epoch};
-use super::{Context, Group, ask};
-use crate::membership::retry::Retry;
+use super::{Context, Group};
 use crate::membership::rows::Table;
 use crate::membership::{Error, Event, Status};
 
-const FIRST_RETRY: Duration = Duration::from_millis(250);
-const LONGEST_RETRY: Duration = Duration::from_secs(1);
-const LONGEST_CREATE_RETRY: Duration = Duration::from_secs(4);
-/// Fetches that bring nothing before the device tries another relay, and before it stops believing.
-const FETCHES_PER_RELAY: u32 = 4;
-const FETCHES_PER_RUMOUR: u32 = 3 * FETCHES_PER_RELAY;
-
-/// Word of a newer epoch carries no proof, so it stops the device sealing only for a few seconds.
-#[derive(Default)]
-pub(super) struct CatchUp {
-    /// The newest epoch heard of, while that is beyond the device's.
-    rumour: Option<u64>,
-    /// A rumour about the next epoch came to nothing. Further ones are followed up but stop nothing.
-    is_sceptical: bool,
-    retry: Retry,
-    /// The newest epoch carried to the relay in this session.
-    carried: Option<u64>,
-}
-
-impl CatchUp {
-    pub fn is_behind(&self) -> bool {
-        self.rumour.is_some() && !self.is_sceptical
-    }
-
-    pub fn handle_connected(&mut self) {
-        self.retry.hasten();
-        self.carried = None;
-    }
-}
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const LONGEST_RETRY: Duration = Duration::from_secs(4);
+const ATTEMPTS_PER_RELAY: u32 = 4;
 
 impl Group {
     /// Seats all of the user's devices, and its recovery key.
@@ -59,25 +33,6 @@ impl Group {
         Ok(group)
     }
 
-    pub fn hear_of(&mut self, epoch: u64) {
-        if self.info().status == Status::Member && epoch > self.info().epoch {
-            self.catch_up.rumour = self.catch_up.rumour.max(Some(epoch));
-        }
-    }
-
-    /// Fetches what the relay has and the device lacks, or the other way round.
-    pub fn handle_relay_epoch(&mut self, context: &mut Context, epoch: Option<u64>) {
-        epoch.into_iter().for_each(|epoch| self.hear_of(epoch));
-        let next = epoch.map_or(0, |epoch| epoch.saturating_add(1));
-        if next <= self.info().epoch
-            && self.catch_up.carried < Some(next)
-            && let Some(kept) = kept_epoch(context.host, self.id(), next)
-        {
-            self.catch_up.carried = Some(next);
-            ask(context.host, self.id(), EpochRequest::Carry(Box::new(kept)));
-        }
-    }
-
     pub(super) fn handle_epochs(&mut self, context: &mut Context, epochs: &[Epoch], newest: u64) {
         if self.seeking.is_some() {
             return self.handle_guest_epochs(context, epochs, newest);
@@ -90,7 +45,10 @@ impl Group {
                 _ => break,
             }
         }
-        self.hear_of(newest);
+        self.note_offer(newest);
+        if epochs.is_empty() {
+            self.catch_up.handle_answer(context.host);
+        }
         if let Some(nudge) = &mut self.nudge {
             nudge.handle_epochs();
         }
@@ -105,33 +63,14 @@ impl Group {
 
     pub(super) fn advance_creation(&mut self, context: &mut Context) -> Option<Time> {
         let group = self.id();
-        if self.catch_up.retry.fire(context.host, LONGEST_RETRY, LONGEST_CREATE_RETRY) {
-            if self.catch_up.retry.calls_for_another_relay(FETCHES_PER_RELAY) {
+        if self.catch_up.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
+            if self.catch_up.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
                 context.host.change_relay();
             }
             let request = EpochRequest::Create(Table::Genesis.get(context.host, &group).ok()?);
             context.host.send_when_durable(Request::Epoch { group, request });
         }
         Some(self.catch_up.retry.at())
-    }
-
-    pub(super) fn advance_catch_up(&mut self, context: &mut Context) -> Option<Time> {
-        let (group, from) = (self.id(), self.info().epoch + 1);
-        let catch_up = &mut self.catch_up;
-        catch_up.rumour?;
-        if catch_up.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
-            let fruitless = catch_up.retry.attempts() - 1;
-            if fruitless > 0 && fruitless.is_multiple_of(FETCHES_PER_RELAY) && fruitless < FETCHES_PER_RUMOUR
-            {
-                context.host.change_relay();
-            }
-            ask(context.host, group, EpochRequest::Fetch { from, leaf: None });
-            if fruitless >= FETCHES_PER_RUMOUR {
-                (catch_up.rumour, catch_up.is_sceptical) = (None, true);
-                return None;
-            }
-        }
-        Some(catch_up.retry.at())
     }
 
     /// Brings the summary up to date with the loaded state.
@@ -196,9 +135,7 @@ impl Group {
             None => Status::Removed,
         };
         self.summarise(context, status);
-        let rumour =
-            self.catch_up.rumour.filter(|heard| *heard > transition.epoch && status == Status::Member);
-        self.catch_up = CatchUp { rumour, carried: self.catch_up.carried, ..CatchUp::default() };
+        self.catch_up.handle_entered(if status == Status::Member { transition.epoch } else { u64::MAX });
         self.announce(context, transition.revokes());
         self.settle_wishes(context);
         self.review();

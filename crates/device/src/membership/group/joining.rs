@@ -14,9 +14,11 @@ use crate::membership::changes::Part;
 use crate::membership::retry::Retry;
 use crate::membership::{Host, Status};
 
-const FIRST_RETRY: Duration = Duration::from_millis(200);
+/// The relay sends a Welcome unasked, and it can be megabytes, so asking again soon would only repeat it.
+const FIRST_RETRY: Duration = Duration::from_secs(2);
 const LONGEST_RETRY: Duration = Duration::from_secs(600);
-/// While the app is waiting for the answer.
+/// After a denial, while the app is waiting for the answer.
+const FIRST_URGENT_RETRY: Duration = Duration::from_millis(200);
 const LONGEST_URGENT_RETRY: Duration = Duration::from_secs(2);
 /// After this long, an invitation is dropped if the relay still has no seat for the device.
 const INVITATION_KEPT_S: u64 = 30 * 24 * 3600;
@@ -24,7 +26,9 @@ const INVITATION_KEPT_S: u64 = 30 * 24 * 3600;
 const REMOVAL_KEPT_S: u64 = 24 * 3600;
 /// A relay may be a moment behind, so its "not a member" is believed only at this attempt.
 const ATTEMPTS_BELIEVED: u32 = 4;
-const ATTEMPTS_PER_RELAY: u32 = 6;
+const ATTEMPTS_BEFORE_KNOCKING: u32 = 3;
+const ATTEMPTS_PER_RELAY: u32 = 5;
+const UNANSWERED_ATTEMPTS: u32 = 2;
 /// Anyone can send invitations, so they move the device to another relay at most this often.
 const MOVE_INTERVAL: Duration = Duration::from_secs(30);
 /// A request for a seat may be refused where its author cannot see, so it is made anew at this interval.
@@ -37,6 +41,8 @@ pub(super) struct Seeking {
     is_urgent: bool,
     /// The last attempt at which the relay said that the device has no seat.
     denied_at_attempt: u32,
+    moved_at_attempt: u32,
+    wants_second_opinion: bool,
     knock: Option<Knock>,
     pub guest: Option<Guest>,
 }
@@ -78,6 +84,18 @@ impl Seeking {
             && self.knock.as_ref().is_none_or(|knock| knock.is_admitted == Some(false))
     }
 
+    /// The relay may be stuck, or may be hiding the Welcome.
+    fn consider_moving(&mut self, context: &mut Context) {
+        let (now, attempts) = (context.host.clock().now, self.retry.attempts());
+        self.wants_second_opinion |= self.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY);
+        let is_silent = attempts > self.denied_at_attempt.max(self.moved_at_attempt) + UNANSWERED_ATTEMPTS;
+        if is_silent || self.wants_second_opinion && now >= *context.next_move_for_welcome {
+            (self.wants_second_opinion, self.moved_at_attempt) = (false, attempts);
+            *context.next_move_for_welcome = now + MOVE_INTERVAL;
+            context.host.change_relay();
+        }
+    }
+
     fn knock(&mut self, context: &mut Context, group: GroupId, epoch: u64) {
         let now = context.host.clock().now;
         let is_open = |knock: &Knock| knock.is_admitted != Some(false) && now - knock.made < KNOCK_INTERVAL;
@@ -104,7 +122,7 @@ impl Group {
     pub fn handle_invitation(&mut self, unix_s: u64) {
         self.summary_mut().invited_unix_s = Some(unix_s);
         if let Some(seeking) = &mut self.seeking {
-            (seeking.retry, seeking.denied_at_attempt) = (Retry::default(), 0);
+            (seeking.retry, seeking.denied_at_attempt, seeking.moved_at_attempt) = (Retry::default(), 0, 0);
         }
     }
 
@@ -112,7 +130,7 @@ impl Group {
         let (group, status) = (self.id(), self.info().status);
         if self.seeking.is_none() {
             self.compare(context, epoch);
-            return self.hear_of(newest);
+            return self.note_offer(newest);
         }
         let Ok(value) = certified_value(context.host.federation(), group, epoch) else { return };
         // An older Welcome is to a guest's seat, or to one that the device has since lost.
@@ -129,7 +147,7 @@ impl Group {
                 let was_syncing = self.seeking.as_ref().is_some_and(|seeking| seeking.is_urgent);
                 self.stop_seeking(context.host);
                 self.take_seat(context, epoch, value.header.committer);
-                self.hear_of(newest);
+                self.note_offer(newest);
                 if was_syncing {
                     self.sync();
                 }
@@ -150,7 +168,11 @@ impl Group {
         let is_first_answer = std::mem::replace(&mut seeking.denied_at_attempt, attempts) < attempts;
         // An invitation usually runs just ahead of its add, which will seat a user's only device anyway.
         let is_only_device = context.account.directory.devices().len() <= 1;
-        let is_time = seeking.is_urgent || is_invited && (!is_only_device || attempts >= ATTEMPTS_BELIEVED);
+        let is_time =
+            seeking.is_urgent || is_invited && (!is_only_device || attempts >= ATTEMPTS_BEFORE_KNOCKING);
+        if seeking.is_urgent || seeking.guest.is_some() {
+            seeking.retry.answered(context.host, FIRST_URGENT_RETRY, LONGEST_URGENT_RETRY);
+        }
         if let Some(epoch) = epoch.filter(|_| is_first_answer && is_time && !has_link) {
             seeking.knock(context, group, epoch);
         }
@@ -188,15 +210,8 @@ impl Group {
             self.stop_seeking(context.host);
             return None;
         }
-        let longest = if is_keen { LONGEST_URGENT_RETRY } else { LONGEST_RETRY };
-        if seeking.retry.fire(context.host, FIRST_RETRY, longest) {
-            let now = context.host.clock().now;
-            if seeking.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY)
-                && now >= *context.next_move_for_welcome
-            {
-                *context.next_move_for_welcome = now + MOVE_INTERVAL;
-                context.host.change_relay();
-            }
+        if seeking.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
+            seeking.consider_moving(context);
             ask(context.host, group, EpochRequest::FetchWelcome { leaf: None });
             seeking.guest.iter_mut().for_each(|guest| guest.ask_again(context.host));
         }

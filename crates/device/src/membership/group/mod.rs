@@ -1,5 +1,6 @@
 //! One group as this device takes part in it.
 
+mod catch_up;
 mod committer;
 mod epochs;
 mod guest;
@@ -13,7 +14,7 @@ mod wishes;
 
 use std::collections::{BTreeMap, VecDeque};
 
-use epochs::CatchUp;
+use catch_up::CatchUp;
 use joining::Seeking;
 use lockout::Lockout;
 use nudge::Nudge;
@@ -209,6 +210,9 @@ impl Group {
             EpochReply::Denied(Denial::NotMember { epoch }) => {
                 self.handle_relay_epoch(context, epoch);
                 self.handle_no_seat(context, epoch);
+                if self.info().status == Status::Member {
+                    self.catch_up.handle_answer(context.host);
+                }
             }
             EpochReply::Denied(Denial::Invalid { slot, reason }) => {
                 tracing::warn!(?group, slot, reason, "the relay refused a commit");

@@ -21,9 +21,9 @@ enum Subject {
 }
 
 impl Group {
+    /// Goes on while the device is locked out, so that locking an admin out does not put off a removal.
     pub(super) fn sign_wishes(&mut self, context: &mut Context) {
-        while self.is_current() && self.sign_ready(context) {}
-        self.sign_rejoin(context);
+        while !self.catch_up.is_behind() && self.sign_ready(context) {}
     }
 
     /// Signs each wish that has what it needs and follows no other. Returns whether one ended instead.
@@ -63,15 +63,6 @@ impl Group {
         self.wishes.len() < wishes
     }
 
-    /// A device that is locked out can sign nothing else.
-    fn sign_rejoin(&mut self, context: &mut Context) {
-        for id in
-            self.wish_ids(|wish| wish.intent.is_none() && matches!(wish.goal, Goal::Act(Action::Rejoin(_))))
-        {
-            self.sign(context, id, Action::Rejoin(context.account.keyring.last_resort().clone()));
-        }
-    }
-
     /// `None` while the action cannot be made yet.
     fn action_for(&mut self, context: &mut Context, id: u64) -> Result<Option<Action>, Refused> {
         let group = self.id();
@@ -86,6 +77,7 @@ impl Group {
                 context.invite(*user, group, *change);
                 return Ok(Some(directory.add(*role, context.host.clock().unix_s, context.host.rng())));
             }
+            _ if self.summary.key.is_none() => return Ok(None),
             Wish { goal: Goal::SetTitle(title), .. } => Some(title.clone()),
             Wish { goal: Goal::Rotate, .. } => None,
         };

@@ -1,0 +1,109 @@
+//! Closing the gap when the device and its relay are in different epochs.
+//!
+//! A device seals nothing while it has word of a newer epoch. Such word carries no proof, so no one
+//! source may stop it for long: a relay that does not deliver is left, and a rumour is given up.
+
+use std::time::Duration;
+
+use tessellate_wire::Time;
+use tessellate_wire::epoch::EpochRequest;
+
+use super::replica::kept_epoch;
+use super::{Context, Group, ask};
+use crate::membership::retry::Retry;
+use crate::membership::{Host, Status};
+
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const LONGEST_RETRY: Duration = Duration::from_secs(30);
+const FIRST_RETRY_IF_EMPTY: Duration = Duration::from_millis(250);
+const LONGEST_RETRY_IF_EMPTY: Duration = Duration::from_secs(1);
+const FETCHES_PER_RELAY: u32 = 4;
+const FETCHES_PER_RUMOUR: u32 = 3 * FETCHES_PER_RELAY;
+/// After a rumour has come to nothing, others are followed up for this long without stopping anything.
+const SCEPTICISM: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub(super) struct CatchUp {
+    /// A newer epoch that the device's own relay says it holds.
+    offer: Option<u64>,
+    /// A newer epoch that a record, a receipt, a witness or an earlier relay has named.
+    rumour: Option<u64>,
+    /// Counted across epochs, or a member could keep a rumour alive by committing now and then.
+    fetches_for_rumour: u32,
+    sceptical_until: Option<Time>,
+    pub retry: Retry,
+    /// The newest epoch carried to the relay in this session.
+    carried: Option<u64>,
+}
+
+impl CatchUp {
+    pub fn is_behind(&self) -> bool {
+        self.offer.is_some() || self.rumour.is_some() && self.sceptical_until.is_none()
+    }
+
+    pub fn handle_connected(&mut self) {
+        self.rumour = self.rumour.max(self.offer.take());
+        self.retry.hasten();
+        self.carried = None;
+    }
+
+    pub fn handle_answer(&mut self, host: &dyn Host) {
+        self.retry.answered(host, FIRST_RETRY_IF_EMPTY, LONGEST_RETRY_IF_EMPTY);
+    }
+
+    pub fn handle_entered(&mut self, epoch: u64) {
+        self.offer.take_if(|offered| *offered <= epoch);
+        if self.rumour.take_if(|heard| *heard <= epoch).is_some() {
+            self.fetches_for_rumour = 0;
+        }
+        self.retry = Retry::default();
+    }
+}
+
+impl Group {
+    pub fn note_rumour(&mut self, now: Time, epoch: u64) {
+        self.catch_up.sceptical_until.take_if(|until| now >= *until);
+        self.catch_up.rumour = self.catch_up.rumour.max(self.if_newer(epoch));
+    }
+
+    pub(super) fn note_offer(&mut self, epoch: u64) {
+        self.catch_up.offer = self.catch_up.offer.max(self.if_newer(epoch));
+    }
+
+    /// Fetches what the relay has and the device lacks, or the other way round.
+    pub fn handle_relay_epoch(&mut self, context: &mut Context, epoch: Option<u64>) {
+        epoch.into_iter().for_each(|epoch| self.note_offer(epoch));
+        let next = epoch.map_or(0, |epoch| epoch.saturating_add(1));
+        if next <= self.info().epoch
+            && self.catch_up.carried < Some(next)
+            && let Some(kept) = kept_epoch(context.host, self.id(), next)
+        {
+            self.catch_up.carried = Some(next);
+            ask(context.host, self.id(), EpochRequest::Carry(Box::new(kept)));
+        }
+    }
+
+    pub(super) fn advance_catch_up(&mut self, context: &mut Context) -> Option<Time> {
+        let (group, from) = (self.id(), self.info().epoch + 1);
+        let catch_up = &mut self.catch_up;
+        catch_up.offer.or(catch_up.rumour)?;
+        if catch_up.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
+            catch_up.fetches_for_rumour += u32::from(catch_up.offer.is_none());
+            if catch_up.fetches_for_rumour > FETCHES_PER_RUMOUR {
+                let sceptical_until = Some(context.host.clock().now + SCEPTICISM);
+                *catch_up = CatchUp { sceptical_until, carried: catch_up.carried, ..CatchUp::default() };
+                return None;
+            }
+            let fruitless = catch_up.retry.attempts() - 1;
+            if fruitless > 0 && fruitless.is_multiple_of(FETCHES_PER_RELAY) {
+                context.host.change_relay();
+            }
+            ask(context.host, group, EpochRequest::Fetch { from, leaf: None });
+        }
+        Some(catch_up.retry.at())
+    }
+
+    fn if_newer(&self, epoch: u64) -> Option<u64> {
+        (self.info().status == Status::Member && epoch > self.info().epoch).then_some(epoch)
+    }
+}
