@@ -20,7 +20,7 @@ use crate::network::Network;
 use crate::plan::{self, Share};
 use crate::report::Report;
 use crate::report::tally::Tally;
-use crate::time::RunClock;
+use crate::time::{self, RunClock};
 use crate::worker::{self, Start};
 use crate::workload::WorkloadArguments;
 
@@ -93,6 +93,9 @@ pub struct HostArguments {
     /// When the first phase begins, in Unix seconds.
     #[arg(long)]
     start_at: f64,
+    /// Ends the nodes this long after the last phase. Twice the workload's `drain_s` if not given.
+    #[arg(long)]
+    linger_s: Option<u16>,
     #[arg(long)]
     result: PathBuf,
 }
@@ -176,7 +179,9 @@ fn host(arguments: &HostArguments) -> Result<()> {
     ensure!(clock.start_at(arguments.start_at).is_zero(), "the start time has passed");
     host.play(&timeline, &clock, &mut tally)?;
     tally.write(&arguments.result)?;
-    clock.block_until(timeline.audited);
+    let lingered =
+        arguments.linger_s.map(|seconds| timeline.end.saturating_add(time::from_seconds(seconds.into())));
+    clock.block_until(lingered.unwrap_or(timeline.audited));
     host.note_crashes(&mut tally);
     tally.write(&arguments.result)
 }

@@ -49,7 +49,8 @@ pub fn spread_layout(workload: &Workload, hosts: &[String], first_port: u16, see
 }
 
 pub fn create(layout: Layout, workload: &Workload, dir: &Path) -> Result<Cluster> {
-    let mut cluster = Layout { limits: workload.limits.clone(), ..layout }.create(dir)?;
+    let mut cluster = Layout { limits: workload.limits.clone(), owners: workload.owners_per_relay, ..layout }
+        .create(dir)?;
     for node in &mut cluster.nodes {
         node.config.tuning = workload.tuning.clone();
         node.config.disk.faults_file = Some(FAULTS_FILE.into());

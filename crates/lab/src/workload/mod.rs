@@ -18,6 +18,8 @@ pub use timeline::{Action, Fault, FaultKind, Phase, Region, Timeline};
 pub struct Workload {
     #[serde(default = "one")]
     pub nodes_per_relay: usize,
+    /// So many of those own all shards and take no devices. If not given, every node does both.
+    pub owners_per_relay: Option<usize>,
     /// Load processes in a local run.
     #[serde(default = "one")]
     pub workers: usize,
@@ -83,6 +85,9 @@ pub struct Overrides {
     /// Replaces the workload's `nodes_per_relay`.
     #[arg(long)]
     pub nodes: Option<usize>,
+    /// Replaces the workload's `owners_per_relay`.
+    #[arg(long)]
+    pub owners: Option<usize>,
 }
 
 impl WorkloadArguments {
@@ -97,6 +102,7 @@ impl Workload {
         ensure!(overrides.scale > 0.0 && overrides.time_scale > 0.0, "a scale must be above zero");
         let mut workload: Workload = toml::from_str(text)?;
         workload.nodes_per_relay = overrides.nodes.unwrap_or(workload.nodes_per_relay);
+        workload.owners_per_relay = overrides.owners.or(workload.owners_per_relay);
         workload.teams.iter_mut().for_each(|class| class.scale(overrides.scale));
         workload.phases.iter_mut().for_each(|phase| phase.scale(overrides.time_scale));
         workload.validate()?;
@@ -109,6 +115,8 @@ impl Workload {
 
     fn validate(&self) -> Result<()> {
         ensure!(self.nodes_per_relay > 0 && self.workers > 0, "a run needs nodes and workers");
+        let has_both = self.owners_per_relay.is_none_or(|owners| (1..self.nodes_per_relay).contains(&owners));
+        ensure!(has_both, "a relay needs at least one owner and one gateway");
         ensure!(self.phases.iter().any(|phase| phase.measured), "no phase is measured");
         let seconds: f64 = self.phases.iter().map(|phase| phase.seconds).sum();
         ensure!(self.drain_s >= 0.0 && seconds + 2.0 * self.drain_s <= 3600.0, "a run lasts an hour at most");
@@ -134,16 +142,20 @@ impl Default for DeviceSettings {
 #[cfg(test)]
 impl Default for Overrides {
     fn default() -> Overrides {
-        Overrides { seed: 1, scale: 1.0, time_scale: 1.0, nodes: None }
+        Overrides { seed: 1, scale: 1.0, time_scale: 1.0, nodes: None, owners: None }
     }
 }
 
 impl Overrides {
     pub fn to_arguments(&self) -> Vec<String> {
-        let Overrides { seed, scale, time_scale, nodes } = self;
+        let Overrides { seed, scale, time_scale, nodes, owners } = self;
         let always =
             [format!("--seed={seed}"), format!("--scale={scale}"), format!("--time-scale={time_scale}")];
-        always.into_iter().chain(nodes.map(|nodes| format!("--nodes={nodes}"))).collect()
+        let given = [
+            nodes.map(|nodes| format!("--nodes={nodes}")),
+            owners.map(|owners| format!("--owners={owners}")),
+        ];
+        always.into_iter().chain(given.into_iter().flatten()).collect()
     }
 }
 

@@ -172,7 +172,7 @@ impl Phase {
                 anyhow::bail!("no teams are named `{}`", event.teams);
             };
             ensure!(class.groups > 0 && class.passing_in.is_none(), "`{}` have no open board", class.name);
-            ensure!((0.0..=self.seconds).contains(&event.within_s), "`within_s` does not fit the phase");
+            ensure!((0.0..=600.0).contains(&event.within_s), "`within_s` is 0 to 600");
             if let Action::Burst { each, .. } = event.action {
                 let fits = class.devices[0] > 4 * each && class.guests >= each;
                 ensure!(fits, "a burst of {each} needs {each} guests and over {} members", 4 * each);

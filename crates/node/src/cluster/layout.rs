@@ -28,8 +28,10 @@ const LOCAL_PORTS: std::ops::Range<u16> = 10_000..32_000;
 
 #[derive(Debug, Clone)]
 pub struct Layout {
-    /// Each relay's nodes. They own equal shares of the shards.
+    /// Each relay's nodes. The owners among them have equal shares of the shards.
     pub relays: [Vec<Place>; RELAYS],
+    /// Makes each relay's first so many nodes owners only, and the rest gateways only. Otherwise all are both.
+    pub owners: Option<usize>,
     pub limits: Limits,
     /// Every key follows from this, so several machines can lay out the same cluster.
     pub seed: [u8; 32],
@@ -45,7 +47,7 @@ pub struct Place {
 
 impl Layout {
     pub fn new(relays: [Vec<Place>; RELAYS]) -> Layout {
-        Layout { relays, limits: Limits::default(), seed: files::random() }
+        Layout { relays, owners: None, limits: Limits::default(), seed: files::random() }
     }
 
     /// On free loopback ports.
@@ -84,9 +86,16 @@ impl Layout {
         let keys = REGIONS.map(|name| self.key(name));
         let relays: [Operator; RELAYS] = std::array::from_fn(|seat| {
             let places = &self.relays[seat];
-            let nodes = places.iter().enumerate().map(|(index, place)| NodeInfo {
-                shards: Federation::even_shards(index, places.len()),
-                ..place.gateway(index as u16)
+            let nodes = places.iter().enumerate().map(|(index, place)| {
+                let node = place.gateway(index as u16);
+                match self.owners {
+                    None => NodeInfo { shards: Federation::even_shards(index, places.len()), ..node },
+                    Some(owners) if index >= owners => node,
+                    Some(owners) => {
+                        let shards = Federation::even_shards(index, owners);
+                        NodeInfo { shards, device_address: None, browser_url: None, ..node }
+                    }
+                }
             });
             let (name, keys) = (REGIONS[seat].into(), vec![keys[seat].public()]);
             Operator { name, keys, map_version: 1, nodes: nodes.collect() }
