@@ -73,7 +73,7 @@ impl Group {
         self.client.with_membership(|membership, host| Ok(membership.members(host, self.id)))
     }
 
-    /// The user of a device that is in the group now, such as an edit's author.
+    /// The user of a device that is in the group or once could write to it, such as an edit's author.
     pub fn user_of(&self, device: DeviceId) -> Result<Option<UserId>> {
         self.client.with_membership(|membership, host| Ok(membership.user_of(host, self.id, device)))
     }
