@@ -31,6 +31,8 @@ struct Load {
     jitter_ms: u64,
     #[arg(long, default_value_t = 0.0)]
     loss_percent: f64,
+    #[arg(long, default_value_t = 1)]
+    burst: u32,
     #[arg(long, default_value_t = f64::INFINITY)]
     cap_mbit_s: f64,
     #[arg(long, default_value_t = 1_452)]
@@ -55,6 +57,7 @@ fn main() {
     let wan = Wan::new(Conditions {
         jitter: Duration::from_millis(load.jitter_ms),
         loss: load.loss_percent / 100.0,
+        burst: load.burst,
         bytes_per_s: load.cap_mbit_s * 1e6 / 8.0,
         packet_bytes: load.packet_bytes.into(),
         ..Conditions::clean(Duration::from_millis(load.round_trip_ms))

@@ -61,6 +61,12 @@ fn describe_peers(page: &mut Page, report: &Report) {
     page.by_peer("trunk_sent_bytes_total", "UDP payload sent.", &trunks, |t| Some(t.sent_bytes as f64));
     page.by_peer("trunk_sent_packets_total", "Packets sent.", &trunks, |t| Some(t.sent_packets as f64));
     page.by_peer("trunk_lost_packets_total", "Packets lost.", &trunks, |t| Some(t.lost_packets as f64));
+    page.by_peer(
+        "trunk_resent_total",
+        "Live frames of a turn that parity could not mend.",
+        &trunks,
+        |trunk| Some(trunk.resent_parcels as f64),
+    );
     page.by_peer("trunk_dropped_frames_total", "Frames that found their lane full.", &trunks, |trunk| {
         Some(trunk.dropped_frames as f64)
     });

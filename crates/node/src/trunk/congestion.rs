@@ -12,7 +12,7 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use quinn_proto::congestion::{Controller, ControllerFactory, ControllerMetrics};
+use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{Connection, RttEstimator};
 
 /// Assumed of a path until it shows otherwise.
@@ -27,7 +27,12 @@ const LOCAL: Duration = Duration::from_millis(3);
 const LOCAL_PATH_BYTES: f64 = 1e6;
 const CLEAR_QUEUE: Duration = Duration::from_millis(4);
 const STANDING_QUEUE: Duration = Duration::from_millis(10);
+const LONG_QUEUE: Duration = Duration::from_millis(60);
+const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 const HEAVY_LOSS: f64 = 0.1;
+/// For this long after heavy loss the window grows gently, since news of an overshoot comes late.
+const WARY: Duration = Duration::from_secs(4);
+const WARY_GROWTH: f64 = 0.05;
 const MIN_ROUND: Duration = Duration::from_millis(20);
 /// With less than this in a round, delayed acknowledgements and single losses would pass for congestion.
 const TELLING_BYTES: u64 = 24_000;
@@ -42,14 +47,29 @@ const FUTILE_CUTS: u32 = 4;
 
 pub struct Factory;
 
-/// How many bytes the connection's path holds with no queue.
-pub fn path_bytes(connection: &Connection) -> u64 {
-    connection.congestion_state().metrics().ssthresh.unwrap_or(0)
+/// What the controller has made of a connection's path.
+#[derive(Default)]
+pub struct Path {
+    /// How much it holds with no queue.
+    pub bytes: f64,
+    /// It has just shown a long queue or heavy loss, so any extra packet does harm.
+    pub is_overloaded: bool,
+}
+
+impl Path {
+    pub fn of(now: Instant, connection: &Connection) -> Path {
+        let limits = connection.congestion_state().clone_box().into_any().downcast::<Limits>();
+        let path =
+            |limits: Box<Limits>| Path { bytes: limits.path, is_overloaded: now < limits.overloaded_until };
+        limits.map(path).unwrap_or_default()
+    }
 }
 
 #[derive(Clone)]
 struct Limits {
     window: f64,
+    wary_until: Instant,
+    overloaded_until: Instant,
     path: f64,
     /// The round trip with no queue. `None` before the first round.
     base: Option<Duration>,
@@ -98,6 +118,8 @@ impl Limits {
     fn new(now: Instant) -> Limits {
         Limits {
             window: HEADROOM * LOCAL_PATH_BYTES,
+            wary_until: now,
+            overloaded_until: now,
             path: LOCAL_PATH_BYTES,
             base: None,
             best_rate: 0.0,
@@ -121,14 +143,18 @@ impl Limits {
         self.best_rate = (round.delivered as f64 / length.as_secs_f64()).max(self.best_rate * RATE_MEMORY);
 
         if round.is_lossy() {
-            self.window = self.window.min(HEADROOM * in_flight) / 2.0;
+            self.window = self.window.min(2.0 * in_flight) / 2.0;
+            self.wary_until = now + WARY;
         } else if self.window < HEADROOM * in_flight.max(guess).max(self.path) {
-            self.window *= 1.0 + round_trips;
+            self.window *= 1.0 + round_trips * if now < self.wary_until { WARY_GROWTH } else { 1.0 };
         }
         self.window = self.window.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
 
         let is_telling = round.delivered >= TELLING_BYTES && base >= LOCAL;
         let queue = if is_telling { round.least_rtt - base } else { Duration::ZERO };
+        if round.is_lossy() || queue > LONG_QUEUE {
+            self.overloaded_until = now + round.least_rtt + OVERLOAD_MEMORY;
+        }
         if round.is_lossy() || queue > STANDING_QUEUE {
             self.cut_path(now, base, round.least_rtt);
         } else if queue < CLEAR_QUEUE {
@@ -191,12 +217,6 @@ impl Controller for Limits {
 
     fn window(&self) -> u64 {
         self.window as u64
-    }
-
-    fn metrics(&self) -> ControllerMetrics {
-        let mut metrics = ControllerMetrics::default();
-        (metrics.congestion_window, metrics.ssthresh) = (self.window(), Some(self.path as u64));
-        metrics
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

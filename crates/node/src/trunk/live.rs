@@ -11,6 +11,7 @@ use quinn_proto::Connection;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{decode, encode};
 
+use super::congestion::Path;
 use super::parity::{Datagram, LossMeter, MAX_PARCEL_BYTES, Receiver, Sender};
 use super::streams::{Channel, Writer, length_prefix, split_frames};
 
@@ -65,17 +66,22 @@ impl Live {
         // A peer that takes no datagrams of this size gets every parcel again on a stream.
         let datagram_bytes = connection.datagrams().max_size().unwrap_or(0).max(MIN_DATAGRAM_BYTES);
         let path = connection.stats().path;
-        self.loss.update(path.sent_packets, path.lost_packets);
         let backlog = DATAGRAM_BUFFER_BYTES - connection.datagrams().send_buffer_space();
-        let is_congested = backlog as u64 > path.cwnd / 4 || writer.held_bytes(CHANNEL) as u64 > path.cwnd;
+        let is_congested = Path::of(now, connection).is_overloaded
+            || backlog as u64 > path.cwnd / 4
+            || writer.held_bytes(CHANNEL) as u64 > path.cwnd;
+        if is_congested {
+            self.loss.skip(path.sent_packets, path.lost_packets);
+        }
+        self.loss.update(path.sent_packets, path.lost_packets);
         self.uses_parity =
             connection.min_rtt() > SHORT_ROUND_TRIP && !self.loss.is_negligible() && !is_congested;
 
         let mut datagrams = Vec::new();
-        self.sender.close_due_block(now, self.loss.rate(), &mut datagrams);
+        self.sender.close_due_block(now, &self.loss, &mut datagrams);
         if !self.parcel.is_empty() {
             let parcel = std::mem::take(&mut self.parcel).into();
-            self.sender.send(now, parcel, datagram_bytes, self.loss.rate(), &mut datagrams);
+            self.sender.send(now, parcel, datagram_bytes, &self.loss, &mut datagrams);
         }
         datagrams
             .extend(self.receiver.due_report(now).map(|have| Bytes::from(encode(&Datagram::Have(have)))));

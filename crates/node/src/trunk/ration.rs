@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use quinn_proto::Connection;
 
-use super::congestion::path_bytes;
+use super::congestion::Path;
 
 /// Bulk is handed over in bursts this far apart, and may save up for two.
 const STEP: Duration = Duration::from_millis(2);
@@ -28,7 +28,7 @@ impl BulkRation {
     /// How many bytes of bulk to hand the connection now.
     pub fn allowance(&mut self, now: Instant, connection: &Connection) -> usize {
         let stats = connection.stats();
-        let rate = path_bytes(connection) as f64 / stats.path.rtt.max(STEP).as_secs_f64();
+        let rate = Path::of(now, connection).bytes / stats.path.rtt.max(STEP).as_secs_f64();
         let (then, sent_then) =
             self.last.replace((now, stats.udp_tx.bytes)).unwrap_or((now, stats.udp_tx.bytes));
         let earned = rate * (now - then).as_secs_f64();

@@ -20,6 +20,8 @@ pub struct Conditions {
     /// A random extra delay of up to this much, which reorders packets.
     pub jitter: Duration,
     pub loss: f64,
+    /// Losses come this many packets in a row.
+    pub burst: u32,
     pub bytes_per_s: f64,
     /// A packet that would wait longer for the cap is dropped.
     pub buffer: Duration,
@@ -43,7 +45,15 @@ pub struct End {
 impl Conditions {
     pub fn clean(round_trip: Duration) -> Conditions {
         let (one_way, jitter, buffer) = (round_trip / 2, Duration::ZERO, Duration::from_millis(200));
-        Conditions { one_way, jitter, loss: 0.0, bytes_per_s: f64::INFINITY, buffer, packet_bytes: 1_472 }
+        Conditions {
+            one_way,
+            jitter,
+            loss: 0.0,
+            burst: 1,
+            bytes_per_s: f64::INFINITY,
+            buffer,
+            packet_bytes: 1_472,
+        }
     }
 }
 
@@ -92,11 +102,17 @@ fn forward(socket: &UdpSocket, ends: [SocketAddr; 2], conditions: &Weak<Mutex<Co
     socket.set_nonblocking(true).unwrap();
     let (mut rng, mut buffer) = (Rng::seed_from_u64(1), vec![0; 1 << 16]);
     let (mut travelling, mut count, mut free_at) = (BinaryHeap::new(), 0u64, [Instant::now(); 2]);
+    let mut doomed = [0; 2];
     while let Some(link) = conditions.upgrade().map(|conditions| *conditions.lock().unwrap()) {
         let now = Instant::now();
         while let Ok((bytes, from)) = socket.recv_from(&mut buffer) {
             let to = usize::from(from == ends[0]);
-            if bytes <= link.packet_bytes && free_at[to] <= now + link.buffer && !rng.random_bool(link.loss) {
+            if doomed[to] == 0 && rng.random_bool(link.loss / f64::from(link.burst)) {
+                doomed[to] = link.burst;
+            }
+            if doomed[to] > 0 {
+                doomed[to] -= 1;
+            } else if bytes <= link.packet_bytes && free_at[to] <= now + link.buffer {
                 free_at[to] = free_at[to].max(now) + Duration::from_secs_f64(bytes as f64 / link.bytes_per_s);
                 let arrival = free_at[to] + link.one_way + link.jitter.mul_f64(rng.random());
                 count += 1;

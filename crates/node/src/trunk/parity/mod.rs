@@ -96,11 +96,12 @@ mod tests {
 
     /// The datagrams of one block.
     fn send(sender: &mut Sender, now: Instant, parcels: &[Vec<u8>]) -> Vec<Bytes> {
-        let mut datagrams = Vec::new();
+        let (mut datagrams, mut loss) = (Vec::new(), LossMeter::default());
+        (1..100).for_each(|step| loss.update(50 * step, step));
         for parcel in parcels {
-            sender.send(now, parcel.clone().into(), 1_200, 0.02, &mut datagrams);
+            sender.send(now, parcel.clone().into(), 1_200, &loss, &mut datagrams);
         }
-        sender.close_due_block(now + LATER, 0.02, &mut datagrams);
+        sender.close_due_block(now + LATER, &loss, &mut datagrams);
         datagrams
     }
 

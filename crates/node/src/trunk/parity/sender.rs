@@ -7,7 +7,7 @@ use bytes::Bytes;
 use reed_solomon_simd::ReedSolomonEncoder;
 use tessellate_wire::codec::encode_into;
 
-use super::loss::parity_needed;
+use super::loss::LossMeter;
 use super::receiver::REPORT_DELAY;
 use super::{Datagram, HEADER_BYTES, Have, MAX_BLOCK_PIECES, Piece, padded};
 
@@ -37,7 +37,7 @@ impl Sender {
         now: Instant,
         parcel: Bytes,
         datagram_bytes: usize,
-        loss: f64,
+        loss: &LossMeter,
         out: &mut Vec<Bytes>,
     ) {
         let number = self.first_unreported + self.unreported.len() as u64;
@@ -58,7 +58,7 @@ impl Sender {
     }
 
     /// Call it before the turn's `send`, so that no piece shares a packet with its own parity.
-    pub fn close_due_block(&mut self, now: Instant, loss: f64, out: &mut Vec<Bytes>) {
+    pub fn close_due_block(&mut self, now: Instant, loss: &LossMeter, out: &mut Vec<Bytes>) {
         if self.block_started.is_some_and(|started| now >= started + BLOCK_AGE) {
             self.close_block(loss, out);
         }
@@ -96,9 +96,9 @@ impl Sender {
         }
     }
 
-    fn close_block(&mut self, loss: f64, out: &mut Vec<Bytes>) {
+    fn close_block(&mut self, loss: &LossMeter, out: &mut Vec<Bytes>) {
         const VALID: &str = "the counts and sizes are within the code's range";
-        let (sources, parities) = (self.shards.len(), parity_needed(self.shards.len(), loss));
+        let (sources, parities) = (self.shards.len(), loss.parities(self.shards.len()));
         let shard_bytes = self.shards.iter().map(Bytes::len).max().expect(VALID).next_multiple_of(2);
         let mut encoder = ReedSolomonEncoder::new(sources, parities, shard_bytes).expect(VALID);
         let mut buffer = Vec::new();
