@@ -10,6 +10,8 @@ pub enum Error {
     ReadOnly,
     #[error("{what} is larger than the limit of {limit} bytes")]
     TooLarge { what: &'static str, limit: usize },
+    #[error("this device has no record of making that edit")]
+    UnknownEdit,
     #[error("no relay has this attachment; it was removed, or its author has yet to upload it")]
     NoSuchAttachment,
     #[error("the store already holds a device")]

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessellate_wire::{GroupId, Topic, decode, encode};
+use tessellate_wire::{GroupId, StreamId, Topic, decode, encode};
 
 use crate::{Batch, Store, StoreError};
 
@@ -26,6 +26,8 @@ pub(crate) enum Table {
     Outbox = b'o',
     /// Own edits that were refused, by group and number.
     Refused = b'r',
+    /// How many own edits have left the outbox saved, by group and stream.
+    Saved = b's',
     Version = b'v',
     /// Records that are read but not merged, by group.
     Waiting = b'w',
@@ -44,6 +46,10 @@ impl Table {
 
     pub fn of_group(self, group: GroupId) -> Vec<u8> {
         self.of_topic(Topic::Board(group))
+    }
+
+    pub fn of_stream(self, topic: Topic, stream: StreamId) -> Vec<u8> {
+        self.numbered(topic, u64::from_be_bytes(stream.0))
     }
 
     pub fn numbered(self, topic: Topic, number: u64) -> Vec<u8> {

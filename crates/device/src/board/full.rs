@@ -11,12 +11,15 @@ use super::presence::Presence;
 use super::snapshot::{Offers, Snapshot, Stance, parse_notice, post_notice};
 use crate::context::{Core, Standing};
 use crate::feed::Feed;
+use crate::membership::Host;
 use crate::outbox::Outbox;
 use crate::witnesses::Witnesses;
 use crate::{Document, Store};
 
 /// Witnesses are asked early when this much is kept.
 const KEPT_BYTES: usize = 1 << 20;
+/// Records from epochs that never come. Beyond this, the board is read afresh from another relay.
+const MAX_EARLY_BYTES: usize = 32 << 20;
 const SOON: Duration = Duration::from_millis(500);
 /// A record that waits this long suggests that the relay is missing something.
 const GAP_WITHIN: Duration = Duration::from_secs(2);
@@ -63,7 +66,7 @@ impl<D: Document> Full<D> {
         }
     }
 
-    /// Returns whether the device is waiting for a snapshot, and so should fetch no records.
+    /// Returns whether the device is waiting for a snapshot or an epoch, and so should fetch no records.
     pub fn advance<S: Store>(
         &mut self,
         core: &mut Core<S>,
@@ -89,7 +92,12 @@ impl<D: Document> Full<D> {
         if feed.is_subscribed() {
             self.presence.advance(core, group);
         }
-        is_loading
+        let early_bytes = self.content.replica.early_bytes(core);
+        if early_bytes > MAX_EARLY_BYTES {
+            self.content.is_tainted = true;
+            core.context.change_relay();
+        }
+        is_loading || (early_bytes > MAX_EARLY_BYTES / 16 && !core.membership.is_current(group))
     }
 
     fn call_witnesses_early<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed, witnesses: &mut Witnesses) {

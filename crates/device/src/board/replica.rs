@@ -32,6 +32,8 @@ pub(super) struct Replica {
     pub is_blocked: bool,
     /// Whether one is waiting for a blob that relays no longer have.
     pub lacks_blob: bool,
+    /// The device's epoch, and the bytes of records from later ones that have arrived during it.
+    early: (Option<u64>, usize),
 }
 
 /// What a reader carries besides the document and the streams.
@@ -73,12 +75,17 @@ pub(super) fn stream_of(edits: &Edits) -> StreamKey {
 impl Replica {
     pub fn new(group: GroupId) -> Replica {
         let (streams, pending, changed_streams) = Default::default();
-        let (has_pending_changed, is_blocked, lacks_blob) = Default::default();
-        Replica { group, streams, pending, changed_streams, has_pending_changed, is_blocked, lacks_blob }
+        let (has_pending_changed, is_blocked, lacks_blob, early) = Default::default();
+        Replica { group, streams, pending, changed_streams, has_pending_changed, is_blocked, lacks_blob, early }
     }
 
     pub fn next(&self, stream: &StreamKey) -> u64 {
         self.streams.get(stream).copied().unwrap_or(0)
+    }
+
+    /// Nothing can be checked about the authors of these, so a relay could make up any amount.
+    pub fn early_bytes<S: Store>(&self, core: &Core<S>) -> usize {
+        if self.early.0 == core.epoch(self.group) { self.early.1 } else { 0 }
     }
 
     /// Own edits are in the document before they come back from a relay.
@@ -145,7 +152,10 @@ impl Replica {
                 }
                 match core.authority(self.group, &record.header) {
                     Authority::Never => return None,
-                    Authority::Unknown => core.hear_of_epoch(self.group, record.header.epoch),
+                    Authority::Unknown => {
+                        core.hear_of_epoch(self.group, record.header.epoch);
+                        self.early = (core.epoch(self.group), self.early_bytes(core) + arrival.record.len());
+                    }
                     Authority::Holds if sequence <= next => {
                         if let Some(opened) = self.open(core, &record, edits) {
                             return Some(self.accept(core, opened, arrival));

@@ -101,15 +101,19 @@ impl<S: Store, D: Document> Device<S, D> {
         Ok(edits.first)
     }
 
-    /// The state of an edit that this device made since it was opened, or had stored before that.
+    /// The state of an edit that this device made. One that a crash took before it was stored is unknown.
     /// An edit counts as local from the moment that it is submitted.
     pub fn edit_state(&self, group: GroupId, edit: EditId) -> Result<EditState, Error> {
         if let Some((_, _, is_saved)) = self.outbox.own_edits(group).find(|(edits, ..)| edits.contains(edit))
         {
             return Ok(if is_saved { EditState::Saved } else { EditState::Local });
         }
+        let saved: Option<u64> = self.core.context.rows.get(&Table::Saved.of_stream(Topic::Board(group), edit.stream));
+        if edit.author == self.core.id && saved > Some(edit.sequence) {
+            return Ok(EditState::Saved);
+        }
         let is_refused = self.refused(group)?.iter().any(|(edits, _)| edits.contains(edit));
-        Ok(if is_refused { EditState::Refused } else { EditState::Saved })
+        is_refused.then_some(EditState::Refused).ok_or(Error::UnknownEdit)
     }
 
     /// The updates of own edits that were refused, for export. Edits that shared a record share an update.

@@ -111,15 +111,13 @@ impl Queue {
         context: &mut Context<S>,
         awaited: &mut Awaited,
         is_doomed: impl Fn(&Entry) -> bool,
-    ) -> Vec<Entry> {
-        let mut removed = Vec::new();
+    ) {
         let (mut sent, mut saved, mut index) = (0, 0, 0);
         for entry in std::mem::take(&mut self.entries) {
             if is_doomed(&entry) {
                 self.in_flight -=
                     if index < self.sent && !entry.has_receipts { entry.record_bytes() } else { 0 };
-                self.forget(context, awaited, &entry);
-                removed.push(entry);
+                self.forget(context, awaited, &entry, index < self.saved);
             } else {
                 sent += usize::from(index < self.sent);
                 saved += usize::from(index < self.saved);
@@ -130,7 +128,6 @@ impl Queue {
         self.sent = sent;
         self.saved = saved;
         self.report_saved(context);
-        removed
     }
 
     /// If these signers complete the entry's receipts, returns when it was last sent.
@@ -161,7 +158,7 @@ impl Queue {
     /// Only from the front, so that what a crash leaves of a stream has no holes.
     pub fn drop_settled<S: Store>(&mut self, context: &mut Context<S>, awaited: &mut Awaited) {
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.is_settled()) {
-            self.forget(context, awaited, &entry);
+            self.forget(context, awaited, &entry, true);
             (self.sent, self.saved) = (self.sent.saturating_sub(1), self.saved.saturating_sub(1));
         }
         if self.entries.is_empty() {
@@ -309,7 +306,10 @@ impl Queue {
         }
     }
 
-    fn forget<S: Store>(&self, context: &mut Context<S>, awaited: &mut Awaited, entry: &Entry) {
+    fn forget<S: Store>(&self, context: &mut Context<S>, awaited: &mut Awaited, entry: &Entry, is_saved: bool) {
+        if let Some(edits) = entry.edits().filter(|_| is_saved) {
+            context.rows.put(Table::Saved.of_stream(self.topic, edits.first.stream), &edits.sequences().end);
+        }
         entry.rows.clone().for_each(|row| context.rows.delete(Table::Outbox.numbered(self.topic, row)));
         entry.parcel.as_ref().map(|parcel| awaited.remove(&parcel.digest));
     }

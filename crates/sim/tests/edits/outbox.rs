@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
-use tessellate_device::{EditState, Event};
+use tessellate_device::{EditState, Error, Event};
 use tessellate_sim::{Fate, Place, World, ms, relay};
 use tessellate_wire::Topic;
 use tessellate_wire::device::{Request, ToDevice};
@@ -23,10 +23,12 @@ fn an_edit_leaves_before_it_reaches_the_devices_own_disk() {
     let ([ann, bob], group) = team(&mut world);
     world.run_for(Duration::from_secs(2));
     world.slow_disk(ann, Duration::from_secs(10));
-    world.set(ann, group, "key", "1");
+    let edit = world.set(ann, group, "key", "1");
     assert!(world.run_within(ms(1), |world| sent_epochs(world, ann).len() == 1));
     await_key(&mut world, bob, group, "key");
     world.power_off(ann);
+    world.start(ann);
+    assert_eq!(world.device(ann).edit_state(group, edit), Err(Error::UnknownEdit));
     world.settle();
     assert!(world.board(ann, group).contains_key("key"), "it comes back from the relays");
 }

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
-use tessellate_device::{EditId, Event};
-use tessellate_sim::{World, ms, relay};
+use tessellate_device::{EditId, Event, Store};
+use tessellate_sim::{Dev, Message, Packet, World, ms, relay};
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::log::{Head, LogId, Records, Run};
+use tessellate_wire::record::{Header, Kind, Record};
+use tessellate_wire::{DeviceId, StreamId, Topic};
 
 use crate::{await_key, count_events, message_to, meter, relay_of, team};
 
@@ -49,8 +52,7 @@ fn a_board_opens_from_the_devices_own_disk_and_is_not_fetched_again() {
     world.isolate(bob);
     world.restart(bob);
     assert_eq!(world.board(bob, group), board);
-    let stored = tessellate_device::Store::scan(world.device(bob).store(), b"").unwrap();
-    let stored_bytes: usize = stored.iter().map(|(_, value)| value.len()).sum();
+    let stored_bytes = stored_bytes(&world, bob);
     assert!(stored_bytes < 200_000, "400 kB of edits left {stored_bytes} bytes for a board of 20 kB");
 
     let pages = meter(&mut world, move |packet| usize::from(matches!(message_to(packet, bob), Some(ToDevice::Page { .. }))));
@@ -105,4 +107,33 @@ fn an_update_that_is_not_yjs_is_skipped_by_everyone() {
     await_key(&mut world, bob, group, "key");
     world.restart(ann);
     world.settle();
+}
+
+#[test]
+fn records_that_a_relay_makes_up_are_never_merged_and_do_not_pile_up() {
+    let mut world = World::new(6);
+    let ([ann, bob], group) = team(&mut world);
+    world.distrust(relay(0));
+    let (topic, key) = (Topic::Board(group), world.signer(relay(0)).secret.clone());
+    let (log, mut after) = (LogId { relay: relay(0), run: 1 }, Head::START);
+    let from = world.federation().owner(relay(0), group.shard()).into();
+    for sequence in 0..700 {
+        // The first names a member as its author. The rest are from an epoch that will never come.
+        let (author, epoch) = if sequence == 0 { (world.device_id(bob), 1) } else { (DeviceId(key.public().0), 99) };
+        let header = Header { kind: Kind::Edit, epoch, author, stream: StreamId([0; 8]), sequence };
+        let record = Record::author(&topic, header, &[1; 60_000], &key);
+        let run = Run { log, after, records: Records::one(&record) };
+        after = after.next(&Record::digest(&topic, &record));
+        world.inject(Packet { from, to: ann.into(), message: Message::ToDevice(ToDevice::Run { topic, run }) });
+    }
+    world.run_for(Duration::from_secs(5));
+    assert_eq!(count_events(&world, ann, |event| matches!(event, Event::Merged { .. })), 0);
+    assert_ne!(relay_of(&world, ann), Some(relay(0)));
+    world.set(ann, group, "key", "1");
+    world.settle();
+    assert!(stored_bytes(&world, ann) < 100_000);
+}
+
+fn stored_bytes(world: &World, device: Dev) -> usize {
+    world.device(device).store().scan(b"").unwrap().iter().map(|(_, value)| value.len()).sum()
 }
