@@ -68,6 +68,11 @@ impl Cursor {
         self.log(log).map_or(0, |log| log.head().position)
     }
 
+    /// The logs that are known to pass through this head.
+    pub fn logs_with(&self, head: Head) -> impl Iterator<Item = LogId> {
+        self.logs.iter().filter(move |log| log.relation(head) == Relation::Read).map(|log| log.id)
+    }
+
     pub fn has_read(&self, (log, position): Place) -> bool {
         position <= self.position(log)
     }
@@ -87,8 +92,7 @@ impl Cursor {
     /// Whether the device has read all that a witness holds, under whichever names its own relay uses.
     pub fn covers(&self, heads: &Heads) -> bool {
         heads.iter().all(|&(log, head)| {
-            self.relation(log, head).is_covered()
-                || self.logs.iter().any(|log| log.relation(head) == Relation::Read)
+            self.relation(log, head).is_covered() || self.logs_with(head).next().is_some()
         })
     }
 

@@ -24,6 +24,8 @@ pub(crate) enum Table {
     Distances = b'n',
     /// By topic and number.
     Outbox = b'o',
+    /// Receipts for edits in the outbox, by topic and the number of the last one.
+    Proof = b'p',
     /// Own edits that were refused, by group and number.
     Refused = b'r',
     /// How many own edits have left the outbox saved, by group and stream.

@@ -8,25 +8,29 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessellate_wire::log::Run;
 use tessellate_wire::record::SnapshotNotice;
-use tessellate_wire::{Time, Topic};
+use tessellate_wire::{StreamId, Time, Topic};
 
 use super::content::Content;
-use super::replica::Replica;
+use super::replica::{Replica, stream_of};
 use super::snapshot::{Fetched, Snapshot};
 use crate::context::Core;
-use crate::cursor::Cursor;
+use crate::cursor::{Arrival, Cursor};
+use crate::feed::Feed;
+use crate::outbox::Outbox;
 use crate::{Document, Store};
 
-/// From having the snapshot. A right one matches as soon as the device's own edits have come back.
+/// From having the snapshot. A right one matches as soon as the records after it are read.
 const MATCH_WITHIN: Duration = Duration::from_secs(30);
 
 pub(super) struct Audit {
     pub notice: SnapshotNotice,
+    /// Own edits from this one on were made after the snapshot, so it cannot owe them.
+    first_later_edit: Option<(StreamId, u64)>,
     newcomer: Option<Newcomer>,
 }
 
 struct Newcomer {
-    cursor: Cursor,
+    feed: Feed,
     replica: Replica,
     updates: Vec<Bytes>,
     has_matched: bool,
@@ -42,31 +46,41 @@ pub(super) enum Finding {
 }
 
 impl Audit {
-    pub fn new(notice: SnapshotNotice) -> Audit {
-        Audit { notice, newcomer: None }
+    pub fn new(notice: SnapshotNotice, first_later_edit: Option<(StreamId, u64)>) -> Audit {
+        Audit { notice, first_later_edit, newcomer: None }
     }
 
     /// The newcomer's cursor, while it is behind `own`.
     pub fn lagging_cursor(&self, own: &Cursor) -> Option<&Cursor> {
         let newcomer = self.newcomer.as_ref().filter(|newcomer| !newcomer.has_matched)?;
-        (newcomer.cursor.distance_to(&own.heads()) > 0).then_some(&newcomer.cursor)
+        (newcomer.feed.cursor.distance_to(&own.heads()) > 0).then_some(&newcomer.feed.cursor)
     }
 
-    /// Returns whether the run took the newcomer any further.
-    pub fn handle_run<S: Store>(&mut self, core: &mut Core<S>, topic: &Topic, run: &Run) -> bool {
+    pub fn handle_run<S: Store>(&mut self, core: &mut Core<S>, run: &Run) {
+        self.read(core, |feed| feed.handle_run(run.clone()));
+    }
+
+    /// Returns whether the page took the newcomer any further.
+    pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, runs: &[Run]) -> bool {
+        self.read(core, |feed| feed.handle_page(runs).0)
+    }
+
+    fn read<S: Store>(&mut self, core: &mut Core<S>, take: impl FnOnce(&mut Feed) -> Vec<Arrival>) -> bool {
         let Some(newcomer) = self.newcomer.as_mut().filter(|newcomer| !newcomer.has_matched) else {
             return false;
         };
-        let mut arrivals = Vec::new();
-        let has_helped = newcomer.cursor.read(topic, run, &mut arrivals).is_ok() && !arrivals.is_empty();
-        let accepted = newcomer.replica.offer(core, arrivals).into_iter();
-        newcomer.updates.extend(accepted.map(|accepted| accepted.update));
+        let arrivals = take(&mut newcomer.feed);
+        let has_helped = !arrivals.is_empty();
+        newcomer
+            .updates
+            .extend(newcomer.replica.offer(core, arrivals).into_iter().map(|accepted| accepted.update));
         has_helped
     }
 
     pub fn advance<S: Store, D: Document>(
         &mut self,
         core: &mut Core<S>,
+        outbox: &Outbox,
         own: &Content<D>,
         cursor: &Cursor,
     ) -> Finding {
@@ -78,20 +92,30 @@ impl Audit {
                 {
                     let mut replica = Replica::new(own.group);
                     replica.absorb(&snapshot.streams, snapshot.pending);
-                    let (cursor, updates) = (Cursor::at(snapshot.covers, true), vec![snapshot.state]);
+                    let feed = Feed::new(Topic::Board(own.group), Cursor::at(snapshot.covers, true));
+                    let updates = vec![snapshot.state];
                     let expiry = core.context.now() + MATCH_WITHIN;
-                    self.newcomer.insert(Newcomer { cursor, replica, updates, has_matched: false, expiry })
+                    self.newcomer.insert(Newcomer { feed, replica, updates, has_matched: false, expiry })
                 }
                 Fetched::NotYet => return Finding::Pending,
                 Fetched::Ready(_) | Fetched::Unusable => return Finding::Unsound,
             },
         };
-        if core.context.is_due(Topic::Board(own.group), newcomer.expiry) {
+        if newcomer.feed.has_conflicted || core.context.is_due(Topic::Board(own.group), newcomer.expiry) {
             return Finding::Unsound;
         }
         if !newcomer.has_matched {
-            let accepted = newcomer.replica.retry(core, &newcomer.cursor);
+            let accepted = newcomer.replica.retry(core, &newcomer.feed.cursor);
             newcomer.updates.extend(accepted.into_iter().map(|accepted| accepted.update));
+            for (edits, update, _) in outbox.own_edits(own.group) {
+                let (stream, sequence) = (edits.first.stream, edits.first.sequence);
+                let is_later =
+                    self.first_later_edit.is_some_and(|first| first.0 == stream && first.1 <= sequence);
+                if is_later && newcomer.replica.next(&stream_of(&edits)) == sequence {
+                    newcomer.replica.note_own(&edits);
+                    newcomer.updates.push(update.clone());
+                }
+            }
             if !own.is_whole() || !newcomer.is_level_with(own, cursor) {
                 return Finding::Pending;
             }
@@ -110,7 +134,7 @@ impl Audit {
 impl Newcomer {
     /// Equal chain hashes here also show that the snapshot's cursor lies on the device's own logs.
     fn is_level_with<D>(&self, own: &Content<D>, cursor: &Cursor) -> bool {
-        let (ours, theirs) = (cursor.heads(), self.cursor.heads());
+        let (ours, theirs) = (cursor.heads(), self.feed.cursor.heads());
         let (own, other) = (&own.replica, &self.replica);
         ours.len() == theirs.len()
             && ours.iter().all(|head| theirs.contains(head))

@@ -1,10 +1,10 @@
 //! What shows that a record counts although its author has since lost the right to write.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::log::Heads;
+use tessellate_wire::log::{Heads, LogId};
 use tessellate_wire::record::Fence;
 use tessellate_wire::{Hash, RelayId, RelaySet};
 
@@ -16,6 +16,9 @@ pub(super) struct Evidence {
     fences: Vec<(RelayId, Fence)>,
     /// Digests of records with receipts from enough relays.
     proved: BTreeSet<Hash>,
+    /// For a fenced head, the logs in which the device found that hash. A relay that tells two stories
+    /// has them held under different names at different relays.
+    found_in: BTreeMap<Hash, Vec<LogId>>,
 }
 
 impl Evidence {
@@ -32,16 +35,38 @@ impl Evidence {
     pub fn absorb(&mut self, other: Evidence) {
         other.fences.into_iter().for_each(|(relay, fence)| self.add_fence(relay, fence));
         self.add_proved(other.proved);
+        other.found_in.into_iter().for_each(|(hash, logs)| _ = self.found_in.entry(hash).or_insert(logs));
+    }
+
+    /// Notes where the fenced heads lie, while the cursor still has the hashes. Returns whether that is news.
+    pub fn locate(&mut self, cursor: &Cursor) -> bool {
+        let mut is_news = false;
+        for &(name, head) in self.fences.iter().flat_map(|(_, fence)| &fence.heads) {
+            let known = self.found_in.get(&head.hash);
+            let still =
+                known.into_iter().flatten().filter(|log| cursor.relation(**log, head) == Relation::Confirmed);
+            let mut logs: Vec<LogId> = still.copied().chain(cursor.logs_with(head)).collect();
+            logs.sort_unstable();
+            let is_checked = known.is_some()
+                || matches!(cursor.relation(name, head), Relation::Read | Relation::Conflicts);
+            if (is_checked || !logs.is_empty()) && known != Some(&logs) {
+                self.found_in.insert(head.hash, logs);
+                is_news = true;
+            }
+        }
+        is_news
     }
 
     /// Whether two relays held the record before they knew of the epoch `lost_in`, or signed for it.
     pub fn vouches_for(&self, cursor: &Cursor, digest: &Hash, places: &[Place], lost_in: u64) -> bool {
         let is_under = |heads: &Heads, &(log, position): &Place| {
             heads.iter().any(|&(name, head)| {
-                // A chain hash names a prefix under any name. Once it is forgotten, only the name is left.
+                // Of a fence that arrives after the hashes are forgotten, only the name can be checked.
+                let is_found =
+                    || self.found_in.get(&head.hash).map_or(name == log, |logs| logs.contains(&log));
                 let relation = cursor.relation(log, head);
                 position <= head.position
-                    && (relation == Relation::Read || (relation == Relation::Confirmed && name == log))
+                    && (relation == Relation::Read || (relation == Relation::Confirmed && is_found()))
             })
         };
         let fences = self.fences.iter().filter(|(_, fence)| {
@@ -56,9 +81,12 @@ impl Evidence {
         self.fences.retain(|(_, fence)| {
             fence.heads.iter().any(|&(log, head)| {
                 !read.is_confirmed((log, head.position))
-                    || unjudged.iter().any(|place| place.0 == log && place.1 <= head.position)
+                    || unjudged.iter().any(|place| place.0.relay == log.relay && place.1 <= head.position)
             })
         });
+        let heads = self.fences.iter().flat_map(|(_, fence)| &fence.heads);
+        let hashes: BTreeSet<Hash> = heads.map(|(_, head)| head.hash).collect();
+        self.found_in.retain(|hash, _| hashes.contains(hash));
     }
 
     pub fn includes(&self, other: &Evidence) -> bool {

@@ -47,11 +47,11 @@ impl<D: Document> Full<D> {
         Full { content, presence, offers, audit, draft: Draft::None, waiting: 0, gap_check: None }
     }
 
-    pub fn handle_snapshot_wanted(&mut self, confirm: Option<&[u8]>) {
+    pub fn handle_snapshot_wanted(&mut self, outbox: &Outbox, confirm: Option<&[u8]>) {
         match confirm.map(|record| parse_notice(self.content.group, record)) {
             None if matches!(self.draft, Draft::None) => self.draft = Draft::Wanted,
             Some(Some((_, notice))) if self.audit.as_ref().is_none_or(|audit| audit.notice != notice) => {
-                self.audit = Some(Box::new(Audit::new(notice)));
+                self.audit = Some(Box::new(Audit::new(notice, outbox.next_edit(self.content.group))));
             }
             _ => {}
         }
@@ -60,6 +60,7 @@ impl<D: Document> Full<D> {
     /// Call it before anything is read from where the cursor has stepped back to.
     pub fn handle_retreat(&mut self, feed: &Feed, outbox: &mut Outbox) {
         self.content.kept.handle_retreat(&feed.cursor, feed.has_conflicted);
+        self.content.replica.forget_unread(&feed.cursor);
         self.audit = None;
         if self.content.kept.has_orphans() && feed.conflicts <= 1 && !outbox.starts_pass(feed.topic) {
             outbox.rewind(feed.topic);
@@ -80,7 +81,9 @@ impl<D: Document> Full<D> {
         if feed.is_caught_up() {
             self.content.settle_doubts(core, outbox, &feed.cursor, witnesses.is_synced);
         }
-        if witnesses.is_synced && !witnesses.is_asking() {
+        if witnesses.is_asking() {
+            self.content.replica.locate_fences(&feed.cursor);
+        } else if witnesses.is_synced {
             self.call_witnesses_early(core, feed, witnesses);
         }
         if core.standing(group) == Standing::Writer {
@@ -143,7 +146,7 @@ impl<D: Document> Full<D> {
         witnesses: &mut Witnesses,
     ) {
         let Some(audit) = &mut self.audit else { return };
-        match audit.advance(core, &self.content, &feed.cursor) {
+        match audit.advance(core, outbox, &self.content, &feed.cursor) {
             Finding::Pending => return,
             Finding::NeedsWitnesses => return witnesses.ask_by(core.context.now() + SOON),
             Finding::Sound => post_notice(core, outbox, self.content.group, &audit.notice, Stance::Confirms),

@@ -48,6 +48,7 @@ impl Journal {
         };
         let mut replica = Replica::new(group);
         replica.pending = rows.get(&Table::Waiting.of_group(group)).unwrap_or_default();
+        replica.forget_unread(&cursor);
         let mut updates = Vec::new();
         for (_, number, row) in rows.scan::<Row>(&Table::Journal.of_group(group)) {
             journal.count(number, row.updates.iter().map(Bytes::len).sum());

@@ -175,7 +175,14 @@ impl Kept {
             }
             broken.contains(&merged.stream)
         });
-        lost.map(|merged| (merged.digest, merged.record.clone(), merged.place)).collect()
+        lost.map(|merged| {
+            (
+                merged.digest,
+                merged.record.clone(),
+                merged.place.filter(|_| !self.orphans.contains_key(&merged.digest)),
+            )
+        })
+        .collect()
     }
 
     /// A snapshot has taken the cursor past records that will now not be delivered again.

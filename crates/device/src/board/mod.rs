@@ -18,6 +18,7 @@ use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{BlobId, GroupId, Refusal, Time, Topic};
 
+use self::audit::Audit;
 use self::content::Content;
 use self::full::Full;
 use self::kept::Kept;
@@ -133,16 +134,15 @@ impl<D: Document> Board<D> {
 
     pub fn handle_run<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, run: Run) {
         core.context.link.note_activity(core.context.clock.now);
-        self.show_to_audit(core, &run);
+        self.audit().into_iter().for_each(|audit| audit.handle_run(core, &run));
         let arrivals = self.feed.handle_run(run);
         self.take(core, outbox, arrivals);
     }
 
     pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, runs: &[Run]) {
-        let is_for_audit =
-            !self.feed.is_behind() && self.full.as_ref().is_some_and(|full| full.audit.is_some());
+        let is_for_audit = !self.feed.is_behind() && self.audit().is_some();
         let (arrivals, do_all_fit) = self.feed.handle_page(runs);
-        let has_helped = runs.iter().filter(|run| self.show_to_audit(core, run)).count() > 0
+        let has_helped = self.audit().is_some_and(|audit| audit.handle_page(core, runs))
             || !arrivals.is_empty()
             || self.feed.has_retreated
             || !(self.feed.is_behind() || is_for_audit);
@@ -169,8 +169,8 @@ impl<D: Document> Board<D> {
         self.full.as_mut().and_then(|full| full.presence.handle_record(core, self.group, record));
     }
 
-    pub fn handle_snapshot_wanted(&mut self, confirm: Option<&[u8]>) {
-        self.full.iter_mut().for_each(|full| full.handle_snapshot_wanted(confirm));
+    pub fn handle_snapshot_wanted(&mut self, outbox: &Outbox, confirm: Option<&[u8]>) {
+        self.full.iter_mut().for_each(|full| full.handle_snapshot_wanted(outbox, confirm));
     }
 
     pub fn handle_revocation<S: Store>(&mut self, core: &mut Core<S>) {
@@ -234,9 +234,8 @@ impl<D: Document> Board<D> {
         }
     }
 
-    fn show_to_audit<S: Store>(&mut self, core: &mut Core<S>, run: &Run) -> bool {
-        let audit = self.full.as_mut().and_then(|full| full.audit.as_mut());
-        audit.is_some_and(|audit| audit.handle_run(core, &self.feed.topic, run))
+    fn audit(&mut self) -> Option<&mut Audit> {
+        self.full.as_mut()?.audit.as_deref_mut()
     }
 
     fn notice_retreat(&mut self, outbox: &mut Outbox) {

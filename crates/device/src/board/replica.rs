@@ -76,7 +76,16 @@ impl Replica {
     pub fn new(group: GroupId) -> Replica {
         let (streams, pending, changed_streams) = Default::default();
         let (has_pending_changed, is_blocked, lacks_blob, early) = Default::default();
-        Replica { group, streams, pending, changed_streams, has_pending_changed, is_blocked, lacks_blob, early }
+        Replica {
+            group,
+            streams,
+            pending,
+            changed_streams,
+            has_pending_changed,
+            is_blocked,
+            lacks_blob,
+            early,
+        }
     }
 
     pub fn next(&self, stream: &StreamKey) -> u64 {
@@ -110,6 +119,19 @@ impl Replica {
             self.pending.spent.push(blob);
             self.has_pending_changed = true;
         }
+    }
+
+    /// Drops what lies beyond a cursor that has stepped back. Those places may yet hold other records.
+    pub fn forget_unread(&mut self, cursor: &Cursor) {
+        self.has_pending_changed |= !self.pending.waiting.is_empty();
+        self.pending.waiting.retain(|_, waiting| {
+            waiting.places.retain(|place| cursor.has_read(*place));
+            !waiting.places.is_empty()
+        });
+    }
+
+    pub fn locate_fences(&mut self, cursor: &Cursor) {
+        self.has_pending_changed |= self.pending.evidence.locate(cursor);
     }
 
     pub fn waiting_places(&self) -> impl Iterator<Item = Place> {

@@ -57,6 +57,7 @@ impl Snapshot {
     ) -> Option<SnapshotNotice> {
         let (covers, mut pending) = (cursor.heads(), content.replica.pending.clone());
         let unjudged: Vec<_> = content.replica.waiting_places().collect();
+        pending.evidence.locate(cursor);
         pending.evidence.prune(&Cursor::at(covers.clone(), false), &unjudged);
         let releases = pending.spent.iter().rev().take(MAX_RELEASES).copied().collect();
         let streams = content.replica.streams.clone().into_iter().collect();

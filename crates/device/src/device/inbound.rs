@@ -117,7 +117,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 if let Some(board) =
                     self.boards.get_mut(&group).filter(|_| core.context.config.takes_snapshots)
                 {
-                    board.handle_snapshot_wanted(confirm.as_deref());
+                    board.handle_snapshot_wanted(&self.outbox, confirm.as_deref());
                     core.context.agenda.touch(Topic::Board(group));
                 }
             }

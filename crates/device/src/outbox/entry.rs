@@ -1,10 +1,12 @@
 //! One thing that waits to be saved, and the record that carries it.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::limits::SETTLED_RELAYS;
+use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{BlobId, Hash, RelaySet, StreamId, Time, Topic, encode};
 
@@ -43,6 +45,8 @@ pub(super) struct Entry {
     pub sent_at: Time,
     /// From two relays. It stays set when the entry is sealed anew.
     pub has_receipts: bool,
+    /// For edits, those receipts. Other members need them if this device is removed.
+    pub proof: Option<Arc<SavedProof>>,
 }
 
 /// An entry as it was last sealed. Retries in the same epoch repeat it, so late receipts still count.
@@ -55,7 +59,15 @@ pub(super) struct Parcel {
 
 impl Entry {
     pub fn new(row: u64, cargo: Cargo, ticket: Ticket) -> Entry {
-        Entry { rows: row..row + 1, cargo, ticket, parcel: None, sent_at: Time(0), has_receipts: false }
+        Entry {
+            rows: row..row + 1,
+            cargo,
+            ticket,
+            parcel: None,
+            sent_at: Time(0),
+            has_receipts: false,
+            proof: None,
+        }
     }
 
     pub fn edits(&self) -> Option<Edits> {
@@ -67,6 +79,10 @@ impl Entry {
 
     pub fn is_verbatim(&self) -> bool {
         matches!(self.cargo, Cargo::Record(_))
+    }
+
+    pub fn is_proof(&self) -> bool {
+        matches!(&self.cargo, Cargo::Record(record) if matches!(Record::parse(record), Ok(Record::Proof(_))))
     }
 
     pub fn is_settled(&self) -> bool {

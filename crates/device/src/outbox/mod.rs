@@ -3,28 +3,27 @@
 mod entry;
 mod queue;
 mod receipts;
+mod refusals;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::Record;
-use tessellate_wire::{BlobId, GroupId, Hash, Map, Refusal, Set, Topic};
+use tessellate_wire::{BlobId, GroupId, Hash, Map, Set, StreamId, Topic};
 
 pub(crate) use self::entry::Cargo;
 use self::queue::{Awaited, Clearance, Queue};
-use crate::context::{Context, Core, Errand, Standing};
+use crate::context::{Context, Core, Standing};
 use crate::membership::Host;
 use crate::rows::Table;
 use crate::sealing::PLAINTEXT_BYTES;
-use crate::{Document, EditId, EditState, Edits, Event, Store, blob};
+use crate::{Document, EditId, Edits, Event, Store, blob};
 
 /// Unsaved bytes in flight for one topic.
 const WINDOW_BYTES: usize = 1 << 20;
 /// The same for all blobs together. It bounds what a small edit can find ahead of it in the socket.
 const UPLOAD_WINDOW_BYTES: usize = 256 * 1024;
-/// Refusals in a row after which another relay is tried.
-const PATIENCE: u32 = 6;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -32,7 +31,7 @@ pub(crate) struct Outbox {
     pub light: Set<GroupId>,
     queues: Map<Topic, Queue>,
     awaited: Awaited,
-    /// By batch root, to match later receipts and to prove what was saved.
+    /// By batch root, to match later receipts.
     proofs: Map<Hash, Vec<SavedProof>>,
     /// Blobs with unsettled chunks, and whether all of those are saved.
     uploads: BTreeMap<Topic, bool>,
@@ -53,6 +52,7 @@ impl Outbox {
         for (topic, row, cargo) in context.rows.scan(&Table::Outbox.key()) {
             outbox.enqueue(context, topic, row, cargo);
         }
+        outbox.load_proofs(context);
         outbox
     }
 
@@ -125,6 +125,11 @@ impl Outbox {
         self.queues.get(&Topic::Board(group)).into_iter().flat_map(Queue::own_edits)
     }
 
+    /// The stream and sequence number of the next own edit, unless it will start a stream.
+    pub fn next_edit(&self, group: GroupId) -> Option<(StreamId, u64)> {
+        self.queues.get(&Topic::Board(group))?.stream
+    }
+
     pub fn is_uploading(&self, group: GroupId, blob: BlobId) -> bool {
         self.uploads.contains_key(&Topic::Blob(group, blob))
     }
@@ -166,45 +171,6 @@ impl Outbox {
     /// The group's epoch, or what the relay has said of it, has changed.
     pub fn touch_uploads<S: Store>(&self, context: &mut Context<S>) {
         self.uploads.keys().for_each(|topic| context.agenda.touch(*topic));
-    }
-
-    pub fn handle_refused<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, refusal: Refusal) {
-        let Some(queue) = self.queues.get_mut(&topic) else { return };
-        let own_epoch = topic.group().and_then(|group| core.epoch(group));
-        let is_lasting = match refusal {
-            Refusal::NotMember { epoch } => epoch.is_some() && epoch >= own_epoch,
-            Refusal::ReadOnly { epoch } => Some(epoch) >= own_epoch,
-            Refusal::Malformed(_) | Refusal::TooLarge { .. } | Refusal::Quota(_) | Refusal::BadCredential => {
-                true
-            }
-            _ => false,
-        };
-        let culprit = queue.first_unsaved().filter(|entry| is_lasting && entry.is_verbatim());
-        if let Some((row, digest)) =
-            culprit.and_then(|entry| Some((entry.rows.start, entry.parcel.as_ref()?.digest)))
-        {
-            if std::mem::replace(&mut queue.is_careful, true) {
-                queue.remove(&mut core.context, &mut self.awaited, |entry| {
-                    entry.rows.start == row || entry.has_receipts && entry.is_verbatim()
-                });
-                if !matches!(topic, Topic::Board(_)) {
-                    core.membership.handle_posted(&mut core.context, topic, digest, Err(refusal));
-                }
-            }
-        } else {
-            queue.paused_until = core.context.retry_time(Some(&refusal), queue.failures);
-            queue.failures +=
-                u32::from(!matches!(refusal, Refusal::TooFast { .. }) && queue.failures < PATIENCE);
-            if refusal == Refusal::DiskFull || (queue.failures == PATIENCE && !is_lasting) {
-                core.context.change_relay();
-            }
-            if let Topic::Board(group) | Topic::Blob(group, _) = topic
-                && !matches!(refusal, Refusal::NotMember { .. } | Refusal::ReadOnly { .. })
-            {
-                core.context.emit(Event::Throttled { group, refusal });
-            }
-        }
-        queue.rewind();
     }
 
     pub fn advance<S: Store, D: Document>(&mut self, core: &mut Core<S>, topic: Topic, permit: Permit) {
@@ -307,38 +273,5 @@ impl Outbox {
                 (self.awaited, self.proofs) = Default::default();
             }
         }
-    }
-
-    /// The device may no longer write. Unsaved edits are set aside, and saved ones are proved to others.
-    fn give_up_writing<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, group: GroupId) {
-        let Some(queue) =
-            self.queues.get(&topic).filter(|queue| queue.entries.iter().any(|entry| !entry.is_verbatim()))
-        else {
-            return;
-        };
-        let context = &mut core.context;
-        let mut number = context.rows.scan_bytes(&Table::Refused.of_group(group)).len() as u64;
-        let mut saved = Vec::new();
-        for (index, entry) in queue.entries.iter().enumerate() {
-            let Cargo::Edits { edits, update, .. } = &entry.cargo else { continue };
-            if index < queue.saved {
-                saved.extend(entry.parcel.as_ref().map(|parcel| parcel.digest));
-                continue;
-            }
-            context.rows.put(Table::Refused.numbered(topic, number), &(edits, update));
-            context.rows.put(Table::Tainted.of_group(group), &());
-            context.errands.push_back(Errand::Taint(group));
-            context.emit(Event::Edits { group, edits: *edits, state: EditState::Refused });
-            number += 1;
-        }
-        let proofs = self.proofs_of(&saved);
-        if let Some(queue) = self.queues.get_mut(&topic) {
-            queue.remove(context, &mut self.awaited, |entry| !entry.is_verbatim());
-            queue.rewind();
-            // Readers may never get the end of this stream, so later edits start another.
-            queue.stream = None;
-        }
-        proofs.into_iter().for_each(|proof| self.push(context, topic, proof));
-        context.agenda.touch(topic);
     }
 }

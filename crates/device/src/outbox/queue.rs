@@ -130,8 +130,8 @@ impl Queue {
         self.report_saved(context);
     }
 
-    /// If these signers complete the entry's receipts, returns when it was last sent.
-    pub fn credit(&mut self, row: u64, signers: RelaySet) -> Option<Time> {
+    /// If these signers complete the entry's receipts, returns the entry.
+    pub fn credit(&mut self, row: u64, signers: RelaySet) -> Option<&mut Entry> {
         let index = self.entries.binary_search_by_key(&row, |entry| entry.rows.start).ok()?;
         let entry = &mut self.entries[index];
         let parcel = entry.parcel.as_mut()?;
@@ -141,7 +141,7 @@ impl Queue {
         }
         entry.has_receipts = true;
         self.in_flight -= if index < self.sent { entry.record_bytes() } else { 0 };
-        Some(entry.sent_at)
+        Some(entry)
     }
 
     /// An edit is saved only once all before it are. A relay could swallow those and pass on this one,
@@ -214,7 +214,11 @@ impl Queue {
 
     /// Merges runs of edits that have never been sealed. Each keeps its id, and its own row.
     pub fn merge_backlog<D: Document>(&mut self) {
-        let first = self.entries.iter().rposition(|entry| entry.parcel.is_some()).map_or(0, |last| last + 1);
+        let first = self
+            .entries
+            .iter()
+            .rposition(|entry| entry.parcel.is_some() || entry.has_receipts)
+            .map_or(0, |last| last + 1);
         let mut backlog = self.entries.split_off(first);
         while let Some(mut entry) = backlog.pop_front() {
             if let Cargo::Edits { edits, update, blob: None } = &mut entry.cargo {
@@ -306,11 +310,20 @@ impl Queue {
         }
     }
 
-    fn forget<S: Store>(&self, context: &mut Context<S>, awaited: &mut Awaited, entry: &Entry, is_saved: bool) {
+    fn forget<S: Store>(
+        &self,
+        context: &mut Context<S>,
+        awaited: &mut Awaited,
+        entry: &Entry,
+        is_saved: bool,
+    ) {
         if let Some(edits) = entry.edits().filter(|_| is_saved) {
             context.rows.put(Table::Saved.of_stream(self.topic, edits.first.stream), &edits.sequences().end);
         }
         entry.rows.clone().for_each(|row| context.rows.delete(Table::Outbox.numbered(self.topic, row)));
+        if entry.proof.is_some() {
+            context.rows.delete(Table::Proof.numbered(self.topic, entry.rows.end - 1));
+        }
         entry.parcel.as_ref().map(|parcel| awaited.remove(&parcel.digest));
     }
 }

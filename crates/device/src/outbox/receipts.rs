@@ -1,13 +1,20 @@
 //! Checking what relays signed, so that the own relay cannot fake "saved".
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
 use tessellate_wire::receipt::{Receipt, SavedProof};
-use tessellate_wire::record::Record;
-use tessellate_wire::{Federation, Hash, RelaySet, Topic, encode};
+use tessellate_wire::{Federation, RelaySet, Topic};
 
 use super::Outbox;
-use super::entry::Cargo;
+use super::entry::Entry;
 use crate::Store;
-use crate::context::Core;
+use crate::context::{Context, Core};
+use crate::rows::Table;
+
+/// A proof, and the outbox rows that it covers.
+type ProofRow = (SavedProof, Vec<Range<u64>>);
 
 impl Outbox {
     pub fn handle_saved<S: Store>(&mut self, core: &mut Core<S>, mut proof: SavedProof) {
@@ -44,7 +51,7 @@ impl Outbox {
         self.proofs.insert(root, proofs);
     }
 
-    pub(super) fn forget_settled_proofs(&mut self) {
+    fn forget_settled_proofs(&mut self) {
         let mut proofs = std::mem::take(&mut self.proofs);
         proofs.retain(|_, proofs| {
             proofs.retain(|proof| self.is_awaited(proof));
@@ -53,12 +60,16 @@ impl Outbox {
         self.proofs = proofs;
     }
 
-    /// Records that show other members which of these own records were saved.
-    pub(super) fn proofs_of(&self, digests: &[Hash]) -> Vec<Cargo> {
-        let names_any =
-            |proof: &&SavedProof| proof.records.leaves.iter().any(|(_, leaf)| digests.contains(leaf));
-        let proofs = self.proofs.values().flatten().filter(names_any);
-        proofs.map(|proof| Cargo::Record(encode(&Record::Proof(proof.clone())).into())).collect()
+    /// Marks the edits that were saved before the device last stopped.
+    pub(super) fn load_proofs<S: Store>(&mut self, context: &mut Context<S>) {
+        for (topic, _, (proof, rows)) in context.rows.scan::<ProofRow>(&Table::Proof.key()) {
+            let (Some(queue), proof) = (self.queues.get_mut(&topic), Arc::new(proof)) else { continue };
+            let is_proved = |entry: &&mut Entry| rows.iter().any(|rows| rows.contains(&entry.rows.start));
+            for entry in queue.entries.iter_mut().filter(is_proved) {
+                (entry.has_receipts, entry.proof) = (true, Some(proof.clone()));
+            }
+            queue.report_saved(context);
+        }
     }
 
     fn is_awaited(&self, proof: &SavedProof) -> bool {
@@ -72,8 +83,10 @@ impl Outbox {
 
     /// The proof's receipts are genuine and for its root.
     fn credit<S: Store>(&mut self, core: &mut Core<S>, proof: &SavedProof) {
+        let (mut shared, mut proved) = (None, BTreeMap::<Topic, Vec<_>>::new());
         for (leaf, digest) in &proof.records.leaves {
             let Some(&(topic, row)) = self.awaited.get(digest) else { continue };
+            let is_light = self.is_light(topic);
             let Some(queue) = self.queues.get_mut(&topic) else { continue };
             let covering = proof.receipts.iter().filter(|receipt| !receipt.statement.except.contains(leaf));
             let signers: RelaySet = covering.map(|receipt| receipt.relay).collect();
@@ -84,14 +97,22 @@ impl Outbox {
             {
                 core.hear_of_epoch(group, epoch + 1);
             }
-            if let Some(sent_at) = queue.credit(row, signers) {
-                let now = core.context.now();
-                core.context.link.strain.note_answer(now - sent_at, now);
-                queue.report_saved(&mut core.context);
-                if !matches!(topic, Topic::Board(_) | Topic::Blob(..)) {
-                    core.membership.handle_posted(&mut core.context, topic, *digest, Ok(()));
-                }
+            let Some(entry) = queue.credit(row, signers) else { continue };
+            let now = core.context.now();
+            core.context.link.strain.note_answer(now - entry.sent_at, now);
+            if entry.edits().is_some() && !is_light {
+                entry.proof = Some(shared.get_or_insert_with(|| Arc::new(proof.clone())).clone());
+                proved.entry(topic).or_default().push(entry.rows.clone());
             }
+            queue.report_saved(&mut core.context);
+            if !matches!(topic, Topic::Board(_) | Topic::Blob(..)) {
+                core.membership.handle_posted(&mut core.context, topic, *digest, Ok(()));
+            }
+        }
+        for (topic, rows) in proved {
+            let last = rows.iter().map(|rows| rows.end - 1).max().unwrap_or(0);
+            core.context.rows.put(Table::Proof.numbered(topic, last), &(proof, rows));
+            core.context.rows.ticket();
         }
     }
 }

@@ -23,12 +23,10 @@ fn an_edit_leaves_before_it_reaches_the_devices_own_disk() {
     let ([ann, bob], group) = team(&mut world);
     world.run_for(Duration::from_secs(2));
     world.slow_disk(ann, Duration::from_secs(10));
-    let edit = world.set(ann, group, "key", "1");
+    world.set(ann, group, "key", "1");
     assert!(world.run_within(ms(1), |world| sent_epochs(world, ann).len() == 1));
     await_key(&mut world, bob, group, "key");
     world.power_off(ann);
-    world.start(ann);
-    assert_eq!(world.device(ann).edit_state(group, edit), Err(Error::UnknownEdit));
     world.settle();
     assert!(world.board(ann, group).contains_key("key"), "it comes back from the relays");
 }
@@ -138,11 +136,12 @@ fn a_store_that_fails_stops_the_device_before_anything_more_leaves() {
         usize::from(matches!(request_from(packet, ann), Some(Request::Submit { topic: Topic::Board(_), .. })))
     });
     world.fail_store(ann, 0);
-    world.set(ann, group, "lost", "1");
+    let lost = world.set(ann, group, "lost", "1");
     world.run_for(Duration::from_secs(5));
     assert_eq!(count_events(&world, ann, |event| matches!(event, Event::Failed(_))), 1);
     assert_eq!(submits.get(), 0);
     world.restart(Place::from(ann));
+    assert_eq!(world.device(ann).edit_state(group, lost), Err(Error::UnknownEdit));
     world.set(ann, group, "kept", "1");
     world.settle();
     assert_eq!(world.board(bob, group).into_keys().collect::<Vec<_>>(), ["kept"]);

@@ -119,3 +119,23 @@ fn a_fenced_edit_behind_one_that_does_not_count_is_republished_with_it() {
     world.settle();
     assert_eq!(world.board(ann, group).len(), 2);
 }
+
+#[test]
+fn a_removed_author_proves_a_saved_edit_that_only_one_relay_fences() {
+    let mut world = World::new(6);
+    let ([ann, bob, _, eve], group) = team(&mut world);
+    world.partition(&[relay(3).into(), relay(4).into(), eve.into()]);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    let edit = world.set(eve, group, "late", "eve");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.run_for(ms(100));
+    world.power_off(eve);
+    world.wipe(relay(4));
+    world.heal();
+    world.run_for(Duration::from_secs(10));
+    assert!(world.board(bob, group).is_empty());
+    world.start(eve);
+    await_key(&mut world, bob, group, "late");
+    assert_eq!(world.device(eve).refused_edits(group), Ok(Vec::new()));
+    world.settle();
+}

@@ -1,0 +1,93 @@
+//! What to do when a relay turns records away, or the device loses the right to write.
+
+use std::sync::Arc;
+
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, Refusal, Topic, encode};
+
+use super::{Cargo, Outbox};
+use crate::context::{Core, Errand};
+use crate::membership::{Host, Status};
+use crate::rows::Table;
+use crate::{EditState, Event, Store};
+
+/// Refusals in a row after which another relay is tried.
+const PATIENCE: u32 = 6;
+
+impl Outbox {
+    pub fn handle_refused<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, refusal: Refusal) {
+        let Some(queue) = self.queues.get_mut(&topic) else { return };
+        let own_epoch = topic.group().and_then(|group| core.epoch(group));
+        let is_lasting = match refusal {
+            Refusal::NotMember { epoch } => epoch.is_some() && epoch >= own_epoch,
+            Refusal::ReadOnly { epoch } => Some(epoch) >= own_epoch,
+            Refusal::Malformed(_) | Refusal::TooLarge { .. } | Refusal::Quota(_) | Refusal::BadCredential => {
+                true
+            }
+            _ => false,
+        };
+        // Relays take a proof from anyone, so such a refusal was of something else.
+        let is_about_access = matches!(refusal, Refusal::NotMember { .. } | Refusal::ReadOnly { .. });
+        let culprit = queue
+            .first_unsaved()
+            .filter(|entry| is_lasting && entry.is_verbatim() && !(entry.is_proof() && is_about_access));
+        if let Some((row, digest)) =
+            culprit.and_then(|entry| Some((entry.rows.start, entry.parcel.as_ref()?.digest)))
+        {
+            if std::mem::replace(&mut queue.is_careful, true) {
+                queue.remove(&mut core.context, &mut self.awaited, |entry| {
+                    entry.rows.start == row || entry.has_receipts && entry.is_verbatim()
+                });
+                if !matches!(topic, Topic::Board(_)) {
+                    core.membership.handle_posted(&mut core.context, topic, digest, Err(refusal));
+                }
+            }
+        } else {
+            queue.paused_until = core.context.retry_time(Some(&refusal), queue.failures);
+            queue.failures +=
+                u32::from(!matches!(refusal, Refusal::TooFast { .. }) && queue.failures < PATIENCE);
+            if refusal == Refusal::DiskFull || (queue.failures == PATIENCE && !is_lasting) {
+                core.context.change_relay();
+            }
+            if let Topic::Board(group) | Topic::Blob(group, _) = topic
+                && !is_about_access
+            {
+                core.context.emit(Event::Throttled { group, refusal });
+            }
+        }
+        queue.rewind();
+    }
+
+    /// Unsaved edits are set aside, and saved ones are proved to the other members.
+    pub(super) fn give_up_writing<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, group: GroupId) {
+        let Some(queue) = self.queues.get_mut(&topic) else { return };
+        let is_deleted = core.membership.group(group).is_some_and(|info| info.status == Status::Deleted);
+        if !is_deleted && queue.entries.iter().all(|entry| entry.is_proof()) {
+            return;
+        }
+        let context = &mut core.context;
+        let mut number = context.rows.scan_bytes(&Table::Refused.of_group(group)).len() as u64;
+        for entry in queue.entries.range(queue.saved..) {
+            let Cargo::Edits { edits, update, .. } = &entry.cargo else { continue };
+            context.rows.put(Table::Refused.numbered(topic, number), &(edits, update));
+            context.rows.put(Table::Tainted.of_group(group), &());
+            context.errands.push_back(Errand::Taint(group));
+            context.emit(Event::Edits { group, edits: *edits, state: EditState::Refused });
+            number += 1;
+        }
+        let mut proofs: Vec<_> =
+            queue.entries.range(..queue.saved).filter_map(|entry| entry.proof.clone()).collect();
+        proofs.dedup_by(|one, other| Arc::ptr_eq(one, other));
+        queue.remove(context, &mut self.awaited, |entry| is_deleted || !entry.is_proof());
+        queue.rewind();
+        // Readers may never get the end of this stream, so later edits start another.
+        queue.stream = None;
+        for proof in proofs.into_iter().filter(|_| !is_deleted) {
+            self.push(
+                context,
+                topic,
+                Cargo::Record(encode(&Record::Proof(Arc::unwrap_or_clone(proof))).into()),
+            );
+        }
+    }
+}
