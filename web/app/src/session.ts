@@ -1,0 +1,34 @@
+// Who is using this browser.
+
+import { type Options, Tessellate } from 'tessellate-sync';
+
+export interface Session {
+  client: Tessellate;
+  name: string;
+}
+
+export async function resumeSession(federation: string): Promise<Session | undefined> {
+  const name = localStorage.getItem(storeName(federation));
+  return name === null ? undefined : startSession(federation, name);
+}
+
+/** `secret` is a link code or a recovery key. Without one, a browser with no device gets a new user. */
+export async function startSession(federation: string, name: string, secret = ''): Promise<Session> {
+  const options: Options = { federation, name: storeName(federation) };
+  if (secret) options[secret.includes('recovery') ? 'recoveryKey' : 'linkCode'] = secret;
+  const client = await Tessellate.open(options);
+  localStorage.setItem(storeName(federation), name);
+  // Otherwise the browser may clear the device's keys to make room.
+  void navigator.storage.persist();
+  return { client, name };
+}
+
+export function messageOf(error: unknown): string {
+  const message = error instanceof Error ? error.message : String(error);
+  return message.charAt(0).toUpperCase() + message.slice(1);
+}
+
+/** A device belongs to one federation, and each new local cluster is another. */
+function storeName(federation: string): string {
+  return `tessellate-${/admission_key = "(\w{16})/.exec(federation)?.[1] ?? 'app'}`;
+}

@@ -1,0 +1,23 @@
+// Measures the package in Chromium against five relays on loopback. Name sections to run only those.
+
+import { availableParallelism, loadavg } from 'node:os';
+
+import { buildHarness } from '../tests/support/harness.js';
+import { World } from '../tests/support/world.js';
+import { measureBoard, measureEdits } from './boards.js';
+import { measureJoin } from './join.js';
+import { measureSize } from './size.js';
+
+const SECTIONS = { size: measureSize, edit: measureEdits, board: measureBoard, join: measureJoin };
+
+const chosen = process.argv.slice(2);
+const world = await World.start();
+try {
+  const root = await buildHarness(world);
+  console.log(`Chromium ${world.browser.version()}, ${availableParallelism()} cores, load ${loadavg()[0]}`);
+  for (const [name, measure] of Object.entries(SECTIONS)) {
+    if (chosen.length === 0 || chosen.includes(name)) await measure(world, root);
+  }
+} finally {
+  await world.stop();
+}

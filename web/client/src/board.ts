@@ -1,0 +1,95 @@
+import type { Tessellate } from './client.js';
+import type { AttachmentId, BoardId, BoardInfo, Invite, Member, Role, UserId } from './types.js';
+import type { Change } from './worker/core.js';
+
+const WEEK_S = 7 * 24 * 3600;
+
+/**
+ * A board's members and attachments. A change resolves once a majority of relays have committed it and
+ * rejects if it is refused. Offline it waits, and it goes ahead even if the page is reloaded meanwhile.
+ */
+export class Board {
+  constructor(
+    private readonly client: Tessellate,
+    readonly id: BoardId,
+  ) {}
+
+  /** `undefined` if the device has never heard of the board. */
+  get info(): BoardInfo | undefined {
+    return this.client.boards.find(({ id }) => id === this.id);
+  }
+
+  members(): Promise<Member[]> {
+    return this.client.tab.call('members', this.id);
+  }
+
+  /** Adds every device of each user, online or not. Resolves to those who were left out, and why. */
+  async add(users: UserId[], role: Role): Promise<{ user: UserId; reason: string }[]> {
+    const leftOut = await this.client.tab.call('change', this.id, { add: [users, role] });
+    return leftOut.map(([user, reason]) => ({ user, reason }));
+  }
+
+  remove(user: UserId): Promise<void> {
+    return this.change({ remove: user });
+  }
+
+  setRole(user: UserId, role: Role): Promise<void> {
+    return this.change({ setRole: [user, role] });
+  }
+
+  rename(title: string): Promise<void> {
+    return this.change({ rename: title });
+  }
+
+  /** Replaces this device's keys. That also happens every week. */
+  rotateKeys(): Promise<void> {
+    return this.change('rotate');
+  }
+
+  /** Commits once another member is online, since a device cannot make the keys that shut it out. */
+  leave(): Promise<void> {
+    return this.change('leave');
+  }
+
+  /** Ends the board for every member. */
+  delete(): Promise<void> {
+    return this.change('delete');
+  }
+
+  /** A secret for {@link Tessellate.join}. In a URL put it after the `#`, which is not sent to servers. */
+  createInvite(role: Role, validForSeconds = WEEK_S): Promise<string> {
+    return this.client.tab.call('createInvite', this.id, role, validForSeconds);
+  }
+
+  invites(): Promise<Invite[]> {
+    return this.client.tab.call('invites', this.id);
+  }
+
+  /** Those who have joined by it stay. */
+  revokeInvite(id: string): Promise<void> {
+    return this.change({ revokeInvite: id });
+  }
+
+  /** Resolves once the file is on this device's disk; the upload follows. Put the id in the document. */
+  addAttachment(content: Uint8Array): Promise<AttachmentId> {
+    return this.client.tab.call('addAttachment', this.id, content);
+  }
+
+  /** Downloads it if need be. Rejects if no relay has it, as when its author is still uploading. */
+  attachment(id: AttachmentId): Promise<Uint8Array<ArrayBuffer>> {
+    return this.client.tab.call('attachment', this.id, id);
+  }
+
+  removeAttachment(id: AttachmentId): Promise<void> {
+    return this.client.tab.call('removeAttachment', this.id, id);
+  }
+
+  /** This device's copy as one Yjs update, refused edits included. Works offline and after a removal. */
+  export(): Promise<Uint8Array> {
+    return this.client.tab.call('exportBoard', this.id);
+  }
+
+  private async change(change: Change): Promise<void> {
+    await this.client.tab.call('change', this.id, change);
+  }
+}

@@ -1,0 +1,4 @@
+export { Board } from './board.js';
+export { Tessellate, type ClientEvents } from './client.js';
+export { TessellateProvider, type ProviderEvents, type Status } from './provider.js';
+export type * from './types.js';

@@ -1,0 +1,71 @@
+// Carries a Yjs awareness over the board's encrypted presence messages.
+
+import { applyAwarenessUpdate, encodeAwarenessUpdate, removeAwarenessStates } from 'y-protocols/awareness';
+import type { Awareness } from 'y-protocols/awareness';
+
+import type { UserId } from './types.js';
+
+type Changes = Record<'added' | 'updated' | 'removed', number[]>;
+
+export class Presence {
+  /** Who signed each client's state. */
+  readonly users = new Map<number, UserId>();
+  private sender: UserId | undefined;
+
+  constructor(
+    private readonly awareness: Awareness,
+    private readonly origin: unknown,
+    private readonly send: (update: Uint8Array) => void,
+  ) {
+    awareness.on('change', this.noteUsers);
+    awareness.on('update', this.handleUpdate);
+  }
+
+  /** Sets the state again, since others ignore one whose clock has not risen. */
+  announce(): void {
+    this.awareness.setLocalState(this.awareness.getLocalState());
+  }
+
+  /** Tells the others that this client has gone, and forgets them. Its own state is kept for its return. */
+  leave(): void {
+    const { awareness } = this;
+    const state = awareness.getLocalState();
+    awareness.setLocalState(null);
+    removeAwarenessStates(awareness, [...this.users.keys()], this.origin);
+    awareness.off('update', this.handleUpdate);
+    awareness.setLocalState(state);
+    awareness.on('update', this.handleUpdate);
+  }
+
+  receive(user: UserId, updates: Uint8Array[]): void {
+    this.sender = user;
+    for (const update of updates) {
+      try {
+        applyAwarenessUpdate(this.awareness, update, this.origin);
+      } catch (error) {
+        console.warn('Skipped a presence message', error);
+      }
+    }
+    this.sender = undefined;
+  }
+
+  destroy(): void {
+    this.awareness.off('change', this.noteUsers);
+    this.awareness.off('update', this.handleUpdate);
+  }
+
+  private readonly noteUsers = ({ added, updated, removed }: Changes) => {
+    for (const client of removed) this.users.delete(client);
+    for (const client of [...added, ...updated]) {
+      if (this.sender && client !== this.awareness.clientID) this.users.set(client, this.sender);
+    }
+  };
+
+  // Relays store no presence, so a newcomer hears of this client only if it speaks again.
+  private readonly handleUpdate = ({ added, updated, removed }: Changes) => {
+    const own = this.awareness.clientID;
+    if ([...added, ...updated, ...removed].includes(own))
+      this.send(encodeAwarenessUpdate(this.awareness, [own]));
+    else if (added.length > 0) this.announce();
+  };
+}

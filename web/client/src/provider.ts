@@ -1,0 +1,208 @@
+import { ObservableV2 } from 'lib0/observable';
+import { Awareness } from 'y-protocols/awareness';
+import * as Y from 'yjs';
+
+import type { Board } from './board.js';
+import type { Tessellate } from './client.js';
+import { Presence } from './presence.js';
+import type { ToView, ViewState } from './protocol.js';
+import type { Access, BoardId, SaveState, UserId } from './types.js';
+
+/** `connecting` also covers being offline, since the device keeps trying. */
+export type Status = 'connected' | 'connecting' | 'disconnected';
+
+export interface ProviderEvents {
+  status: (event: { status: Status }) => void;
+  synced: (synced: boolean) => void;
+  /** The same as `synced`, under its other usual name. */
+  sync: (synced: boolean) => void;
+  'save-state': (state: SaveState) => void;
+  'cut-off': (cutOff: boolean) => void;
+  access: (access: Access) => void;
+  writable: (writable: boolean) => void;
+  /** The document holds edits that turned out not to count. To shed them, start again with a new one. */
+  reset: () => void;
+  error: (error: Error) => void;
+}
+
+/** Keeps a Yjs document in step with a board, on this device's disk and at the relays. */
+export class TessellateProvider extends ObservableV2<ProviderEvents> {
+  readonly board: Board;
+  readonly awareness: Awareness;
+  status: Status = 'disconnected';
+  /** The document has everything that a majority of relays held when the device connected. */
+  synced = false;
+  /** `saved` covers the edits of all this device's tabs. */
+  saveState: SaveState = 'saving';
+  /** No relay in reach has a majority. Edits go on, but a removal could go unheard. */
+  cutOff = false;
+  access: Access = 'joining';
+  /** False for viewers and former members, and until the device's copy has loaded. */
+  writable = false;
+
+  private readonly presence: Presence;
+  private readonly ownsAwareness: boolean;
+  private view: string | undefined;
+  private state: ViewState | undefined;
+  private hostStateVector: Uint8Array | undefined;
+  /** Counts local edits. The host says how many its save state covers. */
+  private sequence = 0;
+  /** Edits were made while no host had the board open. */
+  private hasUnsent = false;
+
+  constructor(
+    private readonly client: Tessellate,
+    board: BoardId,
+    readonly doc: Y.Doc,
+    { awareness, connect = true }: { awareness?: Awareness; connect?: boolean } = {},
+  ) {
+    super();
+    this.board = client.board(board);
+    this.ownsAwareness = !awareness;
+    this.awareness = awareness ?? new Awareness(doc);
+    this.presence = new Presence(this.awareness, this, (update) => {
+      if (this.view) client.tab.send({ type: 'presence', view: this.view, update });
+    });
+    doc.on('update', this.handleUpdate);
+    doc.on('destroy', this.handleDestroy);
+    client.on('boards', this.refresh);
+    client.on('connectivity', this.refresh);
+    addEventListener('pagehide', this.handlePageHide);
+    if (connect) this.connect();
+  }
+
+  connect(): void {
+    if (this.view) return;
+    const view = (this.view = crypto.randomUUID());
+    this.client.tab.attach(view, {
+      open: () => this.open(view),
+      receive: (message) => this.receive(message),
+    });
+  }
+
+  /** Until {@link connect}, new edits stay in the document and are not stored. */
+  disconnect(): void {
+    if (!this.view) return;
+    this.presence.leave();
+    this.client.tab.detach(this.view);
+    this.view = this.state = undefined;
+    this.refresh();
+  }
+
+  /** Resolves once every edit so far is saved. Rejects if some were refused. */
+  whenSaved(): Promise<void> {
+    return new Promise((resolve, reject) => {
+      const check = (state: SaveState) => {
+        if (state === 'saved') resolve();
+        else if (state === 'refused') reject(new Error('some edits were refused'));
+        else return;
+        this.off('save-state', check);
+      };
+      this.on('save-state', check);
+      check(this.saveState);
+    });
+  }
+
+  /** The user who signed an awareness client's state. Unlike the state itself, it cannot be made up. */
+  userOf(client: number): UserId | undefined {
+    return client === this.awareness.clientID ? this.client.user : this.presence.users.get(client);
+  }
+
+  override destroy(): void {
+    this.disconnect();
+    this.presence.destroy();
+    if (this.ownsAwareness) this.awareness.destroy();
+    this.doc.off('update', this.handleUpdate);
+    this.doc.off('destroy', this.handleDestroy);
+    this.client.off('boards', this.refresh);
+    this.client.off('connectivity', this.refresh);
+    removeEventListener('pagehide', this.handlePageHide);
+    super.destroy();
+  }
+
+  private open(view: string): void {
+    this.hasUnsent ||= this.state !== undefined && this.state.through < this.sequence;
+    this.sequence = 0;
+    this.state = undefined;
+    const stateVector = Y.encodeStateVector(this.doc);
+    this.client.tab.send({ type: 'open', view, board: this.board.id, stateVector });
+    queueMicrotask(this.refresh);
+  }
+
+  private receive(message: ToView): void {
+    const before = this.state;
+    if (message.type === 'opened') {
+      this.hostStateVector = message.stateVector;
+      this.state = message.state;
+      // A viewer's surplus can only be other members' edits, which the host will read again.
+      if (message.state.writable || this.hasUnsent) this.catchUp(message.view);
+      this.merge([message.update]);
+      this.presence.announce();
+    } else if (message.type === 'progress') {
+      this.state = message.state;
+      // Later edits build on any that were refused, so those have to go again.
+      if (message.state.writable && !before?.writable) this.catchUp(message.view);
+      this.merge(message.updates);
+      if (message.state.synced && !before?.synced) this.presence.announce();
+    } else if (message.type === 'presence') {
+      this.presence.receive(message.user, message.updates);
+    } else if (message.type === 'reset') {
+      this.emit('reset', []);
+    } else {
+      this.emit('error', [new Error(message.reason)]);
+    }
+    this.refresh();
+  }
+
+  private catchUp(view: string): void {
+    const update = Y.encodeStateAsUpdate(this.doc, this.hostStateVector);
+    this.hasUnsent = false;
+    this.client.tab.send({ type: 'catch-up', view, update, sequence: ++this.sequence });
+  }
+
+  private merge(updates: Uint8Array[]): void {
+    if (updates.length === 0) return;
+    const apply = () => updates.forEach((update) => Y.applyUpdate(this.doc, update, this));
+    Y.transact(this.doc, apply, this, false);
+  }
+
+  private readonly handleUpdate = (update: Uint8Array, origin: unknown) => {
+    if (origin === this) return;
+    const { view } = this;
+    if (view && this.state) this.client.tab.send({ type: 'edit', view, update, sequence: ++this.sequence });
+    else this.hasUnsent = true;
+    this.refresh();
+  };
+
+  private readonly handleDestroy = () => this.destroy();
+
+  private readonly handlePageHide = () => this.presence.leave();
+
+  /** Brings every public property up to date before telling listeners of any. */
+  private readonly refresh = () => {
+    const { status, synced, saveState, cutOff, access, writable } = this;
+    const link = this.client.connectivity.state;
+    this.status = !this.view ? 'disconnected' : this.state && link !== 'offline' ? 'connected' : 'connecting';
+    this.synced = this.status === 'connected' && this.state?.synced === true;
+    this.saveState = this.currentSaveState();
+    this.cutOff = link === 'cut-off';
+    this.access = this.board.info?.access ?? 'joining';
+    this.writable = this.state?.writable ?? writable;
+
+    if (this.status !== status) this.emit('status', [{ status: this.status }]);
+    if (this.cutOff !== cutOff) this.emit('cut-off', [this.cutOff]);
+    if (this.access !== access) this.emit('access', [this.access]);
+    if (this.writable !== writable) this.emit('writable', [this.writable]);
+    if (this.saveState !== saveState) this.emit('save-state', [this.saveState]);
+    if (this.synced !== synced) {
+      this.emit('synced', [this.synced]);
+      this.emit('sync', [this.synced]);
+    }
+  };
+
+  private currentSaveState(): SaveState {
+    const { state, sequence } = this;
+    if (!state) return this.hasUnsent ? 'saving' : this.saveState;
+    return state.through >= sequence ? state.saveState : 'saving';
+  }
+}

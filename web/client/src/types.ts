@@ -1,0 +1,75 @@
+/** Ids are hexadecimal text. A user's id is its public key. */
+export type BoardId = string;
+export type UserId = string;
+export type DeviceId = string;
+export type AttachmentId = string;
+
+/** A viewer reads, an editor also writes, and an admin also manages the members. */
+export type Role = 'viewer' | 'editor' | 'admin';
+
+/**
+ * - `creating`: made here, and editable, but the relays have yet to confirm it.
+ * - `joining`: invited, and waiting for the keys.
+ * - `forked`: relays certified two histories, so the device has stopped using the board.
+ */
+export type Access = 'creating' | 'joining' | 'member' | 'removed' | 'deleted' | 'forked';
+
+/**
+ * - `saving`: some edit is only in this page's memory.
+ * - `local`: all edits are on this device's disk, and some are not yet saved.
+ * - `saved`: two relays have every edit and attachment on disk, and the device has checked their receipts.
+ * - `refused`: the user lost the right to write before some edits were saved. They can be exported.
+ */
+export type SaveState = 'saving' | 'local' | 'saved' | 'refused';
+
+export interface Options {
+  /** The text of `federation.toml`. It is the root of trust, so ship it with the app. */
+  federation: string;
+  /** Names the IndexedDB database. Tabs that use one name are one device. The default is `tessellate`. */
+  name?: string;
+  /** Admits the device to the relays, unless the federation file has a token. */
+  token?: string;
+  /** Makes a new device part of an existing user. Comes from `linkDevice` on one of that user's devices. */
+  linkCode?: string;
+  /** Makes a new device part of an existing user who has lost the others. */
+  recoveryKey?: string;
+}
+
+export interface BoardInfo {
+  id: BoardId;
+  /** Written by other users: show it as text. */
+  title: string;
+  access: Access;
+  /** This user's role, while it is a member. */
+  role?: Role;
+  /** Rises with every change to the members or their keys. */
+  epoch: number;
+  /** Equal on two devices exactly when they agree on every epoch so far. */
+  fingerprint: string;
+}
+
+export interface Member {
+  user: UserId;
+  role: Role;
+  devices: DeviceId[];
+}
+
+export interface Invite {
+  id: string;
+  role: Role;
+  /** In milliseconds, as for `Date`. */
+  expiresAt: number;
+}
+
+export interface Device {
+  id: DeviceId;
+  current: boolean;
+  revoked: boolean;
+}
+
+export interface Connectivity {
+  /** `cut-off`: no relay in reach has a majority. Edits go on, but a removal could go unheard. */
+  state: 'online' | 'cut-off' | 'offline';
+  /** `current` is the relay that the device talks to, and `reachable` are those that it hears from. */
+  relays: { name: string; reachable: boolean; current: boolean }[];
+}

@@ -1,0 +1,51 @@
+// What a tab can ask of the device.
+
+import type { AttachmentId, BoardId, Device, DeviceId, Invite, Member, Role } from '../types.js';
+import type { Change, Core, Started } from './core.js';
+import type { Driver } from './driver.js';
+import type { OpenBoard } from './open-board.js';
+
+export type Calls = ReturnType<typeof makeCalls>;
+
+export function makeCalls(driver: Driver, openBoard: (id: BoardId) => OpenBoard) {
+  const stored = async <T>(call: (core: Core) => T) => {
+    const result = driver.act(call);
+    await driver.durable();
+    return result;
+  };
+  const committed = async (start: (core: Core) => unknown) => {
+    const { change, result } = driver.act(start) as Started;
+    await driver.outcome(change);
+    return result;
+  };
+  return {
+    flush: () => driver.durable(),
+    published: async () => {
+      await driver.until((core) => core.isAccountSettled() || undefined);
+    },
+    devices: () => driver.act((core) => core.devices() as Device[]),
+    linkDevice: () => stored((core) => core.linkDevice()),
+    revokeDevice: async (device: DeviceId) => {
+      await driver.outcome(driver.act((core) => core.revokeDevice(device)));
+    },
+
+    createBoard: (title: string) => stored((core) => core.createGroup(title)),
+    join: (invite: string) => committed((core) => core.join(invite)),
+    members: (board: BoardId) => driver.act((core) => core.members(board) as Member[]),
+    invites: (board: BoardId) => driver.act((core) => core.invites(board) as Invite[]),
+    change: (board: BoardId, change: Change) =>
+      driver.outcome(driver.act((core) => core.change(board, change))),
+    createInvite: (board: BoardId, role: Role, validForS: number) =>
+      committed((core) => core.createInvite(board, role, validForS)),
+    exportBoard: (board: BoardId) => openBoard(board).export(),
+
+    addAttachment: (board: BoardId, content: Uint8Array) =>
+      stored((core) => core.addAttachment(board, content)),
+    removeAttachment: (board: BoardId, id: AttachmentId) =>
+      stored((core) => core.removeAttachment(board, id)),
+    attachment: async (board: BoardId, id: AttachmentId) => {
+      const read = (core: Core) => core.attachment(board, id) as Uint8Array<ArrayBuffer> | undefined;
+      return driver.act(read) ?? (await driver.until(read));
+    },
+  };
+}

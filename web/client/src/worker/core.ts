@@ -1,0 +1,69 @@
+// The shapes that cross into and out of the WebAssembly core. `core/src/views.rs` is their other half.
+
+import type { BoardId, Role, UserId } from '../types.js';
+
+export { Core, default as loadCore } from '../../wasm/core.js';
+
+/** A row's key and its new value. `undefined` deletes it. */
+export type Write = [Uint8Array<ArrayBuffer>, Uint8Array | undefined];
+
+export interface Turn {
+  writes: Write[];
+  outputs: (LinkOutput | { type: 'sync' })[];
+  events: CoreEvent[];
+  /** On the clock of `performance.now()`. */
+  deadlineMs: number | undefined;
+}
+
+export type LinkOutput = { connection: number } & (
+  | { type: 'connect'; url: string | undefined }
+  | { type: 'send'; frame: Uint8Array<ArrayBuffer> }
+  | { type: 'close' }
+);
+
+export type LeftOut = [user: UserId, reason: string][];
+
+export interface Outcome {
+  type: 'outcome';
+  change: number;
+  refusal: string | undefined;
+  leftOut: LeftOut;
+}
+
+export type BoardEvent = { board: BoardId } & (
+  { type: 'refused' | 'rebuilt' } | { type: 'presence'; user: UserId | undefined; state: Uint8Array }
+);
+
+export type CoreEvent =
+  | Outcome
+  | BoardEvent
+  | { type: 'connectivity' }
+  | { type: 'changed'; board: BoardId }
+  | { type: 'delayed'; reason: string }
+  | { type: 'failed'; reason: string };
+
+export interface BoardStatus {
+  synced: boolean;
+  unsaved: number;
+  writable: boolean;
+}
+
+export interface Started {
+  change: number;
+  result: string;
+}
+
+export type Change =
+  | { add: [UserId[], Role] }
+  | { remove: UserId }
+  | { setRole: [UserId, Role] }
+  | { rename: string }
+  | { revokeInvite: string }
+  | 'rotate'
+  | 'leave'
+  | 'delete';
+
+/** The core reports a bad request by throwing, and carries on. After a trap its memory cannot be trusted. */
+export function rethrowTrap(error: unknown): void {
+  if (error instanceof WebAssembly.RuntimeError) throw error;
+}

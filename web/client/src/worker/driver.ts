@@ -1,0 +1,99 @@
+// Feeds the core from the sockets, the disk and the clock, and does what it asks.
+
+import { messageOf } from '../protocol.js';
+import type { Core, CoreEvent, LeftOut, Outcome, Turn } from './core.js';
+import { rethrowTrap } from './core.js';
+import type { Disk } from './disk.js';
+import { Links } from './links.js';
+
+export class Driver {
+  private readonly links = new Links(
+    (connection, frame) => this.act((core) => core.handleFrame(connection, frame)),
+    (connection) => this.act((core) => core.handleClosed(connection)),
+  );
+  /** A turn waits behind the input that has already arrived. Unlike a timer, a message is not delayed. */
+  private readonly turns = new MessageChannel();
+  private readonly outcomes = new Map<number, (outcome: Outcome) => void>();
+  /** Each runs after every turn until it returns true. */
+  private readonly waits = new Set<() => boolean>();
+  private isTurnDue = false;
+  private alarm: { atMs: number; timer: ReturnType<typeof setTimeout> } | undefined;
+
+  constructor(
+    readonly core: Core,
+    readonly disk: Disk,
+    private readonly onTurn: (events: CoreEvent[]) => void,
+  ) {
+    this.turns.port1.onmessage = () => this.takeTurn();
+    addEventListener('online', () => this.act((core) => core.reconnectNow()));
+  }
+
+  /** Calls the core, and has a turn follow. */
+  act<T>(call: (core: Core) => T): T {
+    this.requestTurn();
+    this.core.setClock();
+    return call(this.core);
+  }
+
+  requestTurn(): void {
+    if (!this.isTurnDue) this.turns.port2.postMessage(null);
+    this.isTurnDue = true;
+  }
+
+  /** Asks after every turn until there is an answer. */
+  until<T>(ask: (core: Core) => T | undefined): Promise<T> {
+    this.requestTurn();
+    return new Promise((resolve, reject) => {
+      this.waits.add(() => {
+        try {
+          const answer = ask(this.core);
+          if (answer === undefined) return false;
+          resolve(answer);
+        } catch (error) {
+          rethrowTrap(error);
+          reject(new Error(messageOf(error)));
+        }
+        return true;
+      });
+    });
+  }
+
+  /** Resolves once all that the core has been given so far is on disk. */
+  async durable(): Promise<void> {
+    await this.until(() => true);
+    await this.disk.synced();
+  }
+
+  async outcome(change: number): Promise<LeftOut> {
+    const { refusal, leftOut } = await new Promise<Outcome>((resolve) => this.outcomes.set(change, resolve));
+    this.outcomes.delete(change);
+    if (refusal !== undefined) throw new Error(refusal);
+    return leftOut;
+  }
+
+  private takeTurn(): void {
+    this.isTurnDue = false;
+    this.core.setClock();
+    const { writes, outputs, events, deadlineMs } = this.core.endTurn() as Turn;
+    this.disk.write(writes);
+    for (const output of outputs) {
+      if (output.type !== 'sync') this.links.carryOut(output);
+      else void this.disk.synced().then(() => this.act((core) => core.handleSynced()));
+    }
+    this.setAlarm(deadlineMs);
+    this.onTurn(events);
+    for (const event of events) if (event.type === 'outcome') this.outcomes.get(event.change)?.(event);
+    for (const wait of this.waits) if (wait()) this.waits.delete(wait);
+  }
+
+  /** Only ever brings the timer forward. Deadlines move with every message, and a spare turn costs less. */
+  private setAlarm(atMs: number | undefined): void {
+    if (atMs === undefined || (this.alarm && this.alarm.atMs <= atMs)) return;
+    clearTimeout(this.alarm?.timer);
+    const ring = () => {
+      this.alarm = undefined;
+      this.requestTurn();
+    };
+    this.alarm = { atMs, timer: setTimeout(ring, Math.ceil(atMs - performance.now())) };
+  }
+}

@@ -1,0 +1,172 @@
+// Runs the device for every tab.
+
+import { PROTOCOL_VERSION, messageOf, names } from '../protocol.js';
+import type { FromView, News, Request, ToHost, ToTab } from '../protocol.js';
+import type { BoardId, BoardInfo, Connectivity, Options } from '../types.js';
+import { type Calls, makeCalls } from './calls.js';
+import { Core, type CoreEvent, rethrowTrap } from './core.js';
+import { Disk } from './disk.js';
+import { Driver } from './driver.js';
+import { OpenBoard } from './open-board.js';
+
+/** A board without views stays open this long, for its last presence to go out and for a quick return. */
+const LINGER_MS = 2000;
+
+export interface Start {
+  options: Options;
+  name: string;
+  /** The tab that owns this worker. */
+  tab: string;
+}
+
+interface Guest {
+  channel: { postMessage(message: ToTab): void };
+  views: Map<string, OpenBoard>;
+}
+
+export class Host {
+  private readonly id = crypto.randomUUID();
+  private readonly driver: Driver;
+  private readonly calls: Calls;
+  private readonly tabs = new Map<string, Guest>();
+  private readonly boards = new Map<BoardId, OpenBoard>();
+
+  static async start(start: Start): Promise<Host> {
+    const disk = await Disk.open(start.name);
+    const host = new Host(start, new Core(start.options, await disk.readRows()), disk);
+    await host.driver.durable();
+    const receive = ({ data }: MessageEvent<ToHost>) => host.receive(data);
+    self.onmessage = new BroadcastChannel(names.host(start.name)).onmessage = receive;
+    new BroadcastChannel(names.everyone(start.name)).postMessage('a new host is listening');
+    return host;
+  }
+
+  private constructor(
+    private readonly start: Start,
+    private readonly core: Core,
+    disk: Disk,
+  ) {
+    this.driver = new Driver(core, disk, (events) => this.endTurn(events));
+    this.calls = makeCalls(this.driver, (id) => this.openBoard(id));
+  }
+
+  /** The worker's own tab hears of it from the worker. */
+  stop(reason: string): void {
+    this.tabs.delete(this.start.tab);
+    this.tellAll({ type: 'failed', reason });
+  }
+
+  private receive(message: ToHost): void {
+    if (message.type === 'hello') return this.welcome(message.tab, message.version);
+    const tab = this.tabs.get(message.tab);
+    if (!tab || message.host !== this.id) return;
+    if (message.type === 'call') return void this.answer(tab, message);
+    try {
+      this.receiveFromView(tab, message);
+    } catch (error) {
+      rethrowTrap(error);
+      tell(tab, { type: 'error', view: message.view, reason: messageOf(error) });
+    }
+  }
+
+  private welcome(id: string, version: number): void {
+    const tab = this.tabs.get(id) ?? this.addTab(id);
+    if (version !== PROTOCOL_VERSION) {
+      return tell(tab, { type: 'failed', reason: 'another tab runs a different release; reload that tab' });
+    }
+    tell(tab, {
+      type: 'welcome',
+      host: this.id,
+      user: this.core.user(),
+      device: this.core.device(),
+      recoveryKey: id === this.start.tab ? this.core.takeRecoveryKey() : undefined,
+      boards: this.core.groups() as BoardInfo[],
+      connectivity: this.core.connectivity() as Connectivity,
+    });
+  }
+
+  private addTab(id: string): Guest {
+    const name = names.tab(this.start.name, id);
+    const tab: Guest = {
+      channel: id === this.start.tab ? self : new BroadcastChannel(name),
+      views: new Map(),
+    };
+    this.tabs.set(id, tab);
+    // The lock comes free when the tab has gone. Its last messages may still be on their way.
+    void navigator.locks.request(name, () => {
+      setTimeout(() => {
+        for (const view of tab.views.keys()) this.closeView(tab, view);
+        this.tabs.delete(id);
+      }, LINGER_MS);
+    });
+    return tab;
+  }
+
+  private async answer(tab: Guest, { id, method, args }: Request & { type: 'call' }): Promise<void> {
+    try {
+      const result = await (this.calls[method] as (...args: unknown[]) => unknown)(...args);
+      tell(tab, { type: 'reply', id, result });
+    } catch (error) {
+      rethrowTrap(error);
+      tell(tab, { type: 'reply', id, error: messageOf(error) });
+    }
+  }
+
+  private receiveFromView(tab: Guest, message: FromView): void {
+    if (message.type === 'open') {
+      const board = this.openBoard(message.board);
+      tab.views.set(message.view, board);
+      board.addView(message.view, message.stateVector, (reply) => tell(tab, reply));
+    } else if (message.type === 'close') {
+      this.closeView(tab, message.view);
+    } else {
+      tab.views.get(message.view)?.receive(message);
+    }
+  }
+
+  private openBoard(id: BoardId): OpenBoard {
+    const board = this.boards.get(id) ?? new OpenBoard(this.driver, id);
+    this.boards.set(id, board);
+    this.closeIfUnused(board);
+    return board;
+  }
+
+  private closeView(tab: Guest, view: string): void {
+    const board = tab.views.get(view);
+    tab.views.delete(view);
+    board?.views.delete(view);
+    if (board) this.closeIfUnused(board);
+  }
+
+  private closeIfUnused(board: OpenBoard): void {
+    setTimeout(() => {
+      if (board.views.size > 0 || this.boards.get(board.id) !== board) return;
+      this.boards.delete(board.id);
+      board.close();
+    }, LINGER_MS);
+  }
+
+  private endTurn(events: CoreEvent[]): void {
+    for (const event of events) {
+      if (event.type === 'failed') throw new Error(event.reason);
+      if (event.type === 'connectivity') {
+        this.tellAll({ type: 'connectivity', connectivity: this.core.connectivity() as Connectivity });
+      } else if (event.type === 'delayed' || event.type === 'changed') {
+        this.tellAll(event);
+      } else if ('board' in event) {
+        this.boards.get(event.board)?.handleEvent(event);
+      }
+    }
+    if (this.core.haveGroupsChanged())
+      this.tellAll({ type: 'boards', boards: this.core.groups() as BoardInfo[] });
+    for (const board of this.boards.values()) board.endTurn();
+  }
+
+  private tellAll(news: News): void {
+    for (const tab of this.tabs.values()) tell(tab, news);
+  }
+}
+
+function tell({ channel }: Guest, message: ToTab): void {
+  channel.postMessage(message);
+}

@@ -1,0 +1,111 @@
+//! Members, invites and the user's devices. A call that starts a change returns the number of its outcome.
+
+use serde::Deserialize;
+use tessellate_device::membership::{Change, InviteLink};
+use tessellate_wire::{DeviceId, UserId};
+use wasm_bindgen::prelude::*;
+
+use crate::views::{self, Role, Started};
+use crate::{Core, Result, clock, to_js};
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+enum Request {
+    Add(Vec<UserId>, Role),
+    Remove(UserId),
+    SetRole(UserId, Role),
+    Rename(String),
+    RevokeInvite(DeviceId),
+    Rotate,
+    Leave,
+    Delete,
+}
+
+#[wasm_bindgen]
+impl Core {
+    pub fn groups(&self) -> Result<JsValue> {
+        to_js(&self.device.membership().groups().map(views::Group::from).collect::<Vec<_>>())
+    }
+
+    /// Since the last call. Not every change to the list has an event.
+    #[wasm_bindgen(js_name = haveGroupsChanged)]
+    pub fn have_groups_changed(&mut self) -> bool {
+        let have_changed = !self.device.membership().groups().eq(&self.listed_groups);
+        if have_changed {
+            self.listed_groups = self.device.membership().groups().cloned().collect();
+        }
+        have_changed
+    }
+
+    pub fn members(&mut self, group: &str) -> Result<JsValue> {
+        let group = group.parse()?;
+        let members = self.device.with_membership(|membership, host| membership.members(host, group));
+        to_js(&members.into_iter().map(views::Member::from).collect::<Vec<_>>())
+    }
+
+    pub fn invites(&mut self, group: &str) -> Result<JsValue> {
+        let group = group.parse()?;
+        let invites = self.device.with_membership(|membership, host| membership.invites(host, group));
+        to_js(&invites.into_iter().map(views::Invite::from).collect::<Vec<_>>())
+    }
+
+    pub fn devices(&self) -> Result<JsValue> {
+        to_js(&self.device.membership().devices().into_iter().map(views::Device::from).collect::<Vec<_>>())
+    }
+
+    #[wasm_bindgen(js_name = isAccountSettled)]
+    pub fn is_account_settled(&self) -> bool {
+        self.device.membership().is_account_settled()
+    }
+
+    #[wasm_bindgen(js_name = createGroup)]
+    pub fn create_group(&mut self, title: &str) -> Result<String> {
+        Ok(self
+            .device
+            .with_membership(|membership, host| membership.create_group(host, title))?
+            .0
+            .to_string())
+    }
+
+    pub fn change(&mut self, group: &str, request: JsValue) -> Result<f64> {
+        let group = group.parse()?;
+        let change = match serde_wasm_bindgen::from_value(request)? {
+            Request::Add(users, role) => Change::Add { users, role: role.into() },
+            Request::Remove(user) => Change::Remove { user },
+            Request::SetRole(user, role) => Change::SetRole { user, role: role.into() },
+            Request::Rename(title) => Change::SetTitle { title },
+            Request::RevokeInvite(invite) => Change::RevokeInvite { invite },
+            Request::Rotate => Change::Rotate,
+            Request::Leave => Change::Leave,
+            Request::Delete => Change::Delete,
+        };
+        Ok(self.device.with_membership(|membership, host| membership.change(host, group, change))?.0 as f64)
+    }
+
+    #[wasm_bindgen(js_name = createInvite)]
+    pub fn create_invite(&mut self, group: &str, role: JsValue, valid_for_s: f64) -> Result<JsValue> {
+        let (group, role) = (group.parse()?, serde_wasm_bindgen::from_value::<Role>(role)?.into());
+        let expiry = clock().unix_s.saturating_add(valid_for_s as u64);
+        let (link, change) = self
+            .device
+            .with_membership(|membership, host| membership.create_invite(host, group, role, expiry))?;
+        to_js(&Started { change: change.0 as f64, result: link.to_string() })
+    }
+
+    pub fn join(&mut self, link: &str) -> Result<JsValue> {
+        let link: InviteLink = link.parse()?;
+        let change = self.device.with_membership(|membership, host| membership.accept_invite(host, &link))?;
+        to_js(&Started { change: change.0 as f64, result: link.group.to_string() })
+    }
+
+    #[wasm_bindgen(js_name = linkDevice)]
+    pub fn link_device(&mut self) -> Result<String> {
+        Ok(self.device.with_membership(|membership, host| membership.link_device(host))?.to_string())
+    }
+
+    #[wasm_bindgen(js_name = revokeDevice)]
+    pub fn revoke_device(&mut self, device: &str) -> Result<f64> {
+        let device = device.parse()?;
+        Ok(self.device.with_membership(|membership, host| membership.revoke_device(host, device))?.0 as f64)
+    }
+}

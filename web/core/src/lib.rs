@@ -1,0 +1,147 @@
+//! The device core, for the worker in `client/src/worker`. Ids cross as hexadecimal text.
+
+mod boards;
+mod document;
+mod groups;
+mod store;
+mod views;
+
+use std::sync::Arc;
+
+use rand::SeedableRng;
+use serde::{Deserialize, Serialize};
+use tessellate_device::membership::{Enrolment, GroupInfo, RecoveryKey};
+use tessellate_device::{Config, ConnectionId, Device};
+use tessellate_trust::{FederationFile, parse_token};
+use tessellate_wire::{Clock, Rng, Time};
+use wasm_bindgen::prelude::*;
+
+use crate::document::YjsDocument;
+use crate::store::MirroredStore;
+
+type Result<T> = std::result::Result<T, JsError>;
+
+#[wasm_bindgen]
+pub struct Core {
+    device: Device<MirroredStore, YjsDocument>,
+    recovery_key: Option<String>,
+    listed_groups: Vec<GroupInfo>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Options {
+    federation: String,
+    token: Option<String>,
+    link_code: Option<String>,
+    recovery_key: Option<String>,
+}
+
+#[wasm_bindgen]
+extern "C" {
+    #[wasm_bindgen(js_namespace = performance, js_name = now)]
+    fn monotonic_ms() -> f64;
+
+    #[wasm_bindgen(js_namespace = crypto, js_name = getRandomValues)]
+    fn fill_random(bytes: &mut [u8]);
+
+    #[wasm_bindgen(js_namespace = console, js_name = error)]
+    fn log_error(message: &str);
+}
+
+#[wasm_bindgen]
+impl Core {
+    /// Resumes the device that the rows hold, or sets one up if there are none.
+    #[wasm_bindgen(constructor)]
+    pub fn new(
+        options: JsValue,
+        #[wasm_bindgen(unchecked_param_type = "[Uint8Array, Uint8Array][]")] rows: JsValue,
+    ) -> Result<Core> {
+        std::panic::set_hook(Box::new(|panic| log_error(&panic.to_string())));
+        let options: Options = serde_wasm_bindgen::from_value(options)?;
+        let file = FederationFile::parse(&options.federation)?;
+        let mut config = Config::new(Arc::new(file.charter.federation.clone()), seed());
+        config.charter = Some(Arc::new(file.charter));
+        config.token = options.token.as_deref().map(parse_token).transpose()?.or(file.token);
+
+        let store = MirroredStore::load(rows)?;
+        if !store.is_empty() {
+            let device = Device::open(config, store, clock())?;
+            return Ok(Core { device, recovery_key: None, listed_groups: Vec::new() });
+        }
+        let (enrolment, recovery_key) = match (options.link_code, options.recovery_key) {
+            (Some(code), _) => (Enrolment::Link(code.parse()?), None),
+            (None, Some(key)) => (Enrolment::Recover(key.parse()?), None),
+            (None, None) => {
+                let key = RecoveryKey::generate(&mut Rng::from_seed(seed()));
+                (Enrolment::NewUser(key.clone()), Some(key.to_string()))
+            }
+        };
+        let device = Device::create(config, store, enrolment, clock())?;
+        Ok(Core { device, recovery_key, listed_groups: Vec::new() })
+    }
+
+    /// Only for a user who was made just now, and only once.
+    #[wasm_bindgen(js_name = takeRecoveryKey)]
+    pub fn take_recovery_key(&mut self) -> Option<String> {
+        self.recovery_key.take()
+    }
+
+    pub fn user(&self) -> String {
+        self.device.user().to_string()
+    }
+
+    pub fn device(&self) -> String {
+        self.device.id().to_string()
+    }
+
+    pub fn connectivity(&self) -> Result<JsValue> {
+        to_js(&views::Connectivity::of(self.device.connectivity(), self.device.federation()))
+    }
+
+    #[wasm_bindgen(js_name = setClock)]
+    pub fn set_clock(&mut self) {
+        self.device.set_clock(clock());
+    }
+
+    #[wasm_bindgen(js_name = handleFrame)]
+    pub fn handle_frame(&mut self, connection: f64, frame: &[u8]) {
+        self.device.handle_frame(ConnectionId(connection as u64), frame);
+    }
+
+    #[wasm_bindgen(js_name = handleClosed)]
+    pub fn handle_closed(&mut self, connection: f64) {
+        self.device.handle_closed(ConnectionId(connection as u64));
+    }
+
+    #[wasm_bindgen(js_name = handleSynced)]
+    pub fn handle_synced(&mut self) {
+        self.device.handle_synced();
+    }
+
+    #[wasm_bindgen(js_name = reconnectNow)]
+    pub fn reconnect_now(&mut self) {
+        self.device.reconnect_now();
+    }
+
+    /// Returns a `Turn`, as `client/src/worker/core.ts` describes it.
+    #[wasm_bindgen(js_name = endTurn)]
+    pub fn end_turn(&mut self) -> Result<JsValue> {
+        self.device.end_turn();
+        to_js(&views::Turn::drain(&mut self.device))
+    }
+}
+
+fn to_js(value: &impl Serialize) -> Result<JsValue> {
+    Ok(serde_wasm_bindgen::to_value(value)?)
+}
+
+fn clock() -> Clock {
+    Clock { now: Time((monotonic_ms() * 1e3) as u64), unix_s: (js_sys::Date::now() / 1e3) as u64 }
+}
+
+fn seed() -> [u8; 32] {
+    let mut seed = [0; 32];
+    fill_random(&mut seed);
+    seed
+}

@@ -1,0 +1,240 @@
+//! The core's values in the shapes that `client/src/types.ts` and `client/src/worker/core.ts` declare.
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use tessellate_device::membership::{self, DeviceInfo, GroupInfo, InviteInfo, MemberInfo, Status};
+use tessellate_device::{self as device, EditState};
+use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelayId, RelaySet, UserId};
+
+use crate::document::YjsDocument;
+use crate::store::MirroredStore;
+
+type Core = device::Device<MirroredStore, YjsDocument>;
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Turn {
+    writes: Vec<(ByteBuf, Option<ByteBuf>)>,
+    outputs: Vec<Output>,
+    events: Vec<Event>,
+    deadline_ms: Option<f64>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "camelCase")]
+enum Output {
+    Connect { connection: u64, url: Option<String> },
+    Send { connection: u64, frame: ByteBuf },
+    Close { connection: u64 },
+    Sync,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
+enum Event {
+    Connectivity,
+    Outcome { change: f64, refusal: Option<String>, left_out: Vec<(UserId, String)> },
+    Refused { board: GroupId },
+    Rebuilt { board: GroupId },
+    Changed { board: GroupId },
+    Presence { board: GroupId, user: Option<UserId>, state: ByteBuf },
+    Delayed { reason: String },
+    Failed { reason: String },
+}
+
+#[derive(Serialize)]
+pub struct Started {
+    pub change: f64,
+    pub result: String,
+}
+
+#[derive(Serialize)]
+pub struct Connectivity {
+    state: &'static str,
+    relays: Vec<Relay>,
+}
+
+#[derive(Serialize)]
+struct Relay {
+    name: String,
+    reachable: bool,
+    current: bool,
+}
+
+#[derive(Serialize)]
+pub struct BoardStatus {
+    pub synced: bool,
+    pub unsaved: usize,
+    pub writable: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Role {
+    Viewer,
+    Editor,
+    Admin,
+}
+
+#[derive(Serialize)]
+pub struct Group {
+    id: GroupId,
+    title: String,
+    access: &'static str,
+    role: Option<Role>,
+    epoch: u64,
+    fingerprint: Hash,
+}
+
+#[derive(Serialize)]
+pub struct Member {
+    user: UserId,
+    role: Role,
+    devices: Vec<DeviceId>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+pub struct Invite {
+    id: DeviceId,
+    role: Role,
+    expires_at: f64,
+}
+
+#[derive(Serialize)]
+pub struct Device {
+    id: DeviceId,
+    current: bool,
+    revoked: bool,
+}
+
+impl Turn {
+    pub fn drain(core: &mut Core) -> Turn {
+        let mut turn = Turn {
+            writes: core.store_mut().take_writes(),
+            outputs: Vec::new(),
+            events: Vec::new(),
+            deadline_ms: core.deadline().map(|deadline| deadline.0 as f64 / 1e3),
+        };
+        while let Some(output) = core.poll_output() {
+            turn.outputs.push(Output::of(output, core.federation()));
+        }
+        while let Some(event) = core.poll_event() {
+            turn.events.extend(Event::of(event, core));
+        }
+        turn
+    }
+}
+
+impl Output {
+    fn of(output: device::Output, federation: &Federation) -> Output {
+        match output {
+            device::Output::Connect { connection, node } => {
+                let url = federation.node(node).and_then(|node| node.browser_url.clone());
+                Output::Connect { connection: connection.0, url }
+            }
+            device::Output::Send { connection, frame } => {
+                Output::Send { connection: connection.0, frame: frame.into() }
+            }
+            device::Output::Close { connection } => Output::Close { connection: connection.0 },
+            device::Output::Sync => Output::Sync,
+        }
+    }
+}
+
+impl Event {
+    /// `None` for what the worker learns from the replica, or by asking after each turn.
+    fn of(event: device::Event, core: &mut Core) -> Option<Event> {
+        use device::Event::*;
+        Some(match event {
+            Connectivity(_) => Event::Connectivity,
+            Membership(membership::Event::Outcome { change, result, .. }) => Event::Outcome {
+                change: change.0 as f64,
+                refusal: result.as_ref().err().map(ToString::to_string),
+                left_out: result.map(|committed| committed.left_out).unwrap_or_default(),
+            },
+            Edits { group, state: EditState::Refused, .. } => Event::Refused { board: group },
+            Rebuilt { group } => Event::Rebuilt { board: group },
+            Changed { group } => Event::Changed { board: group },
+            Presence { group, device, state } => Event::Presence {
+                board: group,
+                user: core.with_membership(|membership, host| membership.user_of(host, group, device)),
+                state: ByteBuf::from(state),
+            },
+            Dismissed { refusal, .. } | Throttled { refusal, .. } => {
+                Event::Delayed { reason: refusal.to_string() }
+            }
+            Failed(error) => Event::Failed { reason: error.to_string() },
+            _ => return None,
+        })
+    }
+}
+
+impl Connectivity {
+    pub fn of(connectivity: device::Connectivity, federation: &Federation) -> Connectivity {
+        let (state, current, reachable) = match connectivity {
+            device::Connectivity::Offline => ("offline", None, RelaySet::default()),
+            device::Connectivity::Online { node, reachable } => ("online", Some(node.relay), reachable),
+            device::Connectivity::CutOff { node, reachable } => ("cut-off", Some(node.relay), reachable),
+        };
+        let relays = RelayId::ALL.map(|relay| Relay {
+            name: federation.operator(relay).name.clone(),
+            reachable: reachable.contains(relay),
+            current: current == Some(relay),
+        });
+        Connectivity { state, relays: relays.into() }
+    }
+}
+
+impl From<membership::Role> for Role {
+    fn from(role: membership::Role) -> Role {
+        match role {
+            membership::Role::Viewer => Role::Viewer,
+            membership::Role::Editor => Role::Editor,
+            membership::Role::Admin => Role::Admin,
+        }
+    }
+}
+
+impl From<Role> for membership::Role {
+    fn from(role: Role) -> membership::Role {
+        match role {
+            Role::Viewer => membership::Role::Viewer,
+            Role::Editor => membership::Role::Editor,
+            Role::Admin => membership::Role::Admin,
+        }
+    }
+}
+
+impl From<&GroupInfo> for Group {
+    fn from(info: &GroupInfo) -> Group {
+        let access = match info.status {
+            Status::Creating => "creating",
+            Status::Joining => "joining",
+            Status::Member => "member",
+            Status::Removed => "removed",
+            Status::Deleted => "deleted",
+            Status::Forked => "forked",
+        };
+        let &GroupInfo { group: id, role, epoch, fingerprint, .. } = info;
+        Group { id, title: info.title.clone(), access, role: role.map(Role::from), epoch, fingerprint }
+    }
+}
+
+impl From<MemberInfo> for Member {
+    fn from(MemberInfo { user, role, devices }: MemberInfo) -> Member {
+        Member { user, role: role.into(), devices }
+    }
+}
+
+impl From<InviteInfo> for Invite {
+    fn from(InviteInfo { invite, role, expires_unix_s }: InviteInfo) -> Invite {
+        Invite { id: invite, role: role.into(), expires_at: expires_unix_s as f64 * 1e3 }
+    }
+}
+
+impl From<DeviceInfo> for Device {
+    fn from(info: DeviceInfo) -> Device {
+        Device { id: info.device, current: info.is_this_device, revoked: info.is_revoked }
+    }
+}

@@ -1,0 +1,52 @@
+// Five local relays, for `npm start`, the tests and the benchmarks.
+
+import { type ChildProcess, execFileSync, spawn } from 'node:child_process';
+import { once } from 'node:events';
+import { readFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { fileURLToPath } from 'node:url';
+
+export const WEB = fileURLToPath(new URL('..', import.meta.url));
+
+let command: string | undefined;
+
+/** The path of the `tessellate` command, which is built first. */
+export function tessellate(): string {
+  return (command ??= execFileSync(join(WEB, 'scripts/build-relays'), {
+    stdio: ['ignore', 'pipe', 'inherit'],
+  })
+    .toString()
+    .trim());
+}
+
+export class Cluster {
+  /** Makes a cluster in the folder, or starts the one that is there. */
+  static async start(folder: string, ...flags: string[]): Promise<Cluster> {
+    const child = spawn(tessellate(), ['cluster', 'up', '--dir', folder, ...flags], {
+      stdio: ['ignore', 'pipe', 'inherit'],
+    });
+    process.once('exit', () => child.kill());
+    await new Promise((resolve, reject) => {
+      child.stdout.once('data', resolve);
+      child.once('exit', () => reject(new Error('the relays did not start')));
+    });
+    return new Cluster(folder, child);
+  }
+
+  private constructor(
+    readonly folder: string,
+    private readonly process: ChildProcess,
+  ) {}
+
+  get federationPath(): string {
+    return join(this.folder, 'federation.toml');
+  }
+
+  get federation(): string {
+    return readFileSync(this.federationPath, 'utf8');
+  }
+
+  async stop(): Promise<void> {
+    if (this.process.kill()) await once(this.process, 'exit');
+  }
+}

@@ -1,0 +1,256 @@
+import assert from 'node:assert/strict';
+import { readFileSync, writeFileSync } from 'node:fs';
+import { join } from 'node:path';
+import { after, afterEach, test } from 'node:test';
+
+import {
+  type User,
+  buildHarness,
+  createBoard,
+  invite,
+  newUser,
+  resume,
+  save,
+  shows,
+} from './support/harness.js';
+import { World, becomes, openTab } from './support/world.js';
+
+const world = await World.start();
+const root = await buildHarness(world);
+afterEach(() => Promise.all(world.browser.contexts().map((context) => context.close())));
+after(() => world.stop());
+
+async function pair(role: 'viewer' | 'editor' = 'editor'): Promise<[User, User, string]> {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  const board = await createBoard(ada);
+  await invite(ada, bo, role);
+  return [ada, bo, board];
+}
+
+test('a provider has the usual events, and sends what its document already held', async () => {
+  const ada = await newUser(world, root);
+  const events = await ada.page.evaluate(async () => {
+    const [events, doc] = [[] as unknown[], new lib.Y.Doc()];
+    doc.getMap('board').set('old', 'from another provider');
+    lib.open(await client.createBoard(), doc);
+    provider.on('status', ({ status }) => status !== 'connecting' && events.push(status));
+    provider.on('synced', (synced) => events.push(synced));
+    await new Promise((resolve) => provider.once('sync', resolve));
+    await provider.whenSaved();
+    provider.disconnect();
+    map.set('apart', 'while disconnected');
+    events.push(provider.saveState);
+    provider.connect();
+    await new Promise((resolve) => provider.once('sync', resolve));
+    await provider.whenSaved();
+    return events;
+  });
+  assert.deepEqual(events, ['connected', true, 'disconnected', false, 'saving', 'connected', true]);
+  const bo = await newUser(world, root);
+  await invite(ada, bo, 'viewer');
+  assert.deepEqual(await bo.page.evaluate(() => map.toJSON()), {
+    old: 'from another provider',
+    apart: 'while disconnected',
+  });
+});
+
+test('awareness reaches those who come later, names its signer, and ends with its provider', async () => {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  await createBoard(ada);
+  await ada.page.evaluate(() => provider.awareness.setLocalState({ cursor: 7 }));
+  await invite(ada, bo, 'viewer');
+  const others = () =>
+    [...provider.awareness.getStates()]
+      .filter(([id]) => id !== provider.awareness.clientID)
+      .map(([id, state]) => [provider.userOf(id), state]);
+  await becomes(bo.page, others, [[ada.id, { cursor: 7 }]]);
+  await becomes(ada.page, others, [[bo.id, {}]]);
+  await ada.page.evaluate(() => provider.destroy());
+  await becomes(bo.page, others, []);
+});
+
+test('a browser and a native device share a board and its attachments', async () => {
+  const [ada, native] = await Promise.all([newUser(world, root), world.nativeUser('native')]);
+  const board = await createBoard(ada);
+  await save(ada.page, 'browser', 'Yjs');
+  assert.deepEqual(await ada.page.evaluate((user) => provider.board.add([user], 'editor'), native.user), []);
+  await native.command('board', 'set', board, 'native', 'yrs');
+  await shows(ada.page, { browser: 'Yjs', native: 'yrs' });
+  assert.deepEqual(JSON.parse(await native.command('board', 'show', board, '--json')), {
+    browser: 'Yjs',
+    native: 'yrs',
+  });
+  const status = JSON.parse(await native.command('group', 'status', board, '--json')) as {
+    fingerprint: string;
+  };
+  await becomes(ada.page, () => provider.board.info?.fingerprint, status.fingerprint);
+
+  const [file, content] = [join(world.folder, 'file'), 'abcdefg'.repeat(200_000)];
+  writeFileSync(file, content);
+  const fromNative = await native.command('attachment', 'add', board, file);
+  const fromBrowser = await ada.page.evaluate(async (id) => {
+    const reversed = await provider.board.addAttachment((await provider.board.attachment(id)).reverse());
+    await provider.whenSaved();
+    return reversed;
+  }, fromNative);
+  await ada.context.close();
+  await native.command('attachment', 'get', board, fromBrowser, '--output', `${file}.back`);
+  assert.ok(readFileSync(`${file}.back`).reverse().equals(Buffer.from(content)));
+});
+
+test('tabs are one device, and lose nothing when the tab that runs it closes under load', async () => {
+  const [ada, bo, board] = await pair();
+  const tabs = [ada.page];
+  for (let count = 0; count < 3; count++) tabs.push(await resume(await openTab(ada), board));
+  const devices = await Promise.all(tabs.map((tab) => tab.evaluate(() => client.device)));
+  assert.equal(new Set(devices).size, 1);
+
+  const [last, edits] = [tabs.pop(), 300];
+  assert.ok(last);
+  const writing = last.evaluate(async (edits) => {
+    for (let index = 0; index < edits; index++) {
+      map.set(String(index), index);
+      await new Promise((resolve) => setTimeout(resolve, 5));
+    }
+    await provider.whenSaved();
+  }, edits);
+  for (const [index, host] of tabs.entries()) {
+    await host.waitForFunction((size) => map.size >= size, 50 * (index + 1), { polling: 5 });
+    await host.close();
+  }
+  await writing;
+  await ada.context.close();
+  await shows(bo.page, Object.fromEntries(Array.from({ length: edits }, (_, index) => [index, index])));
+});
+
+test('two tabs that start at once make one user', async () => {
+  const visitor = await world.visitor(root);
+  const tabs = await Promise.all([openTab(visitor), openTab(visitor)]);
+  const users = await Promise.all(tabs.map((tab) => tab.evaluate(() => lib.start())));
+  const keys = await Promise.all(tabs.map((tab) => tab.evaluate(() => client.recoveryKey)));
+  assert.equal(users[0], users[1]);
+  assert.equal(keys.filter(Boolean).length, 1);
+});
+
+test('an attachment made offline is not called saved, even after a reload', async () => {
+  const [ada, bo, board] = await pair();
+  ada.line.cut();
+  const id = await ada.page.evaluate(() => provider.board.addAttachment(new Uint8Array([1, 2, 3])));
+  assert.equal(await ada.page.evaluate(() => provider.saveState), 'local');
+  await ada.page.reload();
+  await resume(ada.page, board);
+  await becomes(ada.page, () => provider.saveState, 'local');
+  ada.line.mend();
+  await ada.page.evaluate(() => provider.whenSaved());
+  assert.deepEqual(
+    await bo.page.evaluate(async (id) => [...(await provider.board.attachment(id))], id),
+    [1, 2, 3],
+  );
+});
+
+test('a viewer’s edit is refused and can be exported, and goes out once it may write', async () => {
+  const [ada, bo] = await pair('viewer');
+  await assert.rejects(save(bo.page, 'early', 'as a viewer'), /refused/);
+  const exported = await bo.page.evaluate(async () => {
+    const copy = new lib.Y.Doc();
+    lib.Y.applyUpdate(copy, await provider.board.export());
+    return copy.getMap('board').toJSON();
+  });
+  assert.deepEqual(exported, { early: 'as a viewer' });
+  await assert.rejects(bo.page.evaluate((user) => provider.board.remove(user), ada.id));
+  assert.deepEqual(await ada.page.evaluate(() => map.toJSON()), {});
+
+  await ada.page.evaluate((user) => provider.board.setRole(user, 'editor'), bo.id);
+  await becomes(bo.page, () => provider.writable, true);
+  await save(bo.page, 'late', 'as an editor');
+  await shows(ada.page, { early: 'as a viewer', late: 'as an editor' });
+});
+
+test('an editor who was demoted while offline is told to shed its edits', async () => {
+  const [ada, bo, board] = await pair();
+  await save(bo.page, 'kept', 'yes');
+  bo.line.cut();
+  const reset = bo.page.evaluate(() => new Promise<void>((resolve) => provider.once('reset', resolve)));
+  await ada.page.evaluate((user) => provider.board.setRole(user, 'viewer'), bo.id);
+  await bo.page.evaluate(() => void map.set('refused', 'yes'));
+  await becomes(bo.page, () => provider.saveState, 'local');
+  bo.line.mend();
+  await reset;
+  await becomes(bo.page, () => provider.saveState, 'refused');
+  await bo.page.evaluate((board) => {
+    provider.destroy();
+    lib.open(board);
+  }, board);
+  await save(ada.page, 'after', 'yes');
+  for (const { page } of [ada, bo]) await shows(page, { kept: 'yes', after: 'yes' });
+});
+
+test('a linked device and a recovered one get the user’s boards', async () => {
+  const ada = await newUser(world, root);
+  const board = await createBoard(ada);
+  await save(ada.page, 'mine', 'yes');
+  const secrets = await ada.page.evaluate(async () => [
+    { linkCode: await client.linkDevice() },
+    { recoveryKey: client.recoveryKey },
+  ]);
+  for (const secret of secrets) {
+    const other = await newUser(world, root, secret);
+    assert.equal(other.id, ada.id);
+    await becomes(other.page, () => client.boards.map(({ title, role }) => [title, role]), [
+      ['Plan', 'admin'],
+    ]);
+    await other.page.evaluate((board) => lib.open(board), board);
+    await shows(other.page, { mine: 'yes' });
+    await ada.page.evaluate(
+      (device) => client.revokeDevice(device),
+      await other.page.evaluate(() => client.device),
+    );
+    await becomes(other.page, () => provider.writable, false);
+  }
+});
+
+test('bad input is refused with a reason, and the device carries on', async () => {
+  const ada = await newUser(world, root);
+  await createBoard(ada);
+  const refuses = (ask: () => Promise<unknown>, reason: RegExp) =>
+    assert.rejects(ada.page.evaluate(ask), reason);
+  await refuses(() => lib.Tessellate.open({ name: 'other', federation: 'version = 9' }), /version 9/);
+  await refuses(() => lib.start({ name: 'other', linkCode: 'tsl1-device-00' }), /mistyped/);
+  await refuses(() => client.join('nonsense'), /not an invite link/);
+  await refuses(() => provider.board.rename('x'.repeat(100_000)), /title/);
+  await refuses(() => provider.board.createInvite('owner' as 'admin'), /owner/);
+  await refuses(() => provider.board.attachment('00'.repeat(16)), /no relay has/);
+  await refuses(async () => {
+    const link = await provider.board.createInvite('editor');
+    for (const { id } of await provider.board.invites()) await provider.board.revokeInvite(id);
+    await (await lib.Tessellate.open({ name: 'guest', federation: await lib.federation() })).join(link);
+  }, /link|invite/);
+  await refuses(async () => {
+    await new Promise((resolve) => (indexedDB.open('future', 2).onsuccess = resolve));
+    await lib.start({ name: 'future' });
+  }, /newer release/);
+  await refuses(() => {
+    const lost = new lib.TessellateProvider(client, 'no such id', new lib.Y.Doc());
+    return new Promise((_, reject) => lost.on('error', reject));
+  }, /hex/);
+  await save(ada.page, 'still', 'working');
+});
+
+test('with three relays paused it is cut off but saves; with four it does not claim to', async () => {
+  const [ada, bo] = await pair();
+  const relays = await ada.page.evaluate(() => client.connectivity.relays);
+  const others = relays.filter(({ current }) => !current).map(({ name }) => name);
+  try {
+    for (const name of others.slice(1)) world.signalRelay(name, 'SIGSTOP');
+    await becomes(ada.page, () => provider.cutOff, true);
+    await save(ada.page, 'two', 'relays');
+    for (const name of others) world.signalRelay(name, 'SIGSTOP');
+    await ada.page.evaluate(() => void map.set('one', 'relay'));
+    await becomes(ada.page, () => client.connectivity.relays.filter(({ reachable }) => reachable).length, 1);
+    await becomes(ada.page, () => provider.saveState, 'local');
+  } finally {
+    for (const name of others) world.signalRelay(name, 'SIGCONT');
+  }
+  await becomes(ada.page, () => [provider.cutOff, provider.saveState], [false, 'saved']);
+  await shows(bo.page, { two: 'relays', one: 'relay' });
+});

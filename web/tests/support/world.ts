@@ -1,0 +1,123 @@
+// Real relays, a real Chromium, and people who each have a browser profile and a network line.
+
+import assert from 'node:assert/strict';
+import { execFile } from 'node:child_process';
+import { existsSync, mkdtempSync, readFileSync, rmSync } from 'node:fs';
+import { tmpdir } from 'node:os';
+import { delimiter, join } from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
+import { promisify } from 'node:util';
+
+import { type Browser, type BrowserContext, type Page, chromium } from 'playwright-core';
+
+import { Cluster, tessellate } from '../../scripts/cluster.js';
+import { serveSite } from '../../scripts/site.js';
+import { Line } from './line.js';
+
+/** Only there to end a test that hangs. Speed is the benchmarks' business. */
+const PATIENCE_MS = 60_000;
+
+export const run = promisify(execFile);
+
+export interface Visitor {
+  context: BrowserContext;
+  line: Line;
+  url: string;
+}
+
+export class World {
+  /** Exceptions that no page caught. */
+  readonly pageErrors: Error[] = [];
+  private readonly cleanups: (() => unknown)[] = [];
+
+  static async start(): Promise<World> {
+    const folder = mkdtempSync(join(tmpdir(), 'tessellate-web-'));
+    const cluster = await Cluster.start(join(folder, 'relays'), '--temporary');
+    const args = ['--disable-gpu', '--disable-quic'];
+    return new World(folder, cluster, await chromium.launch({ executablePath: findChromium(), args }));
+  }
+
+  private constructor(
+    readonly folder: string,
+    readonly cluster: Cluster,
+    readonly browser: Browser,
+  ) {}
+
+  /** A new browser profile for the site built in `root`, with its own line to the relays. */
+  async visitor(root: string): Promise<Visitor> {
+    const line = new Line();
+    const site = await serveSite(root, await line.reroute(this.cluster.federation));
+    this.cleanups.push(
+      () => line.close(),
+      () => site.close(),
+    );
+    return { context: await this.profile(), line, url: site.url };
+  }
+
+  async profile(): Promise<BrowserContext> {
+    const context = await this.browser.newContext({ viewport: { width: 1360, height: 800 } });
+    context.setDefaultTimeout(PATIENCE_MS);
+    context.on('weberror', (error) => this.pageErrors.push(error.error()));
+    // tsx wraps the functions that tests pass to a page in this helper.
+    await context.addInitScript('globalThis.__name = (value) => value');
+    return context;
+  }
+
+  /** A new user of the command line. Returns its id, and a way to run commands as it. */
+  async nativeUser(name: string) {
+    const command = async (...args: string[]) =>
+      (
+        await run(tessellate(), ['--home', join(this.folder, name), ...args, '--timeout', '60'])
+      ).stdout.trim();
+    return { user: await command('init', '--federation', this.cluster.federationPath), command };
+  }
+
+  signalRelay(name: string, signal: NodeJS.Signals): void {
+    process.kill(
+      Number(readFileSync(join(this.cluster.folder, 'nodes', `${name}-0`, 'pid'), 'utf8')),
+      signal,
+    );
+  }
+
+  async stop(): Promise<void> {
+    await this.browser.close();
+    for (const cleanup of this.cleanups) await cleanup();
+    await this.cluster.stop();
+    rmSync(this.folder, { recursive: true });
+    assert.deepEqual(this.pageErrors, []);
+  }
+}
+
+export async function openTab({ context, url }: Visitor, hash = ''): Promise<Page> {
+  const page = await context.newPage();
+  await page.goto(url + hash);
+  return page;
+}
+
+/** Repeats the check until it passes. */
+export async function eventually(check: () => Promise<void>): Promise<void> {
+  const deadline = Date.now() + PATIENCE_MS;
+  for (;;) {
+    try {
+      return await check();
+    } catch (error) {
+      if (Date.now() > deadline) throw error;
+      await sleep(50);
+    }
+  }
+}
+
+/** Waits until the page's answer equals `expected`. */
+export function becomes<T>(page: Page, ask: () => T | Promise<T>, expected: NoInfer<T>): Promise<void> {
+  return eventually(async () => assert.deepEqual(await page.evaluate(ask), expected));
+}
+
+function findChromium(): string {
+  const folders = (process.env.PATH ?? '').split(delimiter);
+  const paths = ['chromium', 'chromium-browser', 'google-chrome'].flatMap((name) =>
+    folders.map((folder) => join(folder, name)),
+  );
+  const path = process.env.CHROMIUM ?? paths.find((path) => existsSync(path));
+  if (!path) throw new Error('put chromium on PATH, or its path in CHROMIUM');
+  return path;
+}
