@@ -82,7 +82,9 @@ impl Ledger {
     /// The caller has recorded the report's announcements first.
     pub fn is_recorded_in(&self, report: &Report, shards: &Range<u16>) -> bool {
         self.own().is_some_and(|own| {
-            report.nonce == own.statement.nonce && report.known.contains(own) && self.rival(own.relay, shards).is_none()
+            report.nonce == own.statement.nonce
+                && report.known.contains(own)
+                && self.rival(own.relay, shards).is_none()
         })
     }
 

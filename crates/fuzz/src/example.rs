@@ -24,7 +24,8 @@ pub fn examples<T: DeserializeOwned>() -> Vec<Example<T>> {
     let mut make = |attempt: u32| {
         let chosen = RefCell::new(Vec::new());
         let value = T::deserialize(Maker { path: Hash::of("example", &attempt), chosen: &chosen }).ok()?;
-        let fresh: Vec<String> = chosen.take().into_iter().filter(|variant| seen.insert(variant.clone())).collect();
+        let fresh: Vec<String> =
+            chosen.take().into_iter().filter(|variant| seen.insert(variant.clone())).collect();
         (attempt == 0 || !fresh.is_empty()).then(|| Example { name: fresh.join("+"), value })
     };
     (0..TRIES).filter_map(&mut make).collect()
@@ -46,7 +47,10 @@ impl Maker<'_> {
     }
 
     fn parts<'de, V: Visitor<'de>>(self, count: usize, visitor: V) -> Result<V::Value, Error> {
-        de::Deserializer::deserialize_any(de::value::SeqDeserializer::new((0..count).map(|index| self.child(&index))), visitor)
+        de::Deserializer::deserialize_any(
+            de::value::SeqDeserializer::new((0..count).map(|index| self.child(&index))),
+            visitor,
+        )
     }
 }
 
@@ -119,15 +123,30 @@ impl<'de> de::Deserializer<'de> for Maker<'_> {
         self.parts(count, visitor)
     }
 
-    fn deserialize_tuple_struct<V: Visitor<'de>>(self, _: &str, count: usize, visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        count: usize,
+        visitor: V,
+    ) -> Result<V::Value, Error> {
         self.parts(count, visitor)
     }
 
-    fn deserialize_struct<V: Visitor<'de>>(self, _: &str, fields: &[&str], visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_struct<V: Visitor<'de>>(
+        self,
+        _: &str,
+        fields: &[&str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
         de::value::SeqDeserializer::new(fields.iter().map(|field| self.child(field))).deserialize_any(visitor)
     }
 
-    fn deserialize_enum<V: Visitor<'de>>(self, name: &str, variants: &[&str], visitor: V) -> Result<V::Value, Error> {
+    fn deserialize_enum<V: Visitor<'de>>(
+        self,
+        name: &str,
+        variants: &[&str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
         let variant = variants.iter().min_by_key(|variant| self.child(variant).path);
         let variant = variant.ok_or_else(|| de::Error::custom("an enum without variants"))?;
         self.chosen.borrow_mut().push(format!("{name}::{variant}"));
@@ -167,7 +186,11 @@ impl<'de> de::VariantAccess<'de> for Maker<'_> {
         self.parts(count, visitor)
     }
 
-    fn struct_variant<V: Visitor<'de>>(self, fields: &'static [&'static str], visitor: V) -> Result<V::Value, Error> {
+    fn struct_variant<V: Visitor<'de>>(
+        self,
+        fields: &'static [&'static str],
+        visitor: V,
+    ) -> Result<V::Value, Error> {
         de::Deserializer::deserialize_struct(self, "", fields, visitor)
     }
 }

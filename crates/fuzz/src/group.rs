@@ -4,7 +4,8 @@ use std::sync::LazyLock;
 
 use rand::SeedableRng;
 use tessellate_group::{
-    Action, Directory, EpochValue, Identity, Intent, InviteLink, Keyring, Mail, Member, Observer, Revocation, Role,
+    Action, Directory, EpochValue, Identity, Intent, InviteLink, Keyring, Mail, Member, Observer, Revocation,
+    Role,
 };
 use tessellate_wire::epoch::LeafProof;
 use tessellate_wire::identity::Credential;
@@ -44,7 +45,8 @@ static SCENE: LazyLock<Scene> = LazyLock::new(|| {
         packages: vec![keyring.last_resort().clone()],
         revocations: Vec::new(),
     };
-    let (mut anns, genesis) = Member::create(&ann.0, vec![add(&bob)], NOW_UNIX_S, rng).expect("a valid group");
+    let (mut anns, genesis) =
+        Member::create(&ann.0, vec![add(&bob)], NOW_UNIX_S, rng).expect("a valid group");
     let mut bobs = Member::join(&bob.0, &mut bob.1, &genesis).expect("a valid Welcome");
     let group = genesis.group();
     let (link, create_link) = InviteLink::create(group, Role::Editor, Some(NOW_UNIX_S + 1), rng);
@@ -62,7 +64,8 @@ static SCENE: LazyLock<Scene> = LazyLock::new(|| {
         bobs.set_title("title", rng).expect("Bob has the key"),
         bobs.update_key(rng).expect("Bob has a leaf"),
     ];
-    let intents = [&actions[0], &actions[10]].map(|action| Intent::sign(&bob.0, group, 0, action.clone(), rng));
+    let intents =
+        [&actions[0], &actions[10]].map(|action| Intent::sign(&bob.0, group, 0, action.clone(), rng));
     Scene {
         next: anns.propose(&intents, NOW_UNIX_S, rng).expect("valid intents"),
         relay: Observer::genesis(&genesis).expect("a valid group").0,
@@ -104,7 +107,10 @@ pub fn welcomes() -> Vec<Vec<u8>> {
 }
 
 pub fn follow_welcome(welcome: &[u8]) -> bool {
-    follow(&EpochValue { welcome: Some(welcome.to_vec().into()), ..SCENE.next.clone() }.signed_again(&SCENE.ann.identity))
+    follow(
+        &EpochValue { welcome: Some(welcome.to_vec().into()), ..SCENE.next.clone() }
+            .signed_again(&SCENE.ann.identity),
+    )
 }
 
 pub fn mail() -> Vec<Vec<u8>> {
@@ -129,7 +135,8 @@ fn follow(value: &EpochValue) -> bool {
     member.process(&bob.keyring, &value.without_welcome()).expect("a member follows what relays accept");
     assert_eq!(member.roster(), relay.roster());
     if relay.roster().seat(cy.0.device()).is_some() {
-        let newcomer = Member::join(&cy.0, &mut cy.1.clone(), value).expect("a newcomer follows what relays accept");
+        let newcomer =
+            Member::join(&cy.0, &mut cy.1.clone(), value).expect("a newcomer follows what relays accept");
         assert_eq!(newcomer.roster(), relay.roster());
     }
     true

@@ -25,8 +25,16 @@ pub struct Target {
 
 pub const TARGETS: [Target; 11] = [
     Target { name: "to-relay", samples: messages::samples::<ToRelay>, run: messages::round_trip::<ToRelay> },
-    Target { name: "to-device", samples: messages::samples::<ToDevice>, run: messages::round_trip::<ToDevice> },
-    Target { name: "peer", samples: messages::samples::<PeerMessage>, run: messages::round_trip::<PeerMessage> },
+    Target {
+        name: "to-device",
+        samples: messages::samples::<ToDevice>,
+        run: messages::round_trip::<ToDevice>,
+    },
+    Target {
+        name: "peer",
+        samples: messages::samples::<PeerMessage>,
+        run: messages::round_trip::<PeerMessage>,
+    },
     Target { name: "record", samples: messages::records, run: messages::check_record },
     Target { name: "intent", samples: group::actions, run: group::commit_action },
     Target { name: "epoch-body", samples: group::bodies, run: group::follow_body },

@@ -30,7 +30,8 @@ pub fn round_trip<T: Serialize + DeserializeOwned + PartialEq + Debug>(frame: &[
 }
 
 pub fn records() -> Vec<Vec<u8>> {
-    let authored = examples::<Header>().into_iter().map(|header| Record::author(&TOPIC, header.value, b"body", &key(0)));
+    let authored =
+        examples::<Header>().into_iter().map(|header| Record::author(&TOPIC, header.value, b"body", &key(0)));
     let fences = examples::<RelaySigned<Fence>>().into_iter().map(|fence| Record::Fence(fence.value));
     let proofs = examples::<SavedProof>().into_iter().map(|proof| Record::Proof(proof.value));
     authored.chain(fences.chain(proofs).map(|record| encode(&record))).collect()

@@ -18,7 +18,8 @@ pub fn mutate(original: &[u8], rng: &mut Rng) -> Vec<u8> {
             2 | 3 => bytes[at] = bytes[at].wrapping_add_signed(rng.random_range(-2..3)),
             4 => bytes[at] = rng.random_range(0..16),
             5..=8 => {
-                let integer_end = bytes[at..].iter().position(|byte| *byte < 0x80).map_or(end, |last| at + last + 1);
+                let integer_end =
+                    bytes[at..].iter().position(|byte| *byte < 0x80).map_or(end, |last| at + last + 1);
                 bytes.splice(at..integer_end, encode(&EXTREMES[rng.random_range(0..EXTREMES.len())]));
             }
             9 => drop(bytes.drain(at..end)),

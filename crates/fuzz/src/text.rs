@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use rand::SeedableRng;
-use tessellate_device::membership::{RecoveryKey, LinkCode};
+use tessellate_device::membership::{LinkCode, RecoveryKey};
 use tessellate_group::{InviteLink, Role};
 use tessellate_trust::{FederationFile, parse_token, token_text};
 use tessellate_wire::charter::Charter;
@@ -34,7 +34,8 @@ pub fn charter() -> &'static Charter {
             nodes: vec![node(0), node(1)],
         });
         let federation = Federation { generation: 0, admission_key: key(9).public(), relays };
-        let mut charter = Charter { federation, map_signatures: [Signature([0; 64]); 5], amendments: Vec::new() };
+        let mut charter =
+            Charter { federation, map_signatures: [Signature([0; 64]); 5], amendments: Vec::new() };
         RelayId::ALL.into_iter().for_each(|seat| charter.sign_map(seat, &key(seat.into())));
         charter
     });
@@ -68,8 +69,8 @@ pub fn parse_pasted(bytes: &[u8]) -> bool {
         parse_token(&text).is_ok(),
         text.parse::<InviteLink>().is_ok(),
         text.parse::<GroupId>().is_ok(),
-text.parse::<RecoveryKey>().is_ok(),
-text.parse::<LinkCode>().is_ok(),
+        text.parse::<RecoveryKey>().is_ok(),
+        text.parse::<LinkCode>().is_ok(),
     ];
     results.contains(&true)
 }

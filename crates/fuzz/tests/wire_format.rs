@@ -31,13 +31,18 @@ fn every_message_keeps_its_bytes() {
     let pinned = std::fs::read_to_string(path).unwrap();
     let changed = now.iter().map(String::as_str).filter(|line| !pinned.lines().any(|pinned| pinned == *line));
     let changed: Vec<_> = changed.filter_map(|line| line.split(' ').next()).collect();
-    assert!(changed.is_empty(), "the bytes of {changed:?} changed; if that is meant, set UPDATE_WIRE_FORMAT=1");
+    assert!(
+        changed.is_empty(),
+        "the bytes of {changed:?} changed; if that is meant, set UPDATE_WIRE_FORMAT=1"
+    );
     assert_eq!(now.len(), pinned.lines().count(), "a message is gone");
 }
 
 fn lines<T: Serialize + DeserializeOwned>() -> Vec<String> {
     let kind = std::any::type_name::<T>().rsplit("::").next().unwrap();
-    let line = |example: tessellate_fuzz::Example<T>| format!("{kind}/{} {}", example.name, hex::encode(encode(&example.value)));
+    let line = |example: tessellate_fuzz::Example<T>| {
+        format!("{kind}/{} {}", example.name, hex::encode(encode(&example.value)))
+    };
     let mut lines: Vec<String> = examples().into_iter().map(line).collect();
     assert!(!lines.is_empty(), "no example of {kind} could be made");
     lines.sort();

@@ -54,11 +54,14 @@ impl World {
         self.distrust(relay);
         let (signer, rng) = (self.signer(relay).clone(), Rng::from_seed(self.rng.random()));
         let (sent, records, directories, incarnations) = Default::default();
-        let mut liar = Liar { signer, lies: lies.to_vec(), chance, rng, sent, records, directories, incarnations };
-        self.tamper(move |packet| match (packet.from.relay() == Some(relay), packet.to.relay() == Some(relay)) {
-            (true, false) => liar.send(packet),
-            (false, true) => liar.receive(packet),
-            _ => Fate::Deliver,
+        let mut liar =
+            Liar { signer, lies: lies.to_vec(), chance, rng, sent, records, directories, incarnations };
+        self.tamper(move |packet| {
+            match (packet.from.relay() == Some(relay), packet.to.relay() == Some(relay)) {
+                (true, false) => liar.send(packet),
+                (false, true) => liar.receive(packet),
+                _ => Fate::Deliver,
+            }
         });
     }
 }
@@ -85,8 +88,12 @@ impl Liar {
                 Request::Epoch { request: EpochRequest::Carry(_), .. } if is_deaf => Fate::Drop,
                 _ => Fate::Deliver,
             },
-            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Accept { accept, .. })) if self.tells(Lie::Equivocate) => {
-                let vote = self.signer.sign(Voted { choice: accept.proposal.choice, incarnations: self.incarnations });
+            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Accept { accept, .. }))
+                if self.tells(Lie::Equivocate) =>
+            {
+                let vote = self
+                    .signer
+                    .sign(Voted { choice: accept.proposal.choice, incarnations: self.incarnations });
                 Fate::Replace(vec![reply(Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(vote))))])
             }
             Message::Peer(PeerMessage::Epoch(_)) if is_deaf => Fate::Drop,
@@ -127,7 +134,9 @@ impl Liar {
         match message {
             ToDevice::Run { topic, run } => self.retell(topic, run, is_second_audience),
             ToDevice::Page { runs, .. } if self.tells(Lie::Withhold) => runs.clear(),
-            ToDevice::Page { topic, runs, .. } => runs.iter_mut().for_each(|run| self.retell(topic, run, is_second_audience)),
+            ToDevice::Page { topic, runs, .. } => {
+                runs.iter_mut().for_each(|run| self.retell(topic, run, is_second_audience))
+            }
             ToDevice::Heads { heads, .. } if self.tells(Lie::Withhold) => heads.clear(),
             ToDevice::Directory { records, .. } => {
                 self.directories.push(records.clone());
@@ -145,11 +154,16 @@ impl Liar {
     fn rewrite_for_peer(&mut self, message: &mut PeerMessage, is_second_audience: bool) -> bool {
         match message {
             PeerMessage::Batch(batch) => {
-                batch.entries.iter_mut().for_each(|entry| self.retell(&entry.topic, &mut entry.run, is_second_audience));
+                batch
+                    .entries
+                    .iter_mut()
+                    .for_each(|entry| self.retell(&entry.topic, &mut entry.run, is_second_audience));
             }
             PeerMessage::Repair(RepairMessage::Pulled { pages, .. }) => {
                 for page in pages {
-                    page.runs.iter_mut().for_each(|run| self.retell(&page.holding.topic, run, is_second_audience));
+                    page.runs
+                        .iter_mut()
+                        .for_each(|run| self.retell(&page.holding.topic, run, is_second_audience));
                 }
             }
             PeerMessage::Epoch(EpochPeerMessage::Promise { promise, .. }) => self.hide_votes(promise),
@@ -202,7 +216,8 @@ impl Liar {
             true => vec![self.signer.relay; 3],
             false => self.signer.relay.others().take(2).chain([self.signer.relay]).collect(),
         };
-        let votes = relays.into_iter().map(|relay| RelaySigned { statement, relay, key, signature }).collect();
+        let votes =
+            relays.into_iter().map(|relay| RelaySigned { statement, relay, key, signature }).collect();
         let epoch = Epoch { certificate: Certificate { choice, votes }, value: value.without_welcome() };
         EpochReply::Epochs { epochs: vec![epoch], newest: choice.slot }
     }

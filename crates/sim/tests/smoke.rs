@@ -5,7 +5,9 @@ use tessellate_sim::{Setup, World, relay};
 
 #[test]
 fn an_edit_is_saved_and_seen() {
-    for setup in [Setup::new(1), Setup { owners: [1, 2, 3, 2, 1], gateways: [0, 0, 1, 2, 0], ..Setup::new(2) }] {
+    for setup in
+        [Setup::new(1), Setup { owners: [1, 2, 3, 2, 1], gateways: [0, 0, 1, 2, 0], ..Setup::new(2) }]
+    {
         let mut world = World::with(setup);
         let [ann, bob] = world.add_users();
         let group = world.group_of(ann, &[bob]);

@@ -86,7 +86,8 @@ impl PublicKey {
     #[must_use]
     pub fn verifies(&self, statement: &impl Signable, signature: &Signature) -> bool {
         let hash = statement.signed_hash();
-        signature_memo::was_made(&(*self, hash, *signature)) || ed25519::verify(&self.0, &hash.0, &signature.0)
+        signature_memo::was_made(&(*self, hash, *signature))
+            || ed25519::verify(&self.0, &hash.0, &signature.0)
     }
 }
 

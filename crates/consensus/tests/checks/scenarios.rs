@@ -63,12 +63,12 @@ impl Scenario {
         self.faults.len().max(self.has_liar.into())
     }
 
-/// Up to one fault, every state is visited. `MODEL_WALKS` sets how hard the rest are sampled.
-fn search(&self) -> Verdict {
-let faults = self.faults.concat().len() + usize::from(self.has_equivocator && !self.has_liar);
-let walks = std::env::var("MODEL_WALKS").map_or(WALKS, |walks| walks.parse().unwrap());
-if faults <= 1 { check(self) } else { sample(self, walks) }
-}
+    /// Up to one fault, every state is visited. `MODEL_WALKS` sets how hard the rest are sampled.
+    fn search(&self) -> Verdict {
+        let faults = self.faults.concat().len() + usize::from(self.has_equivocator && !self.has_liar);
+        let walks = std::env::var("MODEL_WALKS").map_or(WALKS, |walks| walks.parse().unwrap());
+        if faults <= 1 { check(self) } else { sample(self, walks) }
+    }
 
     fn assert_safe(self) {
         let verdict = self.search();

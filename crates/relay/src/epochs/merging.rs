@@ -55,7 +55,9 @@ impl<H: Host> Group<'_, H> {
             if self.row.acceptor != Acceptor::default() {
                 self.set_acceptor(self.row.acceptor.clone());
             }
-        } else if self.wake_at.is_some() && (self.merging.is_wanted || self.voter.is_asked() || self.turns.session().is_some()) {
+        } else if self.wake_at.is_some()
+            && (self.merging.is_wanted || self.voter.is_asked() || self.turns.session().is_some())
+        {
             self.ask_peers();
         }
     }

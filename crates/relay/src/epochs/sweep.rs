@@ -95,7 +95,8 @@ impl Sweep {
             return Vec::new();
         }
         let room = TURN_GROUPS.min(WINDOW_GROUPS - self.merging.len());
-        self.merging.extend(std::iter::from_fn(|| self.differing.pop_first()).take(room).map(|group| (group, now)));
+        self.merging
+            .extend(std::iter::from_fn(|| self.differing.pop_first()).take(room).map(|group| (group, now)));
         let has_more = !self.differing.is_empty() && self.merging.len() < WINDOW_GROUPS;
         self.wake_at = Some(now + if has_more { Duration::from_millis(1) } else { ASK_AGAIN_AFTER });
         let due = self.merging.iter_mut().filter(|(_, at)| **at <= now);
@@ -110,10 +111,12 @@ impl Sweep {
         let now = host.clock().now;
         let is_late = self.asked_at.is_none_or(|at| now >= at + ASK_AGAIN_AFTER);
         let unheard = host.id().relay.others().filter(|relay| !self.pages.contains_key(relay));
-        let unheard: Vec<NodeId> = unheard.map(|relay| host.federation().owner(relay, from.shard())).collect();
+        let unheard: Vec<NodeId> =
+            unheard.map(|relay| host.federation().owner(relay, from.shard())).collect();
         self.has_quorum |= self.pages.len() >= MAJORITY;
         // With a fourth page, one relay cannot slow the sweep by sending short ones.
-        let is_all = self.pages.len() == RELAYS - 1 || unheard.iter().all(|peer| host.round_trip(*peer).is_none());
+        let is_all =
+            self.pages.len() == RELAYS - 1 || unheard.iter().all(|peer| host.round_trip(*peer).is_none());
         if self.pages.len() >= MAJORITY && (is_late || is_all) {
             return self.compare(host, memory, from);
         }

@@ -62,7 +62,15 @@ impl Gateway {
         }
     }
 
-    fn fan_out(&mut self, cx: &mut Context, owner: NodeId, topic: Topic, pace: Pace, author: Option<SessionId>, message: &[u8]) {
+    fn fan_out(
+        &mut self,
+        cx: &mut Context,
+        owner: NodeId,
+        topic: Topic,
+        pace: Pace,
+        author: Option<SessionId>,
+        message: &[u8],
+    ) {
         let mut slow = Vec::new();
         for &id in self.audiences.get(&topic).into_iter().flatten() {
             let is_author = Some(id) == author;
@@ -70,7 +78,13 @@ impl Gateway {
                 if !is_author {
                     self.sessions.push(cx, id, pace, message, PRESENCE_BACKLOG_BYTES);
                 }
-            } else if self.sessions.push(cx, id, if is_author { Pace::Lazy } else { pace }, message, LIVE_BACKLOG_BYTES) {
+            } else if self.sessions.push(
+                cx,
+                id,
+                if is_author { Pace::Lazy } else { pace },
+                message,
+                LIVE_BACKLOG_BYTES,
+            ) {
                 cx.counters.deliveries += 1;
             } else {
                 slow.push(id);

@@ -44,7 +44,11 @@ impl Gateway {
                 return self.dismiss(cx, id, refusal);
             }
             cx.counters.refusals += 1;
-            return self.answer(cx, id, &ToDevice::Refused { topic, operation: request.operation(), refusal });
+            return self.answer(
+                cx,
+                id,
+                &ToDevice::Refused { topic, operation: request.operation(), refusal },
+            );
         }
         let owner = self.uplinks.route(cx, topic.shard());
         if !session.owners.contains(&owner) {
@@ -64,9 +68,13 @@ fn admit(cx: &Context, session: &mut Session, request: &Request, bytes: usize) -
     session.requests.try_spend(cx.now(), 1, limits.device_requests_per_s.into(), REQUEST_BURST)?;
     session.bytes.try_spend(cx.now(), bytes as u64, limits.device_bytes_per_s.into(), BYTES_BURST)?;
     match request {
-        Request::Fetch { .. } if session.backlog() > FETCH_BACKLOG_BYTES => Err(Refusal::Later { retry_ms: 200 }),
+        Request::Fetch { .. } if session.backlog() > FETCH_BACKLOG_BYTES => {
+            Err(Refusal::Later { retry_ms: 200 })
+        }
         Request::Subscribe { topic, .. } => {
-            if session.subscribed.len() >= limits.subscriptions_per_session && !session.subscribed.contains(topic) {
+            if session.subscribed.len() >= limits.subscriptions_per_session
+                && !session.subscribed.contains(topic)
+            {
                 return Err(Refusal::Quota("subscriptions of one connection".into()));
             }
             session.subscribed.insert(*topic);

@@ -51,7 +51,11 @@ pub enum Stage {
     Challenged(u128),
     /// What the device sent after its greeting waits here, with its size.
     Verifying(Vec<ToRelay>, usize),
-    Ready { device: DeviceId, user: UserId, is_restarting: bool },
+    Ready {
+        device: DeviceId,
+        user: UserId,
+        is_restarting: bool,
+    },
 }
 
 impl Session {
@@ -114,7 +118,14 @@ impl Sessions {
     }
 
     /// Queues an encoded message, unless the session's backlog is over `max_backlog`.
-    pub fn push(&mut self, cx: &mut Context, id: SessionId, pace: Pace, message: &[u8], max_backlog: usize) -> bool {
+    pub fn push(
+        &mut self,
+        cx: &mut Context,
+        id: SessionId,
+        pace: Pace,
+        message: &[u8],
+        max_backlog: usize,
+    ) -> bool {
         let Some(session) = self.open.get_mut(&id).filter(|session| session.backlog() <= max_backlog) else {
             return false;
         };
@@ -156,6 +167,7 @@ fn write(cx: &mut Context, id: SessionId, session: &mut Session) {
     if !session.buffer.is_empty() {
         session.written_at = cx.now();
         session.unwritten += session.buffer.len();
-        cx.outputs.push_back(Output::Device { session: id, frame: std::mem::take(&mut session.buffer).into() });
+        cx.outputs
+            .push_back(Output::Device { session: id, frame: std::mem::take(&mut session.buffer).into() });
     }
 }

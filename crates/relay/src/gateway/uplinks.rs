@@ -36,7 +36,9 @@ impl Uplinks {
             return home;
         }
         let others = cx.id.relay.others().map(|relay| cx.federation.owner(relay, shard)).filter(is_usable);
-        others.min_by_key(|owner| cx.peers.nearest_round_trip(owner.relay).unwrap_or(Duration::MAX)).unwrap_or(home)
+        others
+            .min_by_key(|owner| cx.peers.nearest_round_trip(owner.relay).unwrap_or(Duration::MAX))
+            .unwrap_or(home)
     }
 
     pub fn send(&mut self, cx: &mut Context, owner: NodeId, message: Up, bytes: usize) {
@@ -74,7 +76,8 @@ impl Uplinks {
 
     /// Ends the links to owners whose shards have changed, and to those that stood in for them.
     pub fn handle_new_maps(&mut self, cx: &Context, earlier: &Federation) {
-        let shards = |federation: &Federation, owner: NodeId| federation.node(owner).map(|node| node.shards.clone());
+        let shards =
+            |federation: &Federation, owner: NodeId| federation.node(owner).map(|node| node.shards.clone());
         let is_outdated = |owner: &NodeId, _: &mut Uplink| {
             owner.relay != cx.id.relay || shards(earlier, *owner) != shards(&cx.federation, *owner)
         };

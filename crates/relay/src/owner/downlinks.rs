@@ -53,7 +53,9 @@ impl Downlinks {
     pub fn accept(&mut self, cx: &mut Context, from: NodeId, frame: &LinkFrame<Up>) -> Option<LinkNumber> {
         let current = self.numbers.get(&from).copied().filter(|number| self.links[number].1.id == frame.link);
         let number = current.or_else(|| (frame.sequence == 0).then(|| self.open(from, frame.link, cx.now())));
-        if let Some((number, (_, end))) = number.and_then(|number| Some((number, self.links.get_mut(&number)?))) {
+        if let Some((number, (_, end))) =
+            number.and_then(|number| Some((number, self.links.get_mut(&number)?)))
+        {
             if end.has_seen(frame.sequence) {
                 return None;
             }

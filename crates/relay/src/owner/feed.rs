@@ -47,7 +47,14 @@ impl Feed {
         Table::Boots.put(store, &earlier.boot.to_be_bytes(), &earlier.next);
         let rows = FeedRows { boot, ..earlier };
         Table::Feed.put(store, &[], &rows);
-        Feed { era: 1, era_began: now, finished: rows.next, rows, unwritten: Vec::new(), followers: BTreeMap::new() }
+        Feed {
+            era: 1,
+            era_began: now,
+            finished: rows.next,
+            rows,
+            unwritten: Vec::new(),
+            followers: BTreeMap::new(),
+        }
     }
 
     /// Must come before every commit, so that no change is durable without its listing.
@@ -70,7 +77,11 @@ impl Feed {
 
     /// Where a mark stands today. A crash or an old disk may have cut off the rows that it had reached.
     fn sequence_of(&self, store: &impl Store, mark: &Mark) -> Option<u64> {
-        let end = if mark.boot == self.rows.boot { self.finished } else { Table::Boots.get(store, &mark.boot.to_be_bytes())? };
+        let end = if mark.boot == self.rows.boot {
+            self.finished
+        } else {
+            Table::Boots.get(store, &mark.boot.to_be_bytes())?
+        };
         Some(mark.sequence.min(end)).filter(|sequence| *sequence >= self.rows.first)
     }
 }
@@ -85,11 +96,13 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn prune_feed(&mut self) {
         let feed = &mut self.feed;
-        let stored = self.cx.peers.iter().map(|(peer, _)| feed.followers.get(&peer).copied().unwrap_or(0)).min();
+        let stored =
+            self.cx.peers.iter().map(|(peer, _)| feed.followers.get(&peer).copied().unwrap_or(0)).min();
         let wanted = stored.unwrap_or(0).max(feed.rows.next.saturating_sub(MAX_ROWS));
         let first = wanted.min(feed.rows.first + PRUNED_PER_TICK);
         if first > feed.rows.first {
-            (feed.rows.first..first).for_each(|sequence| Table::Changes.delete(&mut self.store, &sequence.to_be_bytes()));
+            (feed.rows.first..first)
+                .for_each(|sequence| Table::Changes.delete(&mut self.store, &sequence.to_be_bytes()));
             feed.rows.first = first;
             Table::Feed.put(&mut self.store, &[], &feed.rows);
         }
@@ -103,7 +116,8 @@ impl<S: Store> Owner<S> {
         }
         let stored = ask.stored.and_then(|mark| self.feed.sequence_of(&self.store, &mark));
         self.feed.followers.insert(from, stored.unwrap_or(0));
-        let known = ask.since.and_then(|mark| Some((self.feed.sequence_of(&self.store, &mark)?, mark.listing_from)));
+        let known =
+            ask.since.and_then(|mark| Some((self.feed.sequence_of(&self.store, &mark)?, mark.listing_from)));
         let first_key = (ask.shards.start.min(SHARDS - 1) << 4).to_be_bytes().to_vec();
         let (mut sequence, listing_from) = known.unwrap_or((self.feed.finished, Some(first_key)));
 
@@ -112,14 +126,17 @@ impl<S: Store> Owner<S> {
             None => (Vec::new(), None),
         };
         while listing_from.is_none() && topics.len() < PAGE_TOPICS && sequence < self.feed.finished {
-            topics.extend(Table::Changes.get::<Vec<Topic>>(&self.store, &sequence.to_be_bytes()).unwrap_or_default());
+            topics.extend(
+                Table::Changes.get::<Vec<Topic>>(&self.store, &sequence.to_be_bytes()).unwrap_or_default(),
+            );
             sequence += 1;
         }
         topics.retain(|topic| ask.shards.contains(&topic.shard().0));
         topics.sort_unstable();
         topics.dedup();
         let listed = topics.len();
-        let holdings = topics.into_iter().map(|topic| self.peek(&topic, |state, _| state.holding(topic))).collect();
+        let holdings =
+            topics.into_iter().map(|topic| self.peek(&topic, |state, _| state.holding(topic))).collect();
         let is_complete = listing_from.is_none() && sequence == self.feed.finished;
         let changes = Changes {
             id: ask.id,

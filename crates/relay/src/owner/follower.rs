@@ -72,10 +72,16 @@ impl<S: Store> Owner<S> {
     pub(super) fn update_sources(&mut self) {
         let mut earlier = std::mem::take(&mut self.repair.sources);
         for (node, peer) in self.cx.peers.iter() {
-            let source = earlier.remove(&node).filter(|source| source.shards == peer.shards).unwrap_or_else(|| {
-                let stored: Option<Mark> = Table::Marks.get(&self.store, &encode(&(node, &peer.shards)));
-                Source { shards: peer.shards.clone(), listed: stored.clone(), stored, ..Source::default() }
-            });
+            let source =
+                earlier.remove(&node).filter(|source| source.shards == peer.shards).unwrap_or_else(|| {
+                    let stored: Option<Mark> = Table::Marks.get(&self.store, &encode(&(node, &peer.shards)));
+                    Source {
+                        shards: peer.shards.clone(),
+                        listed: stored.clone(),
+                        stored,
+                        ..Source::default()
+                    }
+                });
             self.repair.sources.insert(node, source);
         }
     }
@@ -84,7 +90,8 @@ impl<S: Store> Owner<S> {
         let now = self.cx.now();
         let Some(source) = self.repair.sources.get_mut(&from) else { return };
         let Some((_, asked_at)) = source.question.take_if(|(id, _)| *id == changes.id) else { return };
-        let in_shards = changes.holdings.into_iter().filter(|holding| source.shards.contains(&holding.topic.shard().0));
+        let in_shards =
+            changes.holdings.into_iter().filter(|holding| source.shards.contains(&holding.topic.shard().0));
         source.backlog.extend(in_shards);
         source.listed = Some(changes.next);
         source.is_routine = true;
@@ -112,7 +119,11 @@ impl<S: Store> Owner<S> {
             let is_finishing = source.listed_at > source.caught_up_at && backlog > MAX_BACKLOG / 4;
             let is_awaited = source.question.is_some_and(|(_, asked_at)| now - asked_at < ANSWER_TIMEOUT);
             let has_room = backlog < MAX_BACKLOG && !is_finishing;
-            if has_room && !is_awaited && now >= source.next_question && self.cx.peers.round_trip(*node).is_some() {
+            if has_room
+                && !is_awaited
+                && now >= source.next_question
+                && self.cx.peers.round_trip(*node).is_some()
+            {
                 let id = self.cx.random();
                 source.question = Some((id, now));
                 let ask = AskChanges {

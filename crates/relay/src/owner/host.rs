@@ -68,7 +68,12 @@ impl<S: Store> Owner<S> {
         for (caller, seat) in self.audiences.listeners(&topic).to_vec() {
             if seat != Seat::Waiting && self.access(group, caller.device) < Access::Read {
                 self.audiences.seat(topic, caller, Seat::Waiting);
-                self.refuse(caller.session, topic, Operation::Subscribe, Refusal::NotMember { epoch: Some(epoch) });
+                self.refuse(
+                    caller.session,
+                    topic,
+                    Operation::Subscribe,
+                    Refusal::NotMember { epoch: Some(epoch) },
+                );
             }
         }
     }

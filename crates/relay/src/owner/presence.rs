@@ -28,9 +28,17 @@ impl Presence {
 }
 
 impl<S: Store> Owner<S> {
-    pub(super) fn take_presence(&mut self, session: u64, group: GroupId, record: Bytes) -> Result<(), Refusal> {
+    pub(super) fn take_presence(
+        &mut self,
+        session: u64,
+        group: GroupId,
+        record: Bytes,
+    ) -> Result<(), Refusal> {
         if record.len() > MAX_PRESENCE_BYTES {
-            return Err(Refusal::TooLarge { what: "a presence record".into(), limit: MAX_PRESENCE_BYTES as u64 });
+            return Err(Refusal::TooLarge {
+                what: "a presence record".into(),
+                limit: MAX_PRESENCE_BYTES as u64,
+            });
         }
         self.presence.newest.insert((group, session), record);
         Ok(())
@@ -54,7 +62,12 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn show_presence(&mut self, group: GroupId, record: Bytes, author: Option<u64>) {
         if record.len() <= MAX_PRESENCE_BYTES {
-            self.audiences.fan_out(Topic::Board(group), Pace::Droppable, author, &ToDevice::Presence { group, record });
+            self.audiences.fan_out(
+                Topic::Board(group),
+                Pace::Droppable,
+                author,
+                &ToDevice::Presence { group, record },
+            );
         }
     }
 }

@@ -32,7 +32,9 @@ impl<S: Store> Owner<S> {
     pub(super) fn check_quota(&mut self, topic: Topic) -> Result<(), Refusal> {
         let Some(group) = topic.group() else {
             let records: u64 = self.topic(&topic).logs.iter().map(|span| span.head.position).sum();
-            return (records < MAX_MAILBOX_RECORDS).then_some(()).ok_or_else(|| Refusal::Quota("a user's mailbox".into()));
+            return (records < MAX_MAILBOX_RECORDS)
+                .then_some(())
+                .ok_or_else(|| Refusal::Quota("a user's mailbox".into()));
         };
         let board = Topic::Board(group);
         let is_over = self.topic(&board).is_over_quota.unwrap_or_else(|| {
@@ -50,7 +52,8 @@ impl<S: Store> Owner<S> {
         let before: u64 = Table::Usage.get(&self.store, &topic.key()).unwrap_or(0);
         let after = change(before);
         let total: u64 = Table::Usage.get(&self.store, &group.0).unwrap_or(0);
-        for (id, bytes) in [(&topic.key()[..], after), (&group.0[..], (total + after).saturating_sub(before))] {
+        for (id, bytes) in [(&topic.key()[..], after), (&group.0[..], (total + after).saturating_sub(before))]
+        {
             if bytes == 0 {
                 Table::Usage.delete(&mut self.store, id);
             } else {
@@ -73,7 +76,9 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn erase_group(&mut self, group: GroupId) {
-        while let Some(topic) = self.store.topics(&group.0, 1).pop().filter(|topic| topic.group() == Some(group)) {
+        while let Some(topic) =
+            self.store.topics(&group.0, 1).pop().filter(|topic| topic.group() == Some(group))
+        {
             self.erase(topic);
         }
         Table::Snapshots.delete(&mut self.store, &group.0);

@@ -22,7 +22,8 @@ impl World {
         }
         editors.iter().for_each(|editor| self.open(*editor, group));
         self.run_until("everyone has joined", |world| {
-            let is_ready = |device| world.is_member(device, group) && world.device(device).board_status(group).is_synced;
+            let is_ready =
+                |device| world.is_member(device, group) && world.device(device).board_status(group).is_synced;
             is_ready(admin) && editors.iter().copied().all(is_ready)
         });
         group
@@ -30,7 +31,8 @@ impl World {
 
     /// Creates a group and opens its board, without waiting.
     pub fn create_group(&mut self, device: Dev) -> (GroupId, ChangeId) {
-        let created = self.act(device, |core| core.with_membership(|groups, host| groups.create_group(host, PLAINTEXT)));
+        let created = self
+            .act(device, |core| core.with_membership(|groups, host| groups.create_group(host, PLAINTEXT)));
         let (group, change) = created.expect("a device can create a group");
         self.open(device, group);
         (group, change)
@@ -50,7 +52,12 @@ impl World {
     }
 
     /// Asks for a change, without waiting.
-    pub fn try_change(&mut self, device: Dev, group: GroupId, change: Change) -> Result<ChangeId, membership::Error> {
+    pub fn try_change(
+        &mut self,
+        device: Dev,
+        group: GroupId,
+        change: Change,
+    ) -> Result<ChangeId, membership::Error> {
         self.note(format_args!("{:?} ASKS {group:?} {change:?}", device));
         self.act(device, |core| core.with_membership(|groups, host| groups.change(host, group, change)))
     }

@@ -5,7 +5,8 @@ pub struct Brief<'a, T>(pub &'a T);
 
 impl<T: std::fmt::Debug> std::fmt::Display for Brief<'_, T> {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let text = format!("{:?}", self.0).replace("Incarnation { key: 0, count: ", "{").replace("RelayId", "r");
+        let text =
+            format!("{:?}", self.0).replace("Incarnation { key: 0, count: ", "{").replace("RelayId", "r");
         let mut rest = &text[..];
         while let Some((before, quoted)) = rest.split_once("b\"") {
             let mut characters = quoted.char_indices();

@@ -17,9 +17,11 @@ pub struct DeviceDisk {
 }
 
 impl DeviceDisk {
-    pub fn has_unsynced_writes(&self) -> bool { !self.undo.is_empty() }
+    pub fn has_unsynced_writes(&self) -> bool {
+        !self.undo.is_empty()
+    }
 
-pub(super) fn begin_sync(&mut self) {
+    pub(super) fn begin_sync(&mut self) {
         self.syncing = self.undo.len();
     }
 

@@ -32,10 +32,12 @@ impl WatchedStore {
 
     /// Everything that a store holds. After recovery it is all durable, reported or not.
     pub(super) fn contents(&self) -> Vec<Written> {
-        let rows = self.scan(&[]..&[u8::MAX; 2], usize::MAX).into_iter().map(|(_, value)| Written::Row(value));
+        let rows =
+            self.scan(&[]..&[u8::MAX; 2], usize::MAX).into_iter().map(|(_, value)| Written::Row(value));
         let records = self.topics(&[], usize::MAX).into_iter().flat_map(|topic| {
             let runs = self.logs(&topic).into_iter();
-            let runs = runs.filter_map(move |span| self.read(&topic, span.log, span.base.position, usize::MAX));
+            let runs =
+                runs.filter_map(move |span| self.read(&topic, span.log, span.base.position, usize::MAX));
             runs.map(move |run| Written::Records(topic, run.records))
         });
         rows.chain(records).collect()
@@ -70,7 +72,8 @@ impl Store for WatchedStore {
 
     /// The engine takes the caller's word for both heads, so they are checked here.
     fn append(&mut self, topic: &Topic, run: &Run, head: Head) {
-        let held = self.logs(topic).iter().find(|span| span.log == run.log).map_or(Head::START, |span| span.head);
+        let held =
+            self.logs(topic).iter().find(|span| span.log == run.log).map_or(Head::START, |span| span.head);
         assert_eq!(held, run.after, "a run must continue its log");
         let chained = run.records.iter().fold(held, |head, record| head.next(&Record::digest(topic, record)));
         assert_eq!(chained, head, "the stated head must follow from the run");

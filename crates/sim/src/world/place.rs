@@ -20,7 +20,8 @@ pub enum Place {
 impl Place {
     pub fn covers(self, other: impl Into<Place>) -> bool {
         let other = other.into();
-        self == other || matches!((self, other), (Place::Relay(relay), Place::Node(node)) if node.relay == relay)
+        self == other
+            || matches!((self, other), (Place::Relay(relay), Place::Node(node)) if node.relay == relay)
     }
 
     /// The relay that this is, or is a node of.

@@ -67,7 +67,8 @@ impl World {
 
     pub(super) fn dial(&mut self, device: Dev, connection: ConnectionId, node: NodeId) {
         self.note(format_args!("{:?} dials {:?}", device, Place::from(node)));
-        let socket = Socket { device, node, connection: Some(connection), session: None, pipes: Default::default() };
+        let socket =
+            Socket { device, node, connection: Some(connection), session: None, pipes: Default::default() };
         self.sockets.push(socket);
         self.push(self.sockets.len() - 1, Direction::Up, Segment::Open, Duration::ZERO);
     }
@@ -118,8 +119,9 @@ impl World {
             }
             return;
         }
-        while let Some((_, segment)) =
-            self.sockets[index].pipes[direction as usize].segments.pop_front_if(|(arrival, _)| *arrival <= now)
+        while let Some((_, segment)) = self.sockets[index].pipes[direction as usize]
+            .segments
+            .pop_front_if(|(arrival, _)| *arrival <= now)
         {
             if let Segment::Frame(frame, _) = &segment {
                 self.sockets[index].pipes[direction as usize].bytes -= frame.len();

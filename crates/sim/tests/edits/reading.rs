@@ -55,7 +55,9 @@ fn a_board_opens_from_the_devices_own_disk_and_is_not_fetched_again() {
     let stored_bytes = stored_bytes(&world, bob);
     assert!(stored_bytes < 200_000, "400 kB of edits left {stored_bytes} bytes for a board of 20 kB");
 
-    let pages = meter(&mut world, move |packet| usize::from(matches!(message_to(packet, bob), Some(ToDevice::Page { .. }))));
+    let pages = meter(&mut world, move |packet| {
+        usize::from(matches!(message_to(packet, bob), Some(ToDevice::Page { .. })))
+    });
     world.settle();
     assert_eq!(pages.get(), 0);
 }
@@ -66,7 +68,9 @@ fn a_closed_board_gets_one_hint_and_no_records() {
     let ([ann, bob], group) = team(&mut world);
     world.close(bob, group);
     world.run_for(Duration::from_secs(1));
-    let runs = meter(&mut world, move |packet| usize::from(matches!(message_to(packet, bob), Some(ToDevice::Run { .. }))));
+    let runs = meter(&mut world, move |packet| {
+        usize::from(matches!(message_to(packet, bob), Some(ToDevice::Run { .. })))
+    });
     let hints = |world: &World| count_events(world, bob, |event| *event == Event::Changed { group });
     for value in 0..20 {
         world.set(ann, group, "key", &value.to_string());

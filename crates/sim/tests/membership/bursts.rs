@@ -35,7 +35,12 @@ fn start_burst(world: &mut World, each: usize) -> Burst {
         changes.extend(asked.map(|(device, change)| (device, world.change(device, group, change))));
         world.run_for(ms(1000 / each as u64));
     }
-    Burst { group, first_epoch, changes, staying: [vec![owner], adders, removers, rotators, arriving].concat() }
+    Burst {
+        group,
+        first_epoch,
+        changes,
+        staying: [vec![owner], adders, removers, rotators, arriving].concat(),
+    }
 }
 
 #[test]

@@ -36,7 +36,8 @@ fn of_two_admins_who_remove_each_other_one_stays() {
         let bystanders = if has_bystander { vec![cat] } else { vec![] };
         let group = world.group_of(ann, &[&[bob], &bystanders[..]].concat());
         world.promote(ann, group, bob);
-        let changes = [(ann, bob), (bob, ann)].map(|(admin, other)| (admin, world.change(admin, group, world.removing(other))));
+        let changes = [(ann, bob), (bob, ann)]
+            .map(|(admin, other)| (admin, world.change(admin, group, world.removing(other))));
         let mut outcomes = changes.map(|(admin, change)| (admin, world.await_outcome(admin, change)));
         outcomes.sort_by_key(|(_, outcome)| outcome.is_err());
         let [(winner, won), (loser, lost)] = outcomes;
@@ -55,7 +56,8 @@ fn a_key_update_does_not_save_a_device_that_is_being_removed() {
         let [ann, bob, cat] = world.add_users();
         let group = world.group_of(ann, &[bob, cat]);
         world.run_for(seconds(3));
-        let (removal, update) = (world.change(ann, group, world.removing(bob)), world.change(bob, group, Change::Rotate));
+        let (removal, update) =
+            (world.change(ann, group, world.removing(bob)), world.change(bob, group, Change::Rotate));
         let removed_in = world.await_outcome(ann, removal).unwrap().epoch;
         match world.await_outcome(bob, update) {
             Ok(updated) => assert!(updated.epoch <= removed_in),
@@ -75,9 +77,12 @@ fn an_add_a_removal_and_a_key_update_start_at_one_instant_through_different_rela
         let [ann, bob, cat, old, new] = world.add_users();
         let group = world.group_of(ann, &[bob, cat, old]);
         world.promote(ann, group, bob);
-        [ann, bob, cat].into_iter().enumerate().for_each(|(seat, device)| world.prefer_relay(device, relay(seat)));
-world.run_for(seconds(2));
-world.save(old, group, "before");
+        [ann, bob, cat]
+            .into_iter()
+            .enumerate()
+            .for_each(|(seat, device)| world.prefer_relay(device, relay(seat)));
+        world.run_for(seconds(2));
+        world.save(old, group, "before");
         let changes = [(ann, world.adding(&[new])), (bob, world.removing(old)), (cat, Change::Rotate)];
         let changes = changes.map(|(device, change)| (device, world.change(device, group, change)));
         world.set(cat, group, "during", "yes");
@@ -115,7 +120,10 @@ fn neither_the_minoritys_add_nor_a_replay_undoes_the_majoritys_removal() {
     let recorded = Rc::new(RefCell::new(Vec::new()));
     let recorder = recorded.clone();
     world.tamper(move |packet| {
-        let is_intent = matches!(packet.message, Message::ToRelay(ToRelay::Request(Request::Submit { topic: Topic::Intents(_), .. })));
+        let is_intent = matches!(
+            packet.message,
+            Message::ToRelay(ToRelay::Request(Request::Submit { topic: Topic::Intents(_), .. }))
+        );
         recorder.borrow_mut().extend((is_intent && packet.from == ann.into()).then(|| packet.clone()));
         Fate::Deliver
     });

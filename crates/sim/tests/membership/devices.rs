@@ -19,11 +19,14 @@ fn a_linked_device_joins_old_groups_with_nobody_online_and_new_ones_too() {
     let (own, joined) = (world.group_of(ann, &[]), world.group_of(bob, &[ann]));
     [own, joined].into_iter().for_each(|group| world.save(ann, group, "old"));
     let code = world.act(ann, |core| core.with_membership(|membership, host| membership.link_device(host)));
-world.run_until("it is seated", |world| [own, joined].iter().all(|group| world.device(ann).membership().is_settled(*group)));
-[ann, bob].into_iter().for_each(|device| world.kill(device));
-let phone = world.add_device(Enrolment::Link(code.unwrap())); [own, joined].into_iter().for_each(|group| world.await_key(phone, group, "old"));
+    world.run_until("it is seated", |world| {
+        [own, joined].iter().all(|group| world.device(ann).membership().is_settled(*group))
+    });
+    [ann, bob].into_iter().for_each(|device| world.kill(device));
+    let phone = world.add_device(Enrolment::Link(code.unwrap()));
+    [own, joined].into_iter().for_each(|group| world.await_key(phone, group, "old"));
     world.end_faults();
-let later = world.group_of(bob, &[ann]);
+    let later = world.group_of(bob, &[ann]);
     world.assert_members(later, &[ann, phone, bob]);
     assert_eq!(world.device(ann).membership().devices().len(), 2);
     world.settle();

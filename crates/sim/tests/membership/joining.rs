@@ -185,8 +185,15 @@ fn one_add_of_many_users_takes_one_epoch() {
 fn a_relay_cannot_keep_a_welcome_from_a_device() {
     let mut world = World::new(1);
     let [ann, bob] = world.add_users();
-    let group = world.group_of(ann, &[]); world.prefer_relay(bob, relay(1)); world.run_for(seconds(2)); world.tamper(|packet| match packet.message {
-        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Welcome { .. }, .. }) if Place::from(relay(1)).covers(packet.from) => Fate::Drop,
+    let group = world.group_of(ann, &[]);
+    world.prefer_relay(bob, relay(1));
+    world.run_for(seconds(2));
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Welcome { .. }, .. })
+            if Place::from(relay(1)).covers(packet.from) =>
+        {
+            Fate::Drop
+        }
         _ => Fate::Deliver,
     });
     world.commit(ann, group, world.adding(&[bob]));
