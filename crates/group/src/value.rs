@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::epoch::Value;
+use tessellate_wire::epoch::{Seating, Value};
 use tessellate_wire::identity::Credential;
 use tessellate_wire::{DeviceId, GroupId, Hash, Signable, Signature, decode, encode};
 
@@ -76,10 +76,8 @@ impl Signable for EpochHeader {
 }
 
 impl EpochValue {
-    /// What votes name. It covers the Welcome once [`EpochValue::check`] has passed.
-    pub fn hash(&self) -> Hash {
-        self.to_wire().hash()
-    }
+    /// What votes name. It covers the body and the Welcome once [`EpochValue::check`] has passed.
+pub fn hash(&self) -> Hash { Value::hash_of(&self.signed_header(), &self.header.body) }
 
     pub fn group(&self) -> GroupId {
         if self.header.epoch == 0 { GroupId(self.hash().0) } else { self.header.group }
@@ -87,12 +85,17 @@ impl EpochValue {
 
     /// Checks that the committer signed every attached part. Needs no group state.
     pub fn check(&self) -> Result<(), Error> {
+require(part_hash(&self.body) == self.header.body, "the epoch's body does not match its header")?;
+self.check_but_for_body()
+}
+
+pub(crate) fn check_but_for_body(&self) -> Result<(), Error> {
         let header = &self.header;
         if header.rules != RULES_VERSION {
             return Err(Error::Version { found: header.rules, supported: RULES_VERSION });
         }
         require(header.committer.key().verifies(header, &self.signature), "the epoch's signature is wrong")?;
-        require(part_hash(&self.body) == header.body, "the epoch's body does not match its header")?;
+        
         let welcome_matches =
             self.welcome.as_ref().is_none_or(|part| Some(part_hash(part)) == header.welcome);
         require(welcome_matches, "the Welcome does not match the epoch's header")
@@ -109,20 +112,37 @@ impl EpochValue {
     }
 
     pub fn to_wire(&self) -> Value {
-        let body = encode(&(&self.header, &self.signature, &self.body)).into();
-        Value { body, welcome: self.welcome.clone().unwrap_or_default() }
+        Value { header: self.signed_header().into(), body: self.body.clone(), welcome: self.welcome.clone().unwrap_or_default() }
+    }
+
+    /// The result has the same hash as `wire`.
+    pub fn from_wire(wire: &Value) -> Result<EpochValue, Error> {
+        let value = EpochValue { body: wire.body.clone(), ..EpochValue::without_body(&wire.header, &wire.welcome)? };
+        require(part_hash(&value.body) == value.header.body, "the epoch's body does not match its header")?;
+        Ok(value)
+    }
+
+    /// Good only for [`crate::Member::join`]. The caller checks the certificate's votes.
+    pub fn from_seating(seating: &Seating) -> Result<EpochValue, Error> {
+        let value = EpochValue::without_body(&seating.header, &seating.welcome)?;
+        require(value.hash() == seating.certificate.choice.value, "the certificate is for another value")?;
+        Ok(value)
     }
 
     /// Refuses any encoding but the shortest, so that a value has one hash.
-    pub fn from_wire(wire: &Value) -> Result<EpochValue, Error> {
-        let (header, signature, body): (_, _, &[u8]) = decode(&wire.body)?;
-        let welcome = Some(wire.welcome.clone()).filter(|welcome| !welcome.is_empty());
-        let value = EpochValue { header, signature, body: wire.body.slice_ref(body), welcome };
-        require(value.to_wire().body == wire.body, "the value's encoding is not the shortest")?;
+    fn without_body(signed_header: &[u8], welcome: &Bytes) -> Result<EpochValue, Error> {
+        let (header, signature) = decode(signed_header)?;
+        let welcome = Some(welcome.clone()).filter(|welcome| !welcome.is_empty());
+        let value = EpochValue { header, signature, body: Bytes::new(), welcome };
+        require(value.signed_header() == signed_header, "the header's encoding is not the shortest")?;
         Ok(value)
+    }
+
+    fn signed_header(&self) -> Vec<u8> {
+        encode(&(&self.header, &self.signature))
     }
 }
 
 pub(crate) fn part_hash(part: &[u8]) -> Hash {
-    Hash::of_parts(&[b"tessellate epoch part", part])
+    Value::hash_of_part(part)
 }

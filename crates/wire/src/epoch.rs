@@ -31,8 +31,10 @@ use crate::{DeviceId, GroupId, Hash, RelaySet, SecretKey, Signable, Signature};
 /// What fills one slot. The membership rules give the parts their meaning.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Value {
-    /// The commit, its intents, the key link and the hash of the Welcome.
-    pub body: Bytes,
+    /// Signed by the committer. It holds the hashes of the other two parts.
+pub header: Bytes,
+/// The commit and its intents.
+pub body: Bytes,
     /// Empty if nobody joins, and left out for a device that is not joining.
     pub welcome: Bytes,
 }
@@ -42,6 +44,14 @@ pub struct Value {
 pub struct Epoch {
     pub certificate: Certificate,
     pub value: Value,
+}
+
+/// What a newcomer gets of the epoch that seats it. The body, often the larger part, is no use to it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seating {
+    pub certificate: Certificate,
+    pub header: Bytes,
+    pub welcome: Bytes,
 }
 
 /// Lets a session act as a leaf whose key it holds, such as an invite link's.
@@ -89,8 +99,7 @@ pub enum EpochReply {
     /// What hint subscribers get of each new epoch.
     Newest(u64),
     /// Also sent unasked to a device on the waiting list when it is added.
-    Welcome {
-        epoch: Box<Epoch>,
+    Welcome { seating: Box<Seating>,
         newest: u64,
     },
     /// "Commit these intent records", on top of at least `epoch`. While the turn lasts, later prompts add to
@@ -132,8 +141,15 @@ pub enum Denial {
 impl Value {
     /// What relays vote on. For epoch 0 it is the group's id.
     pub fn hash(&self) -> Hash {
-        Hash::of_parts(&[b"tessellate epoch", &self.body])
-    }
+        Value::hash_of(&self.header, &Value::hash_of_part(&self.body)) }
+
+pub fn hash_of(header: &[u8], body: &Hash) -> Hash {
+    Hash::of_parts(&[b"tessellate epoch", &body.0, header])
+}
+
+pub fn hash_of_part(part: &[u8]) -> Hash {
+    Hash::of_parts(&[b"tessellate part", part])
+}
 
     #[must_use]
     pub fn without_welcome(&self) -> Value {
@@ -141,7 +157,13 @@ impl Value {
     }
 
     pub fn size(&self) -> usize {
-        self.body.len() + self.welcome.len()
+        self.header.len() + self.body.len() + self.welcome.len()
+    }
+}
+
+impl From<Epoch> for Seating {
+    fn from(Epoch { certificate, value }: Epoch) -> Seating {
+        Seating { certificate, header: value.header, welcome: value.welcome }
     }
 }
 

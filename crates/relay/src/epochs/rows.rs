@@ -30,7 +30,8 @@ pub const ROSTERS: Table<(), Roster> = Table::new(b'R');
 /// When each device last reset the group, by this node's clock.
 pub const RESETS: Table<DeviceId, u64> = Table::new(b'S');
 /// Chosen values, and those voted for in the open slot. A vote's row becomes the epoch's without a copy.
-const BODIES: Table<Hash, Bytes> = Table::new(b'V');
+/// Each with its header.
+const BODIES: Table<Hash, (Bytes, Bytes)> = Table::new(b'V');
 pub const WELCOMES: Table<Hash, Bytes> = Table::new(b'W');
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -104,12 +105,15 @@ pub fn parse<V: DeserializeOwned>(row: &[u8]) -> V {
 }
 
 pub fn value(store: &dyn Store, group: GroupId, hash: &Hash) -> Option<Value> {
-    let body = BODIES.get(store, group, hash)?;
-    Some(Value { body, welcome: WELCOMES.get(store, group, hash).unwrap_or_default() })
+    Some(Value { welcome: WELCOMES.get(store, group, hash).unwrap_or_default(), ..value_without_welcome(store, group, hash)? }) }
+
+fn value_without_welcome(store: &dyn Store, group: GroupId, hash: &Hash) -> Option<Value> {
+    let (header, body) = BODIES.get(store, group, hash)?;
+    Some(Value { header, body, welcome: Bytes::new() })
 }
 
 pub fn put_value(store: &mut dyn Store, group: GroupId, hash: &Hash, value: &Value) {
-    BODIES.put(store, group, hash, &value.body);
+    BODIES.put(store, group, hash, &(value.header.clone(), value.body.clone()));
     if !value.welcome.is_empty() {
         WELCOMES.put(store, group, hash, &value.welcome);
     }
@@ -145,7 +149,7 @@ pub fn epochs(
         let hash = &certificate.choice.value;
         let value = match welcomes {
             Welcomes::With => value(store, group, hash)?,
-            Welcomes::Without => Value { body: BODIES.get(store, group, hash)?, welcome: Bytes::new() },
+            Welcomes::Without => value_without_welcome(store, group, hash)?,
         };
         Some(Epoch { certificate, value })
     };

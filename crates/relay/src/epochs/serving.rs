@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tessellate_group::{Access, Transition};
 use tessellate_wire::device::Interest;
-use tessellate_wire::epoch::{Denial, Epoch, EpochPeerMessage, EpochReply, EpochRequest, LeafProof};
+use tessellate_wire::epoch::{Denial, Epoch, EpochPeerMessage, EpochReply, EpochRequest, LeafProof, Seating};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{DeviceId, RelayId, Set, Time};
 
@@ -222,15 +222,16 @@ impl<H: Host> Group<'_, H> {
             self.busy.audience.unwelcomed.extend(owed);
             return self.tell_peers(&EpochPeerMessage::Fetch { group: self.id, from: number });
         };
-        let sessions: Vec<u64> = owed
-            .take(WELCOME_BYTES_PER_MS.div_ceil(epoch.value.size()))
+        let seating = Box::new(Seating::from(epoch));
+let size = seating.header.len() + seating.welcome.len();
+let sessions: Vec<u64> = owed.take(WELCOME_BYTES_PER_MS.div_ceil(size))
             .map(|(_, session)| session)
             .collect();
         let spent =
-            Duration::from_micros((1000 * sessions.len() * epoch.value.size() / WELCOME_BYTES_PER_MS) as u64);
+            Duration::from_micros((1000 * sessions.len() * size / WELCOME_BYTES_PER_MS) as u64);
         self.audience.welcomes_resume_at = self.now + spent;
         for session in sessions {
-            self.reply(session, EpochReply::Welcome { epoch: Box::new(epoch.clone()), newest: released - 1 });
+            self.reply(session, EpochReply::Welcome { seating: seating.clone(), newest: released - 1 });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_consensus::{is_certified, is_fork};
+use tessellate_consensus::{is_certified, is_fork, is_valid_certificate};
 use tessellate_group::{Member, Role, Transition};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Certificate, Epoch, EpochRequest};
@@ -41,7 +41,7 @@ impl Group {
             match (self.info().status, epoch.number().checked_sub(self.info().epoch)) {
                 (Status::Creating, Some(0)) => self.confirm_creation(context, epoch),
                 (Status::Member, Some(1)) => self.enter(context, epoch),
-                (Status::Member, None | Some(0)) => self.compare(context, epoch),
+                (Status::Member, None | Some(0)) => self.compare(context, &epoch.certificate),
                 _ => break,
             }
         }
@@ -89,9 +89,7 @@ impl Group {
     }
 
     /// The device is a member from this epoch on.
-    pub(super) fn take_seat(&mut self, context: &mut Context, epoch: &Epoch, committer: DeviceId) {
-        let group = self.id();
-        keep_epoch(context.host, group, epoch);
+    pub(super) fn take_seat(&mut self, context: &mut Context, committer: DeviceId) { let group = self.id();
         self.summarise(context, Status::Member);
         self.summary.info.committer = Some(committer);
         (self.summary.invited_unix_s, self.summary.removed_unix_s) = (None, None);
@@ -109,7 +107,8 @@ impl Group {
             && self.load(context.host, context.account).is_some()
         {
             Table::Genesis.delete(context.host, &self.id());
-            self.take_seat(context, epoch, context.account.identity().device());
+            keep_epoch(context.host, self.id(), epoch);
+self.take_seat(context,  context.account.identity().device());
         }
     }
 
@@ -152,20 +151,22 @@ impl Group {
     }
 
     /// Checks an epoch that the device has already entered against the value that it entered.
-    pub(super) fn compare(&mut self, context: &mut Context, epoch: &Epoch) {
-        let (group, number) = (self.id(), epoch.number());
+    pub(super) fn compare(&mut self, context: &mut Context, certificate: &Certificate) { let (group, number) = (self.id(), certificate.choice.slot);
         let entered: Option<Hash> = match number == self.info().epoch {
             true => Some(self.info().fingerprint),
             false => kept_epoch(context.host, group, number).map(|kept| kept.certificate.choice.value),
         };
-        if entered.is_some_and(|value| value != epoch.certificate.choice.value)
-            && is_certified(context.host.federation(), group, epoch)
+        if entered.is_some_and(|value| value != certificate.choice.value) && self.is_own_certificate(context, certificate)
         {
             self.stop_at_fork(context, number);
         }
     }
 
-    fn stop_at_fork(&mut self, context: &mut Context, epoch: u64) {
+    pub(super) fn is_own_certificate(&self, context: &Context, certificate: &Certificate) -> bool {
+certificate.choice.group == self.id() && is_valid_certificate(context.host.federation(), certificate)
+}
+
+fn stop_at_fork(&mut self, context: &mut Context, epoch: u64) {
         tracing::error!(group = ?self.id(), epoch, "relays certified two values for one epoch");
         let summary = self.summary_mut();
         (summary.info.status, summary.key) = (Status::Forked, None);

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use tessellate_group::{Action, Error, Identity, Intent, InviteLink, Member, Reason};
-use tessellate_wire::epoch::{Epoch, EpochRequest};
+use tessellate_group::{Action, EpochValue, Error, Identity, Intent, InviteLink, Member, Reason};
+use tessellate_wire::epoch::{Epoch, EpochRequest, Seating};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Time, Topic};
 
 use super::guest::{Guest, Verdict};
-use super::replica::{Replica, certified_value};
+use super::replica::Replica;
 use super::{Context, Goal, Group, ask};
 use crate::membership::changes::Part;
 use crate::membership::retry::Retry;
@@ -126,15 +126,15 @@ impl Group {
         }
     }
 
-    pub(super) fn handle_welcome(&mut self, context: &mut Context, epoch: &Epoch, newest: u64) {
-        let (group, status) = (self.id(), self.info().status);
+    pub(super) fn handle_welcome(&mut self, context: &mut Context, seating: &Seating, newest: u64) { let (group, status) = (self.id(), self.info().status);
         if self.seeking.is_none() {
-            self.compare(context, epoch);
+            self.compare(context, &seating.certificate);
             return self.note_offer(newest);
         }
-        let Ok(value) = certified_value(context.host.federation(), group, epoch) else { return };
+        let is_certified = self.is_own_certificate(context, &seating.certificate);
+let Some(value) = EpochValue::from_seating(seating).ok().filter(|_| is_certified) else { return };
         // An older Welcome is to a guest's seat, or to one that the device has since lost.
-        let is_new = status == Status::Joining || epoch.number() > self.info().epoch;
+        let is_new = status == Status::Joining || value.header.epoch > self.info().epoch;
         let identity = context.account.identity().clone();
         let joined = match is_new {
             true => Member::join(&identity, &mut context.account.keyring, &value),
@@ -146,7 +146,7 @@ impl Group {
                 self.replica = Some(Box::new(Replica::new(member, &identity)));
                 let was_syncing = self.seeking.as_ref().is_some_and(|seeking| seeking.is_urgent);
                 self.stop_seeking(context.host);
-                self.take_seat(context, epoch, value.header.committer);
+                self.take_seat(context, value.header.committer);
                 self.note_offer(newest);
                 if was_syncing {
                     self.sync();

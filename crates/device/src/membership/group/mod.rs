@@ -193,7 +193,7 @@ impl Group {
             _ if self.info().status == Status::Forked => {}
             EpochReply::Epochs { epochs, newest } => self.handle_epochs(context, &epochs, newest),
             EpochReply::Newest(epoch) => self.handle_relay_epoch(context, Some(epoch)),
-            EpochReply::Welcome { epoch, newest } => self.handle_welcome(context, &epoch, newest),
+            EpochReply::Welcome { seating, newest } => self.handle_welcome(context, &seating, newest),
             EpochReply::Prompt { epoch, claim, intents } => {
                 self.handle_prompt(context, epoch, claim, &intents)
             }

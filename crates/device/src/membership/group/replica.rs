@@ -65,7 +65,8 @@ impl Replica {
         keyring: &Keyring,
         epoch: &Epoch,
     ) -> Result<(DeviceId, Transition), Rejected> {
-        let value = certified_value(federation, self.member.roster().group(), epoch)?;
+        if !is_certified(federation, self.member.roster().group(), epoch) { return Err(Rejected::Uncertified); }
+let value = EpochValue::from_wire(&epoch.value)?;
         if value.header.previous != self.member.roster().fingerprint() {
             return Err(Rejected::Forked);
         }
@@ -93,17 +94,6 @@ impl Replica {
             self.checkpoint = Some(epoch);
         }
     }
-}
-
-pub(super) fn certified_value(
-    federation: &Federation,
-    group: GroupId,
-    epoch: &Epoch,
-) -> Result<EpochValue, Rejected> {
-    if !is_certified(federation, group, epoch) {
-        return Err(Rejected::Uncertified);
-    }
-    Ok(EpochValue::from_wire(&epoch.value)?)
 }
 
 pub(super) fn keep_epoch(host: &mut dyn Host, group: GroupId, epoch: &Epoch) {
