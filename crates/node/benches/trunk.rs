@@ -17,6 +17,9 @@ use tessellate_wire::NodeId;
 use tessellate_wire::peer::Lane;
 use wan::{Conditions, End, Wan};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const WARM_UP: Duration = Duration::from_secs(5);
 const DRAIN: Duration = Duration::from_secs(2);
 const TURN: Duration = Duration::from_millis(1);
