@@ -27,6 +27,13 @@ first_catch() {
     return 1
 }
 
+# Prints the first of the scripted scenarios that fails.
+failing_script() {
+    local results
+    results=$(cargo test --release -p tessellate-sim --test narrow_races 2>/dev/null || true)
+    grep -m1 -o '^test .* FAILED' <<<"$results"
+}
+
 rm -rf "$copy/crates"
 mkdir -p "$copy"
 git -C "$root" archive HEAD crates .cargo Cargo.toml Cargo.lock | tar -xm -C "$copy"
@@ -44,10 +51,10 @@ for patch in "$@"; do
     patch --silent --no-backup-if-mismatch -p1 <"$here/$name.patch"
     if ! build planted; then
         echo "$name: does not build" && status=1
-    elif ! catch=$(first_catch); then
-        echo "$name: MISSED in $most_seeds seeds" && status=1
-    else
+    elif catch=$(first_catch) || catch=$(failing_script); then
         echo "$name: $catch"
+    else
+        echo "$name: MISSED by $most_seeds seeds and by the scripts" && status=1
     fi
     patch --silent --no-backup-if-mismatch --reverse -p1 <"$here/$name.patch"
 done

@@ -109,6 +109,7 @@ impl<S: Store> Owner<S> {
             return;
         }
         let mut pull = self.repair.pulls.in_flight.remove(&id).expect("just found");
+        let repaired = self.cx.counters.records_repaired;
         for page in pages {
             let topic = page.holding.topic;
             let Some(asked) = pull.holdings.iter_mut().find(|asked| asked.topic == topic) else { continue };
@@ -125,6 +126,8 @@ impl<S: Store> Owner<S> {
             asked.heads.retain(|(log, _)| !out_of_reach.contains(log));
             self.retry_parked(topic);
         }
+        // Urgent pulls go first, so one that brings nothing would keep its topics from every other peer.
+        pull.is_urgent &= self.cx.counters.records_repaired > repaired;
         self.requeue(pull);
         self.follow_feeds();
     }

@@ -35,7 +35,7 @@ pub struct Made {
     pub id: EditId,
     pub mark: String,
     pub state: Option<EditState>,
-    /// The newest epoch that every honest relay held when the edit was made.
+    /// The newest epoch that every honest relay held, and some device had entered, when the edit was made.
     pub enforced_epoch: u64,
     /// By a device that had not reached that epoch.
     pub was_merged_unknowingly: bool,

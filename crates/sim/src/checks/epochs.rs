@@ -60,9 +60,12 @@ impl Epochs {
         self.chosen.range((group, 0)..=(group, u64::MAX)).next_back().map(|((_, slot), _)| *slot)
     }
 
-    /// The newest epoch that every one of these relays has said that it holds.
-    pub fn held_by_all(&self, group: GroupId, relays: impl Iterator<Item = RelayId>) -> u64 {
-        relays.map(|relay| self.held.get(&(group, relay)).copied().unwrap_or(0)).min().unwrap_or(0)
+    /// The newest epoch that some device has been told of and that all these relays have said they hold.
+    pub fn enforced(&self, group: GroupId, relays: impl Iterator<Item = RelayId>) -> u64 {
+        let told = self.entered.iter().filter(|((_, of), _)| *of == group).map(|(_, epoch)| *epoch).max();
+        relays
+            .map(|relay| self.held.get(&(group, relay)).copied().unwrap_or(0))
+            .fold(told.unwrap_or(0), u64::min)
     }
 
     pub fn see_holds(&mut self, relay: RelayId, group: GroupId, epoch: u64) {

@@ -19,7 +19,9 @@ pub struct Secrecy {
     keys: BTreeMap<(GroupId, u64), ContentKey>,
     /// The last epoch that each running device has reported as taking someone's rights.
     revocations: Map<(Dev, GroupId), (DeviceId, u64)>,
-    removals: Map<(Dev, GroupId), u64>,
+    /// For each device, the first epoch after all that it has been a member in. It may have been
+    /// removed and added again, and forgotten that in a crash.
+    outside_from: Map<(DeviceId, GroupId), u64>,
     sealed: Set<(GroupId, Topic, Vec<u8>)>,
 }
 
@@ -35,6 +37,8 @@ impl Secrecy {
     pub fn see_event(&mut self, device: Dev, core: &mut SimDevice, event: &Event) {
         match *event {
             Event::Epoch { group, epoch, revokes, .. } => {
+                let outside_from = self.outside_from.entry((core.id(), group)).or_default();
+                *outside_from = (epoch + 1).max(*outside_from);
                 if revokes {
                     self.revocations.insert((device, group), (core.id(), epoch));
                 }
@@ -43,7 +47,12 @@ impl Secrecy {
                     self.keys.extend(key.map(|key| ((group, epoch), key)));
                 }
             }
-            Event::Removed { group, epoch } => _ = self.removals.insert((device, group), epoch),
+            // It follows the `Epoch` event of the same epoch.
+            Event::Removed { group, epoch } => {
+                self.outside_from
+                    .entry((core.id(), group))
+                    .and_modify(|from| *from -= u64::from(*from == epoch + 1));
+            }
             _ => {}
         }
     }
@@ -68,8 +77,8 @@ impl Secrecy {
         }
     }
 
-    pub fn removal(&self, device: Dev, group: GroupId) -> Option<u64> {
-        self.removals.get(&(device, group)).copied()
+    pub fn removal(&self, device: DeviceId, group: GroupId) -> Option<u64> {
+        self.outside_from.get(&(device, group)).copied()
     }
 
     /// Tries every key of an earlier epoch, and every later key found among the values that the device

@@ -82,8 +82,9 @@ impl Work {
                 world.device_id(*device) == world.device_id(self.founder)
                     && world.device(*device).membership().is_current(group)
             };
-            let admin =
-                world.devices().into_iter().find(is_working_founder).expect("a copy of the founder works");
+            let admin = world.devices().into_iter().find(is_working_founder);
+            let Some(admin) = admin.filter(|_| !world.is_left_to_copies(group)) else { continue };
+            world.open(admin, group);
             let users = vec![world.user(self.latecomer)];
             world.commit(admin, group, Change::Add { users, role: Role::Editor });
             let edit = world.set(admin, group, "last", PLAINTEXT);
@@ -102,6 +103,9 @@ impl Work {
             _ => None,
         });
         for (group, blob) in saved.collect::<Vec<_>>() {
+            if !world.is_member(self.latecomer, group) {
+                continue;
+            }
             let fetch = |world: &mut World| world.act(self.latecomer, |core| core.attachment(group, blob));
             let has_arrived = (0..240).any(|_| {
                 world.run_for(ms(250));

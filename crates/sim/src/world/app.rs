@@ -116,7 +116,7 @@ impl World {
         })?;
         self.note(format_args!("{:?} EDITS {group:?} {mark} {edit:?}", device));
         let honest = RelayId::ALL.into_iter().filter(|relay| !self.checks.liars.contains(*relay));
-        self.checks.edits.see_made(device, group, edit, self.checks.epochs.held_by_all(group, honest));
+        self.checks.edits.see_made(device, group, edit, self.checks.epochs.enforced(group, honest));
         Ok(edit)
     }
 

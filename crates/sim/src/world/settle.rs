@@ -81,7 +81,11 @@ impl World {
         }
         for group in self.checks.epochs.groups() {
             let members = self.members(group);
-            let working = self.without_locked_out_copies(group, &members);
+            if self.is_left_to_copies(group) {
+                continue;
+            }
+            let working: Vec<_> =
+                members.iter().copied().filter(|member| !self.is_locked_out_copy(*member, group)).collect();
             members.iter().for_each(|member| self.open(*member, group));
             self.unmet_epochs(group, &members, &working)?;
             self.unmet_boards(group, &working)?;
@@ -91,12 +95,16 @@ impl World {
         Ok(())
     }
 
-    /// Copies of one device share a leaf. With no other member to help, only one of them is sure to work.
-    fn without_locked_out_copies(&self, group: GroupId, members: &[Dev]) -> Vec<Dev> {
-        let is_alone = members.windows(2).all(|pair| self.device_id(pair[0]) == self.device_id(pair[1]));
-        let is_current = |member: &Dev| self.device(*member).membership().is_current(group);
-        let is_excusable = is_alone && members.iter().any(is_current);
-        members.iter().copied().filter(|member| !is_excusable || is_current(member)).collect()
+    /// Running copies of one device share a leaf, and one that the others keep locking out stays out.
+    fn is_locked_out_copy(&self, device: Dev, group: GroupId) -> bool {
+        self.is_copied(device) && !self.device(device).membership().is_current(group)
+    }
+
+    /// Whether every member has been copied. Copies can then lock each other out with nobody to help,
+    /// so progress is not promised.
+    pub fn is_left_to_copies(&mut self, group: GroupId) -> bool {
+        let members = self.members(group);
+        !members.is_empty() && members.iter().all(|member| self.is_copied(*member))
     }
 
     fn unmet_epochs(&self, group: GroupId, members: &[Dev], working: &[Dev]) -> Unmet {
@@ -212,7 +220,8 @@ impl World {
         for group in self.checks.epochs.groups() {
             for device in self.devices() {
                 if let Some(info) = self.group(device, group).filter(|info| info.status == Status::Removed) {
-                    let removal = self.checks.secrecy.removal(device, group).unwrap_or(info.epoch + 1);
+                    let removal =
+                        self.checks.secrecy.removal(self.device_id(device), group).unwrap_or(info.epoch + 1);
                     self.checks.secrecy.probe_removed(device, group, removal, self.disk_history(device));
                     self.check_cut_off(device, group, removal);
                 }

@@ -1,0 +1,75 @@
+//! Rules whose breach needs a race so narrow that thousands of seeds do not meet it.
+
+use tessellate_device::membership::Change;
+use tessellate_sim::{Dev, Fate, Lie, Message, Place, World, ms, relay};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{GroupId, RelayId};
+
+/// The liar takes a removed writer's edit, and only then hears of the removal, so its fence covers the edit.
+#[test]
+fn one_relays_fence_does_not_keep_a_removed_device_writing() {
+    let mut world = World::new(1);
+    let [ann, eve] = world.add_users();
+    let group = world.group_of(ann, &[eve]);
+    pin(&mut world, ann, group, relay(0));
+    pin(&mut world, eve, group, relay(1));
+    world.settle();
+    relay(1).others().for_each(|other| world.cut(eve, other));
+    world.make_liar(relay(1), &[Lie::IgnoreRemovals], 1.0);
+    let user = world.user(eve);
+    world.commit(ann, group, Change::Remove { user });
+    world.run_for(ms(1_000));
+
+    let edit = world.set(eve, group, "late", "yes");
+    world.run_for(ms(1_000));
+    assert!(!world.is_saved(edit));
+    world.stop_tampering();
+    world.settle();
+    world.run_for(ms(15_000));
+    assert_eq!(world.board(ann, group).get("late"), None);
+}
+
+/// Ann's edit reaches Bob's relay and no other, and Bob builds on it there. Both devices and their relays are then lost.
+#[test]
+fn an_edit_is_not_saved_without_what_it_builds_on() {
+    let mut world = World::new(2);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(cat, &[ann, bob]);
+    pin(&mut world, ann, group, relay(0));
+    pin(&mut world, bob, group, relay(1));
+    world.settle();
+    world.power_off(cat);
+
+    let is_hidden = |from: Place, to: Place| {
+        from.relay() == Some(relay(0)) && to.relay().is_some_and(|to| to != relay(1))
+    };
+    world.tamper(move |packet| match packet.message {
+        Message::Peer(PeerMessage::Repair(_)) => Fate::Drop,
+        Message::Peer(_) if is_hidden(packet.from, packet.to) => Fate::Drop,
+        Message::ToDevice(ToDevice::Saved(_)) if packet.to == ann.into() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.set(ann, group, "key", "first");
+    world.run_until("Bob sees it", |world| world.board(bob, group).contains_key("key"));
+    world.destroy(ann);
+    world.isolate(relay(0));
+    let edit = world.set(bob, group, "key", "second");
+    world.run_for(ms(600));
+    assert!(!world.is_saved(edit), "the receipt of a relay that lacks Ann's edit counted");
+
+    world.stop_tampering();
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.destroy(bob);
+    [0, 1].into_iter().for_each(|seat| world.isolate(relay(seat)));
+    world.start(cat);
+    world.run_until("Cat sees it", |world| {
+        world.board(cat, group).get("key").is_some_and(|value| value == "second")
+    });
+}
+
+fn pin(world: &mut World, device: Dev, group: GroupId, relay: RelayId) {
+    world.prefer_relay(device, relay);
+    world.run_for(ms(2_000));
+    world.set(device, group, "warm", "up");
+}
