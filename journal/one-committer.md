@@ -57,3 +57,18 @@ signed marks for its own round, acceptors store them, and a prompt hands them to
   with an intent and no member online never went idle.
 - Dismissing an idle committer that merely asked what was waiting left its ballot in use with nobody behind it. Its next
   change waited a second. The demo showed this; the scripted tests had not.
+
+## Takeovers that fed themselves
+
+With 3,000 groups being created and five nodes sharing two processors, set-up never finished. A slow node let the 1.2 s
+wait run out, prompted a new committer, and so gave all five a new round to verify, on the thread that also sends
+heartbeats. Peers then looked dead and devices moved. The scripted tests could not show it, since computing is free there.
+
+Three changes went in together, so we do not know each one's share:
+
+- The wait stretches with the measured round trip and the time that validations take.
+- A node with 128 validations unfinished prompts nobody new and takes no new group.
+- Marks and promises are verified once for each group, a losing ballot not at all, and a repeated request reuses its promise.
+
+One run of each, side by side on a busy machine: before, 91 of the 300 teams had timed out and set-up was not over after
+195 s; after, it finished in 147 s with no failure.
