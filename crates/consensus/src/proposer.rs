@@ -152,7 +152,10 @@ impl Proposer {
             }
             Some(_) => None,
             None if turn.free_by.is_some() => None,
-            None => self.settle(now, is_member).or_else(|| is_late.then(|| self.prepare(now))),
+            // With no timer running, promises kept from an earlier slot have turned out not to suffice.
+            None => self
+                .settle(now, is_member)
+                .or_else(|| (is_late || self.deadline().is_none()).then(|| self.prepare(now))),
         }
     }
 

@@ -38,6 +38,21 @@ fn four_promises_serve_every_later_slot() {
 }
 
 #[test]
+fn kept_promises_that_no_longer_form_a_quorum_are_sought_again() {
+    let mut script = Script::prepared();
+    script.promises(0..4, None);
+    assert_eq!(script.poll(SLOT), Some(Step::Choose));
+    script.propose(SLOT, 1);
+    for seat in 0..2 {
+        let mut promised = script.cast.promise(seat, script.cast.ballot(1), Vec::new()).statement;
+        promised.incarnations[2..4].iter_mut().for_each(|incarnation| incarnation.count = 1);
+        let (promise, mark) = (script.cast.relays[seat].sign(promised), script.cast.mark(seat, 1));
+        script.proposer.handle_promise(&script.cast.federation, promise, mark);
+    }
+    assert!(matches!(script.poll(SLOT + 1), Some(Step::Prepare(_))));
+}
+
+#[test]
 fn a_reported_vote_is_finished_unless_it_is_invented() {
     for (voter, is_finished) in [(0, true), (STRANGER, false)] {
         let mut script = Script::prepared();
