@@ -47,8 +47,8 @@ impl Account {
         let mut account = Account { stored, keyring, directory, refill_at: None };
         match enrolment {
             Enrolment::NewUser(user_key) => {
-                let (seat, keyring) = Identity::recovery(&user_key.0);
-                let record = sign_mail(host, &seat, account.keys_topic(), &keyring.mail());
+                let (_, keyring) = Identity::recovery(&user_key.0);
+                let record = sign_mail(host, account.identity(), account.keys_topic(), &keyring.mail());
                 account.publish(host, changes, record, None);
             }
             Enrolment::Recover(user_key) => account.stored.user_key = Some((user_key.0.clone(), unix_s)),

@@ -1,6 +1,6 @@
 //! A user's several devices: linking, revoking and recovering.
 
-use tessellate_device::membership::{ChangeId, Enrolment, Status};
+use tessellate_device::membership::{Change, ChangeId, Enrolment, Role, Status};
 use tessellate_sim::{Dev, World, ms};
 
 use crate::support::{Membership, seconds};
@@ -117,4 +117,19 @@ fn removing_a_user_removes_a_device_that_is_being_linked() {
         world.assert_members(group, &[ann]);
         world.settle();
     }
+}
+
+#[test]
+fn an_admin_who_never_saw_the_group_recovers_into_it_with_nobody_online() {
+    let mut world = World::new(1);
+    let (lost, key) = world.add_user();
+    let [bob] = world.add_users();
+    world.await_accounts(&[lost]);
+    world.kill(lost);
+    let group = world.group_of(bob, &[]);
+    world.save(bob, group, "old");
+    world.commit(bob, group, Change::Add { users: vec![world.user(lost)], role: Role::Admin });
+    world.kill(bob);
+    let found = world.add_device(Enrolment::Recover(key));
+    world.await_key(found, group, "old");
 }

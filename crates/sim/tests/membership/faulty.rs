@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use tessellate_device::membership::{Change, Identity};
 use tessellate_group::{EpochValue, Error, Intent};
-use tessellate_sim::{Dev, Fate, Message, World, ms};
+use tessellate_sim::{Dev, Fate, Message, Place, World, ms, relay};
 use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
@@ -140,4 +140,24 @@ fn word_of_an_epoch_that_does_not_exist_stops_edits_only_for_a_while() {
     lie(&mut world);
     assert!(world.device(ann).membership().is_current(group));
     world.await_key(bob, group, "late");
+}
+
+#[test]
+fn a_committer_leaves_a_relay_that_passes_on_no_promises() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.prefer_relay(ann, relay(0));
+    world.run_for(seconds(3));
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Promise { .. }, .. })
+            if Place::from(relay(0)).covers(packet.from) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    // Only Ann can commit this, and it is not her change that is late.
+    world.restart(ann);
+    world.commit(bob, group, Change::Leave);
 }

@@ -18,6 +18,9 @@ use crate::membership::{Host, Status};
 /// The relay prompts again with any that are dropped here.
 const MAX_PROMPTED_INTENTS: usize = 4 * MAX_INTENTS_PER_EPOCH;
 
+/// Losing one race is normal. This many in one epoch suggest that the relay is cut off or lying.
+const FAILED_TURNS_PER_RELAY: u32 = 3;
+
 pub(super) struct Committer {
     group: GroupId,
     key: SecretKey,
@@ -28,6 +31,8 @@ pub(super) struct Committer {
     offered: Option<(u64, Value)>,
     /// Phase 2, held back until the member has been stored.
     unsent: Option<Accept>,
+    /// An epoch, and the turns in it that ended with the work undone.
+    failures: (u64, u32),
 }
 
 #[derive(Default)]
@@ -42,7 +47,7 @@ struct Turn {
 
 impl Committer {
     pub fn new(group: GroupId, key: SecretKey) -> Committer {
-        Committer { group, key, proposer: None, turn: None, offered: None, unsent: None }
+        Committer { group, key, proposer: None, turn: None, offered: None, unsent: None, failures: (0, 0) }
     }
 
     pub fn seat(&self) -> DeviceId {
@@ -68,6 +73,20 @@ impl Committer {
         if let Some(proposer) = &mut self.proposer {
             proposer.handle_promise(federation, promise, mark);
         }
+    }
+
+    fn handle_dismissed(&mut self, host: &mut dyn Host, epoch: u64) {
+        if self.has_work() {
+            self.failures = (epoch, if self.failures.0 == epoch { self.failures.1 + 1 } else { 1 });
+            if self.failures.1.is_multiple_of(FAILED_TURNS_PER_RELAY) {
+                host.change_relay();
+            }
+        }
+        self.stop();
+    }
+
+    fn has_work(&self) -> bool {
+        self.turn.as_ref().is_some_and(|turn| !turn.intents.is_empty())
     }
 
     fn handle_prompt(
@@ -170,8 +189,7 @@ impl Replica {
 
 impl Group {
     pub(super) fn is_committing(&self) -> bool {
-        let turn = self.replica.as_ref().and_then(|replica| replica.committer.turn.as_ref());
-        turn.is_some_and(|turn| !turn.intents.is_empty())
+        self.replica.as_ref().is_some_and(|replica| replica.committer.has_work())
     }
 
     pub(super) fn handle_prompt(
@@ -199,9 +217,9 @@ impl Group {
         }
     }
 
-    pub(super) fn handle_dismissed(&mut self, intents_waiting: u32) {
+    pub(super) fn handle_dismissed(&mut self, host: &mut dyn Host, intents_waiting: u32) {
         if let Some(replica) = self.acting_replica() {
-            replica.committer.stop();
+            replica.committer.handle_dismissed(host, replica.member.epoch());
         }
         if let Some(nudge) = &mut self.nudge {
             nudge.handle_pool(intents_waiting);

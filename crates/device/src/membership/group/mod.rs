@@ -197,7 +197,7 @@ impl Group {
             EpochReply::Prompt { epoch, claim, intents } => {
                 self.handle_prompt(context, epoch, claim, &intents)
             }
-            EpochReply::Dismissed { intents_waiting } => self.handle_dismissed(intents_waiting),
+            EpochReply::Dismissed { intents_waiting } => self.handle_dismissed(context.host, intents_waiting),
             EpochReply::Promise { promise, mark } => {
                 if let Some(replica) = self.acting_replica() {
                     replica.committer.handle_promise(context.host.federation(), promise, mark);
