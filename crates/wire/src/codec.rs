@@ -47,8 +47,16 @@ pub fn messages<'a, T: Deserialize<'a>>(mut frame: &'a [u8]) -> impl Iterator<It
 macro_rules! byte_string {
     ($(#[$doc:meta])* $name:ident, $len:expr) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
         pub struct $name(pub [u8; $len]);
+
+        /// By words, which is several times as fast as by bytes.
+        impl ::std::hash::Hash for $name {
+            #[inline]
+            fn hash<H: ::std::hash::Hasher>(&self, hasher: &mut H) {
+                self.0.as_chunks().0.iter().for_each(|word| hasher.write_u64(u64::from_le_bytes(*word)));
+            }
+        }
 
         impl ::serde::Serialize for $name {
             #[inline]

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::epoch::EpochPeerMessage;
-use crate::link::{Down, LinkFrame, Up};
+use crate::link::{Down, LinkFrame, Pace, Up};
 use crate::log::{LogId, Run};
 use crate::receipt::{Receipt, Witness};
 use crate::repair::RepairMessage;
@@ -36,14 +37,13 @@ pub enum PeerMessage {
     Batch(Batch),
     Receipt(Receipt),
     Epoch(EpochPeerMessage),
-    /// `session` is opaque to the witness, which sends it back.
     AskWitness {
-        session: u64,
+        asker: Asker,
         topic: Topic,
         nonce: u64,
     },
     Witness {
-        session: u64,
+        asker: Asker,
         witness: Witness,
     },
     Presence {
@@ -59,6 +59,13 @@ pub enum PeerMessage {
     },
 }
 
+/// Where a witness's answer goes. The witness only sends it back.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Asker {
+    pub session: u64,
+    pub pace: Pace,
+}
+
 /// Records that an origin took from devices. Their digests, in order, are the leaves of a receipt.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
@@ -70,5 +77,5 @@ pub struct BatchEntry {
     pub topic: Topic,
     pub run: Run,
     /// How much of the topic's other logs the origin held. The run may build on any of it.
-    pub builds_on: Vec<(LogId, u64)>,
+    pub builds_on: SmallVec<[(LogId, u64); 4]>,
 }

@@ -75,7 +75,11 @@ impl<S: Store> Owner<S> {
         let known = (meeting.position - run.after.position) as usize;
         let head = chain(meeting, &digests[known..]);
         self.cx.counters.records_copied += head.position - meeting.position;
-        self.append(topic, &Run { log, after: meeting, records: run.records.split_at(known).1 }, head, None);
+        if known == 0 && log == run.log {
+            self.append(topic, run, head, None);
+        } else {
+            self.append(topic, &Run { log, after: meeting, records: run.records.split_at(known).1 }, head, None);
+        }
         Absorbed::Held
     }
 }

@@ -27,7 +27,9 @@ use copies::Copies;
 pub use downlinks::LinkNumber;
 use durable::WhenSynced;
 use feed::Feed;
+use foldhash::fast::FixedState;
 use follower::Repair;
+use indexmap::IndexMap;
 use host::OwnerHost;
 pub use lookup::{Found, Lookup};
 use origin::Origin;
@@ -37,7 +39,7 @@ use tessellate_storage::{Store, Ticket};
 use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{Map, NodeId, Time, Topic};
+use tessellate_wire::{NodeId, Time, Topic};
 use topics::TopicState;
 use trims::Trims;
 
@@ -53,7 +55,8 @@ pub struct Owner<S> {
     pub is_disk_behind: bool,
     epochs: Epochs,
     when_synced: WhenSynced,
-    topics: Map<Topic, Box<TopicState>>,
+    topics: IndexMap<Topic, Box<TopicState>, FixedState>,
+    last_topic: usize,
     origin: Origin,
     copies: Copies,
     feed: Feed,
@@ -92,7 +95,8 @@ impl<S: Store> Owner<S> {
             feed,
             is_disk_nearly_full: false,
             is_disk_behind: false,
-            topics: Map::default(),
+            topics: IndexMap::default(),
+            last_topic: 0,
             origin: Origin::new(log),
             copies: Copies::default(),
             repair: Repair { repairing_since, ..Repair::default() },
@@ -138,10 +142,10 @@ impl<S: Store> Owner<S> {
             PeerMessage::Epoch(message) => {
                 self.run_epochs(|epochs, host| epochs.handle_peer(host, from, message))
             }
-            PeerMessage::AskWitness { session, topic, nonce } => {
-                self.bear_witness(from, session, topic, nonce)
+            PeerMessage::AskWitness { asker, topic, nonce } => {
+                self.bear_witness(from, asker, topic, nonce)
             }
-            PeerMessage::Witness { session, witness } => self.handle_witness(from, session, witness),
+            PeerMessage::Witness { asker, witness } => self.handle_witness(from, asker, witness),
             PeerMessage::Presence { group, record } => self.show_presence(group, record, None),
             PeerMessage::Repair(message) => self.handle_repair(from, message),
             PeerMessage::Down(_) | PeerMessage::Unlinked { .. } => {}

@@ -202,10 +202,13 @@ impl<S: Store> Owner<S> {
     }
 
     fn take_all(&mut self, topic: Topic, mut records: Records, session: u64) {
-        while !records.0.is_empty() {
+        while records.iter().nth(MAX_BATCH_RECORDS).is_some() {
             let (first, rest) = records.split_at(MAX_BATCH_RECORDS);
             self.take(topic, first, Some(session));
             records = rest;
+        }
+        if !records.0.is_empty() {
+            self.take(topic, records, Some(session));
         }
     }
 }

@@ -88,11 +88,14 @@ impl TopicState {
 impl<S: Store> Owner<S> {
     /// Loads the topic into the cache if need be.
     pub(super) fn topic(&mut self, topic: &Topic) -> &mut TopicState {
-        if !self.topics.contains_key(topic) {
-            let state = self.load_topic(topic);
-            self.topics.insert(*topic, Box::new(state));
+        // One record asks for its topic many times in a row.
+        if self.topics.get_index(self.last_topic).is_none_or(|(last, _)| last != topic) {
+            self.last_topic = self.topics.get_index_of(topic).unwrap_or_else(|| {
+                let state = self.load_topic(topic);
+                self.topics.insert_full(*topic, Box::new(state)).0
+            });
         }
-        let state = self.topics.get_mut(topic).expect("just loaded");
+        let state = &mut self.topics[self.last_topic];
         state.idle_sweeps = 0;
         state
     }
@@ -142,7 +145,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn evict_topics(&mut self) {
-        let idle = self.topics.extract_if(|_, state| {
+        let idle = self.topics.extract_if(.., |_, state| {
             state.idle_sweeps += 1;
             state.idle_sweeps > MAX_IDLE_SWEEPS
         });

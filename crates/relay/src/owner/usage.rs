@@ -86,7 +86,7 @@ impl<S: Store> Owner<S> {
 
     fn erase(&mut self, topic: Topic) {
         self.store.remove(&topic);
-        self.topics.remove(&topic);
+        self.topics.swap_remove(&topic);
         self.change_usage(topic, |_| 0);
     }
 }

@@ -2,8 +2,9 @@
 
 use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::link::Pace;
-use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::peer::{Asker, Lane, PeerMessage};
 use tessellate_wire::receipt::{Holds, Witness};
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{NodeId, RelaySet, Topic};
@@ -12,30 +13,33 @@ use super::Owner;
 
 impl<S: Store> Owner<S> {
     pub(super) fn ask_witnesses(&mut self, session: u64, topic: Topic, nonce: u64, relays: RelaySet) {
+        // A routine check asks only some relays, and nobody waits for it.
+        let is_routine = relays.len() <= MAJORITY;
         for relay in relays.iter() {
             let owner = self.cx.federation.owner(relay, topic.shard());
             if owner == self.cx.id {
-                self.bear_witness(owner, session, topic, nonce);
+                self.bear_witness(owner, Asker { session, pace: Pace::Soon }, topic, nonce);
             } else if self.cx.peers.round_trip(owner).is_some() {
-                self.cx.send(owner, Lane::Live, &PeerMessage::AskWitness { session, topic, nonce });
+                let asker = Asker { session, pace: if is_routine { Pace::Lazy } else { Pace::Soon } };
+                self.cx.send(owner, Lane::Live, &PeerMessage::AskWitness { asker, topic, nonce });
             }
         }
     }
 
     /// A node that may have lost data never says "that is all".
-    pub(super) fn bear_witness(&mut self, asker: NodeId, session: u64, topic: Topic, nonce: u64) {
+    pub(super) fn bear_witness(&mut self, to: NodeId, asker: Asker, topic: Topic, nonce: u64) {
         if self.repair.repairing_since.is_none() && self.cx.owns(topic.shard()) {
             let Holding { epoch, heads, .. } = self.peek(&topic, |state, _| state.holding(topic));
             let witness = self.cx.signer.sign(Holds { topic, nonce, epoch, heads });
-            self.when_synced.push(asker, Lane::Live, PeerMessage::Witness { session, witness });
+            self.when_synced.push(to, Lane::Live, PeerMessage::Witness { asker, witness });
         }
     }
 
-    pub(super) fn handle_witness(&mut self, from: NodeId, session: u64, witness: Witness) {
+    pub(super) fn handle_witness(&mut self, from: NodeId, asker: Asker, witness: Witness) {
         let Holds { topic, epoch, ref heads, .. } = witness.statement;
         if from != self.cx.id && self.cx.owns(topic.shard()) {
             self.want_now(from, Holding { topic, epoch, heads: heads.clone() });
         }
-        self.audiences.links.reply(session, Pace::Soon, &ToDevice::Witness(witness));
+        self.audiences.links.reply(asker.session, asker.pace, &ToDevice::Witness(witness));
     }
 }

@@ -143,7 +143,7 @@ fn both_stories_of_a_lying_origin_reach_every_relay() {
             let entry = BatchEntry {
                 topic,
                 run: Run { log: span.log, after: span.head, records },
-                builds_on: vec![],
+                builds_on: Default::default(),
             };
             let frame = encode(&PeerMessage::Batch(Batch { entries: vec![entry] }));
             rig.nodes.get_mut(&node(victim, 0)).unwrap().handle_peer_frame(liar, &frame);
