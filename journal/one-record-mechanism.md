@@ -30,8 +30,23 @@ We chose 3, for all five kinds. A topic's access rule is the only thing that dif
 
 A lying origin can give two relays different records at one position, and both sign receipts, so both are saved.
 We first planned to re-append the other story to the honest relay's own log. That changes positions and hashes,
-which fences rely on. Instead the chain hash leaves out the log's name, and a relay keeps a peer's differing version
-under a name derived from the peer (`LogId::as_told_by`). That branch spreads like any other log.
+which fences rely on. Instead the chain hash leaves out the log's name, and a relay keeps a differing version as a
+*branch*, which spreads like any other log.
+
+Our first guess named a branch after the peer that told it. A scripted test with one lie passed. In the simulator, 13 of
+200 seeds never came to rest: relays that had met the stories in another order gave them other names, so honest relays
+took each other's branches for new lies, up to the cap of 256, and then pulled from each other for ever. One flipped bit
+in one batch was enough.
+
+Now, wherever a branch is involved, logs are matched by hash: a run is held if any log of its origin contains its end, and
+extends the log whose head lies on it. That left 9 of 200. A liar that spoils each answer differently still made a branch
+for every pull, and relays that reached the cap held different sets. So a pulled run that contradicts its teller's own
+head is dropped, and the cap is gone, since a relay can start any number of ordinary logs anyway. That left 1 of 300,
+which was slow rather than stuck.
+
+Two limits remain. A branch is stored from position zero, so a fork told after the log was trimmed cannot be copied.
+And a liar that forges its heads to match can add logs to a topic without end. Signing each log's head would stop a
+third party from doing so, at the price of a signature check for each batch.
 
 Comparing hashes at an older position needs a disk read, which the routine comparison of heads cannot afford. So only
 the relay with the shorter story notices at first. Its new branch is the signal for the others to look closely.

@@ -135,7 +135,7 @@ impl Work {
             Task::RevokeDevice => {
                 let is_sibling = |other: &Dev| {
                     world.user(*other) == world.user(device)
-                        && ![device, self.founder]
+                        && ![device, self.founder, self.latecomer]
                             .map(|kept| world.device_id(kept))
                             .contains(&world.device_id(*other))
                 };

@@ -1,0 +1,47 @@
+# What the simulator taught us
+
+The Paxos rules are model-checked, so the simulator is aimed at the code around them: it runs whole nodes and whole devices.
+
+## Decisions
+
+**Checks read the wire and the disk, not the cores.** A wrapper round the store notes what each sync made durable, and
+every frame is decoded. So "voted before syncing" is caught at the first vote, in seed 0, without needing the crash that
+would turn it into a fork. The cores have no hooks for the simulator.
+
+**A liar is an honest core behind a filter that has its key.** Writing a malicious relay would have allowed more, but a
+filter keeps up with the protocol by itself. "Helping a removed device" came down to dropping epoch messages.
+The weakness: this liar forges single messages and is not consistent about it.
+
+**Each seed enables a few kinds of fault.** A failure then names its own suspects: every seed that stuck on endless epochs
+had `CopyDevice` in its plan.
+
+**Real cryptography.** Checking Ed25519 signatures was about 60% of the time. Fake signatures would have been quicker but
+would let a forged one through. Instead the thread remembers which signatures it made, and checks only the others. With
+livelocks gone as well, a seed went from about 0.3 s to 0.11 s.
+
+## What it found
+
+The first 300 seeds failed 39 times, with the demo already passing on real processes.
+
+| Kind | Fault needed | Bug |
+|---|---|---|
+| Lost a saved edit | A liar, then the author's removal | An edit was shown as saved while an earlier one of its stream had been swallowed. |
+| Lost a saved edit | The same | A refusal meant for another record dropped the removed author's proof. |
+| Lost a saved edit | The same, and a crash | Proofs were kept only in memory. |
+| Lost a saved edit | Two stories, removal, adding again | The author continued a stream whose end one reader had set aside. |
+| Boards differed | A liar and a removal | Two ways for a member to keep a removed writer's edit without making it count. |
+| Never at rest | One flipped bit from a relay | Honest relays branched each other's branches; see [one record mechanism](one-record-mechanism.md). |
+| Never at rest | A wipe and a trimmed log | A fruitless urgent pull kept the topic from the peer that could help. |
+| Never at rest | A copied device | The copies locked each other out in turn: 236 epochs in a minute. |
+| Never at rest | A liar | Devices waited for ever for an invitation, a Welcome or a snapshot chunk from one relay. |
+
+No seed forked a group. Every loss involved a removal: the rule for a removed writer's last edits is the most fragile part
+of the design, since "saved" and "counts" rest on different evidence.
+
+## Where the checks were wrong
+
+- They took the order of one turn's frames for the order of promises and votes. The check is now free of order: a vote below
+  a promised ballot must be reported in that promise.
+- A device that was added again, and forgot that in a crash, was accused of holding a later key.
+- A removed device was accused of receiving an edit made before any device had been told of the removal, which is allowed.
+- A reader with one-record pages was called stuck while it was working through a liar's duplicates.
