@@ -95,6 +95,11 @@ impl Epochs {
         }
     }
 
+    /// Whether the device is or ever was in the group.
+    pub fn was_seated(&self, host: &mut impl Host, group: GroupId, device: DeviceId) -> bool {
+        rows::SEATS.get(host.store(), group, &device).is_some()
+    }
+
     /// The first `limit` groups known here whose id is at least `from`, in order.
     pub fn groups(&self, host: &mut impl Host, from: &[u8], limit: usize) -> Vec<GroupId> {
         rows::STANDING.across_groups(host.store(), from, limit).into_iter().map(|(group, _)| group).collect()

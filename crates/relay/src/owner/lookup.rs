@@ -41,7 +41,8 @@ impl Lookup {
 
 impl<S: Store> Owner<S> {
     pub(super) fn look_up(&mut self, session: u64, user: UserId) -> Result<(), Refusal> {
-        if self.running_lookups >= MAX_RUNNING {
+        // A node that is still catching up may lack a revocation.
+        if self.running_lookups >= MAX_RUNNING || self.repair.repairing_since.is_some() {
             return Err(Refusal::Later { retry_ms: 500 });
         }
         self.running_lookups += 1;

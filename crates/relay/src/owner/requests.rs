@@ -168,7 +168,7 @@ impl<S: Store> Owner<S> {
             || Refusal::Malformed("this device cannot put this kind of record in this topic".into());
         let record = match (Record::parse(bytes).map_err(|error| Refusal::Malformed(error.0))?, topic) {
             (Record::Authored(record), _) => record,
-            (Record::Proof(proof), Topic::Board(group)) => return self.check_proof(group, &proof),
+            (Record::Proof(proof), Topic::Board(group)) => return self.check_proof(caller, group, &proof),
             _ => return Err(misplaced()),
         };
         let is_own = record.header.author == caller.device;
@@ -188,11 +188,11 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// Needs no membership, since its author has been removed.
-    fn check_proof(&mut self, group: GroupId, proof: &SavedProof) -> Result<(), Refusal> {
+    /// Past membership is enough, since its author has been removed.
+    fn check_proof(&mut self, caller: Caller, group: GroupId, proof: &SavedProof) -> Result<(), Refusal> {
         let had_removal =
             self.topic(&Topic::Board(group)).standing.is_some_and(|s| s.last_revocation > 0 && !s.is_deleted);
-        if !had_removal {
+        if !had_removal || !self.with_epochs(|epochs, host| epochs.was_seated(host, group, caller.device)) {
             return Err(Refusal::Later { retry_ms: 1000 });
         }
         if proof.receipts.len() > 2 * RELAYS || proof.saved_digests(&self.cx.federation).is_empty() {
