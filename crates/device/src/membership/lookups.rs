@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessellate_group::Directory;
 use tessellate_wire::device::Request;
 use tessellate_wire::log::Records;
-use tessellate_wire::{GroupId, Map, RelayId, Time, Topic, UserId};
+use tessellate_wire::{GroupId, Map, RelayId, RelaySet, Time, Topic, UserId};
 
 use super::Host;
 use super::retry::Retry;
@@ -16,7 +16,7 @@ const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(8);
 const ATTEMPTS_PER_RELAY: u32 = 4;
 /// A new user's keys take a moment to reach every relay, so one empty answer proves nothing.
-const EMPTY_ANSWERS_BELIEVED: u32 = 5;
+const EMPTY_ANSWERS_PER_RELAY: u32 = 4;
 const EMPTY_ANSWER_WAIT: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
@@ -30,6 +30,7 @@ pub(super) struct Lookups {
 struct InFlight {
     retry: Retry,
     empty_answers: u32,
+    empty_at: RelaySet,
 }
 
 impl Lookups {
@@ -61,8 +62,7 @@ impl Lookups {
         for record in records.iter() {
             directory.insert(record);
         }
-        if directory.devices().is_empty() && lookup.empty_answers + 1 < EMPTY_ANSWERS_BELIEVED {
-            lookup.empty_answers += 1;
+        if directory.devices().is_empty() && !lookup.believe_empty(host) {
             lookup.retry = Retry::after(host, EMPTY_ANSWER_WAIT);
             // Asking for witnesses makes the relay fetch what its peers hold.
             let relays = RelayId::ALL.into_iter().collect();
@@ -92,5 +92,17 @@ impl Lookups {
 
     pub fn deadline(&self) -> Option<Time> {
         self.in_flight.values().map(|lookup| lookup.retry.at()).min()
+    }
+}
+
+impl InFlight {
+    /// Counts an empty answer. One relay's word is never enough.
+    fn believe_empty(&mut self, host: &mut dyn Host) -> bool {
+        self.empty_answers += 1;
+        host.relay().into_iter().for_each(|relay| _ = self.empty_at.insert(relay));
+        if self.empty_at.len() == 1 && self.empty_answers.is_multiple_of(EMPTY_ANSWERS_PER_RELAY) {
+            host.change_relay();
+        }
+        self.empty_at.len() > 1 && self.empty_answers > EMPTY_ANSWERS_PER_RELAY
     }
 }

@@ -201,3 +201,22 @@ fn a_relay_cannot_keep_a_welcome_from_a_device() {
     assert!(!world.is_member(bob, group));
     world.assert_members(group, &[ann, bob]);
 }
+
+#[test]
+fn one_relay_cannot_deny_that_a_user_exists() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.prefer_relay(ann, relay(0));
+    world.run_for(seconds(2));
+    world.tamper(|packet| {
+        if let Message::ToDevice(ToDevice::Directory { records, .. }) = &mut packet.message
+            && Place::from(relay(0)).covers(packet.from)
+        {
+            *records = Records::default();
+        }
+        Fate::Deliver
+    });
+    assert_eq!(world.commit(ann, group, world.adding(&[bob])).left_out, []);
+    world.assert_members(group, &[ann, bob]);
+}

@@ -31,7 +31,7 @@ const ATTEMPTS_PER_RELAY: u32 = 5;
 const UNANSWERED_ATTEMPTS: u32 = 2;
 /// Anyone can send invitations, so they move the device to another relay at most this often.
 const MOVE_INTERVAL: Duration = Duration::from_secs(30);
-/// A request for a seat may be refused where its author cannot see, so it is made anew at this interval.
+/// An epoch may refuse a request for a seat where its author cannot see, so it is made anew this often.
 const KNOCK_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -50,6 +50,7 @@ pub(super) struct Seeking {
 /// The device's request to be seated because its user is a member.
 struct Knock {
     digest: Hash,
+    epoch: u64,
     made: Time,
     /// Whether the relay took it, which it does only for a member's device. `None` until it answers.
     is_admitted: Option<bool>,
@@ -98,7 +99,9 @@ impl Seeking {
 
     fn knock(&mut self, context: &mut Context, group: GroupId, epoch: u64) {
         let now = context.host.clock().now;
-        let is_open = |knock: &Knock| knock.is_admitted != Some(false) && now - knock.made < KNOCK_INTERVAL;
+        let is_open = |knock: &Knock| {
+            knock.is_admitted != Some(false) && (knock.epoch >= epoch || now - knock.made < KNOCK_INTERVAL)
+        };
         if self.knock.as_ref().is_some_and(is_open) {
             return;
         }
@@ -106,8 +109,12 @@ impl Seeking {
         let action = Action::AddDevice(context.account.keyring.last_resort().clone());
         let intent = Intent::sign(context.account.identity(), group, epoch, action, context.host.rng());
         let topic = Topic::Intents(group);
-        self.knock =
-            Some(Knock { digest: Record::digest(&topic, intent.record()), made: now, is_admitted: None });
+        self.knock = Some(Knock {
+            digest: Record::digest(&topic, intent.record()),
+            epoch,
+            made: now,
+            is_admitted: None,
+        });
         context.host.post(topic, intent.record().clone());
     }
 
@@ -126,13 +133,14 @@ impl Group {
         }
     }
 
-    pub(super) fn handle_welcome(&mut self, context: &mut Context, seating: &Seating, newest: u64) { let (group, status) = (self.id(), self.info().status);
+    pub(super) fn handle_welcome(&mut self, context: &mut Context, seating: &Seating, newest: u64) {
+        let (group, status) = (self.id(), self.info().status);
         if self.seeking.is_none() {
             self.compare(context, &seating.certificate);
             return self.note_offer(newest);
         }
         let is_certified = self.is_own_certificate(context, &seating.certificate);
-let Some(value) = EpochValue::from_seating(seating).ok().filter(|_| is_certified) else { return };
+        let Some(value) = EpochValue::from_seating(seating).ok().filter(|_| is_certified) else { return };
         // An older Welcome is to a guest's seat, or to one that the device has since lost.
         let is_new = status == Status::Joining || value.header.epoch > self.info().epoch;
         let identity = context.account.identity().clone();
@@ -170,7 +178,7 @@ let Some(value) = EpochValue::from_seating(seating).ok().filter(|_| is_certified
         let is_only_device = context.account.directory.devices().len() <= 1;
         let is_time =
             seeking.is_urgent || is_invited && (!is_only_device || attempts >= ATTEMPTS_BEFORE_KNOCKING);
-        if seeking.is_urgent || seeking.guest.is_some() {
+        if seeking.is_urgent || has_link || seeking.guest.as_ref().is_some_and(Guest::is_seated) {
             seeking.retry.answered(context.host, FIRST_URGENT_RETRY, LONGEST_URGENT_RETRY);
         }
         if let Some(epoch) = epoch.filter(|_| is_first_answer && is_time && !has_link) {
