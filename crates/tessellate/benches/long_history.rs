@@ -16,6 +16,7 @@ const BURST: usize = 250;
 
 #[tokio::main(worker_threads = 4)]
 async fn main() {
+    tracing_subscriber::fmt::init();
     let mut numbers = std::env::args().filter_map(|argument| argument.parse::<usize>().ok());
     let (edits, shapes) = (numbers.next().unwrap_or(1_000_000), numbers.next().unwrap_or(1_000));
     let relays = Relays::start_with(1, |node| {

@@ -200,7 +200,7 @@ impl Replica {
             let (stream, sequence, digest) = key;
             let next = self.next(&stream);
             if sequence > next {
-                after = Bound::Excluded((stream, u64::MAX, Hash([u8::MAX; 32])));
+                after = Bound::Excluded(end_of(stream));
                 continue;
             }
             after = Bound::Excluded(key);
@@ -214,6 +214,7 @@ impl Replica {
                 Authority::Holds => true,
                 Authority::LostIn(epoch) => {
                     self.pending.evidence.vouches_for(cursor, &digest, &places, epoch)
+                        || self.is_continued(core, stream)
                 }
                 Authority::Unknown => false,
                 Authority::Never => {
@@ -270,6 +271,13 @@ impl Replica {
             Some(Payload::Blob(_)) => None,
             Some(Payload::Release(_)) | None => Some(Bytes::new()),
         }
+    }
+
+    /// Whether the stream's author may write again and has gone on with it, building on what is in doubt.
+    fn is_continued<S: Store>(&self, core: &mut Core<S>, stream: StreamKey) -> bool {
+        let last = self.pending.waiting.range((stream, 0, Hash::ZERO)..=end_of(stream)).next_back();
+        let last = last.and_then(|(_, waiting)| parse_authored(&waiting.record));
+        last.is_some_and(|record| core.authority(self.group, &record.header) == Authority::Holds)
     }
 
     fn payload(&self, record: &Authored, key: &ContentKey) -> Option<Payload> {
@@ -339,6 +347,10 @@ impl Replica {
         self.has_pending_changed = true;
         self.pending.waiting.remove(key)
     }
+}
+
+fn end_of(stream: StreamKey) -> WaitingKey {
+    (stream, u64::MAX, Hash([u8::MAX; 32]))
 }
 
 fn parse_edit(record: &[u8]) -> Option<(Authored<'_>, Edits)> {

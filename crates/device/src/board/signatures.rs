@@ -1,4 +1,4 @@
-//! Checking a page's signatures together, which takes about a third of the time.
+//! Checking a page's signatures together, which takes under half the time.
 
 use ed25519_dalek::{Signature, VerifyingKey, verify_batch};
 use tessellate_wire::record::Authored;

@@ -41,7 +41,7 @@ pub(super) enum Fetched {
 }
 
 /// A notice's sequence number, which tells a sole writer's two notices apart.
-#[derive(Clone, Copy)]
+#[derive(Debug, Clone, Copy)]
 pub(super) enum Stance {
     Proposes = 0,
     Confirms = 1,
@@ -112,6 +112,8 @@ pub(super) fn post_notice<S: Store>(
     stance: Stance,
 ) {
     let Some(epoch) = core.epoch(group) else { return };
+    let records: u64 = notice.covers.iter().map(|(_, head)| head.position).fold(0, u64::saturating_add);
+    tracing::debug!(?group, ?stance, records, bytes = notice.bytes, "posting a snapshot's notice");
     let (topic, stream) = (Topic::Board(group), core.context.stream);
     let header = Header { kind: Kind::Snapshot, epoch, author: core.id, stream, sequence: stance as u64 };
     let record = core.sign(&topic, header, &encode(notice));

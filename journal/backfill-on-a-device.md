@@ -1,0 +1,27 @@
+# What backfill costs a device
+
+Measured with `cargo bench -p tessellate-device --bench costs`, in the development profile (dependencies fully optimised), on
+a 32-core machine with a load average near 90. Use the ratios.
+
+| Step | µs a record |
+|---|---:|
+| Sign | 23 |
+| Verify one by one | 61 |
+| Verify in batches of 4 | 50 |
+| Verify in batches of 1,000 | 27 |
+| Apply 10,000 as they were made | 3.7 |
+| Apply 1,000, one log after the other | 7.1 |
+| Apply 10,000, one log after the other | 35 |
+| Merge those 10,000 into one update, then apply | 5.2 |
+
+**Signatures are nearly all of it,** so a page is verified as one batch, and one by one only if that fails. The guess was
+a threefold gain; it is 2.3. A batch also passes some signatures that only the key's holder could craft and a single check
+refuses. That lets a writer show different boards to different members, which it can do anyway by signing two edits under one id.
+Signing only the last record of a chain would be faster still, but resealing after a new epoch breaks the chain.
+
+**Logs arrive one after the other,** while their edits build on each other. `yrs` reworks everything that is waiting on
+each update, so the cost a record grows with the backlog. From the first missing dependency on, the device gathers
+updates and merges them first, as a tree with eight inputs a node, since the library sorts all its inputs at every step.
+
+**Live runs survive a change of relay.** They were dropped with the session at first, and a reader that moved often with
+tiny pages had not caught up after a minute. Their hashes show whether they fit, whoever sent them.
