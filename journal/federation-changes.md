@@ -24,3 +24,12 @@ It now stays two seconds on its old trunks. Its siblings had the opposite proble
 A retired key now passes the handshake and is sent the charter and nothing else. A test gives the amended file to one node alone, with one sibling running and one stopped.
 
 Sharing all shards out evenly on `add-node` would make nearly every node of the relay gain shards and recover at the same time. It halves the largest owner, so only the new node recovers.
+
+## A move is a loss
+
+A new owner recovers from the other relays, as after a wipe, which keeps one mechanism for both. The price is that operators are not quite independent: if three of them add a node
+for the same shards before any has caught up, those shards have too few copies to recover. Running `add-node` for all five and then starting the nodes is an easy mistake, so the commands
+first ask the giving node whether its four peers are whole. That leaves a race between operators who sign within the same seconds. A handover from the old owner to the new would remove it, and is not built.
+
+With 16 editors on loopback and a debug build, the longest wait for "saved" was 0.55 s while a relay grew from two nodes to four and all twelve nodes restarted in turn,
+0.67 s while nodes were drained and replaced, and under 0.3 s for a key rotation or an operator's replacement (three runs each).

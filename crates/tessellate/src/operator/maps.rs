@@ -2,21 +2,30 @@
 //!
 //! A node that gains shards has to fetch them from the other relays, so shards move as little as they can.
 
+use std::path::PathBuf;
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use clap::Subcommand;
-use tessellate_wire::Federation;
+use tessellate_node::cluster::node_name;
+use tessellate_node::{NodeFile, Report};
 use tessellate_wire::federation::NodeInfo;
+use tessellate_wire::{Federation, NodeId};
 
 use super::description::parse_node;
 use super::forming::show_nodes;
 use super::seat::{Seat, SeatFiles};
+use super::status::wait_until_safe;
+
+/// Enough for a node to notice a new file, or to restart.
+const SETTLING: Duration = Duration::from_secs(5);
 
 #[derive(Subcommand)]
 pub enum Command {
     /// Add a node, which takes half the shards of your largest owner
     AddNode {
         #[command(flatten)]
-        seat: SeatFiles,
+        change: Change,
         #[arg(long, value_name = "HOST:PORT[,BROWSER_URL]", value_parser = parse_node)]
         node: NodeInfo,
         /// The node serves devices and owns no shards
@@ -29,14 +38,14 @@ pub enum Command {
     /// Give a node's shards to its neighbour and drop it from your map. It then stops by itself
     DrainNode {
         #[command(flatten)]
-        seat: SeatFiles,
+        change: Change,
         #[arg(long)]
         number: u16,
     },
     /// Give a node's work to a new one, whether or not the old one still runs
     ReplaceNode {
         #[command(flatten)]
-        seat: SeatFiles,
+        change: Change,
         /// The old node
         #[arg(long)]
         number: u16,
@@ -46,19 +55,33 @@ pub enum Command {
     /// Share the shards evenly among your owners
     Rebalance {
         #[command(flatten)]
-        seat: SeatFiles,
+        change: Change,
     },
+}
+
+#[derive(clap::Args)]
+pub struct Change {
+    #[command(flatten)]
+    seat: SeatFiles,
+    /// The node.toml of each node that gives up shards. It is asked whether the other relays all hold them
+    #[arg(long, value_name = "NODE_TOML")]
+    ask: Vec<PathBuf>,
+    /// Ask no node. Make sure yourself that at least three other relays hold the shards and will keep them
+    #[arg(long, conflicts_with = "ask")]
+    unchecked: bool,
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Command::AddNode { seat, node, gateway_only, owner_only } => {
-                change(seat, |nodes| add(nodes, node, !gateway_only, !owner_only))
+            Command::AddNode { change, node, gateway_only, owner_only } => {
+                change.apply(|nodes| add(nodes, node, !gateway_only, !owner_only))
             }
-            Command::DrainNode { seat, number } => change(seat, |nodes| drain(nodes, number)),
-            Command::ReplaceNode { seat, number, node } => change(seat, |nodes| replace(nodes, number, node)),
-            Command::Rebalance { seat } => change(seat, |nodes| {
+            Command::DrainNode { change, number } => change.apply(|nodes| drain(nodes, number)),
+            Command::ReplaceNode { change, number, node } => {
+                change.apply(|nodes| replace(nodes, number, node))
+            }
+            Command::Rebalance { change } => change.apply(|nodes| {
                 rebalance(nodes);
                 Ok(())
             }),
@@ -66,18 +89,44 @@ impl Command {
     }
 }
 
-fn change(
-    paths: SeatFiles,
-    edit: impl FnOnce(&mut Vec<NodeInfo>) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
-    let mut seat = Seat::open(paths)?;
-    let mut nodes = seat.operator().nodes.clone();
-    edit(&mut nodes)?;
-    ensure!(nodes.iter().any(|node| node.device_address.is_some()), "no node would be left for devices");
-    seat.publish(nodes)?;
-    println!("map version {}", seat.operator().map_version);
-    show_nodes(seat.operator());
-    Ok(())
+impl Change {
+    fn apply(self, edit: impl FnOnce(&mut Vec<NodeInfo>) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let mut seat = Seat::open(self.seat)?;
+        seat.ensure_current()?;
+        let mut nodes = seat.operator().nodes.clone();
+        edit(&mut nodes)?;
+        ensure!(nodes.iter().any(|node| node.device_address.is_some()), "no node would be left for devices");
+        let keeps =
+            |old: &&NodeInfo| nodes.iter().any(|new| new.number == old.number && new.owns_all(&old.shards));
+        let givers = seat.operator().nodes.iter().filter(|old| !old.shards.is_empty() && !keeps(old));
+        for giver in givers.filter(|_| !self.unchecked) {
+            let id = NodeId { relay: seat.signer.relay, number: giver.number };
+            ensure_may_give(&seat.file.charter.federation, id, &self.ask)?;
+        }
+        seat.publish(nodes)?;
+        println!("map version {}", seat.operator().map_version);
+        show_nodes(seat.operator());
+        Ok(())
+    }
+}
+
+/// Moving a shard discards this relay's copy. If three relays did so at once, it could never vote again.
+fn ensure_may_give(federation: &Federation, giver: NodeId, configs: &[PathBuf]) -> anyhow::Result<()> {
+    let (name, configs) = (node_name(federation, giver), configs.iter().map(|path| NodeFile::load(path)));
+    let config =
+        configs.collect::<Result<Vec<_>, _>>()?.into_iter().find(|config| config.number == giver.number);
+    let config = config.with_context(|| {
+        format!("{name} would give up shards: pass its node.toml with --ask, or --unchecked if it is gone")
+    })?;
+    let fetch = || {
+        let report = Report::fetch(config.listen.admin)?;
+        ensure!(report.name == name, "{} answered instead", report.name);
+        ensure!(!federation.edition().has_news_for(&report.edition), "it has not seen this federation file");
+        Ok(report)
+    };
+    wait_until_safe(fetch, SETTLING)
+        .map(drop)
+        .with_context(|| format!("it is not safe to move {name}'s shards"))
 }
 
 fn add(

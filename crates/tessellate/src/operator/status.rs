@@ -25,7 +25,7 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let admin = NodeFile::load(&self.config)?.listen.admin;
         let report = match self.wait {
-            Some(seconds) => wait(|| Report::fetch(admin), Duration::from_secs(seconds.into()))?,
+            Some(seconds) => wait_until_safe(|| Report::fetch(admin), Duration::from_secs(seconds.into()))?,
             None => Report::fetch(admin).context("is the node running?")?,
         };
         if self.json {
@@ -41,7 +41,10 @@ impl Arguments {
 }
 
 /// Draws a bar if standard error is a terminal.
-fn wait(fetch: impl Fn() -> anyhow::Result<Report>, longest: Duration) -> anyhow::Result<Report> {
+pub fn wait_until_safe(
+    fetch: impl Fn() -> anyhow::Result<Report>,
+    longest: Duration,
+) -> anyhow::Result<Report> {
     let style = ProgressStyle::with_template("{spinner} {bar:30} {pos}/{len} topics  {elapsed}  {msg}")?;
     let (bar, start) = (
         ProgressBar::new(0).with_style(style).with_finish(indicatif::ProgressFinish::AndClear),

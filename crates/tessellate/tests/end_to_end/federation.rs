@@ -170,7 +170,11 @@ async fn a_relay_grows_to_four_nodes_and_every_node_restarts_in_turn() {
     let mut relays = Relays::start_with(2, |_| {});
     let (editors, seat) = (Editors::start(&relays).await, seat("washington"));
     for number in [2, 3] {
-        operator(&relays.cluster.dir, &format!("add-node {seat} --node {}", free_address())).expect(0);
+        let giver = usize::from(number) - 2;
+        status_once_safe(&relays, giver);
+        let line =
+            format!("add-node {seat} --node {} --ask nodes/washington-{giver}/node.toml", free_address());
+        operator(&relays.cluster.dir, &line).expect(0);
         let node = start_new_node(&mut relays, &seat, number, &format!("washington-{number}"));
         assert_eq!(status_once_safe(&relays, node)["boot"], "lost");
     }
@@ -185,6 +189,23 @@ async fn a_relay_grows_to_four_nodes_and_every_node_restarts_in_turn() {
     prove_first_relay_complete(&mut relays, editors).await;
 }
 
+#[test]
+fn a_shard_moves_at_one_relay_at_a_time() {
+    let mut relays = Relays::start();
+    let dir = relays.cluster.dir.clone();
+    let add = |name: &str| {
+        format!("add-node {} --node {} --ask nodes/{name}-0/node.toml", seat(name), free_address())
+    };
+    let unasked = format!("add-node {} --node {}", seat("tokyo"), free_address());
+    operator(&dir, &unasked).expect_failure("tokyo-0 would give up shards");
+    status_once_safe(&relays, 0);
+    operator(&dir, &add("washington")).expect(0);
+    operator(&dir, &add("tokyo")).expect_failure("washington-1");
+    start_new_node(&mut relays, &seat("washington"), 1, "washington-1");
+    status_once_safe(&relays, 2);
+    operator(&dir, &add("tokyo")).expect(0);
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn nodes_are_drained_and_replaced_while_one_misses_it_all() {
     let mut relays = Relays::start_with(3, |_| {});
@@ -192,10 +213,12 @@ async fn nodes_are_drained_and_replaced_while_one_misses_it_all() {
         (Editors::start(&relays).await, relays.cluster.dir.clone(), seat("washington"));
     std::fs::copy(dir.join("federation.toml"), dir.join("old.toml")).unwrap();
 
-    operator(&dir, &format!("drain-node {seat} --number 1")).expect(0);
+    status_once_safe(&relays, 1);
+    operator(&dir, &format!("drain-node {seat} --number 1 --ask nodes/washington-1/node.toml")).expect(0);
     assert_eq!(relays.exit_code(1), Some(0));
     relays.signal(2, Signal::STOP);
-    operator(&dir, &format!("replace-node {seat} --number 2 --node {}", free_address())).expect(0);
+    operator(&dir, &format!("replace-node {seat} --unchecked --number 2 --node {}", free_address()))
+        .expect(0);
     let heir = start_new_node(&mut relays, &seat, 3, "washington-3");
     status_once_safe(&relays, heir);
     relays.signal(2, Signal::CONT);
@@ -204,7 +227,7 @@ async fn nodes_are_drained_and_replaced_while_one_misses_it_all() {
     let stale = seat.replace("federation.toml", "old.toml");
     operator(&dir, &format!("rebalance {stale}")).expect_failure("you have signed version 3");
     operator(&dir, "merge --federation old.toml nodes/tokyo-0/federation.learned.toml").expect(0);
-    operator(&dir, &format!("rebalance {stale}")).expect(0);
+    operator(&dir, &format!("rebalance {stale} --unchecked")).expect(0);
     operator(&dir, "merge --federation federation.toml old.toml").expect(0);
     relays.wait_until(|report| report.id.relay.index() != 0 || report.shards.len() == 2048);
     prove_first_relay_complete(&mut relays, editors).await;

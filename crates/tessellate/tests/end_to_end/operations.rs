@@ -1,7 +1,9 @@
 //! Watching, stopping and starting one node.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::os::unix::fs::FileExt;
 use std::process::Stdio;
 use std::sync::Arc;
 
@@ -191,4 +193,25 @@ fn a_temporary_cluster_deletes_its_own_files_and_no_others() {
     assert_eq!(first_line.unwrap().unwrap(), "ready");
     second.expect_failure("would delete");
     assert!(!dir.exists());
+}
+
+#[test]
+fn damage_found_while_running_starts_the_node_over() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    let value: String = noise(10_000).iter().map(|byte| format!("{byte:02x}")).collect();
+    (0..10).for_each(|key| alice.set(&group, &key.to_string(), &value));
+    eventually(|| relays.node(0).report().unwrap().stored_bytes > 200_000);
+    relays.kill([0]);
+    // Opening the store does not read records, so only the background check can find this.
+    for file in files_under(&relays.node(0).data_dir().join("store/table/heap")) {
+        File::options().write(true).open(file).unwrap().write_all_at(&noise(64), 1_000).unwrap();
+    }
+    relays.restart([0]);
+    relays.wait_until(|report| {
+        report.id.relay.index() != 0 || (report.boot == "lost" && report.core.is_repaired)
+    });
+    assert!(std::fs::read_to_string(relays.log(0)).unwrap().contains("starting over"));
+    assert!(relays.node(0).report().unwrap().core.records_repaired >= 10);
 }
