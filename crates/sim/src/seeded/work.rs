@@ -84,13 +84,15 @@ impl Work {
             };
             let admin = world.devices().into_iter().find(is_working_founder);
             let Some(admin) = admin.filter(|_| !world.is_left_to_copies(group)) else { continue };
-            world.open(admin, group);
             let users = vec![world.user(self.latecomer)];
             world.commit(admin, group, Change::Add { users, role: Role::Editor });
-            let edit = world.set(admin, group, "last", PLAINTEXT);
+            world.open(self.latecomer, group);
+            world.run_until("the latecomer may write", |world| {
+                world.is_member(self.latecomer, group)
+                    && world.device(self.latecomer).check_writable(group).is_ok()
+            });
+            let edit = world.set(self.latecomer, group, "last", PLAINTEXT);
             world.run_until("an edit after the faults is saved", |world| world.is_saved(edit));
-            world.start(self.latecomer);
-            world.run_until("the latecomer is in", |world| world.is_member(self.latecomer, group));
         }
         world.settle();
         self.fetch_attachments(world);

@@ -161,9 +161,11 @@ impl World {
         core.end_turn();
         let outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
         let events: Vec<_> = std::iter::from_fn(|| core.poll_event()).collect();
+        let mut is_dying = events.iter().any(|event| matches!(event, Event::Failed(_)));
         for output in outputs {
-            if self.is_killed_now(place) {
-                return None;
+            if self.is_fuse_spent(place) {
+                is_dying = true;
+                break;
             }
             match output {
                 Output::Connect { connection, node } => self.dial(device, connection, node),
@@ -175,13 +177,12 @@ impl World {
                 }
             }
         }
-        let has_failed = events.iter().any(|event| matches!(event, Event::Failed(_)));
         for event in events {
             self.note(format_args!("{place:?} EVENT {}", Brief(&event)));
             self.checks.see_event(device, self.handsets[device.0].core.as_mut()?, &event);
             self.handsets[device.0].events.push(event);
         }
-        if has_failed {
+        if is_dying {
             self.kill(place);
         }
         self.handsets[device.0].core.as_ref()?.deadline()

@@ -311,14 +311,11 @@ impl World {
         Clock { now: Time(now + host.monotonic_offset_us), unix_s }
     }
 
-    /// Counts a step against the fuse, and kills the process if it was the last.
-    fn is_killed_now(&mut self, place: Place) -> bool {
+    /// Counts a step against the fuse. The caller kills the process if it was the last.
+    fn is_fuse_spent(&mut self, place: Place) -> bool {
         let fuse = &mut self.host(place).fuse;
         let is_spent = *fuse == Some(0);
         *fuse = fuse.and_then(|steps| steps.checked_sub(1));
-        if is_spent {
-            self.kill(place);
-        }
         is_spent
     }
 }

@@ -113,7 +113,8 @@ impl World {
         let outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
         self.resume_log(node);
         for output in outputs {
-            if self.is_killed_now(node.into()) {
+            if self.is_fuse_spent(node.into()) {
+                self.kill(node);
                 return None;
             }
             match output {
@@ -134,8 +135,8 @@ impl World {
         machine.is_log_busy = false;
         let synced =
             store.inner.step_log().map(|ticket| (ticket, store.inner.counter(), store.take_synced(ticket)));
-        if self.is_killed_now(node.into()) {
-            return;
+        if self.is_fuse_spent(node.into()) {
+            return self.kill(node);
         }
         match synced {
             Some((ticket, counter, written)) => {
