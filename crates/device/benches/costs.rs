@@ -52,7 +52,8 @@ fn signatures() {
                 let keys = vec![VerifyingKey::from_bytes(&author.0).expect("it is a key"); size];
                 let hashes: Vec<_> = batch.iter().map(|record| record.signed_hash(&topic)).collect();
                 let messages: Vec<&[u8]> = hashes.iter().map(|hash| &hash.0[..]).collect();
-                let signatures: Vec<_> = batch.iter().map(|record| Signature::from_bytes(&record.signature.0)).collect();
+                let signatures: Vec<_> =
+                    batch.iter().map(|record| Signature::from_bytes(&record.signature.0)).collect();
                 assert!(verify_batch(&messages, &signatures, &keys).is_ok());
             }
         });
@@ -65,14 +66,19 @@ fn backlog(edits: usize) {
     let mut made = Vec::new();
     for edit in 0..edits {
         let ((), update) = writers[edit % 2].edit(|transaction| {
-            transaction.get_or_insert_map("map").insert(transaction, (edit / 2 % 100).to_string(), edit as f64);
+            transaction.get_or_insert_map("map").insert(
+                transaction,
+                (edit / 2 % 100).to_string(),
+                edit as f64,
+            );
         });
         let update = update.expect("the map changed");
         writers[1 - edit % 2].apply(&update).expect("it is valid");
         made.push(update);
     }
     let in_order: Vec<&[u8]> = made.iter().map(Vec::as_slice).collect();
-    let by_log: Vec<&[u8]> = in_order.iter().skip(1).step_by(2).chain(in_order.iter().step_by(2)).copied().collect();
+    let by_log: Vec<&[u8]> =
+        in_order.iter().skip(1).step_by(2).chain(in_order.iter().step_by(2)).copied().collect();
     let apply = |updates: &[&[u8]]| {
         let mut reader = YrsDocument::new(3);
         updates.iter().for_each(|update| reader.apply(update).expect("it is valid"));

@@ -77,7 +77,9 @@ impl Signable for EpochHeader {
 
 impl EpochValue {
     /// What votes name. It covers the body and the Welcome once [`EpochValue::check`] has passed.
-pub fn hash(&self) -> Hash { Value::hash_of(&self.signed_header(), &self.header.body) }
+    pub fn hash(&self) -> Hash {
+        Value::hash_of(&self.signed_header(), &self.header.body)
+    }
 
     pub fn group(&self) -> GroupId {
         if self.header.epoch == 0 { GroupId(self.hash().0) } else { self.header.group }
@@ -85,17 +87,17 @@ pub fn hash(&self) -> Hash { Value::hash_of(&self.signed_header(), &self.header.
 
     /// Checks that the committer signed every attached part. Needs no group state.
     pub fn check(&self) -> Result<(), Error> {
-require(part_hash(&self.body) == self.header.body, "the epoch's body does not match its header")?;
-self.check_but_for_body()
-}
+        require(part_hash(&self.body) == self.header.body, "the epoch's body does not match its header")?;
+        self.check_but_for_body()
+    }
 
-pub(crate) fn check_but_for_body(&self) -> Result<(), Error> {
+    pub(crate) fn check_but_for_body(&self) -> Result<(), Error> {
         let header = &self.header;
         if header.rules != RULES_VERSION {
             return Err(Error::Version { found: header.rules, supported: RULES_VERSION });
         }
         require(header.committer.key().verifies(header, &self.signature), "the epoch's signature is wrong")?;
-        
+
         let welcome_matches =
             self.welcome.as_ref().is_none_or(|part| Some(part_hash(part)) == header.welcome);
         require(welcome_matches, "the Welcome does not match the epoch's header")
@@ -112,12 +114,17 @@ pub(crate) fn check_but_for_body(&self) -> Result<(), Error> {
     }
 
     pub fn to_wire(&self) -> Value {
-        Value { header: self.signed_header().into(), body: self.body.clone(), welcome: self.welcome.clone().unwrap_or_default() }
+        Value {
+            header: self.signed_header().into(),
+            body: self.body.clone(),
+            welcome: self.welcome.clone().unwrap_or_default(),
+        }
     }
 
     /// The result has the same hash as `wire`.
     pub fn from_wire(wire: &Value) -> Result<EpochValue, Error> {
-        let value = EpochValue { body: wire.body.clone(), ..EpochValue::without_body(&wire.header, &wire.welcome)? };
+        let value =
+            EpochValue { body: wire.body.clone(), ..EpochValue::without_body(&wire.header, &wire.welcome)? };
         require(part_hash(&value.body) == value.header.body, "the epoch's body does not match its header")?;
         Ok(value)
     }

@@ -20,7 +20,7 @@ const EDITS_DURING_KILL: usize = 200;
 pub async fn run() -> anyhow::Result<()> {
     let folder = tempfile::Builder::new().prefix("tessellate-demo-").tempdir()?;
     let mut relays = Command::new(std::env::current_exe()?)
-        .args(["cluster", "up", "--dir"])
+        .args(["cluster", "up", "--stop-with-parent", "--dir"])
         .arg(folder.path().join("cluster"))
         .stdout(Stdio::piped())
         .stderr(std::fs::File::create(folder.path().join("cluster.log"))?)

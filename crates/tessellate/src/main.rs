@@ -26,6 +26,9 @@ struct Arguments {
     /// The device's folder [default: ~/.tessellate]
     #[arg(long, global = true, env = "TESSELLATE_HOME", value_name = "FOLDER")]
     home: Option<PathBuf>,
+    /// Stop when the process that started this one ends
+    #[arg(long, global = true, hide = true)]
+    stop_with_parent: bool,
     #[command(subcommand)]
     command: Command,
 }
@@ -57,7 +60,11 @@ fn main() -> ExitCode {
     }
 }
 
-fn run(Arguments { home, command }: Arguments) -> anyhow::Result<()> {
+fn run(Arguments { home, stop_with_parent, command }: Arguments) -> anyhow::Result<()> {
+    if stop_with_parent {
+        #[cfg(target_os = "linux")]
+        rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::TERM))?;
+    }
     match command {
         Command::Demo => run_as_device(demo::run()),
         Command::Device(command) => {

@@ -32,9 +32,9 @@ use crate::{DeviceId, GroupId, Hash, RelaySet, SecretKey, Signable, Signature};
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Value {
     /// Signed by the committer. It holds the hashes of the other two parts.
-pub header: Bytes,
-/// The commit and its intents.
-pub body: Bytes,
+    pub header: Bytes,
+    /// The commit and its intents.
+    pub body: Bytes,
     /// Empty if nobody joins, and left out for a device that is not joining.
     pub welcome: Bytes,
 }
@@ -99,7 +99,8 @@ pub enum EpochReply {
     /// What hint subscribers get of each new epoch.
     Newest(u64),
     /// Also sent unasked to a device on the waiting list when it is added.
-    Welcome { seating: Box<Seating>,
+    Welcome {
+        seating: Box<Seating>,
         newest: u64,
     },
     /// "Commit these intent records", on top of at least `epoch`. While the turn lasts, later prompts add to
@@ -141,15 +142,16 @@ pub enum Denial {
 impl Value {
     /// What relays vote on. For epoch 0 it is the group's id.
     pub fn hash(&self) -> Hash {
-        Value::hash_of(&self.header, &Value::hash_of_part(&self.body)) }
+        Value::hash_of(&self.header, &Value::hash_of_part(&self.body))
+    }
 
-pub fn hash_of(header: &[u8], body: &Hash) -> Hash {
-    Hash::of_parts(&[b"tessellate epoch", &body.0, header])
-}
+    pub fn hash_of(header: &[u8], body: &Hash) -> Hash {
+        Hash::of_parts(&[b"tessellate epoch", &body.0, header])
+    }
 
-pub fn hash_of_part(part: &[u8]) -> Hash {
-    Hash::of_parts(&[b"tessellate part", part])
-}
+    pub fn hash_of_part(part: &[u8]) -> Hash {
+        Hash::of_parts(&[b"tessellate part", part])
+    }
 
     #[must_use]
     pub fn without_welcome(&self) -> Value {

@@ -108,7 +108,8 @@ impl<S: Store, D: Document> Device<S, D> {
         {
             return Ok(if is_saved { EditState::Saved } else { EditState::Local });
         }
-        let saved: Option<u64> = self.core.context.rows.get(&Table::Saved.of_stream(Topic::Board(group), edit.stream));
+        let saved: Option<u64> =
+            self.core.context.rows.get(&Table::Saved.of_stream(Topic::Board(group), edit.stream));
         if edit.author == self.core.id && saved > Some(edit.sequence) {
             return Ok(EditState::Saved);
         }

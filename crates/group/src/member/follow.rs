@@ -15,7 +15,8 @@ impl Member {
     /// From the certified value that seated this identity, with its Welcome. Holds every earlier key.
     /// If the Welcome's secrets are of no use, the member starts out locked out.
     pub fn join(identity: &Identity, keyring: &mut Keyring, value: &EpochValue) -> Result<Member, Error> {
-        value.check_but_for_body()?; let welcome = value.open_welcome()?;
+        value.check_but_for_body()?;
+        let welcome = value.open_welcome()?;
         let mut roster: Roster = decode(&welcome.roster)?;
         require(roster.epoch() == value.header.epoch, "the Welcome is for another epoch")?;
         require(roster.history == welcome.history.digest(), "the Welcome holds other keys")?;

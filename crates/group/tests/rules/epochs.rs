@@ -94,8 +94,9 @@ fn no_byte_of_a_value_can_be_changed() {
         let mut bytes = [&wire.header[..], &wire.body[..], &wire.welcome[..]].concat();
         bytes[index] ^= 1;
         let welcome = bytes.split_off(wire.header.len() + wire.body.len()).into();
-let body = bytes.split_off(wire.header.len()).into();
-        let changed = EpochValue::from_wire(&tessellate_wire::epoch::Value { header: bytes.into(), body, welcome });
+        let body = bytes.split_off(wire.header.len()).into();
+        let changed =
+            EpochValue::from_wire(&tessellate_wire::epoch::Value { header: bytes.into(), body, welcome });
         assert!(changed.and_then(|value| world.relay.validate(&value)).is_err(), "byte {index}");
     }
     let bare = EpochValue::from_wire(&wire.without_welcome()).unwrap();

@@ -105,7 +105,11 @@ pub fn parse<V: DeserializeOwned>(row: &[u8]) -> V {
 }
 
 pub fn value(store: &dyn Store, group: GroupId, hash: &Hash) -> Option<Value> {
-    Some(Value { welcome: WELCOMES.get(store, group, hash).unwrap_or_default(), ..value_without_welcome(store, group, hash)? }) }
+    Some(Value {
+        welcome: WELCOMES.get(store, group, hash).unwrap_or_default(),
+        ..value_without_welcome(store, group, hash)?
+    })
+}
 
 fn value_without_welcome(store: &dyn Store, group: GroupId, hash: &Hash) -> Option<Value> {
     let (header, body) = BODIES.get(store, group, hash)?;

@@ -223,12 +223,10 @@ impl<H: Host> Group<'_, H> {
             return self.tell_peers(&EpochPeerMessage::Fetch { group: self.id, from: number });
         };
         let seating = Box::new(Seating::from(epoch));
-let size = seating.header.len() + seating.welcome.len();
-let sessions: Vec<u64> = owed.take(WELCOME_BYTES_PER_MS.div_ceil(size))
-            .map(|(_, session)| session)
-            .collect();
-        let spent =
-            Duration::from_micros((1000 * sessions.len() * size / WELCOME_BYTES_PER_MS) as u64);
+        let size = seating.header.len() + seating.welcome.len();
+        let sessions: Vec<u64> =
+            owed.take(WELCOME_BYTES_PER_MS.div_ceil(size)).map(|(_, session)| session).collect();
+        let spent = Duration::from_micros((1000 * sessions.len() * size / WELCOME_BYTES_PER_MS) as u64);
         self.audience.welcomes_resume_at = self.now + spent;
         for session in sessions {
             self.reply(session, EpochReply::Welcome { seating: seating.clone(), newest: released - 1 });

@@ -78,7 +78,12 @@ impl<S: Store> Owner<S> {
         if known == 0 && log == run.log {
             self.append(topic, run, head, None);
         } else {
-            self.append(topic, &Run { log, after: meeting, records: run.records.split_at(known).1 }, head, None);
+            self.append(
+                topic,
+                &Run { log, after: meeting, records: run.records.split_at(known).1 },
+                head,
+                None,
+            );
         }
         Absorbed::Held
     }

@@ -29,8 +29,8 @@ use durable::WhenSynced;
 use feed::Feed;
 use foldhash::fast::FixedState;
 use follower::Repair;
-use indexmap::IndexMap;
 use host::OwnerHost;
+use indexmap::IndexMap;
 pub use lookup::{Found, Lookup};
 use origin::Origin;
 use presence::Presence;
@@ -142,9 +142,7 @@ impl<S: Store> Owner<S> {
             PeerMessage::Epoch(message) => {
                 self.run_epochs(|epochs, host| epochs.handle_peer(host, from, message))
             }
-            PeerMessage::AskWitness { asker, topic, nonce } => {
-                self.bear_witness(from, asker, topic, nonce)
-            }
+            PeerMessage::AskWitness { asker, topic, nonce } => self.bear_witness(from, asker, topic, nonce),
             PeerMessage::Witness { asker, witness } => self.handle_witness(from, asker, witness),
             PeerMessage::Presence { group, record } => self.show_presence(group, record, None),
             PeerMessage::Repair(message) => self.handle_repair(from, message),

@@ -79,7 +79,9 @@ impl Device {
                 epochs.iter().for_each(|epoch| self.enter(federation, group, epoch));
                 return self.fetch_up_to(newest);
             }
-            EpochReply::Welcome { seating, newest } if self.member.is_none() => { assert!(tessellate_consensus::is_valid_certificate(federation, &seating.certificate)); let value = EpochValue::from_seating(&seating).unwrap();
+            EpochReply::Welcome { seating, newest } if self.member.is_none() => {
+                assert!(tessellate_consensus::is_valid_certificate(federation, &seating.certificate));
+                let value = EpochValue::from_seating(&seating).unwrap();
                 self.member = Some(Member::join(&self.identity, &mut self.keyring, &value).unwrap());
                 return self.fetch_up_to(newest);
             }

@@ -123,12 +123,17 @@ fn records_that_a_relay_makes_up_are_never_merged_and_do_not_pile_up() {
     let from = world.federation().owner(relay(0), group.shard()).into();
     for sequence in 0..700 {
         // The first names a member as its author. The rest are from an epoch that will never come.
-        let (author, epoch) = if sequence == 0 { (world.device_id(bob), 1) } else { (DeviceId(key.public().0), 99) };
+        let (author, epoch) =
+            if sequence == 0 { (world.device_id(bob), 1) } else { (DeviceId(key.public().0), 99) };
         let header = Header { kind: Kind::Edit, epoch, author, stream: StreamId([0; 8]), sequence };
         let record = Record::author(&topic, header, &[1; 60_000], &key);
         let run = Run { log, after, records: Records::one(&record) };
         after = after.next(&Record::digest(&topic, &record));
-        world.inject(Packet { from, to: ann.into(), message: Message::ToDevice(ToDevice::Run { topic, run }) });
+        world.inject(Packet {
+            from,
+            to: ann.into(),
+            message: Message::ToDevice(ToDevice::Run { topic, run }),
+        });
     }
     world.run_for(Duration::from_secs(5));
     assert_eq!(count_events(&world, ann, |event| matches!(event, Event::Merged { .. })), 0);

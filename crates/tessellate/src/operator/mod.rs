@@ -19,9 +19,6 @@ pub enum Command {
         /// The node's node.toml
         #[arg(long)]
         config: PathBuf,
-        /// Stop when the process that started this one ends
-        #[arg(long, hide = true)]
-        stop_with_parent: bool,
     },
     /// Run all five relays on this machine
     #[command(subcommand)]
@@ -46,13 +43,7 @@ pub enum Task {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Command::Node { config, stop_with_parent } => {
-                if stop_with_parent {
-                    #[cfg(target_os = "linux")]
-                    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::TERM))?;
-                }
-                tessellate_node::run(&config)
-            }
+            Command::Node { config } => tessellate_node::run(&config),
             Command::Cluster(command) => command.run(),
             Command::Operator(Task::Forming(command)) => command.run(),
             Command::Operator(Task::Status(arguments)) => arguments.run(),

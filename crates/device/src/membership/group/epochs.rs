@@ -89,7 +89,8 @@ impl Group {
     }
 
     /// The device is a member from this epoch on.
-    pub(super) fn take_seat(&mut self, context: &mut Context, committer: DeviceId) { let group = self.id();
+    pub(super) fn take_seat(&mut self, context: &mut Context, committer: DeviceId) {
+        let group = self.id();
         self.summarise(context, Status::Member);
         self.summary.info.committer = Some(committer);
         (self.summary.invited_unix_s, self.summary.removed_unix_s) = (None, None);
@@ -108,7 +109,7 @@ impl Group {
         {
             Table::Genesis.delete(context.host, &self.id());
             keep_epoch(context.host, self.id(), epoch);
-self.take_seat(context,  context.account.identity().device());
+            self.take_seat(context, context.account.identity().device());
         }
     }
 
@@ -151,22 +152,24 @@ self.take_seat(context,  context.account.identity().device());
     }
 
     /// Checks an epoch that the device has already entered against the value that it entered.
-    pub(super) fn compare(&mut self, context: &mut Context, certificate: &Certificate) { let (group, number) = (self.id(), certificate.choice.slot);
+    pub(super) fn compare(&mut self, context: &mut Context, certificate: &Certificate) {
+        let (group, number) = (self.id(), certificate.choice.slot);
         let entered: Option<Hash> = match number == self.info().epoch {
             true => Some(self.info().fingerprint),
             false => kept_epoch(context.host, group, number).map(|kept| kept.certificate.choice.value),
         };
-        if entered.is_some_and(|value| value != certificate.choice.value) && self.is_own_certificate(context, certificate)
+        if entered.is_some_and(|value| value != certificate.choice.value)
+            && self.is_own_certificate(context, certificate)
         {
             self.stop_at_fork(context, number);
         }
     }
 
     pub(super) fn is_own_certificate(&self, context: &Context, certificate: &Certificate) -> bool {
-certificate.choice.group == self.id() && is_valid_certificate(context.host.federation(), certificate)
-}
+        certificate.choice.group == self.id() && is_valid_certificate(context.host.federation(), certificate)
+    }
 
-fn stop_at_fork(&mut self, context: &mut Context, epoch: u64) {
+    fn stop_at_fork(&mut self, context: &mut Context, epoch: u64) {
         tracing::error!(group = ?self.id(), epoch, "relays certified two values for one epoch");
         let summary = self.summary_mut();
         (summary.info.status, summary.key) = (Status::Forked, None);

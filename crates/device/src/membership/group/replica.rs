@@ -65,8 +65,10 @@ impl Replica {
         keyring: &Keyring,
         epoch: &Epoch,
     ) -> Result<(DeviceId, Transition), Rejected> {
-        if !is_certified(federation, self.member.roster().group(), epoch) { return Err(Rejected::Uncertified); }
-let value = EpochValue::from_wire(&epoch.value)?;
+        if !is_certified(federation, self.member.roster().group(), epoch) {
+            return Err(Rejected::Uncertified);
+        }
+        let value = EpochValue::from_wire(&epoch.value)?;
         if value.header.previous != self.member.roster().fingerprint() {
             return Err(Rejected::Forked);
         }
