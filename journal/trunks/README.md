@@ -39,8 +39,8 @@ every seventeenth (12%) changed nothing that this machine could show. About half
 
 ## What failed on the way
 
-- **One delay-based window for everything.** It passed this bench, then collapsed the whole system on a busy host: scheduling delay looked like a queue, the window fell to its floor, and edits waited 13 s.
-  People do not type more slowly when told to. Delay now limits only repair traffic, and only heavy loss cuts the window.
+- **One delay-based window for everything.** It passed this bench. But scheduling delay on a busy host looks like a queue, and people do not type more slowly when told to.
+  It was the chief suspect when `steady` collapsed on a loaded machine, though that machine also starved the nodes of CPU, so the cause was not proved. Delay now limits only repair traffic, and only heavy loss cuts the window.
 - **Trusting stream priorities.** Repair at the lowest priority still fills the window and the bottleneck's queue. Worse, quinn sends no acknowledgements while its own window is full, so two busy ends inflate each other's
   round trips. Without the ration for bulk, p99 under the 40 Mbit/s cap is 992 ms.
 - **Parity for independent losses only.** With 1% loss in bursts of four, p99 was 187 ms. Covering the largest recent burst gives 6 ms, for 1.44× the bytes instead of 1.26×.

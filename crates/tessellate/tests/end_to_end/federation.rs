@@ -207,6 +207,28 @@ fn a_shard_moves_at_one_relay_at_a_time() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_relay_splits_into_a_gateway_and_an_owner() {
+    let mut relays = Relays::start();
+    let (editors, dir, seat) =
+        (Editors::start(&relays).await, relays.cluster.dir.clone(), seat("washington"));
+    let ask = "--ask nodes/washington-0/node.toml";
+    for (number, role) in [(1, "--gateway-only"), (2, "--owner-only")] {
+        status_once_safe(&relays, 0);
+        operator(&dir, &format!("add-node {seat} {role} {ask} --node {}", free_address())).expect(0);
+        let node = start_new_node(&mut relays, &seat, number, &format!("washington-{number}"));
+        status_once_safe(&relays, node);
+    }
+    status_once_safe(&relays, 0);
+    operator(&dir, &format!("drain-node {seat} --number 0 {ask}")).expect(0);
+    assert_eq!(relays.exit_code(0), Some(0));
+    operator(&dir, &format!("drain-node {seat} --number 1"))
+        .expect_failure("no node would be left for devices");
+    operator(&dir, &format!("drain-node {seat} --number 2")).expect_failure("your only owner");
+    relays.wait_until(|report| report.name != "washington-2" || report.shards.len() == 4096);
+    prove_first_relay_complete(&mut relays, editors).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn nodes_are_drained_and_replaced_while_one_misses_it_all() {
     let mut relays = Relays::start_with(3, |_| {});
     let (editors, dir, seat) =
