@@ -25,3 +25,17 @@ updates and merges them first, as a tree with eight inputs a node, since the lib
 
 **Live runs survive a change of relay.** They were dropped with the session at first, and a reader that moved often with
 tiny pages had not caught up after a minute. Their hashes show whether they fit, whoever sent them.
+
+## A newcomer on a long history
+
+`cargo bench -p tessellate --bench long_history`, same profile and machine, five relays on loopback. Two writers at different
+relays move 1,000 shapes about 12,000 times a second, and a newcomer opens the board straight afterwards. Median of three:
+
+| Edits behind the board | 10,000 | 100,000 | 1,000,000 |
+|---|---:|---:|---:|
+| First version | 278 ms | 5.9 s | 32 s |
+| Every relay asks for the confirmation, and a confirmation prompts the next snapshot | 176 ms | 34 ms | 186 ms |
+
+Snapshots were sound in the first version, but rare. Only the proposer's relay asked for a confirmation at once, and only among
+its own devices, so writers in two regions waited 15 s. The time depends on how many records follow the last snapshot, which is
+why the middle figure is the smallest. Ten million edits were not tried.

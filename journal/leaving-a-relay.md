@@ -11,7 +11,7 @@ A million idle devices cannot each ping every second: at about 10 µs a socket w
 after a request) and a wrong guess costs one handshake. Closing first would need a threshold above the worst pause
 of a healthy link, which leaves no time for three round trips to another continent.
 
-**Ping as rarely as the board is quiet.** The gap equals the time since the last activity, from 1 s to 45 s. A burst of
+**Ping as rarely as the board is quiet.** The gap equals the time since the last activity, from 1 s (2 s for a device that only watches) to 45 s. A burst of
 edits costs six or seven pings, and an idle device one every 45 s.
 
 ## What went wrong

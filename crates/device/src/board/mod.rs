@@ -133,7 +133,7 @@ impl<D: Document> Board<D> {
     }
 
     pub fn handle_run<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, run: Run) {
-        core.context.link.note_activity(core.context.clock.now);
+        core.context.link.note_delivery(core.context.clock.now);
         self.audit().into_iter().for_each(|audit| audit.handle_run(core, &run));
         let arrivals = self.feed.handle_run(run);
         self.take(core, outbox, arrivals);

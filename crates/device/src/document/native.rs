@@ -95,3 +95,48 @@ fn guarded<T, E: ToString>(work: impl FnOnce() -> Result<T, E>) -> Result<T, Bad
         Err(_) => Err(BadUpdate("it broke the decoder".into())),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use yrs::{Map, WriteTxn};
+
+    use super::*;
+
+    fn set(document: &YrsDocument, key: &str) -> Vec<u8> {
+        document
+            .edit(|transaction| transaction.get_or_insert_map("map").insert(transaction, key, 1))
+            .1
+            .unwrap()
+    }
+
+    #[test]
+    fn only_every_insertion_and_deletion_rebuilds_a_document() {
+        let document = YrsDocument::new(1);
+        let (first, second) = (set(&document, "a"), set(&document, "b"));
+        let removal = document
+            .edit(|transaction| transaction.get_or_insert_map("map").remove(transaction, "a"))
+            .1
+            .unwrap();
+        let foreign = set(&YrsDocument::new(2), "c");
+        assert!(document.is_rebuilt_by(&[&first, &second, &removal]));
+        assert!(document.is_rebuilt_by(&[&document.encode_state()]));
+        assert!(!document.is_rebuilt_by(&[&first, &removal]));
+        assert!(!document.is_rebuilt_by(&[&second, &removal]));
+        assert!(!document.is_rebuilt_by(&[&first, &second]));
+        assert!(!document.is_rebuilt_by(&[&first, &second, &removal, &foreign]));
+    }
+
+    #[test]
+    fn only_the_update_that_is_built_on_supplies_what_is_missing() {
+        let (author, mut builder, mut reader) =
+            (YrsDocument::new(1), YrsDocument::new(2), YrsDocument::new(3));
+        let (base, unrelated) = (set(&author, "a"), set(&YrsDocument::new(4), "b"));
+        builder.apply(&base).unwrap();
+        reader.apply(&set(&builder, "a")).unwrap();
+        assert!(reader.is_missing_dependencies());
+        assert!(reader.supplies_missing(&base));
+        assert!(!reader.supplies_missing(&unrelated) && !reader.supplies_missing(&set(&author, "later")));
+        reader.apply(&base).unwrap();
+        assert!(!reader.is_missing_dependencies());
+    }
+}

@@ -24,6 +24,7 @@ use crate::{ConnectionId, Connectivity, Output};
 const SHUN: Duration = Duration::from_secs(15);
 /// The same for one that answers but does not help, which may be lying. It doubles each time.
 const SHUN_IF_USELESS: Duration = Duration::from_secs(60);
+const PING_WHEN_WATCHING: Duration = Duration::from_secs(2);
 const FIRST_RETRY: Duration = Duration::from_millis(200);
 const SEEK_MAJORITY_EVERY: Duration = Duration::from_secs(5);
 const SEEK_HOME_EVERY: Duration = Duration::from_secs(20);
@@ -137,8 +138,14 @@ impl Link {
         }
     }
 
-    /// A board is in use, so a silent relay must be noticed quickly.
-    pub fn note_activity(&mut self, now: Time) {
+    /// A board is being watched. That warrants half as many pings as editing does.
+    pub fn note_delivery(&mut self, now: Time) {
+        let lately = Time(now.0.saturating_sub(PING_WHEN_WATCHING.as_micros() as u64));
+        self.session.iter_mut().for_each(|session| session.active_at = session.active_at.max(lately));
+    }
+
+    /// A board is being edited, so a silent relay must be noticed quickly.
+    pub fn note_edit(&mut self, now: Time) {
         self.session.iter_mut().for_each(|session| session.active_at = now);
     }
 

@@ -93,7 +93,7 @@ impl Outbox {
             Edits { first: EditId { author: core.id, stream: *stream, sequence: *sequence }, count: 1 };
         *sequence += 1;
         self.push(&mut core.context, topic, Cargo::Edits { edits, update, blob });
-        core.context.link.note_activity(core.context.clock.now);
+        core.context.link.note_edit(core.context.clock.now);
         edits
     }
 

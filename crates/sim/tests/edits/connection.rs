@@ -12,7 +12,8 @@ use crate::{await_key, count_events, cut_from_peers, message_to, meter, pin, rel
 
 #[test]
 fn an_active_editor_saves_and_sees_again_within_three_seconds() {
-    let faults: [(&str, fn(&mut World, RelayId)); 3] =
+    type Fault = fn(&mut World, RelayId);
+    let faults: [(&str, Fault); 3] =
         [("killed", World::kill), ("paused", World::pause), ("powered off", World::power_off)];
     for (seat, (name, fault)) in (0..5).flat_map(|seat| faults.map(|fault| (seat, fault))) {
         let mut world = World::new(seat as u64);

@@ -119,7 +119,7 @@ fn ask_to_confirm(world: &mut World, device: Dev, seat: usize, group: GroupId) {
 }
 
 #[test]
-fn a_snapshot_that_lacks_an_edit_is_never_confirmed() {
+fn a_snapshot_that_has_lost_what_it_covers_is_never_confirmed() {
     let mut world = world(2, 5000);
     let ([ann, bob], group) = team(&mut world);
     write(&mut world, bob, group, 5);
