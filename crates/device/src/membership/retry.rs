@@ -48,6 +48,11 @@ impl Retry {
         self.at = Time::default();
     }
 
+    /// Makes the latest attempt again, without lengthening the wait after it.
+    pub fn repeat(&mut self) {
+        *self = Retry { at: Time::default(), attempts: self.attempts.saturating_sub(1) };
+    }
+
     pub fn at(&self) -> Time {
         self.at
     }

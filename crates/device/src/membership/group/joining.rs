@@ -1,5 +1,6 @@
 //! Getting a seat: from a Welcome that is waiting, or by asking for one.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tessellate_group::{Action, EpochValue, Error, Identity, Intent, InviteLink, Member, Reason};
@@ -27,7 +28,8 @@ const REMOVAL_KEPT_S: u64 = 24 * 3600;
 /// A relay may be a moment behind, so its "not a member" is believed only at this attempt.
 const ATTEMPTS_BELIEVED: u32 = 4;
 const ATTEMPTS_BEFORE_KNOCKING: u32 = 3;
-const ATTEMPTS_PER_RELAY: u32 = 5;
+/// From half a minute to eight minutes. An invitation that no relay has honoured by then is probably idle.
+const ATTEMPTS_THAT_MOVE: RangeInclusive<u32> = 5..=9;
 const UNANSWERED_ATTEMPTS: u32 = 2;
 /// Anyone can send invitations, so they move the device to another relay at most this often.
 const MOVE_INTERVAL: Duration = Duration::from_secs(30);
@@ -66,7 +68,7 @@ impl Seeking {
     }
 
     pub fn handle_connected(&mut self) {
-        self.retry.hasten();
+        self.retry.repeat();
     }
 
     pub fn handle_posted(&mut self, digest: Hash, is_admitted: bool) {
@@ -88,7 +90,8 @@ impl Seeking {
     /// The relay may be stuck, or may be hiding the Welcome.
     fn consider_moving(&mut self, context: &mut Context) {
         let (now, attempts) = (context.host.clock().now, self.retry.attempts());
-        self.wants_second_opinion |= self.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY);
+        self.wants_second_opinion |=
+            ATTEMPTS_THAT_MOVE.contains(&attempts) && attempts > self.moved_at_attempt;
         let is_silent = attempts > self.denied_at_attempt.max(self.moved_at_attempt) + UNANSWERED_ATTEMPTS;
         if is_silent || self.wants_second_opinion && now >= *context.next_move_for_welcome {
             (self.wants_second_opinion, self.moved_at_attempt) = (false, attempts);
