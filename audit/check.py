@@ -1,0 +1,231 @@
+"""Checks records against the promises in promises.md. Exits with 1 if one is broken."""
+
+import argparse
+import math
+from collections import Counter
+from collections.abc import Callable, Iterator
+from pathlib import Path
+
+from common import Event, read_events
+from history import History, TeamHistory, is_final, is_within, name
+
+# Seconds that a fault must last before progress during it is required.
+LONG_FAULT = 10
+CHANGES = ("add", "remove", "rotate")
+Problems = Iterator[str]
+
+
+def one_history(_: History, team: TeamHistory) -> Problems:
+    epochs: dict[int, tuple[str, list[str]]] = {}
+    reached: dict[str, int] = {}
+    for call in team.statuses:
+        status = call["status"]
+        epoch, view = status["epoch"], (status["fingerprint"], sorted(status["members"]))
+        if epochs.setdefault(epoch, view) != view:
+            yield f"{name(call)} has another epoch {epoch}"
+        if epoch < reached.get(call["device"], 0):
+            yield f"{name(call)} went back to epoch {epoch}"
+        reached[call["device"]] = epoch
+
+
+def changes_hold(history: History, team: TeamHistory) -> Problems:
+    for call in (call for call in team.statuses if call["exit"] == 0):
+        owed, members = history.owed_before(call), call["status"]["members"]
+        for user, visit in team.visits.items():
+            if user in members and (visit.removed < owed or call["end"] < visit.add_asked):
+                yield f"{name(call)} lists {user[:8]}, who is not a member"
+            if user not in members and visit.added < owed and call["end"] < visit.removal_asked:
+                yield f"{name(call)} lacks the member {user[:8]}"
+        if is_final(call) and set(members) != set(team.roster.values()):
+            yield f"{name(call)} ends with the wrong members"
+
+
+def saved_is_kept(_: History, team: TeamHistory) -> Problems:
+    saved = {edit["key"] for edit in team.edits.values() if edit["exit"] == 0}
+    for device, board in team.final_boards().items():
+        if lost := saved - board.keys():
+            yield f"{device} ends without {len(lost)} saved edits, such as {min(lost)}"
+
+
+def live_viewers_get_it(_: History, team: TeamHistory) -> Problems:
+    saved = {edit["key"] for edit in team.edits.values() if edit["exit"] == 0}
+    watched = (call for call in team.of("watch") if call["device"] in team.roster)
+    if unseen := saved.difference(*(call["changed"] for call in watched)):
+        yield f"the live viewer never printed {len(unseen)} saved edits, such as {min(unseen)}"
+
+
+def one_board(_: History, team: TeamHistory) -> Problems:
+    boards = team.final_boards()
+    first = next(iter(boards), "")
+    yield from (
+        f"{device} and {first} end with different boards" for device in boards if boards[device] != boards[first]
+    )
+    last = {edit["key"]: edit for edit in team.edits.values() if edit["key"].startswith("own-")}
+    for key, edit in last.items():
+        if boards and boards[first].get(key) != edit["value"]:
+            yield f"{key} does not end with its only writer's last value"
+    for call, _board in team.boards():
+        for key, value in call["changed"].items():
+            made = team.edits.get(value)
+            if not made or made["key"] != key or made["start"] > call["end"]:
+                yield f"{name(call)} printed {key}={value}, which nobody had written"
+
+
+def removed_read_nothing(history: History, team: TeamHistory) -> Problems:
+    for call, _board in team.boards():
+        for edit in (team.edits[value] for value in call["changed"].values() if value in team.edits):
+            is_late = edit["start"] > team.visit(call).removed and edit["device"] != call["device"]
+            if is_late and not history.is_partitioned(edit):
+                yield f"{name(call)} read {edit['value']}, made after its removal was confirmed"
+
+
+def removed_write_nothing(history: History, team: TeamHistory) -> Problems:
+    kept = {value for board in team.final_boards().values() for value in board.values()}
+    for edit in team.edits.values():
+        is_late = edit["start"] > team.visit(edit).removed and not history.is_partitioned(edit)
+        if is_late and (edit["exit"] == 0 or edit["value"] in kept):
+            yield f"{name(edit)} counted after its removal was confirmed"
+
+
+def no_commit_without_majority(history: History, team: TeamHistory) -> Problems:
+    for fault in (fault for fault in history.faults if len(fault["relays"]) >= 3):
+        needy = (*CHANGES, "show", "status", *(["set"] if len(fault["relays"]) > 3 else []))
+        for call in team.of(*needy):
+            if call["exit"] == 0 and is_within(call, fault):
+                yield f"{name(call)} exited with 0 during {fault['name']}"
+
+
+def work_goes_on(history: History, team: TeamHistory) -> Problems:
+    for fault in (fault for fault in history.faults if fault["end"] - fault["start"] >= LONG_FAULT):
+        done = {call["op"] for call in team.calls if call["exit"] == 0 and is_within(call, fault)}
+        if len(fault["relays"]) <= 3 and "set" not in done:
+            yield f"team {team.calls[0]['team']} saved no edit during {fault['name']}"
+        if len(fault["relays"]) <= 2 and not done.intersection(CHANGES):
+            yield f"team {team.calls[0]['team']} committed no change during {fault['name']}"
+
+
+def answers_are_complete(history: History, team: TeamHistory) -> Problems:
+    saved = [edit for edit in team.edits.values() if edit["exit"] == 0]
+    saved_keys = {edit["key"] for edit in saved}
+    for call, board in team.boards():
+        if lost := saved_keys.intersection(call["gone"]):
+            yield f"{name(call)} no longer has {min(lost)}"
+        if call["op"] == "show" and call["exit"] == 0:
+            owed = history.owed_before(call)
+            if missing := [edit for edit in saved if edit["end"] < owed and edit["key"] not in board]:
+                age = call["start"] - missing[0]["end"]
+                yield f"{name(call)} lacks {len(missing)} edits, such as {missing[0]['key']}, saved {age:.1f} s before"
+
+
+def unconfirmed_goes_out(_: History, team: TeamHistory) -> Problems:
+    board = next(iter(team.final_boards().values()), {})
+    for edit in team.edits.values():
+        if edit["exit"] == 3 and edit["device"] in team.roster and edit["key"] not in board:
+            yield f"{name(edit)} exited with 3 and never went out"
+    for user, visit in team.visits.items():
+        if visit.added == math.inf or visit.removal_asked < visit.removed == math.inf:
+            yield f"a change to {user[:8]} never committed"
+
+
+def faults_cost_only_time(_: History, team: TeamHistory) -> Problems:
+    for call in team.calls:
+        is_outsider = call["end"] > team.visit(call).removal_asked and call["op"] != "export"
+        if call["exit"] not in (0, 3) and not (call["exit"] == 1 and is_outsider):
+            yield f"{name(call)} exited with {call['exit']}: {call['err']}"
+    for op in ("show", "status"):
+        answered = {call["device"] for call in team.of(op) if is_final(call)}
+        yield from (f"{device} got no final {op}" for device in team.roster.keys() - answered)
+    if not team.roster:
+        yield "a team's record is cut short"
+
+
+def no_plaintext(history: History) -> Problems:
+    scans = history.of("scan")
+    yield from (f"{path} holds plaintext" for scan in scans for path in scan["leaks"])
+    if sum(scan["bytes"] > 0 for scan in scans) < 5:
+        yield "fewer than five nodes were searched"
+
+
+def nodes_recover(history: History) -> Problems:
+    yield from (f"{path} shows a panic" for scan in history.of("scan") for path in scan["panics"])
+    for event in history.of("recovery"):
+        yield from (f"{node} did not recover from {event['name']}" for node in event["stuck"])
+
+
+TEAM_CHECKS: list[Callable[[History, TeamHistory], Problems]] = [
+    one_history,
+    changes_hold,
+    saved_is_kept,
+    live_viewers_get_it,
+    one_board,
+    removed_read_nothing,
+    removed_write_nothing,
+    no_commit_without_majority,
+    work_goes_on,
+    answers_are_complete,
+    unconfirmed_goes_out,
+    faults_cost_only_time,
+]
+
+
+def check(events: list[Event]) -> dict[str, list[str]]:
+    history = History(events)
+    found = {rule.__name__: [text for team in history.teams for text in rule(history, team)] for rule in TEAM_CHECKS}
+    if not history.teams:
+        found[faults_cost_only_time.__name__].append("the record has no calls")
+    return found | {rule.__name__: list(rule(history)) for rule in (no_plaintext, nodes_recover)}
+
+
+def describe(history: History) -> None:
+    """Prints how much was tested, and what the documented exceptions excused."""
+    print("calls:", tally(history.calls))
+    for fault in (fault for fault in history.faults if fault["end"] - fault["start"] >= 2):
+        inside = [call for call in history.calls if is_within(call, fault) and call["op"] in (*CHANGES, "set", "show")]
+        print(f"  {fault['name']} {fault['relays']} {fault['end'] - fault['start']:.0f} s:", tally(inside))
+    ages, overheard = [], 0
+    for team in history.teams:
+        saved = [edit for edit in team.edits.values() if edit["exit"] == 0]
+        for call, board in team.boards():
+            edits = (team.edits[value] for value in call["changed"].values() if value in team.edits)
+            overheard += sum(e["start"] > team.visit(call).removed and e["device"] != call["device"] for e in edits)
+            if call["op"] == "show" and call["exit"] == 0:
+                missed = [e["end"] for e in saved if e["end"] < call["start"] and e["key"] not in board]
+                ages += [call["start"] - min(missed)] if missed else []
+    print(f"reads that exited with 0 without an edit saved earlier: {len(ages)}, by up to {max(ages, default=0):.1f} s")
+    print(f"edits that a removed device read, partitions included: {overheard}")
+
+
+def tally(calls: list[Event]) -> str:
+    counts = Counter(f"{call['op']}={call['exit']}" for call in calls)
+    return ", ".join(f"{outcome} x{count}" for outcome, count in sorted(counts.items()))
+
+
+def window(text: str) -> Event:
+    kind, relays, start, end = text.split(":")
+    if kind not in ("down", "partition", "repair"):
+        raise ValueError(kind)
+    seats = [int(seat) for seat in relays.split(",")]
+    return {"op": "fault", "name": kind, "kind": kind, "relays": seats, "start": float(start), "end": float(end)}
+
+
+def events_from_arguments(description: str | None) -> list[Event]:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("records", nargs="+", type=Path, help="the clients' record, scans and recorded faults")
+    parser.add_argument("--fault", type=window, action="append", default=[], metavar="KIND:SEATS:START:END")
+    args = parser.parse_args()
+    return [event for path in args.records for event in read_events(path)] + list(args.fault)
+
+
+def main() -> None:
+    events = events_from_arguments(__doc__)
+    describe(History(events))
+    found = check(events)
+    for rule, problems in found.items():
+        print(f"{rule}: {f'BROKEN {len(problems)} times' if problems else 'holds'}")
+        for problem in problems[:8]:
+            print(f"    {problem}")
+    raise SystemExit(1 if any(found.values()) else 0)
+
+
+if __name__ == "__main__":
+    main()

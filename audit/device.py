@@ -1,0 +1,123 @@
+"""One device home, driven through the command line, with every call recorded."""
+
+import json
+import random
+import subprocess
+import threading
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+from common import RELAYS, Event, Journal
+
+# A command that outlives its own --timeout by this many seconds is recorded as hung.
+HUNG_AFTER = 60
+
+
+@dataclass
+class Setting:
+    program: Path
+    federation: Path
+    homes: Path
+    journal: Journal
+    timeout: int
+
+
+class Device:
+    def __init__(self, setting: Setting, name: str, team: int) -> None:
+        self.setting, self.name, self.team = setting, name, team
+        self.random = random.Random(name)
+        self.phase = "setup"
+        self.relay: str | None = None
+        self._board: dict[str, str] = {}
+        self._edits = 0
+        self._watch: tuple[subprocess.Popen[str], threading.Thread] | None = None
+        made = self.call("init", ["init", "--federation", str(setting.federation)])
+        self.user: str = made["out"]
+        self.is_published: bool = made["exit"] == 0
+
+    def call(self, op: str, words: list[str], **facts: str) -> Event:
+        relay = self._pick_relay()
+        event = self._event(op) | facts | {"relay": relay}
+        options = [] if op == "export" else self._options(relay)
+        try:
+            done = subprocess.run(
+                self._command(words + options),
+                capture_output=True,
+                text=True,
+                timeout=self.setting.timeout + HUNG_AFTER,
+                check=False,
+            )
+            code, out, err = done.returncode, done.stdout.strip(), done.stderr.strip()
+        except subprocess.TimeoutExpired:
+            code, out, err = -1, "", "hung"
+        is_secret = op == "init" and code in (0, 3)
+        event |= {"end": time.time(), "exit": code, "err": "" if is_secret else err}
+        if out and op in ("show", "export"):
+            event |= self._difference(out)
+        elif out and op == "status":
+            event["status"] = json.loads(out)
+        else:
+            event["out"] = out
+        self.setting.journal.write(event)
+        return event
+
+    def edit(self, group: str, canary: str, key: str | None = None) -> Event:
+        self._edits += 1
+        mark = f"{self.name}-{self._edits}"
+        key, value = key or mark, f"{canary} {mark}"
+        return self.call("set", ["board", "set", group, key, value], key=key, value=value)
+
+    def show(self, group: str) -> Event:
+        return self.call("show", ["board", "show", group, "--json"])
+
+    def status(self, group: str) -> Event:
+        return self.call("status", ["group", "status", group, "--json"])
+
+    def export(self, group: str) -> Event:
+        return self.call("export", ["board", "export", group])
+
+    def change(self, op: str, group: str, user: str | None = None) -> Event:
+        return self.call(op, ["group", op, group, *([user] if user else [])], user=user or "")
+
+    def start_watching(self, group: str) -> None:
+        command = self._command(["board", "watch", group, *self._options(self._pick_relay())])
+        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        reader = threading.Thread(target=self._follow, args=(process,))
+        reader.start()
+        self._watch = (process, reader)
+
+    def stop_watching(self) -> None:
+        if self._watch:
+            process, reader = self._watch
+            self._watch = None
+            process.kill()
+            reader.join()
+
+    def _follow(self, process: subprocess.Popen[str]) -> None:
+        assert process.stdout and process.stderr
+        for line in process.stdout:
+            if line.endswith("\n"):
+                seen = self._event("watch") | {"end": time.time(), "exit": 0}
+                self.setting.journal.write(seen | self._difference(line))
+        err, code = process.stderr.read().strip(), process.wait()
+        if self._watch:
+            self.setting.journal.write(self._event("unwatch") | {"end": time.time(), "exit": code, "err": err})
+
+    def _difference(self, printed: str) -> Event:
+        """Boards are recorded as changes to the last one that this device printed, which loses nothing."""
+        old, self._board = self._board, json.loads(printed)
+        changed = {key: value for key, value in self._board.items() if old.get(key) != value}
+        return {"changed": changed, "gone": [key for key in old if key not in self._board]}
+
+    def _event(self, op: str) -> Event:
+        return {"op": op, "device": self.name, "team": self.team, "phase": self.phase, "start": time.time()}
+
+    def _pick_relay(self) -> str | None:
+        return self.relay or self.random.choice([None, None, *RELAYS])
+
+    def _options(self, relay: str | None) -> list[str]:
+        return ["--timeout", str(self.setting.timeout), *(["--relay", relay] if relay else [])]
+
+    def _command(self, words: list[str]) -> list[str]:
+        return [str(self.setting.program), "--home", str(self.setting.homes / self.name), *words]

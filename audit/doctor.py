@@ -1,0 +1,110 @@
+"""Tests the checker: forges one broken promise at a time into a real record, and requires each to be caught."""
+
+import json
+from collections.abc import Callable
+
+from check import check, events_from_arguments
+from common import Event
+from history import History, TeamHistory, is_final
+
+
+def last(team: TeamHistory, op: str, device: str) -> Event:
+    return [call for call in team.of(op) if call["device"].endswith(device) and call["exit"] == 0][-1]
+
+
+def saved_key(team: TeamHistory) -> str:
+    return next(str(edit["key"]) for edit in team.edits.values() if edit["exit"] == 0 and "-writer" in edit["key"])
+
+
+def removed_guest(team: TeamHistory) -> Event:
+    return team.of("export")[0]
+
+
+def outage(seats: list[int], start: float, end: float) -> Event:
+    return {"op": "fault", "name": "forged", "kind": "down", "relays": seats, "start": start, "end": end}
+
+
+def one_history(_: History, team: TeamHistory) -> None:
+    last(team, "status", "reader")["status"]["fingerprint"] = "forked"
+
+
+def changes_hold(_: History, team: TeamHistory) -> None:
+    last(team, "status", "reader")["status"]["members"].append(team.users[removed_guest(team)["device"]])
+
+
+def saved_is_kept(_: History, team: TeamHistory) -> None:
+    last(team, "show", "newcomer-tokyo")["gone"].append(saved_key(team))
+
+
+def live_viewers_get_it(_: History, team: TeamHistory) -> None:
+    key = saved_key(team)
+    for call in team.of("watch"):
+        call["changed"].pop(key, None)
+
+
+def one_board(_: History, team: TeamHistory) -> None:
+    read = last(team, "show", "sleeper")
+    rivals = (value for value, edit in team.edits.items() if edit["key"] == "contested")
+    read["changed"]["contested"] = next(value for value in rivals if value != read["changed"].get("contested"))
+
+
+def removed_read_nothing(history: History, team: TeamHistory) -> None:
+    edit = [edit for edit in team.edits.values() if "guest" not in edit["device"] and not history.is_partitioned(edit)]
+    removed_guest(team)["changed"][edit[-1]["key"]] = edit[-1]["value"]
+
+
+def removed_write_nothing(history: History, team: TeamHistory) -> None:
+    late = (edit for edit in team.edits.values() if edit["start"] > team.visit(edit).removed)
+    next(edit for edit in late if not history.is_partitioned(edit))["exit"] = 0
+
+
+def no_commit_without_majority(history: History, team: TeamHistory) -> None:
+    add = last(team, "add", "admin0")
+    history.events.append(outage([0, 1, 2], add["start"] - 0.01, add["end"] + 0.01))
+
+
+def work_goes_on(history: History, team: TeamHistory) -> None:
+    end = team.calls[-1]["end"]
+    history.events.append(outage([0, 1, 2], end, end + 30))
+
+
+def answers_are_complete(history: History, team: TeamHistory) -> None:
+    first = next(edit for edit in team.edits.values() if edit["exit"] == 0)
+    reads = (call for call in team.of("show") if call["exit"] == 0 and not is_final(call) and "guest" in call["device"])
+    next(read for read in reads if history.owed_before(read) > first["end"])["changed"].clear()
+
+
+def unconfirmed_goes_out(history: History, team: TeamHistory) -> None:
+    history.events.append(last(team, "set", "writer0") | {"exit": 3, "key": "dropped", "value": "dropped"})
+
+
+def faults_cost_only_time(_: History, team: TeamHistory) -> None:
+    last(team, "set", "writer0")["exit"] = 1
+
+
+def no_plaintext(history: History, _: TeamHistory) -> None:
+    history.of("scan")[0]["leaks"].append("forged")
+
+
+def nodes_recover(history: History, _: TeamHistory) -> None:
+    history.events.append({"op": "recovery", "name": "forged", "stuck": ["tokyo"]})
+
+
+def main() -> None:
+    events = events_from_arguments(__doc__)
+    one_team = json.dumps([event for event in events if event.get("team", 0) == 0])
+    missed = []
+    honest = check(json.loads(one_team))
+    for rule, problems in honest.items():
+        # Each rule has a forgery of the same name above.
+        forge: Callable[[History, TeamHistory], None] = globals()[rule]
+        history = History(json.loads(one_team))
+        forge(history, history.teams[0])
+        if len(check(history.events)[rule]) <= len(problems):
+            missed.append(rule)
+    print(f"the checker caught {len(honest) - len(missed)} of {len(honest)} forgeries", *missed)
+    raise SystemExit(1 if missed else 0)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,108 @@
+"""A record, indexed for the checks."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from common import Event
+
+# Seconds without a wide fault that a saved edit gets to reach a majority, after which every read owes it.
+SPREAD = 3.0
+Board = dict[str, str]
+
+
+@dataclass
+class Visit:
+    """When a user's add and removal were asked for, and when its admin was told that they had committed."""
+
+    add_asked: float = math.inf
+    added: float = math.inf
+    removal_asked: float = math.inf
+    removed: float = math.inf
+
+
+class TeamHistory:
+    def __init__(self, calls: list[Event], roster: dict[str, str]) -> None:
+        self.calls, self.roster = sorted(calls, key=lambda call: call["end"]), roster
+        self.users: dict[str, str] = {call["device"]: call["out"] for call in self.of("init")}
+        self.edits: dict[str, Event] = {call["value"]: call for call in self.of("set")}
+        self.statuses = [call for call in self.of("status") if "status" in call]
+        self.visits: dict[str, Visit] = defaultdict(Visit)
+        for call in self.of("add"):
+            visit = self.visits[call["user"]]
+            visit.add_asked, visit.added = call["start"], self._confirmation(call)
+        for call in self.of("remove"):
+            visit = self.visits[call["user"]]
+            visit.removal_asked, visit.removed = call["start"], self._confirmation(call)
+
+    def of(self, *ops: str) -> list[Event]:
+        return [call for call in self.calls if call["op"] in ops]
+
+    def visit(self, call: Event) -> Visit:
+        return self.visits.get(self.users[call["device"]], Visit())
+
+    def boards(self) -> Iterator[tuple[Event, Board]]:
+        """Each printed board in turn. A board is valid until the next is yielded."""
+        boards: dict[str, Board] = defaultdict(dict)
+        for call in self.calls:
+            if "changed" in call:
+                board = boards[call["device"]]
+                board.update(call["changed"])
+                for key in call["gone"]:
+                    board.pop(key, None)
+                yield call, board
+
+    def final_boards(self) -> dict[str, Board]:
+        return {call["device"]: dict(board) for call, board in self.boards() if is_final(call)}
+
+    def _confirmation(self, change: Event) -> float:
+        if change["exit"] == 0:
+            return float(change["end"])
+        for call in self.statuses:
+            is_later = call["device"] == change["device"] and call["start"] >= change["end"]
+            if is_later and (change["user"] in call["status"]["members"]) == (change["op"] == "add"):
+                return float(call["end"])
+        return math.inf
+
+
+class History:
+    def __init__(self, events: list[Event]) -> None:
+        self.events = events
+        self.calls = [event for event in events if "device" in event]
+        self.faults = self.of("fault")
+        rosters = {event["team"]: event["members"] for event in self.of("roster")}
+        self.teams = [
+            TeamHistory([call for call in self.calls if call["team"] == team], rosters.get(team, {}))
+            for team in sorted({call["team"] for call in self.calls})
+        ]
+        wide = [fault for fault in self.faults if len(fault["relays"]) > 1 or fault["kind"] == "partition"]
+        self._wide = sorted(wide, key=lambda fault: -fault["end"])
+
+    def of(self, op: str) -> list[Event]:
+        return [event for event in self.events if event["op"] == op]
+
+    def owed_before(self, read: Event) -> float:
+        """A read that exits with 0 must reflect whatever was confirmed before the time returned."""
+        calm_until: float = read["start"]
+        for fault in self._wide:
+            if fault["end"] <= calm_until - SPREAD:
+                break
+            calm_until = min(calm_until, fault["start"])
+        return calm_until - SPREAD
+
+    def is_partitioned(self, call: Event) -> bool:
+        cuts = (fault for fault in self.faults if fault["kind"] == "partition")
+        return any(cut["start"] <= call["end"] and call["start"] <= cut["end"] + SPREAD for cut in cuts)
+
+
+def is_final(call: Event) -> bool:
+    return bool(call["phase"] == "final" and call["exit"] == 0)
+
+
+def is_within(call: Event, fault: Event) -> bool:
+    return bool(fault["start"] < call["start"] and call["end"] < fault["end"])
+
+
+def name(call: Event) -> str:
+    return f"{call['device']} {call['op']} at {call['start']:.2f} via {call.get('relay') or 'any relay'}"
