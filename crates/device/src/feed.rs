@@ -83,6 +83,20 @@ impl Feed {
         self.target = Some(heads);
     }
 
+    /// A witness holds `head` under a name that the device does not know. If the own relay has it in a log
+    /// that the device takes for read, the device read another story under that name, and starts it again.
+    pub fn reread_if_misnamed(&mut self, head: Head) {
+        let logs = self.target.iter().flatten().filter(|(_, held)| *held == head);
+        for &(log, _) in logs {
+            if self.cursor.relation(log, head) == Relation::Confirmed
+                && self.cursor.logs_with(head).next().is_none()
+            {
+                self.cursor.jump(log, Head::START);
+                (self.has_retreated, self.has_conflicted) = (true, true);
+            }
+        }
+    }
+
     pub fn handle_run(&mut self, run: Run) -> Vec<Arrival> {
         let mut arrivals = Vec::new();
         if let Some(target) = &mut self.target

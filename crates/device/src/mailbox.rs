@@ -43,11 +43,11 @@ impl Mailbox {
 
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>) {
         let topic = self.feed.topic;
-        if self.feed.is_behind() {
-            self.feed.fetch(&mut core.context, None);
-        }
         if self.witnesses.advance(core, &mut self.feed, true) {
             core.context.rows.put(Table::Cursor.of_topic(topic), &self.feed.cursor.confirmed());
+        }
+        if self.feed.is_behind() {
+            self.feed.fetch(&mut core.context, None);
         }
         // Without a majority, the own relay's word is all that there is.
         let is_best_effort = self.feed.is_caught_up() && self.witnesses.is_failing(&core.context);

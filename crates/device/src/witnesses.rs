@@ -136,6 +136,11 @@ impl Witnesses {
     ) -> bool {
         let Some(round) = &mut self.round else { return false };
         let (context, topic) = (&mut core.context, feed.topic);
+        for &(log, head) in round.answers.iter().flat_map(|witness| &witness.statement.heads) {
+            if !feed.cursor.relation(log, head).is_covered() {
+                feed.reread_if_misnamed(head);
+            }
+        }
         let covered: Vec<&Witness> = (round.answers.iter())
             .filter(|witness| witness.statement.epoch <= epoch)
             .filter(|witness| feed.cursor.covers(&witness.statement.heads))

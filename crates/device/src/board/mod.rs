@@ -200,6 +200,10 @@ impl<D: Document> Board<D> {
             }
             core.context.agenda.touch(self.feed.topic);
         }
+        if self.feed.has_retreated {
+            self.notice_retreat(outbox);
+            core.context.agenda.touch(self.feed.topic);
+        }
         if let Some(full) = &mut self.full {
             full.content.checkpoint_if_due(core, &self.feed.cursor);
             if full.content.replica.lacks_blob {

@@ -19,6 +19,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.rows.check()?;
         self.outbox.light.remove(&group);
         self.follow_live(group, board);
+        self.rebuild_if_tainted(group);
         Ok(())
     }
 
@@ -88,8 +89,11 @@ impl<S: Store, D: Document> Device<S, D> {
     /// After an error the board is rebuilt without it.
     pub fn submit_edit(&mut self, group: GroupId, update: Vec<u8>) -> Result<EditId, Error> {
         if let Err(error) = self.check_writable(group).and(check_size("an edit", &update, MAX_BLOB_BYTES)) {
-            self.boards.get_mut(&group).map(Board::taint);
-            self.core.context.agenda.touch(Topic::Board(group));
+            if let Some(board) = self.boards.get_mut(&group) {
+                board.taint();
+                self.core.context.rows.put(Table::Tainted.of_group(group), &());
+            }
+            self.rebuild_if_tainted(group);
             return Err(error);
         }
         let update = Bytes::from(update);

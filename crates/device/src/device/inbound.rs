@@ -127,6 +127,7 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Epoch { group, reply } => {
                 core.membership.handle_reply(&mut core.context, group, reply);
                 core.context.agenda.touch(Topic::Board(group));
+                self.rebuild_if_tainted(group);
             }
             ToDevice::Refused { topic, operation, refusal } => self.handle_refused(topic, operation, refusal),
             ToDevice::Charter(charter) => core.context.follow_charter(&charter),

@@ -179,14 +179,19 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn attend_to_board(&mut self, group: GroupId) {
         let Some(board) = self.boards.get_mut(&group) else { return };
-        let mut renews = board.advance(&mut self.core, &mut self.outbox);
-        if board.needs_rebuilding(&self.core)
+        if board.advance(&mut self.core, &mut self.outbox) {
+            self.subscriptions.renew(&mut self.core.context, Topic::Board(group));
+        }
+        self.rebuild_if_tainted(group);
+    }
+
+    /// Must follow anything that taints a board or lets the device write again, before the app can edit:
+    /// an edit that built on what is about to be shed could never be merged.
+    pub(super) fn rebuild_if_tainted(&mut self, group: GroupId) {
+        if self.boards.get(&group).is_some_and(|board| board.needs_rebuilding(&self.core))
             && let Some(board) = self.boards.remove(&group)
         {
             self.boards.insert(group, board.rebuild(&mut self.core, &self.outbox));
-            renews = true;
-        }
-        if renews {
             self.subscriptions.renew(&mut self.core.context, Topic::Board(group));
         }
     }

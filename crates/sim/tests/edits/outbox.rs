@@ -166,3 +166,21 @@ fn an_edit_is_not_saved_while_one_before_it_is_lost() {
     world.settle();
     assert!(world.is_saved(next));
 }
+
+#[test]
+fn a_board_with_refused_edits_is_rebuilt_before_it_can_be_edited_again() {
+    let mut world = World::new(9);
+    let ([ann, bob], group) = team(&mut world);
+    world.isolate(bob);
+    let late = world.set(bob, group, "key", "refused");
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.heal();
+    world.run_until("it is refused", |world| world.edit_state(late) == Some(EditState::Refused));
+    world.close(bob, group);
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    world.run_until("Bob is back", |world| world.is_member(bob, group));
+    world.open(bob, group);
+    world.set(bob, group, "key", "again");
+    world.settle();
+    assert_eq!(world.board(ann, group)["key"], "again");
+}
