@@ -92,7 +92,8 @@ impl<S: Store> Owner<S> {
         let verdict = self.check_reader(caller, topic);
         // Only a board's listeners are evicted on a removal, so a group's other topics give no more than hints.
         let is_live = interest == Interest::Live && !matches!(topic, Topic::Intents(_) | Topic::Blob(..));
-        if verdict.is_ok() {
+        let is_member = verdict.is_ok();
+        if is_member {
             self.audiences.seat(
                 topic,
                 caller,
@@ -115,6 +116,9 @@ impl<S: Store> Owner<S> {
                 self.refuse(caller.session, topic, Operation::Subscribe, refusal);
             }
             self.run_epochs(|epochs, host| epochs.handle_subscribed(host, caller, group));
+            if is_member && is_live {
+                self.consider_snapshot(group);
+            }
             return Ok(());
         }
         verdict

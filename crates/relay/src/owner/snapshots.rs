@@ -148,16 +148,18 @@ impl<S: Store> Owner<S> {
         snapshot.is_confirmed = snapshot.signers.len() >= 2;
         if snapshot.is_confirmed {
             self.schedule_trim(group, blob);
-        } else if self.is_local(group, author) {
+        } else {
             self.ask_for_snapshot(group, Some(snapshot));
         }
+        let is_confirmed = snapshot.is_confirmed;
         self.save_snapshots(group, snapshots);
-        // Other relays leave the first question to the author's.
+        if is_confirmed {
+            // Records may have piled up while this one was made, and no more may come to prompt a look.
+            self.topic(&board).snapshots.asked_at = None;
+            return self.consider_snapshot(group);
+        }
         let now = self.cx.now();
-        let watch = &mut self.topic(&board).snapshots;
-        watch.patience = 0;
-        watch.asked_at =
-            watch.asked_at.max(Some(Time(now.0.saturating_sub(ASK_AGAIN_AFTER.as_micros() as u64 / 2))));
+        self.topic(&board).snapshots = SnapshotWatch { patience: 0, asked_at: Some(now) };
     }
 
     pub(super) fn save_snapshots(&mut self, group: GroupId, mut snapshots: Snapshots) {
@@ -168,11 +170,7 @@ impl<S: Store> Owner<S> {
         Table::Snapshots.put(&mut self.store, &group.0, &snapshots);
     }
 
-    fn is_local(&self, group: GroupId, device: DeviceId) -> bool {
-        self.audiences.listeners(&Topic::Board(group)).iter().any(|(caller, _)| caller.device == device)
-    }
-
-    fn consider_snapshot(&mut self, group: GroupId) {
+    pub(super) fn consider_snapshot(&mut self, group: GroupId) {
         let (board, now) = (Topic::Board(group), self.cx.now());
         // Relays wait for different lengths, so that usually only one of them asks.
         let rank = (self.cx.id.relay.index() as u64 + u64::from(group.0[31])) % 5;
