@@ -1,6 +1,6 @@
 //! Rules whose breach needs a race so narrow that thousands of seeds do not meet it.
 
-use tessellate_device::membership::Change;
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Lie, Message, Place, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::peer::PeerMessage;
@@ -28,6 +28,34 @@ fn one_relays_fence_does_not_keep_a_removed_device_writing() {
     world.settle();
     world.run_for(ms(15_000));
     assert_eq!(world.board(ann, group).get("late"), None);
+}
+
+/// Bob's relay takes his edit in the old epoch, and passes it on only after he has been removed and added again.
+#[test]
+fn an_edit_from_before_a_removal_is_not_saved_because_its_author_is_back() {
+    let mut world = World::new(3);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    pin(&mut world, ann, group, relay(0));
+    pin(&mut world, bob, group, relay(1));
+    world.settle();
+    world.tamper(move |packet| match packet.message {
+        Message::Peer(PeerMessage::Batch(_)) if packet.from.relay() == Some(relay(1)) => {
+            Fate::Delay(ms(1_500))
+        }
+        Message::ToDevice(ToDevice::Saved(_) | ToDevice::Receipt(_) | ToDevice::Pong { .. }) => Fate::Deliver,
+        Message::ToDevice(_) if packet.to == bob.into() => Fate::Drop,
+        Message::Peer(PeerMessage::Repair(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let (edit, user) = (world.set(bob, group, "late", "yes"), world.user(bob));
+    world.commit(ann, group, Change::Remove { user });
+    world.commit(ann, group, Change::Add { users: vec![user], role: Role::Editor });
+    world.run_for(ms(2_000));
+    assert!(!world.is_saved(edit));
+
+    world.stop_tampering();
+    world.settle();
 }
 
 /// Ann's edit reaches Bob's relay and no other, and Bob builds on it there. Both devices and their relays are then lost.

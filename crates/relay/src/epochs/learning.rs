@@ -267,6 +267,9 @@ impl<H: Host> Group<'_, H> {
                 let since = seat.map_or(choice.slot, |seat| seat.since);
                 let seat = SeatRow { access: change.after, since, expires_unix_s: change.expires_unix_s };
                 rows::SEATS.put(store, id, &change.device, &seat);
+                if change.before == Access::Write && change.after != Access::Write {
+                    rows::LOSSES.put(store, id, &change.device, &choice.slot);
+                }
             }
             acceptor.advance();
             self.busy.audience.note_learned(&transition, self.now);

@@ -95,6 +95,17 @@ impl Epochs {
         }
     }
 
+    /// Whether the device has lost the right to write since `epoch`, even if it has it again.
+    pub fn has_lost_right_since(
+        &self,
+        host: &mut impl Host,
+        group: GroupId,
+        device: DeviceId,
+        epoch: u64,
+    ) -> bool {
+        rows::LOSSES.get(host.store(), group, &device).is_some_and(|lost_in| lost_in > epoch)
+    }
+
     /// Whether the device is or ever was in the group.
     pub fn was_seated(&self, host: &mut impl Host, group: GroupId, device: DeviceId) -> bool {
         rows::SEATS.get(host.store(), group, &device).is_some()

@@ -19,6 +19,8 @@ pub const STANDING: Table<(), Standing> = Table::new(b'E');
 pub const FORKS: Table<(), Box<[Certificate; 2]>> = Table::new(b'F');
 /// Waiting intents: each one's place in the queue, and its record.
 pub const INTENTS: Table<IntentId, (u64, Bytes)> = Table::new(b'I');
+/// The last epoch in which each device lost the right to write.
+pub const LOSSES: Table<DeviceId, u64> = Table::new(b'L');
 pub const SEATS: Table<DeviceId, SeatRow> = Table::new(b'M');
 /// The node's own row, which belongs to no group.
 pub const MEMORY_KEY: &[u8] = b"N";
