@@ -25,6 +25,7 @@ use crate::worker::{self, Start};
 use crate::workload::WorkloadArguments;
 
 const SHARED_THREADS: usize = 4;
+const HEAVY_NICENESS: i32 = 10;
 
 /// Load, faults and checks for Tessellate Sync.
 ///
@@ -119,7 +120,7 @@ pub struct WorkArguments {
     /// Also writes the history, a group to a line.
     #[arg(long)]
     history: Option<PathBuf>,
-    /// Four if not given, or one for each processor if a team has the worker to itself.
+    /// Four if not given, or an equal share of the processors for teams with their own workers.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
 }
@@ -200,11 +201,15 @@ fn work(arguments: &WorkArguments) -> Result<()> {
     let (workload, federation) = (arguments.workload.load()?, FederationFile::load(&arguments.federation)?);
     let seed = arguments.workload.overrides.seed;
     let processors = std::thread::available_parallelism()?.get();
-    // Idle threads cost wake-ups, so only a team with a worker to itself gets every processor.
-    let is_alone = plan::teams(&workload, seed, share).iter().any(|team| workload.teams[team.class].alone);
-    let threads = arguments
-        .threads
-        .map_or(processors.min(if is_alone { usize::MAX } else { SHARED_THREADS }), Into::into);
+    let teams = plan::teams(&workload, seed, share);
+    let own_workers = teams.iter().map(|team| workload.teams[team.class].own_workers).max().unwrap_or(0);
+    // Idle threads cost wake-ups, so only heavy teams get every processor. They yield to nodes and other teams.
+    let threads =
+        processors.checked_div(own_workers).map_or(SHARED_THREADS.min(processors), |each| each.max(1));
+    let threads = arguments.threads.map_or(threads, Into::into);
+    if own_workers > 0 {
+        rustix::process::nice(HEAVY_NICENESS)?;
+    }
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
     let (tally, histories) = runtime.block_on(worker::work(workload, seed, share, federation, start))?;
     runtime.shutdown_background();

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{Hash, StreamId};
+use smallvec::SmallVec;
+use tessellate_wire::{Hash, Map, StreamId};
 
 use crate::time::{Micros, NEVER, Span};
 use crate::workload::Region;
@@ -38,7 +39,7 @@ pub struct Seat {
     pub edits_turned_down: Vec<Micros>,
     /// By stream and sequence number.
     pub sent: BTreeMap<StreamId, Vec<Sent>>,
-    pub got: BTreeMap<StreamId, Ranges>,
+    pub got: Map<StreamId, Ranges>,
     /// Kept for full devices, whose latency counts, and for devices that may be removed.
     pub arrivals: Option<Vec<Arrival>>,
     /// From coming online until the board was complete.
@@ -96,7 +97,7 @@ pub enum Outcome {
 
 /// Sorted, disjoint and not touching.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ranges(Vec<Range<u32>>);
+pub struct Ranges(SmallVec<[Range<u32>; 2]>);
 
 impl GroupHistory {
     /// For a history that was read from a file.
@@ -128,7 +129,7 @@ impl Seat {
             forked_in: None,
             edits_turned_down: Vec::new(),
             sent: BTreeMap::new(),
-            got: BTreeMap::new(),
+            got: Map::default(),
             arrivals: None,
             catch_ups: Vec::new(),
             board: None,
@@ -208,7 +209,8 @@ impl Ranges {
         let merged =
             touched.iter().fold(new, |all, range| all.start.min(range.start)..all.end.max(range.end));
         let added = merged.end - merged.start - had;
-        self.0.splice(first..first + touched.len(), [merged]);
+        self.0.drain(first..first + touched.len());
+        self.0.insert(first, merged);
         added
     }
 

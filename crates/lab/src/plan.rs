@@ -51,16 +51,17 @@ pub struct Arrivals {
 }
 
 /// Teams are dealt out in turn, busiest first, so workers get about the same load.
-/// Those that want a worker to themselves get the first ones, if that leaves any for the rest.
+/// Classes with workers of their own get the first ones, if that leaves any for the rest.
 pub fn teams(workload: &Workload, seed: u64, share: Share) -> Vec<TeamPlan> {
-    let loners: usize = workload.teams.iter().filter(|class| class.alone).map(|class| class.count).sum();
-    let reserved = if loners < share.count { loners } else { 0 };
-    let (mut own, mut shared) = (0.., (reserved..share.count).cycle());
+    let wanted: usize = workload.teams.iter().map(|class| class.own_workers).sum();
+    let reserved = if wanted < share.count { wanted } else { 0 };
+    let (mut taken, mut shared) = (0, (reserved..share.count).cycle());
     let mut plans = Vec::new();
     for (index, class) in workload.teams.iter().enumerate() {
         let total_weight = (0..class.count * class.groups).map(|rank| zipf(class, rank)).sum();
-        let mut deal = || if class.alone && reserved > 0 { own.next() } else { shared.next() };
-        let mine = (0..class.count).filter(|_| deal() == Some(share.index));
+        let mut own = (taken..reserved.min(taken + class.own_workers)).cycle();
+        taken += class.own_workers;
+        let mine = (0..class.count).filter(|_| own.next().or_else(|| shared.next()) == Some(share.index));
         plans.extend(mine.map(|number| TeamPlan::new(class, index, number, seed, total_weight)));
     }
     plans
@@ -198,6 +199,15 @@ mod tests {
         assert_eq!(parts, whole);
         assert!((whole.iter().map(|team| team.groups[0].weight).sum::<f64>() - 1.0).abs() < 1e-9);
         assert_ne!(teams(&workload(), 8, Share { index: 0, count: 1 }), whole);
+    }
+
+    #[test]
+    fn teams_with_their_own_workers_share_them_with_no_others() {
+        let mut workload = workload();
+        workload.teams.push(TeamClass { name: "apart".into(), own_workers: 2, ..workload.teams[0].clone() });
+        let classes =
+            |index| teams(&workload, 1, Share { index, count: 3 }).into_iter().map(|team| team.class);
+        assert!(classes(0).chain(classes(1)).eq([1; 900]) && classes(2).eq([0; 900]));
     }
 
     #[test]

@@ -38,9 +38,9 @@ pub struct TeamClass {
     /// The share of full groups that a newcomer joins at the end, to read what the relays kept.
     #[serde(default)]
     pub audit_share: f64,
-    /// Gives each team a worker to itself, so that its devices' work delays no other team's.
+    /// Workers that run only these teams, so that their devices' work delays no other teams'.
     #[serde(default)]
-    pub alone: bool,
+    pub own_workers: usize,
     /// The share of teams whose devices are in several regions.
     #[serde(default)]
     pub spanning: f64,
