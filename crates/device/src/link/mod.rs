@@ -156,7 +156,9 @@ impl Link {
 
     /// The relay answers but does not help. The device leaves if any other answers.
     pub fn change_relay(&mut self, now: Time) {
-        if let Some(session) = self.session.as_mut().filter(|session| !session.is_unwanted) {
+        if let Some(session) =
+            self.session.as_mut().filter(|session| !session.is_unwanted && session.has_had_time(now))
+        {
             session.is_unwanted = true;
             self.shunned_until[session.node.relay.index()] = now + SHUN;
         }

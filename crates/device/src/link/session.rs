@@ -36,6 +36,7 @@ pub(super) struct Session {
     pub is_unwanted: bool,
     /// Multiplies every wait, while the system is under strain.
     pub patience: u32,
+    started: Time,
     frame: Vec<u8>,
     heard_at: Time,
     /// The first request since anything was heard.
@@ -56,6 +57,7 @@ impl Session {
             wants_probe: false,
             is_unwanted: false,
             patience: 1,
+            started: now,
             frame: Vec::new(),
             heard_at: now,
             asked_at: None,
@@ -96,6 +98,11 @@ impl Session {
     pub fn handle_pong(&mut self, reachable: RelaySet, now: Time) {
         self.round_trip = (now - self.pinged_at).min(SLOWEST_ROUND_TRIP);
         (self.reachable, self.awaits_pong) = (Some(reachable), false);
+    }
+
+    /// A complaint made before any answer could have come is about the relay before this one.
+    pub fn has_had_time(&self, now: Time) -> bool {
+        now - self.started >= self.round_trip
     }
 
     pub fn is_suspect(&self, now: Time) -> bool {
