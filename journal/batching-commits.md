@@ -46,8 +46,26 @@ From [figures.rs](batching-commits/figures.rs), in the same simulator:
 - **Retries repeated large answers.** A device asked for its Welcome again after 200 ms, and a trace showed it arriving twice.
   Retries are now quick only after a denial, and slow after silence.
 
-## What a burst costs a member
+## On real processes
 
-Each member verifies every intent, about 80 ms for a burst of 300 in a group of 2,000. That is nothing on a member's own device, but
-it is 160 CPU-seconds when one machine plays them all. Our one run of the full burst on real processes, on a 32-core machine
-with a load average of 70 to 100, was void because the generator fell behind.
+`workloads/burst.toml` at c73d256, with relays and all devices on one otherwise quiet 32-vCPU machine, had no violation.
+
+| Operation | Measured | Target |
+|---|---|---|
+| A lone change, p99 | 0.64 s | 1 s |
+| Revoking a device from 300 groups | 1.5 s | 5 s |
+| A burst of 300 in a group of 2,000 with 510 online | Median 3.5 s, slowest 4.6 s, in 2 epochs and 182 KB a device | 2 s |
+| The same with the committer killed | Slowest 4.5 s | 4 s |
+| Onboarding 2,000 | Committed after 3.2 s, last joined at 10.9 s | 10 s |
+
+The last three miss. Relays' main threads were 22% busy, and the machine spent about 70 CPU-seconds on each burst playing the
+members. Alone on a core, a member follows that burst in 44 ms, about two thirds of it in 700 signature checks. We did not
+separate the generator's share of the miss from the links'. Two remedies were not built:
+
+- **Check a certified epoch's signatures in one batch,** and one by one only if that fails. From the cost of joining, which does so,
+  it would save about a third of the 44 ms. That helps a machine that plays 510 members far more than it helps a member.
+- **Leave the tree and roster out of the proposal.** They are most of the 690 KB Welcome that travels to four relays before any vote, and every
+  relay can make both itself. This is the one that would shorten the round.
+
+Early rotation to [refill a blank tree](blank-trees.md) first ran in every large group. On a quiet board of 2,000 that was a 165 KB commit
+to everyone every 10 s, for removals that might never come. It now starts with the first removal.

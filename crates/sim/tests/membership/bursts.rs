@@ -76,3 +76,19 @@ fn another_member_takes_over_from_a_committer_that_dies_mid_burst() {
     world.assert_members(group, &staying);
     world.settle();
 }
+
+#[test]
+fn a_large_group_refills_its_tree_after_a_removal_and_then_rests() {
+    let mut world = World::new(3);
+    let [owner] = world.add_users();
+    let (group, members) = (world.group_of(owner, &[]), world.add_many(150));
+    let onboarded = world.commit(owner, group, world.adding(&members)).epoch;
+    world.run_for(seconds(60));
+    assert_eq!(world.epoch(owner, group), onboarded);
+
+    let removed = world.commit(owner, group, world.removing(members[0])).epoch;
+    // Each device waits up to ten seconds a seat, and rotates only if its path is still wide.
+world.run_for(seconds(10 * 152)); let filled = world.epoch(owner, group); assert!((1..20).contains(&(filled - removed)), "{} rotations", filled - removed);
+    world.run_for(seconds(120));
+    assert_eq!(world.epoch(owner, group), filled);
+}

@@ -3,7 +3,8 @@
 use std::cell::Cell;
 use std::rc::Rc;
 
-use tessellate_device::membership::{Change, Identity};
+use tessellate_device::Event;
+use tessellate_device::membership::{self, Change, Identity};
 use tessellate_group::{EpochValue, Error, Intent};
 use tessellate_sim::{Dev, Fate, Message, Place, World, ms, relay};
 use tessellate_wire::GroupId;
@@ -160,4 +161,33 @@ fn a_committer_leaves_a_relay_that_passes_on_no_promises() {
     // Only Ann can commit this, and it is not her change that is late.
     world.restart(ann);
     world.commit(bob, group, Change::Leave);
+}
+
+#[test]
+fn a_device_carries_a_removal_to_a_relay_that_is_cut_off() {
+    let (mut world, group, [ann, _, _, eve]) = group_of_four(1);
+    (0..4).for_each(|seat| world.cut(relay(4), relay(seat)));
+    world.run_for(seconds(3));
+    world.commit(ann, group, Change::Rotate);
+let epoch = world.commit(ann, group, world.removing(eve)).epoch;
+    let enforces = |world: &mut World| {
+        world.act(ann, |core| core.with_membership(|membership, host| membership.ask_enforced(host, group, epoch)));
+        world.run_for(ms(400));
+        let answer = world.events(ann).iter().rev().find_map(|event| match event {
+            Event::Membership(membership::Event::Enforced { by, .. }) => Some(by.contains(relay(4))),
+            _ => None,
+        });
+        answer.expect("the relay answers")
+    };
+    assert!(!enforces(&mut world));
+    let holds = Rc::new(Cell::new(false));
+    let witness = holds.clone();
+    world.tamper(move |packet| {
+        let says_so = matches!(packet.message, Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Newest(newest) | EpochReply::Epochs { newest, .. }, .. }) if newest == epoch);
+        witness.set(witness.get() || says_so && Place::from(relay(4)).covers(packet.from));
+        Fate::Deliver
+    });
+    // A device uses a relay without a majority only when it can reach no other.
+(0..4).for_each(|seat| world.cut(ann, relay(seat)));
+    world.run_until("the cut-off relay holds the epoch", |_| holds.get());
 }

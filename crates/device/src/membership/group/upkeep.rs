@@ -12,7 +12,8 @@ use crate::membership::account::Account;
 use crate::membership::retry::up_to;
 
 /// A tree with many blank nodes makes commits large, and only a device that commits its own key update
-/// fills the nodes above it. So devices whose commits would be this wide take turns to rotate early.
+/// fills the nodes above it. So after a removal, devices whose commits would be this wide take turns to
+/// rotate early. Those commits are large too, which a group that removes nobody is spared.
 const WIDE_PATH_RECIPIENTS: usize = 128;
 /// Each waits at random up to this long for every seat, which makes about one rotation in this time.
 const FILL_INTERVAL: Duration = Duration::from_secs(10);
@@ -39,7 +40,17 @@ impl Group {
         self.wish(context, Goal::Rotate, None);
     }
 
-    pub(super) fn advance_upkeep(&mut self, context: &mut Context) -> Option<Time> {
+    pub(super) fn plan_filling(&mut self, context: &mut Context) {
+    if context.settings.rotate_after.is_some()
+        && self.upkeep.fill_at.is_none()
+        && let Some(member) = self.member(context.host, context.account).filter(|member| has_wide_path(member))
+    {
+        let wait = up_to(context.host, FILL_INTERVAL * member.roster().seats().count() as u32);
+        self.upkeep.fill_at = Some(context.host.clock().now + wait);
+    }
+}
+
+pub(super) fn advance_upkeep(&mut self, context: &mut Context) -> Option<Time> {
         let is_fill_due = self.upkeep.fill_at.take_if(|at| context.host.clock().now >= *at).is_some();
         if is_fill_due
             && self.wishes.is_empty()
@@ -54,14 +65,11 @@ impl Group {
     }
 
     fn find_chores(&mut self, context: &mut Context) {
-        let may_fill = context.settings.rotate_after.is_some() && self.upkeep.fill_at.is_none();
+        
         let Some(member) = self.member(context.host, context.account) else { return };
         let mut chores = user_chores(context.account, member.roster());
         chores.extend(member.missing_links());
-        if may_fill && has_wide_path(member) {
-            let wait = up_to(context.host, FILL_INTERVAL * member.roster().seats().count() as u32);
-            self.upkeep.fill_at = Some(context.host.clock().now + wait);
-        }
+        
         for action in chores {
             let is_wished =
                 self.wishes.values().any(|wish| matches!(&wish.goal, Goal::Act(wished) if *wished == action));
