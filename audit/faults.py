@@ -104,14 +104,15 @@ class Faults:
 
     def move_shards(self) -> None:
         [seat] = self.pick(1)
+        ask = ("--ask", str(self.seats[seat][0].config))
         with self.window("repair", [seat]):
-            self.sign(seat, "add-node", "--node", free_address())
+            self.sign(seat, "add-node", "--node", free_address(), *ask)
             self.spread(seat)
             self.seats[seat].append(self.launch(f"{RELAYS[seat]}-1", seat, 1))
             self.recover()
         time.sleep(2)
         with self.window("repair", [seat]):
-            self.sign(seat, "drain-node", "--number", "0")
+            self.sign(seat, "drain-node", "--number", "0", *ask)
             self.spread(seat)
             self.expect_exit(self.seats[seat].pop(0))
             self.recover()
