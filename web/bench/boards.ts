@@ -46,6 +46,12 @@ export async function measureBoard(world: World, root: string): Promise<void> {
   const link = await admin.page.evaluate(() => provider.board.createInvite('viewer'));
   await Promise.all(writers.map(({ context }) => context.close()));
 
+  // A board this large has a snapshot that Yjs wrote, which a native device must be able to read.
+  const native = await world.nativeUser('reader');
+  await native.command('invite', 'join', link);
+  const shown = JSON.parse(await native.command('board', 'show', board, '--json')) as object;
+  assert.equal(Object.keys(shown).length, SHAPES);
+
   const [fresh, stored] = [[] as number[], [] as number[]];
   for (let run = 0; run < RUNS; run++) {
     const { page, context } = await newUser(world, root);

@@ -4,6 +4,7 @@ import assert from 'node:assert/strict';
 import { readFileSync } from 'node:fs';
 import { after, test } from 'node:test';
 
+import { buildHarness, newUser } from './support/harness.js';
 import { Person } from './support/person.js';
 import { World, eventually } from './support/world.js';
 
@@ -121,6 +122,47 @@ test('a removed user gets nothing more, adds nothing, and can download what was 
   assert.equal(copy.notes, 'Ada was here. So was Bo. Offline. Refused.');
   await bo.seesNotes('Ada was here. So was Bo. Offline. Secret.');
   await bo.seesShapes(['diamond', 'ellipse', 'image', 'rectangle']);
+});
+
+test('nonsense from another member’s program does not stop the app', async () => {
+  const invite = (await ada.inviteLink('Can edit')).replace(/.*\//, '');
+  const { page } = await newUser(world, await buildHarness(world));
+  await page.evaluate(async (invite) => {
+    lib.open(await client.join(invite));
+    await new Promise((resolve) => provider.once('synced', resolve));
+    const place = { x: 0, y: 0, width: 9, height: 9 };
+    const nonsense = [
+      null,
+      7,
+      'text',
+      {},
+      { type: 'nothing' },
+      { type: 'line', points: 3 },
+      { type: 'text', text: {} },
+      { type: 'rectangle', groupIds: 5, boundElements: 5, strokeColor: {} },
+    ];
+    nonsense.forEach((value, index) => {
+      const id = String(index);
+      provider.doc
+        .getMap('shapes')
+        .set(id, value && typeof value === 'object' ? { id, ...place, ...value } : value);
+      for (const name of ['images', 'people']) provider.doc.getMap(name).set(id, value);
+    });
+    provider.awareness.setLocalState({
+      user: { name: 'Noise', color: 7 },
+      pointer: 5,
+      cursor: { anchor: 1 },
+    });
+    await provider.whenSaved();
+  }, invite);
+  await bo.page.getByTitle('Noise').waitFor();
+  await bo.page.reload();
+  await bo.page.getByTitle('Noise').waitFor();
+  await ada.draw('line', [750, 450], [850, 520]);
+  await ada.type(' Still here.');
+  await bo.seesShapes(['diamond', 'ellipse', 'image', 'line', 'rectangle']);
+  await bo.seesNotes('Ada was here. So was Bo. Offline. Secret. Still here.');
+  await page.close();
 });
 
 test('a stroke arrives whole when its author’s relay is killed in the middle of it', async () => {

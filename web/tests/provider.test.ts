@@ -13,7 +13,7 @@ import {
   save,
   shows,
 } from './support/harness.js';
-import { World, becomes, openTab } from './support/world.js';
+import { World, becomes, eventually, openTab } from './support/world.js';
 
 const world = await World.start();
 const root = await buildHarness(world);
@@ -236,6 +236,31 @@ test('bad input is refused with a reason, and the device carries on', async () =
   await save(ada.page, 'still', 'working');
 });
 
+test('a full disk stops the device, which claims nothing and resumes once there is room', async () => {
+  // Chromium remembers how much room a database has, so the quota is set before there is one.
+  const visitor = await world.visitor(root);
+  const [page, { origin }] = [await openTab(visitor), new URL(visitor.url)];
+  const session = await visitor.context.newCDPSession(page);
+  await session.send('Storage.overrideQuotaForOrigin', { origin, quotaSize: 1 << 20 });
+  const [ada, bo] = [
+    { ...visitor, page, id: await page.evaluate(() => lib.start()) },
+    await newUser(world, root),
+  ];
+  await createBoard(ada);
+  await invite(ada, bo, 'viewer');
+  ada.line.cut();
+  const state = await ada.page.evaluate(async () => {
+    map.set('large', Array.from({ length: 400_000 }, Math.random));
+    await new Promise((resolve) => client.once('error', resolve));
+    return provider.saveState;
+  });
+  assert.equal(state, 'saving');
+  await session.send('Storage.overrideQuotaForOrigin', { origin });
+  await becomes(ada.page, () => provider.saveState, 'local');
+  ada.line.mend();
+  await becomes(bo.page, () => (map.get('large') as number[] | undefined)?.length, 400_000);
+});
+
 test('with three relays paused it is cut off but saves; with four it does not claim to', async () => {
   const [ada, bo] = await pair();
   const relays = await ada.page.evaluate(() => client.connectivity.relays);
@@ -253,4 +278,41 @@ test('with three relays paused it is cut off but saves; with four it does not cl
   }
   await becomes(ada.page, () => [provider.cutOff, provider.saveState], [false, 'saved']);
   await shows(bo.page, { two: 'relays', one: 'relay' });
+});
+
+test('everything called saved outlives its authors, though two relays die under load', async () => {
+  const [ada, bo] = await pair();
+  const link = await ada.page.evaluate(() => provider.board.createInvite('viewer'));
+  const edits = 400;
+  const writing = [ada, bo].map(({ page }) =>
+    page.evaluate(async (edits) => {
+      for (let index = 0; index < edits; index++) {
+        map.set(`${client.user}/${index}`, index);
+        await new Promise((resolve) => setTimeout(resolve, 10));
+      }
+      await provider.whenSaved();
+    }, edits),
+  );
+  const killed = new Set<string>();
+  for (const { page } of [ada, bo]) {
+    await page.waitForFunction((size) => map.size >= size, 150 * (killed.size + 1), { polling: 5 });
+    await eventually(async () => {
+      const relay = await page.evaluate(
+        () => client.connectivity.relays.find(({ current }) => current)?.name,
+      );
+      assert.ok(relay && !killed.has(relay));
+      killed.add(relay);
+      world.signalRelay(relay, 'SIGKILL');
+    });
+  }
+  await Promise.all(writing);
+  await Promise.all([ada.context.close(), bo.context.close()]);
+
+  const cy = await newUser(world, root);
+  const size = await cy.page.evaluate(async (link) => {
+    lib.open(await client.join(link));
+    await new Promise((resolve) => provider.once('synced', resolve));
+    return map.size;
+  }, link);
+  assert.equal(size, 2 * edits);
 });

@@ -27,10 +27,10 @@ writeFileSync(
   '<!doctype html><body><script type="module" src="/src/main.js"></script>',
 );
 writeFileSync(join(root, 'src/main.js'), code);
-await run('npm', ['pack', '-w', 'client', '--pack-destination', world.folder], { cwd: WEB });
-await run('npm', ['install', '--save-dev', 'vite@8'], { cwd: root });
+await run('npm', ['pack', '-w', 'client', '--pack-destination', world.folder], WEB);
+await run('npm', ['install', '--save-dev', 'vite@8'], root);
 const localCommands = commands.replace('/path/to', world.folder).replace('/tmp/relays', world.cluster.folder);
-await run('bash', ['-ec', localCommands], { cwd: root });
+await run('bash', ['-ec', localCommands], root);
 
 const vite = (await import(
   pathToFileURL(createRequire(join(root, 'package.json')).resolve('vite')).href

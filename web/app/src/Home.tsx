@@ -1,8 +1,9 @@
 import { type SubmitEvent, useCallback, useEffect, useState } from 'react';
 import type { BoardInfo, Tessellate } from 'tessellate-sync';
 
+import { colourOf } from './colours';
 import { useAction, useAnswer, useBoards } from './hooks';
-import { Avatar, Confirm, Copyable, Dialog, Logo, Problem, colourOf } from './parts';
+import { Avatar, Confirm, Copyable, Dialog, Logo, Problem } from './parts';
 import { Relays } from './Relays';
 import type { Session } from './session';
 

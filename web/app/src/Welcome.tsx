@@ -26,9 +26,9 @@ export function Welcome({ federation, isInvited, onStart }: Props) {
 
   if (made?.client.recoveryKey) {
     return (
-      <Notice title="Keep your recovery key">
+      <Notice key="recovery" title="Keep your recovery key">
         <p>
-          Your keys live in this browser. If you lose it, this is the only way back to your boards. It is
+          Only this browser can open your boards. If its data is ever cleared, this key gets them back. It is
           shown once.
         </p>
         <Copyable label="Recovery key" text={made.client.recoveryKey} />

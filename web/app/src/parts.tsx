@@ -2,12 +2,7 @@
 
 import { type ReactNode, useEffect, useRef, useState } from 'react';
 
-const COLOURS = ['#5b54d6', '#1f8a87', '#c2700a', '#d23f62', '#2b7bd4', '#8e44ad', '#3d8b37', '#b5532a'];
-
-/** From a user's or board's id, so that nobody can choose what goes into a style. */
-export function colourOf(id: string): string {
-  return COLOURS[parseInt(id.slice(0, 4), 16) % COLOURS.length] ?? '#666666';
-}
+import { colourOf } from './colours';
 
 export function Logo() {
   return <img className="logo" src="/logo.svg" alt="" />;

@@ -24,7 +24,8 @@ export type FromView = { view: string } & (
 );
 
 export type ToView = { view: string } & (
-  | { type: 'opened'; update: Uint8Array; stateVector: Uint8Array; state: ViewState }
+  | { type: 'opened'; updates: Uint8Array[]; stateVector: Uint8Array; state: ViewState }
+  | { type: 'updates'; updates: Uint8Array[] }
   | { type: 'progress'; updates: Uint8Array[]; state: ViewState }
   | { type: 'presence'; user: UserId; updates: Uint8Array[] }
   | { type: 'reset' }
@@ -65,5 +66,5 @@ export type News =
 export type ToTab = News | ToView | { type: 'reply'; id: number; result?: unknown; error?: string };
 
 export function messageOf(error: unknown): string {
-  return error instanceof Error ? error.message : String(error);
+  return error instanceof Error ? error.message || error.name : String(error);
 }

@@ -4,6 +4,7 @@ import * as Y from 'yjs';
 
 import type { Board } from './board.js';
 import type { Tessellate } from './client.js';
+import { applyUpdate, encodeState } from './codec.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
 import type { Access, BoardId, SaveState, UserId } from './types.js';
@@ -63,7 +64,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.presence = new Presence(this.awareness, this, (update) => {
       if (this.view) client.tab.send({ type: 'presence', view: this.view, update });
     });
-    doc.on('update', this.handleUpdate);
+    doc.on('afterTransactionCleanup', this.listenIfLocal);
     doc.on('destroy', this.handleDestroy);
     client.on('boards', this.refresh);
     client.on('connectivity', this.refresh);
@@ -112,6 +113,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.disconnect();
     this.presence.destroy();
     if (this.ownsAwareness) this.awareness.destroy();
+    this.doc.off('afterTransactionCleanup', this.listenIfLocal);
     this.doc.off('update', this.handleUpdate);
     this.doc.off('destroy', this.handleDestroy);
     this.client.off('boards', this.refresh);
@@ -136,7 +138,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       this.state = message.state;
       // A viewer's surplus can only be other members' edits, which the host will read again.
       if (message.state.writable || this.hasUnsent) this.catchUp(message.view);
-      this.merge([message.update]);
+      this.merge(message.updates);
       this.presence.announce();
     } else if (message.type === 'progress') {
       this.state = message.state;
@@ -144,6 +146,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
       if (message.state.writable && !before?.writable) this.catchUp(message.view);
       this.merge(message.updates);
       if (message.state.synced && !before?.synced) this.presence.announce();
+    } else if (message.type === 'updates') {
+      this.merge(message.updates);
     } else if (message.type === 'presence') {
       this.presence.receive(message.user, message.updates);
     } else if (message.type === 'reset') {
@@ -155,19 +159,32 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   }
 
   private catchUp(view: string): void {
-    const update = Y.encodeStateAsUpdate(this.doc, this.hostStateVector);
+    const update = encodeState(this.doc, this.hostStateVector);
     this.hasUnsent = false;
     this.client.tab.send({ type: 'catch-up', view, update, sequence: ++this.sequence });
   }
 
   private merge(updates: Uint8Array[]): void {
     if (updates.length === 0) return;
-    const apply = () => updates.forEach((update) => Y.applyUpdate(this.doc, update, this));
+    const apply = () => {
+      for (const update of updates) {
+        try {
+          applyUpdate(this.doc, update, this);
+        } catch (error) {
+          console.warn('Skipped an edit', error);
+        }
+      }
+    };
     Y.transact(this.doc, apply, this, false);
   }
 
-  private readonly handleUpdate = (update: Uint8Array, origin: unknown) => {
-    if (origin === this) return;
+  /** Yjs encodes a transaction whenever anyone listens for updates, which doubles the cost of merging. */
+  private readonly listenIfLocal = ({ origin }: Y.Transaction) => {
+    if (origin === this) this.doc.off('update', this.handleUpdate);
+    else this.doc.on('update', this.handleUpdate);
+  };
+
+  private readonly handleUpdate = (update: Uint8Array) => {
     const { view } = this;
     if (view && this.state) this.client.tab.send({ type: 'edit', view, update, sequence: ++this.sequence });
     else this.hasUnsent = true;
@@ -184,9 +201,9 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     const link = this.client.connectivity.state;
     this.status = !this.view ? 'disconnected' : this.state && link !== 'offline' ? 'connected' : 'connecting';
     this.synced = this.status === 'connected' && this.state?.synced === true;
-    this.saveState = this.currentSaveState();
     this.cutOff = link === 'cut-off';
     this.access = this.board.info?.access ?? 'joining';
+    this.saveState = this.currentSaveState();
     this.writable = this.state?.writable ?? writable;
 
     if (this.status !== status) this.emit('status', [{ status: this.status }]);
@@ -203,6 +220,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   private currentSaveState(): SaveState {
     const { state, sequence } = this;
     if (!state) return this.hasUnsent ? 'saving' : this.saveState;
-    return state.through >= sequence ? state.saveState : 'saving';
+    if (state.through < sequence) return 'saving';
+    return state.saveState === 'saved' && this.access === 'creating' ? 'local' : state.saveState;
   }
 }

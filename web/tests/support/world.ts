@@ -17,7 +17,8 @@ import { Line } from './line.js';
 /** Only there to end a test that hangs. Speed is the benchmarks' business. */
 const PATIENCE_MS = 60_000;
 
-export const run = promisify(execFile);
+export const run = (program: string, args: string[], cwd?: string) =>
+  promisify(execFile)(program, args, { cwd, maxBuffer: 64 << 20 });
 
 export interface Visitor {
   context: BrowserContext;

@@ -2,8 +2,9 @@ import { useEffect, useState } from 'react';
 import { type BoardId, type BoardInfo, TessellateProvider } from 'tessellate-sync';
 import * as Y from 'yjs';
 
+import { colourOf } from '../colours';
 import { useAction, useBoards, useLive } from '../hooks';
-import { Avatar, Logo, Notice, Problem, colourOf } from '../parts';
+import { Avatar, Logo, Notice, Problem } from '../parts';
 import { Relays } from '../Relays';
 import type { Session } from '../session';
 import { Whiteboard } from '../whiteboard/Whiteboard';
@@ -108,7 +109,7 @@ function OpenBoard({
         )}
         <span className="grow" />
         <span className="avatars">
-          {people.present.slice(0, 8).map((user) => (
+          {people.present.slice(0, ending ? 0 : 8).map((user) => (
             <Avatar key={user} user={user} name={people.nameOf(user)} />
           ))}
         </span>

@@ -22,12 +22,21 @@ export function Share({ client, board, info, people, onClose }: Props) {
   );
   const isOnline = useLive(client, 'connectivity', () => client.connectivity.state === 'online');
   const { run, isWaiting, error } = useAction();
+  const [isLeaving, setLeaving] = useState(false);
   const isAdmin = info.role === 'admin';
   const rank = (user: string) => (user === client.user ? '' : people.nameOf(user));
   const waitingFor = isOnline
     ? 'Waiting for the change to be confirmed…'
     : 'This will happen once three relays are in reach.';
-  const leave = () => run(() => board.leave().then(() => (location.hash = '#/')));
+  const leave = () => {
+    setLeaving(true);
+    run(() =>
+      board
+        .leave()
+        .then(() => (location.hash = '#/'))
+        .finally(() => setLeaving(false)),
+    );
+  };
   const remove = () => run(() => board.delete().then(() => (location.hash = '#/')));
 
   return (
@@ -67,7 +76,9 @@ export function Share({ client, board, info, people, onClose }: Props) {
       </ul>
       <Problem>{error}</Problem>
       <footer className="row">
-        <small className="grow">{isWaiting && waitingFor}</small>
+        <small className="grow">
+          {isLeaving ? 'You will be out once another member is online.' : isWaiting && waitingFor}
+        </small>
         {members.length > 1 && <Confirm label="Leave" question="Really leave?" onConfirm={leave} />}
         {isAdmin && <Confirm label="Delete board" question="Delete for everyone?" onConfirm={remove} />}
       </footer>

@@ -4,6 +4,7 @@ import type { Collaborator, ExcalidrawImperativeAPI, SocketId } from '@excalidra
 import type { TessellateProvider } from 'tessellate-sync';
 
 import { nameIn } from '../board/people';
+import { cursorIdOf } from '../colours';
 
 export function bindCursors(api: ExcalidrawImperativeAPI, provider: TessellateProvider): () => void {
   const { awareness } = provider;
@@ -14,7 +15,7 @@ export function bindCursors(api: ExcalidrawImperativeAPI, provider: TessellatePr
       const { x, y, tool, button } = (state.pointer ?? {}) as Record<string, unknown>;
       if (client === awareness.clientID || typeof x !== 'number' || typeof y !== 'number') continue;
       collaborators.set(String(client) as SocketId, {
-        id: provider.userOf(client),
+        id: cursorIdOf(provider.userOf(client) ?? ''),
         username: nameIn(state.user),
         pointer: { x, y, tool: tool === 'laser' ? 'laser' : 'pointer' },
         button: button === 'down' ? 'down' : 'up',

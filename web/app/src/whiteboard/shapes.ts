@@ -14,6 +14,25 @@ import type * as Y from 'yjs';
 /** A drag changes its element every frame, and a stroke is written whole each time. */
 const WRITE_EVERY_MS = 50;
 
+type Check = (value: unknown) => boolean;
+const isText: Check = (value) => typeof value === 'string';
+const isNumber: Check = Number.isFinite;
+const listOf =
+  (check: Check): Check =>
+  (value) =>
+    Array.isArray(value) && value.every(check);
+const all = (fields: string, check: Check) =>
+  Object.fromEntries(fields.split(' ').map((field) => [field, check]));
+
+const FIELDS: Record<string, Check> = {
+  ...all('index strokeColor backgroundColor text originalText name link fileId frameId containerId', isText),
+  ...all('angle opacity strokeWidth roughness seed version versionNonce fontSize lineHeight', isNumber),
+  ...all('pressures scale', listOf(isNumber)),
+  groupIds: listOf(isText),
+  points: listOf(listOf(isNumber)),
+  boundElements: listOf((bound) => isText((bound as { id?: unknown } | null)?.id)),
+};
+
 export function bindShapes(api: ExcalidrawImperativeAPI, provider: TessellateProvider): () => void {
   const shapes = provider.doc.getMap('shapes');
   /** The revision of each element that the scene and the map last agreed on. */
@@ -91,13 +110,18 @@ export function readShapes(shapes: Y.Map<unknown>, ids: Iterable<string>): Excal
   const read = (id: string) => {
     try {
       const stored = structuredClone(shapes.get(id)) as ExcalidrawElement;
-      const isPlaced = [stored.x, stored.y, stored.width, stored.height].every(Number.isFinite);
-      return stored.id === id && isPlaced ? restoreElements([stored], null) : [];
+      return stored.id === id && isWellFormed(stored) ? restoreElements([stored], null) : [];
     } catch {
       return [];
     }
   };
   return [...ids].flatMap(read).sort(byDepth);
+}
+
+/** Excalidraw fills in fields that are missing, but trusts the types of those that are there. */
+function isWellFormed(shape: Record<string, unknown>): boolean {
+  const fits = ([field, check]: [string, Check]) => shape[field] == null || check(shape[field]);
+  return [shape.x, shape.y, shape.width, shape.height].every(isNumber) && Object.entries(FIELDS).every(fits);
 }
 
 function bringIntoView(api: ExcalidrawImperativeAPI): void {

@@ -8,6 +8,7 @@ let host: Host | undefined;
 
 /** The tab replaces this worker, and the device resumes from its disk. */
 function fail(error: unknown): void {
+  console.error('The Tessellate device stopped', error);
   host?.stop(messageOf(error));
   postMessage(messageOf(error));
   close();
@@ -17,7 +18,10 @@ addEventListener('error', (event) => {
   event.preventDefault();
   fail(event.error);
 });
-addEventListener('unhandledrejection', (event) => fail(event.reason));
+addEventListener('unhandledrejection', (event) => {
+  event.preventDefault();
+  fail(event.reason);
+});
 
 onmessage = ({ data: start }: MessageEvent<Start>) => {
   const loading = loadCore();

@@ -4,14 +4,22 @@ import * as decoding from 'lib0/decoding';
 import * as encoding from 'lib0/encoding';
 import * as Y from 'yjs';
 
+import { encodeState } from '../codec.js';
 import type { FromView, ToView, ViewState } from '../protocol.js';
 import type { BoardId, SaveState, UserId } from '../types.js';
 import type { BoardEvent, BoardStatus } from './core.js';
 import type { Driver } from './driver.js';
 import { Replica, mergeUpdates } from './replica.js';
 
+/** Pages get updates at the end of a turn, or once this much has gathered. */
+const FORWARD_BYTES = 128 << 10;
+
+type Send = (message: ToView) => void;
+
 interface View {
-  send: (message: ToView) => void;
+  send: Send;
+  unsent: Uint8Array[];
+  unsentBytes: number;
   /** The view's last edit that the core has taken, and the last that is on disk. */
   taken: number;
   stored: number;
@@ -21,25 +29,31 @@ interface View {
 
 export class OpenBoard {
   readonly views = new Map<string, View>();
-  private readonly replica = new Replica();
+  private readonly replica = new Replica((update, source) => this.forward(update, source));
+  private isLoaded = false;
   private hasRefused: boolean;
 
   constructor(
     private readonly driver: Driver,
     readonly id: BoardId,
   ) {
-    driver.act((core) => core.openBoard(id, this.replica));
-    this.replica.applied = [];
     this.hasRefused = this.refusedEdits().length > 0;
   }
 
-  addView(id: string, stateVector: Uint8Array, send: View['send']): void {
-    const view = { send, taken: 0, stored: 0 };
-    const { doc } = this.replica;
-    const update = Y.encodeStateAsUpdate(doc, stateVector);
-    const state = this.stateOf(view, this.status());
-    this.views.set(id, { ...view, told: state });
-    send({ type: 'opened', view: id, update, stateVector: Y.encodeStateVector(doc), state });
+  addView(id: string, stateVector: Uint8Array, send: Send): void {
+    const view: View = { send, unsent: [], unsentBytes: 0, taken: 0, stored: 0 };
+    this.views.set(id, view);
+    // The first view gets the stored updates as they are loaded.
+    if (this.isLoaded) view.unsent.push(encodeState(this.replica.doc, stateVector));
+    this.load();
+    const state = (view.told = this.stateOf(view, this.status()));
+    send({
+      type: 'opened',
+      view: id,
+      updates: takeUnsent(view),
+      stateVector: Y.encodeStateVector(this.replica.doc),
+      state,
+    });
   }
 
   receive(message: FromView): void {
@@ -70,10 +84,9 @@ export class OpenBoard {
 
   /** Tells each view what the turn has changed. */
   endTurn(): void {
-    const applied = this.replica.applied.splice(0);
     const status = this.status();
     for (const [id, view] of this.views) {
-      const updates = applied.filter((entry) => entry.view !== id).map(({ update }) => update);
+      const updates = takeUnsent(view);
       const state = this.stateOf(view, status);
       if (updates.length > 0 || JSON.stringify(state) !== JSON.stringify(view.told))
         view.send({ type: 'progress', view: id, updates, state });
@@ -82,11 +95,27 @@ export class OpenBoard {
   }
 
   export(): Uint8Array {
+    this.load();
     return mergeUpdates([this.replica.encodeState(), ...this.refusedEdits()]);
   }
 
   close(): void {
     this.driver.act((core) => core.closeBoard(this.id));
+  }
+
+  private load(): void {
+    if (!this.isLoaded) this.driver.act((core) => core.openBoard(this.id, this.replica));
+    this.isLoaded = true;
+  }
+
+  private forward(update: Uint8Array, source: string | undefined): void {
+    for (const [id, view] of this.views) {
+      if (id === source) continue;
+      view.unsent.push(update);
+      view.unsentBytes += update.length;
+      if (view.unsentBytes > FORWARD_BYTES)
+        view.send({ type: 'updates', view: id, updates: takeUnsent(view) });
+    }
   }
 
   private submit(update: Uint8Array, view: string): void {
@@ -131,6 +160,11 @@ export class OpenBoard {
     // A page that is ahead of the disk knows that it is saving, and every message costs its main thread.
     return stored < taken && told ? state(told.saveState, told.through) : state('local', stored);
   }
+}
+
+function takeUnsent(view: View): Uint8Array[] {
+  view.unsentBytes = 0;
+  return view.unsent.splice(0);
 }
 
 /** A native device may use presence for something else, which is ignored. */

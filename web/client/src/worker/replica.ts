@@ -2,19 +2,21 @@
 
 import * as Y from 'yjs';
 
+import { applyUpdate, encodeState, isMissingDependencies, outlineUpdate } from '../codec.js';
+
 /** Yjs sorts all its inputs at every step of a merge, so a long list is merged as a tree. */
 const FAN_IN = 8;
 
 export class Replica {
   doc = new Y.Doc();
-  /** What has gone in since the tabs were last told, and from which view. */
-  applied: { update: Uint8Array; view: string | undefined }[] = [];
+  /** `onUpdate` hears of an update before it goes in, so that pages can merge a large one meanwhile. */
+  constructor(private readonly onUpdate: (update: Uint8Array, view: string | undefined) => void) {}
 
   apply(update: Uint8Array, view?: string): void {
     // Yjs integrates as it reads, so without this a corrupt update would go in partly.
-    Y.decodeUpdate(update);
-    Y.applyUpdate(this.doc, update);
-    this.applied.push({ update, view });
+    outlineUpdate(update);
+    this.onUpdate(update, view);
+    applyUpdate(this.doc, update);
   }
 
   contains(update: Uint8Array): boolean {
@@ -28,7 +30,7 @@ export class Replica {
   suppliesMissing(update: Uint8Array): boolean {
     const { store } = this.doc;
     const awaited = store.pendingDs && Y.decodeUpdateV2(store.pendingDs).ds.clients;
-    return Y.decodeUpdate(update).structs.some((struct) => {
+    return outlineUpdate(update).structs.some((struct) => {
       if (struct instanceof Y.Skip) return false;
       const { client, clock } = struct.id;
       const overlaps = (start: number, length: number) =>
@@ -39,12 +41,12 @@ export class Replica {
   }
 
   encodeState(): Uint8Array {
-    return Y.encodeStateAsUpdate(this.doc);
+    return encodeState(this.doc);
   }
 
   isRebuiltBy(updates: Uint8Array[]): boolean {
     const scratch = new Y.Doc();
-    for (const update of updates) if (update.length > 0) Y.applyUpdate(scratch, update);
+    for (const update of updates) if (update.length > 0) applyUpdate(scratch, update);
     return !isMissingDependencies(scratch) && Y.equalSnapshots(Y.snapshot(scratch), Y.snapshot(this.doc));
   }
 
@@ -60,8 +62,4 @@ export function mergeUpdates(updates: Uint8Array[]): Uint8Array {
     mergeUpdates(updates.slice(index * size, (index + 1) * size)),
   );
   return Y.mergeUpdates(parts);
-}
-
-function isMissingDependencies({ store }: Y.Doc): boolean {
-  return store.pendingStructs !== null || store.pendingDs !== null;
 }

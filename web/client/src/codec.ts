@@ -1,0 +1,131 @@
+// Yjs spends most of a large board's load in `TextDecoder` and `TextEncoder`, which it calls for every key of
+// every shape. These read and write the same format, and handle short strings without those calls.
+
+import * as decoding from 'lib0/decoding';
+import * as encoding from 'lib0/encoding';
+import * as Y from 'yjs';
+
+const [ARRAY, OBJECT, STRING] = [117, 118, 119];
+const MAX_SHORT_BYTES = 24;
+const SLOTS = 1024;
+
+const remembered = new Array<string>(SLOTS).fill('');
+
+export function applyUpdate(doc: Y.Doc, update: Uint8Array, origin?: unknown): void {
+  Y.applyUpdateV2(doc, update, origin, Decoder);
+}
+
+/** An update's insertions and deletions, without the values. Throws if it is malformed. */
+export function outlineUpdate(update: Uint8Array): ReturnType<typeof Y.decodeUpdateV2> {
+  return Y.decodeUpdateV2(update, SkippingDecoder);
+}
+
+export function encodeState(doc: Y.Doc, stateVector?: Uint8Array): Uint8Array {
+  // Yjs adds what is waiting for a dependency only with its own encoders.
+  if (isMissingDependencies(doc)) return Y.encodeStateAsUpdate(doc, stateVector);
+  return Y.encodeStateAsUpdateV2(doc, stateVector, new Encoder());
+}
+
+export function isMissingDependencies({ store }: Y.Doc): boolean {
+  return store.pendingStructs !== null || store.pendingDs !== null;
+}
+
+class Encoder extends Y.UpdateEncoderV1 {
+  override writeAny(value: unknown): void {
+    writeAny(this.restEncoder, value);
+  }
+}
+
+class SkippingDecoder extends Y.UpdateDecoderV1 {
+  override readAny(): unknown {
+    skipAny(this.restDecoder);
+    return {};
+  }
+}
+
+class Decoder extends Y.UpdateDecoderV1 {
+  override readAny(): unknown {
+    return readAny(this.restDecoder);
+  }
+}
+
+function readAny(decoder: decoding.Decoder): unknown {
+  const kind = decoder.arr[decoder.pos];
+  if (kind !== STRING && kind !== OBJECT && kind !== ARRAY) return decoding.readAny(decoder);
+  decoder.pos++;
+  if (kind === STRING) return readString(decoder);
+  let count = decoding.readVarUint(decoder);
+  if (kind === ARRAY) {
+    const array = [];
+    while (count-- > 0) array.push(readAny(decoder));
+    return array;
+  }
+  const object: Record<string, unknown> = {};
+  while (count-- > 0) object[readString(decoder)] = readAny(decoder);
+  return object;
+}
+
+function readString(decoder: decoding.Decoder): string {
+  const { arr: bytes, pos } = decoder;
+  const [length = Infinity, start] = [bytes[pos], pos + 1];
+  if (length > MAX_SHORT_BYTES) return decoding.readVarString(decoder);
+  let hash = length;
+  for (let index = 0; index < length; index++) hash = (hash * 31 + (bytes[start + index] ?? 0)) % SLOTS;
+
+  const known = remembered[hash] ?? '';
+  let isKnown = known.length === length;
+  // Only in ASCII are a string's code units its bytes.
+  for (let index = 0; isKnown && index < length; index++) {
+    const unit = known.charCodeAt(index);
+    isKnown = unit < 128 && unit === bytes[start + index];
+  }
+  if (!isKnown) return (remembered[hash] = decoding.readVarString(decoder));
+  decoder.pos = start + length;
+  return known;
+}
+
+function skipAny(decoder: decoding.Decoder): void {
+  const kind = decoder.arr[decoder.pos];
+  if (kind !== STRING && kind !== OBJECT && kind !== ARRAY) return void decoding.readAny(decoder);
+  decoder.pos++;
+  if (kind === STRING) return skipString(decoder);
+  for (let count = decoding.readVarUint(decoder); count > 0; count--) {
+    if (kind === OBJECT) skipString(decoder);
+    skipAny(decoder);
+  }
+}
+
+function skipString(decoder: decoding.Decoder): void {
+  const length = decoding.readVarUint(decoder);
+  decoder.pos += length;
+}
+
+function writeAny(encoder: encoding.Encoder, value: unknown): void {
+  if (typeof value === 'string') {
+    encoding.write(encoder, STRING);
+    writeString(encoder, value);
+  } else if (Array.isArray(value)) {
+    encoding.write(encoder, ARRAY);
+    encoding.writeVarUint(encoder, value.length);
+    for (const item of value) writeAny(encoder, item);
+  } else if (typeof value === 'object' && value !== null && !(value instanceof Uint8Array)) {
+    const keys = Object.keys(value);
+    encoding.write(encoder, OBJECT);
+    encoding.writeVarUint(encoder, keys.length);
+    for (const key of keys) {
+      writeString(encoder, key);
+      writeAny(encoder, (value as Record<string, unknown>)[key]);
+    }
+  } else {
+    encoding.writeAny(encoder, value as never);
+  }
+}
+
+function writeString(encoder: encoding.Encoder, text: string): void {
+  let isShortAscii = text.length <= MAX_SHORT_BYTES;
+  for (let index = 0; isShortAscii && index < text.length; index++)
+    isShortAscii = text.charCodeAt(index) < 128;
+  if (!isShortAscii) return encoding.writeVarString(encoder, text);
+  encoding.write(encoder, text.length);
+  for (let index = 0; index < text.length; index++) encoding.write(encoder, text.charCodeAt(index));
+}
