@@ -35,3 +35,7 @@ its stream on some devices and not on others, after which no snapshot could be c
 The second writer's document is already past the snapshot, so the two cannot be compared. Rebuilding from the previous snapshot
 would download everything again, and equal documents do not have equal bytes. So it starts from the new snapshot, reads only the
 records after it, and compares the result with its own board. That tests exactly what a newcomer will do.
+
+Relays keep, of two snapshots, the one that covers more. The simulator lost a saved edit to that: a writer's snapshot held its own
+large edit before the record had come back, and released the blob; a rival with the same cursor and without the edit then replaced it.
+A snapshot now releases only blobs of records that it covers, and none is taken while a record waits for its blob.

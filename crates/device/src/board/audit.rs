@@ -92,6 +92,9 @@ impl Audit {
                 {
                     let mut replica = Replica::new(own.group);
                     replica.absorb(&snapshot.streams, snapshot.pending);
+                    if replica.awaits_blob(core) {
+                        return Finding::Unsound;
+                    }
                     let feed = Feed::new(Topic::Board(own.group), Cursor::at(snapshot.covers, true));
                     let updates = vec![snapshot.state];
                     let expiry = core.context.now() + MATCH_WITHIN;

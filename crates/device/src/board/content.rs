@@ -237,7 +237,7 @@ impl<D: Document> Content<D> {
         self.kept.remove(&lost.iter().map(|(digest, ..)| *digest).collect());
         lost.iter().for_each(|(digest, record, place)| self.replica.take_back(*digest, record, *place));
         let (edits, blob) = outbox.push_edit(core, self.group, update.clone());
-        blob.into_iter().for_each(|blob| self.replica.spend(blob));
+        blob.into_iter().for_each(|blob| self.replica.spend_on_echo(edits.first, blob));
         self.note_own(&edits, update);
         core.context.emit(Event::Republished { group: self.group, edits });
     }

@@ -83,7 +83,7 @@ impl<D: Document> Board<D> {
     pub fn note_own(&mut self, edits: &Edits, update: Bytes, spends: Option<BlobId>) {
         if let Some(full) = &mut self.full {
             full.content.note_own(edits, update);
-            spends.into_iter().for_each(|blob| full.content.replica.spend(blob));
+            spends.into_iter().for_each(|blob| full.content.replica.spend_on_echo(edits.first, blob));
         }
     }
 

@@ -15,7 +15,7 @@ use crate::context::Core;
 use crate::cursor::{Arrival, Cursor, Place};
 use crate::membership::{Authority, ContentKey};
 use crate::sealing::{Payload, edits_of, parse_authored, unseal};
-use crate::{Edits, Store};
+use crate::{EditId, Edits, Store};
 
 pub(super) type StreamKey = (DeviceId, StreamId);
 type WaitingKey = (StreamKey, u64, Hash);
@@ -28,7 +28,8 @@ pub(super) struct Replica {
     /// What has changed since the last checkpoint.
     pub changed_streams: Set<StreamKey>,
     pub has_pending_changed: bool,
-    /// Whether a record that counts is waiting for a key or a blob that is on its way.
+    /// Whether a record that counts is waiting for a key or a blob. Removing the author of a blob that
+    /// does not exist ends that.
     pub is_blocked: bool,
     /// Whether one is waiting for a blob that relays no longer have.
     pub lacks_blob: bool,
@@ -42,8 +43,11 @@ pub(super) struct Pending {
     /// Signed records that are read but not merged.
     pub waiting: BTreeMap<WaitingKey, Waiting>,
     pub evidence: Evidence,
-    /// Blobs that the document has made redundant.
+    /// Blobs that records which are read and merged have made redundant. A snapshot may release only these,
+    /// since one that replaces it is sure to include the records under it, and nothing else.
     pub spent: Vec<BlobId>,
+    /// Those of own edits that have yet to come back from a relay.
+    unechoed: Vec<(EditId, BlobId)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -114,7 +118,19 @@ impl Replica {
         self.has_pending_changed = true;
     }
 
-    pub fn spend(&mut self, blob: BlobId) {
+    pub fn spend_on_echo(&mut self, edit: EditId, blob: BlobId) {
+        self.pending.unechoed.push((edit, blob));
+        self.has_pending_changed = true;
+    }
+
+    /// Whether a waiting record's update may be in a blob. A snapshot must not carry such a record, since
+    /// another snapshot may release the blob.
+    pub fn awaits_blob<S: Store>(&self, core: &mut Core<S>) -> bool {
+        let mut records = self.pending.waiting.values().filter_map(|waiting| parse_authored(&waiting.record));
+        records.any(|record| self.open_inline(core, &record).is_none())
+    }
+
+    fn spend(&mut self, blob: BlobId) {
         if !self.pending.spent.contains(&blob) {
             self.pending.spent.push(blob);
             self.has_pending_changed = true;
@@ -167,6 +183,12 @@ impl Replica {
                 let edits = edits_of(&record)?;
                 let (stream, sequence) = (stream_of(&edits), edits.first.sequence);
                 let next = self.next(&stream);
+                if let Some(index) = self.pending.unechoed.iter().position(|(edit, _)| *edit == edits.first)
+                    && record.is_signed_for(&Topic::Board(self.group))
+                {
+                    let (_, blob) = self.pending.unechoed.swap_remove(index);
+                    self.spend(blob);
+                }
                 if edits.sequences().end <= next
                     || !(is_signed || record.is_signed_for(&Topic::Board(self.group)))
                 {
@@ -297,7 +319,7 @@ impl Replica {
                 match blob::request(&mut core.context, Topic::Blob(self.group, blob)) {
                     Availability::Stored(update) => (update.into(), Some(blob)),
                     absence => {
-                        self.is_blocked |= matches!(absence, Availability::Fetching);
+                        self.is_blocked |= matches!(absence, Availability::Fetching) || core.authority(self.group, &record.header) == Authority::Holds;
                         self.lacks_blob |= matches!(absence, Availability::NotFound);
                         return None;
                     }

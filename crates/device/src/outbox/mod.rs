@@ -57,6 +57,10 @@ impl Outbox {
     }
 
     pub fn push<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, cargo: Cargo) {
+        // Receipts name a record by its digest, so of two equal entries one would wait for ever.
+        if let Cargo::Record(record) = &cargo {
+            self.withdraw(context, topic, Record::digest(&topic, record));
+        }
         let row = self.queues.get(&topic).map_or(0, |queue| queue.next_row);
         if !self.is_light(topic) {
             context.rows.put(Table::Outbox.numbered(topic, row), &cargo);
@@ -200,7 +204,11 @@ impl Outbox {
                         queue.merge_backlog::<D>();
                     }
                 }
-                queue.send(core, Clearance { key, window, barrier, awaited: &mut self.awaited });
+                // A writer's pass on a board begins with what it hands in, so even notices wait for that.
+                let is_held = key.is_none() && matches!(topic, Topic::Board(group) if core.standing(group) == Standing::Writer);
+                if !is_held {
+                    queue.send(core, Clearance { key, window, barrier, awaited: &mut self.awaited });
+                }
                 queue.check_receipts(&mut core.context);
             }
         }

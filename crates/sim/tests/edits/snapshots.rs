@@ -6,8 +6,8 @@ use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
-use tessellate_wire::record::{Kind, Record};
-use tessellate_wire::{GroupId, RelayId, Topic};
+use tessellate_wire::record::{Kind, Record, SnapshotNotice};
+use tessellate_wire::{GroupId, RelayId, Topic, decode};
 
 use crate::{await_key, count_events, message_to, meter, request_from, team};
 
@@ -243,4 +243,48 @@ fn a_board_with_a_doubtful_edit_is_still_snapshotted() {
     world.run_for(Duration::from_secs(3));
     ask_to_confirm(&mut world, ann, 0, group);
     world.run_until("it is confirmed", |_| confirmations.get() > 0);
+}
+
+#[test]
+fn confirming_a_snapshot_twice_holds_up_no_edit() {
+    let mut world = world(7, 5000);
+    let ([ann, bob], group) = team(&mut world);
+    write(&mut world, ann, group, 3);
+    world.tamper(move |packet| match message_to(packet, bob) {
+        Some(ToDevice::Saved(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let confirmations = meter(&mut world, notices_from(bob));
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_until("it is confirmed", |_| confirmations.get() == 1);
+    ask_to_confirm(&mut world, bob, 1, group);
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(confirmations.get(), 2);
+    world.stop_tampering();
+    let edit = world.set(bob, group, "key", "1");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+}
+
+#[test]
+fn a_snapshot_releases_no_blob_whose_edit_it_does_not_cover() {
+    let mut world = world(8, 5000);
+    let ([ann, _], group) = team(&mut world);
+    write(&mut world, ann, group, 3);
+    world.run_for(Duration::from_secs(2));
+    let releases = meter(&mut world, move |packet| {
+        let Some(Request::Submit { records, .. }) = request_from(packet, ann) else { return 0 };
+        let notices = records.iter().filter(|record| is_notice(record)).map(|record| match Record::parse(record) {
+            Ok(Record::Authored(record)) => decode::<SnapshotNotice>(record.body).unwrap().releases.len(),
+            _ => 0,
+        });
+        notices.sum()
+    });
+    let proposals = meter(&mut world, notices_from(ann));
+    world.set(ann, group, "large", &"x".repeat(60_000));
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!((proposals.get(), releases.get()), (1, 0));
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(Duration::from_secs(5));
+    assert_eq!((proposals.get(), releases.get()), (2, 1));
 }
