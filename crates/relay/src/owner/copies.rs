@@ -13,7 +13,7 @@ use tessellate_wire::log::{Head, Records};
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, Lane, PeerMessage};
 use tessellate_wire::receipt::Stored;
-use tessellate_wire::record::{Header, Record};
+use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{Hash, Map, NodeId, Time, Topic};
 
@@ -176,11 +176,13 @@ impl<S: Store> Owner<S> {
                 && record.header.epoch < revoked
             {
                 stale.push(leaf);
-                let Header { author, epoch, .. } = record.header;
-                // Readers judge a record by its epoch, so regaining the right does not mend an older one.
+                let Header { kind, author, epoch, .. } = record.header;
+                // Readers judge an edit by its epoch, so regaining the right does not mend an older one.
                 if self.access(group, author) < Access::Write
-                    || self
-                        .with_epochs(|epochs, host| epochs.has_lost_right_since(host, group, author, epoch))
+                    || (kind == Kind::Edit
+                        && self.with_epochs(|epochs, host| {
+                            epochs.has_lost_right_since(host, group, author, epoch)
+                        }))
                 {
                     except.push(leaf);
                 }
