@@ -235,7 +235,7 @@ impl<D: Document> Content<D> {
             _ => return,
         };
         self.kept.remove(&lost.iter().map(|(digest, ..)| *digest).collect());
-        lost.iter().for_each(|(digest, record, place)| self.replica.take_back(*digest, record, *place));
+        lost.iter().rev().for_each(|(digest, record, place)| self.replica.take_back(*digest, record, *place));
         let (edits, blob) = outbox.push_edit(core, self.group, update.clone());
         blob.into_iter().for_each(|blob| self.replica.spend_on_echo(edits.first, blob));
         self.note_own(&edits, update);

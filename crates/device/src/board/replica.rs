@@ -274,16 +274,20 @@ impl Replica {
         Vec::new()
     }
 
-    /// Makes a merged record wait again, as it does on devices that never merged it.
+    /// Makes a stream's last merged record wait again, as it does on devices that never merged it.
+    /// Any other stays merged, as does one that is in no log: the stream would have a hole for good.
     pub fn take_back(&mut self, digest: Hash, record: &[u8], place: Option<Place>) {
-        let Some((_, edits)) = parse_edit(record) else { return };
+        let (Some((_, edits)), Some(place)) = (parse_edit(record), place) else { return };
         let (stream, sequence) = (stream_of(&edits), edits.first.sequence);
+        if self.next(&stream) > edits.sequences().end {
+            return;
+        }
         match sequence.min(self.next(&stream)) {
             0 => self.streams.remove(&stream),
             next => self.streams.insert(stream, next),
         };
         self.changed_streams.insert(stream);
-        place.into_iter().for_each(|place| self.hold((stream, sequence, digest), record, place));
+        self.hold((stream, sequence, digest), record, place);
     }
 
     /// The update of a record that was merged earlier, unless it came in a blob.
@@ -319,7 +323,8 @@ impl Replica {
                 match blob::request(&mut core.context, Topic::Blob(self.group, blob)) {
                     Availability::Stored(update) => (update.into(), Some(blob)),
                     absence => {
-                        self.is_blocked |= matches!(absence, Availability::Fetching) || core.authority(self.group, &record.header) == Authority::Holds;
+                        self.is_blocked |= matches!(absence, Availability::Fetching)
+                            || core.authority(self.group, &record.header) == Authority::Holds;
                         self.lacks_blob |= matches!(absence, Availability::NotFound);
                         return None;
                     }
