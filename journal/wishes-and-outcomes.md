@@ -55,3 +55,6 @@ device that has been away relies on it, and can leave it.
   a revocation whose signer they know to be revoked. With a lying relay it takes the recovery key to settle it.
 - **Two running copies of one device made 236 epochs in a minute,** each resetting the group to get back in. They share a leaf, and
   no commit can serve both without giving up the secrecy that a key update is for. The loser now waits ten minutes.
+- **"Nothing here" from a minority was taken as final.** With only two relays up, both of which had missed a user's keys or an add,
+  the device refused the add or said that it was no member. The independent audit found it; none of our tests had a minority that
+  was also behind. Absence now needs signed heads from a majority, and otherwise the request waits.

@@ -49,9 +49,7 @@ impl Mailbox {
         if self.feed.is_behind() {
             self.feed.fetch(&mut core.context, None);
         }
-        // Without a majority, the own relay's word is all that there is.
-        let is_best_effort = self.feed.is_caught_up() && self.witnesses.is_failing(&core.context);
-        if self.witnesses.is_synced || is_best_effort {
+        if self.witnesses.is_synced {
             core.membership.handle_mail_read(topic);
         }
     }

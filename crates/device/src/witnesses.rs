@@ -57,10 +57,7 @@ impl Witnesses {
         }
     }
 
-    /// Whether a majority is not to be had for now.
-    pub fn is_failing<S: Store>(&self, context: &Context<S>) -> bool {
-        self.failures > 0 || context.link.reachable().len() < MAJORITY
-    }
+    
 
     pub fn is_asking(&self) -> bool {
         self.round.is_some()

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tessellate_wire::device::Request;
-use tessellate_wire::{Clock, Federation, GroupId, Hash, RelayId, Rng, Topic};
+use tessellate_wire::{Clock, Federation, GroupId, Hash, RelayId, RelaySet, Rng, Topic};
 
 /// No method calls back into [`super::Membership`].
 pub trait Host {
@@ -24,7 +24,9 @@ pub trait Host {
 
     /// `None` while the device has no session.
     fn relay(&self) -> Option<RelayId>;
-    /// The relay is not helping: try another.
+    /// The relays that the device's own says it hears from.
+fn reachable(&self) -> RelaySet;
+/// The relay is not helping: try another.
     fn change_relay(&mut self);
     /// Dropped if there is no session.
     fn send(&mut self, request: Request);

@@ -4,6 +4,7 @@ use tessellate_group::Mail;
 use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::log::Records;
+use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Refusal, Topic, UserId, decode};
 
@@ -37,7 +38,9 @@ impl Membership {
         }
     }
 
-    /// An encoded record of a followed topic, unchecked. Repeats are fine.
+    pub fn handle_witness(&mut self, host: &mut impl Host, witness: &Witness) { self.shared.lookups.handle_witness(host, witness); }
+
+/// An encoded record of a followed topic, unchecked. Repeats are fine.
     pub fn handle_mail(&mut self, host: &mut impl Host, topic: Topic, record: &[u8]) {
         if topic == self.shared.account.keys_topic() {
             self.handle_keys(host, record);
@@ -50,9 +53,9 @@ impl Membership {
         }
     }
 
-    /// A followed topic has been read to its end.
+    /// The device has all that a majority of relays held of a followed topic.
     pub fn handle_mail_read(&mut self, topic: Topic) {
-        self.unread.retain(|unread| *unread != topic);
+        self.shared.unread.retain(|unread| *unread != topic);
     }
 
     /// A posted record is saved, or was refused and dropped. The host retries refusals that pass with time.

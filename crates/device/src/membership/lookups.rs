@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use rand::RngExt;
 use tessellate_group::Directory;
 use tessellate_wire::device::Request;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::log::Records;
+use tessellate_wire::receipt::Witness;
 use tessellate_wire::{GroupId, Map, RelayId, RelaySet, Time, Topic, UserId};
 
 use super::Host;
@@ -31,6 +34,10 @@ struct InFlight {
     retry: Retry,
     empty_answers: u32,
     empty_at: RelaySet,
+nonce: u64,
+/// Relays that have signed for what they hold of the user's keys, and whether any holds a record.
+witnesses: RelaySet,
+is_known_somewhere: bool,
 }
 
 impl Lookups {
@@ -63,23 +70,35 @@ impl Lookups {
             directory.insert(record);
         }
         if directory.devices().is_empty() && !lookup.believe_empty(host) {
-            lookup.retry = Retry::after(host, EMPTY_ANSWER_WAIT);
+            let rounds = lookup.empty_answers.div_ceil(EMPTY_ANSWERS_PER_RELAY);
+lookup.retry = Retry::after(host, LONGEST_RETRY.min(EMPTY_ANSWER_WAIT * rounds));
             // Asking for witnesses makes the relay fetch what its peers hold.
             let relays = RelayId::ALL.into_iter().collect();
-            host.send(Request::AskWitnesses { topic: Topic::Keys(user), nonce: 0, relays });
+            host.send(Request::AskWitnesses { topic: Topic::Keys(user), nonce: lookup.nonce, relays });
             return Some((self.wanted_by.get(&user)?.clone(), None));
         }
         self.in_flight.remove(&user);
         Some((self.wanted_by.remove(&user)?, Some(directory)))
     }
 
-    pub fn handle_connected(&mut self) {
+    pub fn handle_witness(&mut self, host: &dyn Host, witness: &Witness) {
+    if let Topic::Keys(user) = witness.statement.topic
+        && let Some(lookup) = self.in_flight.get_mut(&user)
+        && witness.statement.nonce == lookup.nonce
+        && witness.is_current(host.federation())
+    {
+        lookup.witnesses.insert(witness.relay);
+        lookup.is_known_somewhere |= !witness.statement.heads.is_empty();
+    }
+}
+
+pub fn handle_connected(&mut self) {
         self.in_flight.values_mut().for_each(|lookup| lookup.retry = Retry::default());
     }
 
     pub fn advance(&mut self, host: &mut dyn Host) {
         let room = MAX_IN_FLIGHT.saturating_sub(self.in_flight.len()).min(self.queued.len());
-        self.in_flight.extend(self.queued.drain(..room).map(|user| (user, InFlight::default())));
+        self.in_flight.extend(self.queued.drain(..room).map(|user| (user, InFlight { nonce: host.rng().random(), ..InFlight::default() })));
         for (user, lookup) in &mut self.in_flight {
             if lookup.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
                 if lookup.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
@@ -96,13 +115,17 @@ impl Lookups {
 }
 
 impl InFlight {
-    /// Counts an empty answer. One relay's word is never enough.
+    /// Counts an empty answer. It takes a majority's word, and if any of them holds a record, which may
+    /// be of no use, the same answer from a second relay.
     fn believe_empty(&mut self, host: &mut dyn Host) -> bool {
         self.empty_answers += 1;
         host.relay().into_iter().for_each(|relay| _ = self.empty_at.insert(relay));
-        if self.empty_at.len() == 1 && self.empty_answers.is_multiple_of(EMPTY_ANSWERS_PER_RELAY) {
+        let is_witnessed = self.witnesses.len() >= MAJORITY && self.empty_answers >= EMPTY_ANSWERS_PER_RELAY;
+        let is_believed = is_witnessed && (!self.is_known_somewhere || self.empty_at.len() > 1);
+        let rounds = self.empty_answers / EMPTY_ANSWERS_PER_RELAY;
+        if !is_believed && self.empty_answers.is_multiple_of(EMPTY_ANSWERS_PER_RELAY) && rounds.is_power_of_two() {
             host.change_relay();
         }
-        self.empty_at.len() > 1 && self.empty_answers > EMPTY_ANSWERS_PER_RELAY
+        is_believed
     }
 }

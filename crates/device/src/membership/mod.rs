@@ -34,8 +34,7 @@ use tessellate_wire::{Time, Topic};
 pub struct Membership {
     shared: Shared,
     groups: Groups,
-    /// The user's topics that have not been read to the end since the store was opened.
-    unread: Vec<Topic>,
+    
     upkeep_at: Time,
     is_connected: bool,
 }
@@ -46,6 +45,8 @@ struct Shared {
     account: Account,
     changes: Changes,
     lookups: Lookups,
+/// The user's topics that have not been read from a majority since the store was opened.
+unread: Vec<Topic>,
     events: VecDeque<Event>,
     /// Until then, a Welcome that does not come is no reason to change relay.
     next_move_for_welcome: Time,
@@ -100,11 +101,11 @@ impl Membership {
             settings,
             account,
             changes,
-            lookups: Lookups::default(),
+            lookups: Lookups::default(), unread,
             events: VecDeque::new(),
             next_move_for_welcome: Time::default(),
         };
-        Membership { shared, groups, unread, upkeep_at: Time::default(), is_connected: false }
+        Membership { shared, groups, upkeep_at: Time::default(), is_connected: false }
     }
 
     fn next_upkeep(&self) -> Time {
@@ -128,7 +129,7 @@ impl Membership {
 
 impl Shared {
     fn with<'a>(&'a mut self, host: &'a mut dyn Host) -> Context<'a> {
-        let Shared { settings, account, changes, lookups, events, next_move_for_welcome } = self;
-        Context { host, settings, account, changes, lookups, events, next_move_for_welcome }
+        let Shared { settings, account, changes, lookups, unread, events, next_move_for_welcome } = self;
+        Context { is_mail_read: unread.is_empty(), host, settings, account, changes, lookups, events, next_move_for_welcome }
     }
 }

@@ -83,9 +83,9 @@ impl Membership {
         self.groups.get(group).is_none_or(Group::is_settled) && !self.shared.changes.any_in(group)
     }
 
-    /// Whether the device has read its user's mail, and its key packages and revocations are saved.
+    /// Whether the device has read its user's mail from a majority of relays, and its key packages and revocations are saved.
     pub fn is_account_settled(&self) -> bool {
-        self.unread.is_empty() && !self.shared.changes.is_posting_to(self.shared.account.keys_topic())
+        self.shared.unread.is_empty() && !self.shared.changes.is_posting_to(self.shared.account.keys_topic())
     }
 
     fn roster(&mut self, host: &dyn Host, group: GroupId) -> Option<&Roster> {

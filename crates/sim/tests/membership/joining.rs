@@ -220,3 +220,29 @@ fn one_relay_cannot_deny_that_a_user_exists() {
     assert_eq!(world.commit(ann, group, world.adding(&[bob])).left_out, []);
     world.assert_members(group, &[ann, bob]);
 }
+
+#[test]
+fn a_minority_that_is_behind_cannot_say_that_a_user_or_a_seat_does_not_exist() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let (early, late) = (world.group_of(ann, &[]), world.group_of(ann, &[]));
+    world.run_for(seconds(2));
+    world.kill(bob);
+    (3..5).for_each(|seat| world.kill(relay(seat)));
+    let [cat] = world.add_users();
+    world.commit(ann, early, world.adding(&[bob]));
+    (0..3).for_each(|seat| world.kill(relay(seat)));
+    (3..5).for_each(|seat| world.start(relay(seat)));
+
+    world.start(bob);
+    world.act(bob, |core| core.with_membership(|membership, host| membership.sync(host, early)));
+    let change = world.change(ann, late, world.adding(&[cat]));
+    world.run_for(seconds(30));
+    assert_eq!(world.outcome(ann, change), None);
+    let membership = world.device(bob).membership();
+    assert!(!membership.is_settled(early) && !membership.is_account_settled());
+
+    world.end_faults();
+    assert_eq!(world.await_outcome(ann, change).unwrap().left_out, []);
+    world.assert_members(early, &[ann, bob]);
+}
