@@ -21,7 +21,7 @@ pub const MAILBOX: Token = Token(usize::MAX - 1);
 pub const TRUNKS: Token = Token(usize::MAX - 2);
 
 const EVENTS_PER_TURN: usize = 2_048;
-const INPUTS_PER_TURN: usize = 256;
+const INPUTS_PER_TURN: usize = 1_024;
 const LONGEST_DRAIN: Duration = Duration::from_secs(5);
 /// Peers must fetch a node's new key over trunks made with the old one.
 const ANNOUNCEMENT: Duration = Duration::from_secs(2);

@@ -20,7 +20,7 @@ use connection::{Connection, Ending, Scratch};
 pub use listener::Accepted;
 
 /// Keeps a turn short however many devices speak at once.
-const READS_PER_TURN: usize = 1_024;
+const READS_PER_TURN: usize = 2_048;
 /// All the unfinished messages that are large, together.
 const UNFINISHED_BYTES: usize = 512 << 20;
 const SMALL_MESSAGE_BYTES: usize = 128 << 10;

@@ -38,8 +38,9 @@ const LINKS_PER_RELAY: usize = MAX_NODES + 64;
 const MAX_LINKS: usize = (RELAYS + 1) * LINKS_PER_RELAY;
 /// With more handshakes than this under way, a caller first has to prove its address.
 const UNPROVEN_HANDSHAKES: usize = 64;
-/// System calls that read packets in one turn.
-const READS_PER_TURN: usize = 16;
+/// Enough to empty the socket's buffer. With fewer, a node whose turns grow long under load loses
+/// packets, and mending them makes its turns longer still.
+const READS_PER_TURN: usize = 256;
 
 pub struct TrunkConfig {
     pub id: NodeId,
