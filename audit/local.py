@@ -15,9 +15,9 @@ def script(name: str, *words: str | Path) -> list[str]:
     return [sys.executable, str(Path(__file__).with_name(f"{name}.py")), *map(str, words)]
 
 
-def play(program: Path, folder: Path, faults: list[str], seed: int, teams: int) -> bool:
+def play(program: Path, folder: Path, faults: list[str], seed: int, teams: int, trims: bool) -> bool:
     formed, stop = folder / "formed", folder / "stop"
-    form(program, formed, [free_address() for _ in RELAYS])
+    form(program, formed, [free_address() for _ in RELAYS], trims)
     nodes = [Node(program, folder / "nodes" / name) for name in RELAYS]
     for node in nodes:
         node.create(formed / "federation.toml", formed / f"{node.folder.name}.keys", first_boot=True)
@@ -46,13 +46,16 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, required=True, help="a new folder, which is kept")
     parser.add_argument("--full", action="store_true", help="play every fault, for about five minutes")
     parser.add_argument("--faults", nargs="+", choices=sorted(set(FULL)), help="play just these")
+    parser.add_argument("--trim", action="store_true", help="take snapshots and trim boards often")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--teams", type=int, default=6)
     args = parser.parse_args()
     program, folder = args.program.resolve(), args.dir.resolve()
     folder.mkdir(parents=True)
     try:
-        is_whole = play(program, folder, args.faults or (FULL if args.full else QUICK), args.seed, args.teams)
+        is_whole = play(
+            program, folder, args.faults or (FULL if args.full else QUICK), args.seed, args.teams, args.trim
+        )
     finally:
         scans = Journal(folder / "scans.jsonl")
         for path in folder.glob("nodes/*"):

@@ -13,6 +13,8 @@ from pathlib import Path
 
 from common import CANARY, RELAYS, Event
 
+TRIM_OFTEN = "[limits]\nsnapshot_after_records = 40\ntrim_grace_s = 2\n"
+
 
 def operator(program: Path, *words: str | Path) -> str:
     command = [str(word) for word in (program, "operator", *words)]
@@ -26,9 +28,10 @@ def describe(program: Path, keys: Path, name: str, address: str) -> Path:
     return description
 
 
-def form(program: Path, formed: Path, addresses: list[str]) -> None:
+def form(program: Path, formed: Path, addresses: list[str], trims: bool = False) -> None:
     """Writes every operator's keys, federation.toml for nodes, and devices.toml, which adds a token."""
     formed.mkdir(parents=True)
+    (formed / "limits.toml").write_text(TRIM_OFTEN if trims else "")
     seats = zip(RELAYS, addresses, strict=True)
     descriptions = [describe(program, formed / f"{name}.keys", name, address) for name, address in seats]
     maker, federation = formed / "maker.keys", formed / "federation.toml"
@@ -55,6 +58,7 @@ class Node:
         operator(self.program, "init-node", "--federation", self.federation, "--keys", keys, *options)
         with self.config.open("a") as config:
             config.write(f'\n[disk]\nmemory = "{self.memory}"\n')
+            config.write(federation.with_name("limits.toml").read_text())
         subprocess.run(["sync", "--file-system", self.folder], check=True)
 
     def start(self) -> None:
@@ -124,7 +128,9 @@ def main() -> None:
     parser.add_argument("--program", type=Path, required=True, help="the tessellate binary")
     parser.add_argument("--dir", type=Path, required=True, help="the folder to form in, or the node's")
     commands = parser.add_subparsers(dest="command", required=True)
-    commands.add_parser("form").add_argument("addresses", nargs=5, metavar="HOST:PORT")
+    forming = commands.add_parser("form", help="make keys and federation files")
+    forming.add_argument("addresses", nargs=5, metavar="HOST:PORT")
+    forming.add_argument("--trim", action="store_true", help="take snapshots and trim boards often")
     first = commands.add_parser("first-boot", help="set a node up and start it in the background")
     first.add_argument("--formed", type=Path, required=True)
     first.add_argument("--seat", type=int, choices=range(5), required=True)
@@ -136,7 +142,7 @@ def main() -> None:
     args = parser.parse_args()
     node = Node(args.program, args.dir)
     if args.command == "form":
-        form(node.program, args.dir, args.addresses)
+        form(node.program, args.dir, args.addresses, args.trim)
     elif args.command == "first-boot":
         node.create(args.formed / "federation.toml", args.formed / f"{RELAYS[args.seat]}.keys", first_boot=True)
         node.start()
