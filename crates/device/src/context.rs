@@ -9,7 +9,8 @@ use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::record::Header;
 use tessellate_wire::{
-    Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId, RelaySet, Rng, StreamId, Time, Topic,
+    Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId, RelaySet, Rng, StreamId,
+    Time, Topic,
 };
 
 use crate::agenda::{Agenda, doubled, jittered};
@@ -134,9 +135,11 @@ impl<S: Store> Host for Context<S> {
         self.link.relay()
     }
 
-    fn reachable(&self) -> RelaySet { self.link.reachable() }
+    fn reachable(&self) -> RelaySet {
+        self.link.reachable()
+    }
 
-fn change_relay(&mut self) {
+    fn change_relay(&mut self) {
         self.link.change_relay(self.clock.now);
     }
 

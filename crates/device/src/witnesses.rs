@@ -57,8 +57,6 @@ impl Witnesses {
         }
     }
 
-    
-
     pub fn is_asking(&self) -> bool {
         self.round.is_some()
     }

@@ -125,7 +125,8 @@ impl<D: Document> Full<D> {
                 if feed.is_caught_up()
                     && content.is_whole()
                     && !content.kept.has_doubts()
-                    && !content.is_tainted && !content.replica.awaits_blob(core) =>
+                    && !content.is_tainted
+                    && !content.replica.awaits_blob(core) =>
             {
                 self.draft =
                     Snapshot::take(core, outbox, content, &feed.cursor).map_or(Draft::None, Draft::Uploading);

@@ -97,7 +97,9 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Saved(proof) => self.outbox.handle_saved(core, proof),
             ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),
             ToDevice::Witness(witness) => {
-                let topic = witness.statement.topic; core.membership.handle_witness(&mut core.context, &witness); if let Topic::Board(group) = topic
+                let topic = witness.statement.topic;
+                core.membership.handle_witness(&mut core.context, &witness);
+                if let Topic::Board(group) = topic
                     && let Some(board) = self.boards.get_mut(&group)
                 {
                     board.handle_witness(core, witness);

@@ -25,8 +25,8 @@ pub trait Host {
     /// `None` while the device has no session.
     fn relay(&self) -> Option<RelayId>;
     /// The relays that the device's own says it hears from.
-fn reachable(&self) -> RelaySet;
-/// The relay is not helping: try another.
+    fn reachable(&self) -> RelaySet;
+    /// The relay is not helping: try another.
     fn change_relay(&mut self);
     /// Dropped if there is no session.
     fn send(&mut self, request: Request);

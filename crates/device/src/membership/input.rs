@@ -38,9 +38,11 @@ impl Membership {
         }
     }
 
-    pub fn handle_witness(&mut self, host: &mut impl Host, witness: &Witness) { self.shared.lookups.handle_witness(host, witness); }
+    pub fn handle_witness(&mut self, host: &mut impl Host, witness: &Witness) {
+        self.shared.lookups.handle_witness(host, witness);
+    }
 
-/// An encoded record of a followed topic, unchecked. Repeats are fine.
+    /// An encoded record of a followed topic, unchecked. Repeats are fine.
     pub fn handle_mail(&mut self, host: &mut impl Host, topic: Topic, record: &[u8]) {
         if topic == self.shared.account.keys_topic() {
             self.handle_keys(host, record);

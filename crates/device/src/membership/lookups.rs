@@ -34,10 +34,10 @@ struct InFlight {
     retry: Retry,
     empty_answers: u32,
     empty_at: RelaySet,
-nonce: u64,
-/// Relays that have signed for what they hold of the user's keys, and whether any holds a record.
-witnesses: RelaySet,
-is_known_somewhere: bool,
+    nonce: u64,
+    /// Relays that have signed for what they hold of the user's keys, and whether any holds a record.
+    witnesses: RelaySet,
+    is_known_somewhere: bool,
 }
 
 impl Lookups {
@@ -71,7 +71,7 @@ impl Lookups {
         }
         if directory.devices().is_empty() && !lookup.believe_empty(host) {
             let rounds = lookup.empty_answers.div_ceil(EMPTY_ANSWERS_PER_RELAY);
-lookup.retry = Retry::after(host, LONGEST_RETRY.min(EMPTY_ANSWER_WAIT * rounds));
+            lookup.retry = Retry::after(host, LONGEST_RETRY.min(EMPTY_ANSWER_WAIT * rounds));
             // Asking for witnesses makes the relay fetch what its peers hold.
             let relays = RelayId::ALL.into_iter().collect();
             host.send(Request::AskWitnesses { topic: Topic::Keys(user), nonce: lookup.nonce, relays });
@@ -82,23 +82,27 @@ lookup.retry = Retry::after(host, LONGEST_RETRY.min(EMPTY_ANSWER_WAIT * rounds))
     }
 
     pub fn handle_witness(&mut self, host: &dyn Host, witness: &Witness) {
-    if let Topic::Keys(user) = witness.statement.topic
-        && let Some(lookup) = self.in_flight.get_mut(&user)
-        && witness.statement.nonce == lookup.nonce
-        && witness.is_current(host.federation())
-    {
-        lookup.witnesses.insert(witness.relay);
-        lookup.is_known_somewhere |= !witness.statement.heads.is_empty();
+        if let Topic::Keys(user) = witness.statement.topic
+            && let Some(lookup) = self.in_flight.get_mut(&user)
+            && witness.statement.nonce == lookup.nonce
+            && witness.is_current(host.federation())
+        {
+            lookup.witnesses.insert(witness.relay);
+            lookup.is_known_somewhere |= !witness.statement.heads.is_empty();
+        }
     }
-}
 
-pub fn handle_connected(&mut self) {
+    pub fn handle_connected(&mut self) {
         self.in_flight.values_mut().for_each(|lookup| lookup.retry = Retry::default());
     }
 
     pub fn advance(&mut self, host: &mut dyn Host) {
         let room = MAX_IN_FLIGHT.saturating_sub(self.in_flight.len()).min(self.queued.len());
-        self.in_flight.extend(self.queued.drain(..room).map(|user| (user, InFlight { nonce: host.rng().random(), ..InFlight::default() })));
+        self.in_flight.extend(
+            self.queued
+                .drain(..room)
+                .map(|user| (user, InFlight { nonce: host.rng().random(), ..InFlight::default() })),
+        );
         for (user, lookup) in &mut self.in_flight {
             if lookup.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
                 if lookup.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
@@ -123,7 +127,10 @@ impl InFlight {
         let is_witnessed = self.witnesses.len() >= MAJORITY && self.empty_answers >= EMPTY_ANSWERS_PER_RELAY;
         let is_believed = is_witnessed && (!self.is_known_somewhere || self.empty_at.len() > 1);
         let rounds = self.empty_answers / EMPTY_ANSWERS_PER_RELAY;
-        if !is_believed && self.empty_answers.is_multiple_of(EMPTY_ANSWERS_PER_RELAY) && rounds.is_power_of_two() {
+        if !is_believed
+            && self.empty_answers.is_multiple_of(EMPTY_ANSWERS_PER_RELAY)
+            && rounds.is_power_of_two()
+        {
             host.change_relay();
         }
         is_believed

@@ -34,7 +34,7 @@ use tessellate_wire::{Time, Topic};
 pub struct Membership {
     shared: Shared,
     groups: Groups,
-    
+
     upkeep_at: Time,
     is_connected: bool,
 }
@@ -45,8 +45,8 @@ struct Shared {
     account: Account,
     changes: Changes,
     lookups: Lookups,
-/// The user's topics that have not been read from a majority since the store was opened.
-unread: Vec<Topic>,
+    /// The user's topics that have not been read from a majority since the store was opened.
+    unread: Vec<Topic>,
     events: VecDeque<Event>,
     /// Until then, a Welcome that does not come is no reason to change relay.
     next_move_for_welcome: Time,
@@ -101,7 +101,8 @@ impl Membership {
             settings,
             account,
             changes,
-            lookups: Lookups::default(), unread,
+            lookups: Lookups::default(),
+            unread,
             events: VecDeque::new(),
             next_move_for_welcome: Time::default(),
         };
@@ -130,6 +131,15 @@ impl Membership {
 impl Shared {
     fn with<'a>(&'a mut self, host: &'a mut dyn Host) -> Context<'a> {
         let Shared { settings, account, changes, lookups, unread, events, next_move_for_welcome } = self;
-        Context { is_mail_read: unread.is_empty(), host, settings, account, changes, lookups, events, next_move_for_welcome }
+        Context {
+            is_mail_read: unread.is_empty(),
+            host,
+            settings,
+            account,
+            changes,
+            lookups,
+            events,
+            next_move_for_welcome,
+        }
     }
 }

@@ -205,7 +205,8 @@ impl Outbox {
                     }
                 }
                 // A writer's pass on a board begins with what it hands in, so even notices wait for that.
-                let is_held = key.is_none() && matches!(topic, Topic::Board(group) if core.standing(group) == Standing::Writer);
+                let is_held = key.is_none()
+                    && matches!(topic, Topic::Board(group) if core.standing(group) == Standing::Writer);
                 if !is_held {
                     queue.send(core, Clearance { key, window, barrier, awaited: &mut self.awaited });
                 }

@@ -1,7 +1,9 @@
 //! Makes the keys and files of a new cluster.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::Path;
+use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
 use tessellate_relay::Limits;
@@ -25,6 +27,9 @@ pub const PORTS_PER_NODE: u16 = 3;
 
 /// Below the range that the kernel gives to outgoing connections, so a stopped node's ports stay free.
 const LOCAL_PORTS: std::ops::Range<u16> = 10_000..32_000;
+
+/// Claims on places that have been handed out and belong to no [`Cluster`] yet.
+static EARLY_CLAIMS: Mutex<BTreeMap<SocketAddr, UdpSocket>> = Mutex::new(BTreeMap::new());
 
 #[derive(Debug, Clone)]
 pub struct Layout {
@@ -144,20 +149,33 @@ impl Place {
     }
 }
 
-/// Loopback places whose ports are free now. The search starts at random, so that clusters laid out
-/// at the same moment seldom meet.
+/// Loopback places whose ports are free now. Each is claimed as it is found, so that clusters laid out at
+/// the same moment never share one.
 pub fn free_places(count: usize) -> anyhow::Result<Vec<Place>> {
     let firsts = LOCAL_PORTS.step_by(PORTS_PER_NODE.into());
     let start = usize::from(u16::from_le_bytes(files::random())) % firsts.len();
     let is_free = |first: &u16| {
         let is_bindable =
             |port| TcpListener::bind(loopback(port)).is_ok() && UdpSocket::bind(loopback(port)).is_ok();
-        // The claimed port comes first, so that a stopped node's own ports are never even tried.
-        [first + 1, *first, first + 2].into_iter().all(is_bindable)
+        // The claim comes first, so that a stopped node's own ports are never even tried.
+        let admin = loopback(first + 1);
+        let Ok(claim) = UdpSocket::bind(admin) else { return false };
+        let is_free = TcpListener::bind(admin).is_ok() && [*first, first + 2].into_iter().all(is_bindable);
+        let mut claims = EARLY_CLAIMS.lock().expect("nothing panics under this lock");
+        if is_free && claims.len() < super::MAX_CLAIMS {
+            claims.insert(admin, claim);
+        }
+        is_free
     };
     let free = firsts.clone().cycle().skip(start).take(firsts.len()).filter(is_free).take(count);
     let places: Vec<Place> = free.map(|port| Place { host: Ipv4Addr::LOCALHOST.to_string(), port }).collect();
     (places.len() == count).then_some(places).context("there are too few free ports on loopback")
+}
+
+/// Takes over the claim that [`free_places`] made on a node's ports, or else makes one.
+pub(super) fn claim(admin: SocketAddr) -> Option<UdpSocket> {
+    let early = EARLY_CLAIMS.lock().expect("nothing panics under this lock").remove(&admin);
+    early.or_else(|| UdpSocket::bind(admin).ok())
 }
 
 fn loopback(port: u16) -> SocketAddr {

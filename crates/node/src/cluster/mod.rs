@@ -50,7 +50,7 @@ impl Cluster {
         });
         let nodes: Vec<ClusterNode> = nodes.collect::<anyhow::Result<_>>()?;
         let local = nodes.iter().filter(|node| node.config.listen.trunks.ip().is_loopback());
-        let claims = local.filter_map(|node| UdpSocket::bind(node.config.listen.admin).ok()).take(MAX_CLAIMS);
+        let claims = local.filter_map(|node| layout::claim(node.config.listen.admin)).take(MAX_CLAIMS);
         Ok(Cluster { dir: dir.to_owned(), _claims: Arc::new(claims.collect()), nodes, federation })
     }
 

@@ -273,10 +273,11 @@ fn a_snapshot_releases_no_blob_whose_edit_it_does_not_cover() {
     world.run_for(Duration::from_secs(2));
     let releases = meter(&mut world, move |packet| {
         let Some(Request::Submit { records, .. }) = request_from(packet, ann) else { return 0 };
-        let notices = records.iter().filter(|record| is_notice(record)).map(|record| match Record::parse(record) {
-            Ok(Record::Authored(record)) => decode::<SnapshotNotice>(record.body).unwrap().releases.len(),
-            _ => 0,
-        });
+        let notices =
+            records.iter().filter(|record| is_notice(record)).map(|record| match Record::parse(record) {
+                Ok(Record::Authored(record)) => decode::<SnapshotNotice>(record.body).unwrap().releases.len(),
+                _ => 0,
+            });
         notices.sum()
     });
     let proposals = meter(&mut world, notices_from(ann));

@@ -88,7 +88,9 @@ fn a_large_group_refills_its_tree_after_a_removal_and_then_rests() {
 
     let removed = world.commit(owner, group, world.removing(members[0])).epoch;
     // Each device waits up to ten seconds a seat, and rotates only if its path is still wide.
-world.run_for(seconds(10 * 152)); let filled = world.epoch(owner, group); assert!((1..20).contains(&(filled - removed)), "{} rotations", filled - removed);
+    world.run_for(seconds(10 * 152));
+    let filled = world.epoch(owner, group);
+    assert!((1..20).contains(&(filled - removed)), "{} rotations", filled - removed);
     world.run_for(seconds(120));
     assert_eq!(world.epoch(owner, group), filled);
 }

@@ -169,9 +169,11 @@ fn a_device_carries_a_removal_to_a_relay_that_is_cut_off() {
     (0..4).for_each(|seat| world.cut(relay(4), relay(seat)));
     world.run_for(seconds(3));
     world.commit(ann, group, Change::Rotate);
-let epoch = world.commit(ann, group, world.removing(eve)).epoch;
+    let epoch = world.commit(ann, group, world.removing(eve)).epoch;
     let enforces = |world: &mut World| {
-        world.act(ann, |core| core.with_membership(|membership, host| membership.ask_enforced(host, group, epoch)));
+        world.act(ann, |core| {
+            core.with_membership(|membership, host| membership.ask_enforced(host, group, epoch))
+        });
         world.run_for(ms(400));
         let answer = world.events(ann).iter().rev().find_map(|event| match event {
             Event::Membership(membership::Event::Enforced { by, .. }) => Some(by.contains(relay(4))),
@@ -188,6 +190,6 @@ let epoch = world.commit(ann, group, world.removing(eve)).epoch;
         Fate::Deliver
     });
     // A device uses a relay without a majority only when it can reach no other.
-(0..4).for_each(|seat| world.cut(ann, relay(seat)));
+    (0..4).for_each(|seat| world.cut(ann, relay(seat)));
     world.run_until("the cut-off relay holds the epoch", |_| holds.get());
 }

@@ -45,7 +45,8 @@ impl Group {
                 _ => break,
             }
         }
-        self.handle_relay_epoch(context, Some(newest)); if epochs.is_empty() {
+        self.handle_relay_epoch(context, Some(newest));
+        if epochs.is_empty() {
             self.catch_up.handle_answer(context.host);
         }
         if let Some(nudge) = &mut self.nudge {
@@ -136,7 +137,11 @@ impl Group {
         self.summarise(context, status);
         self.catch_up.handle_entered(if status == Status::Member { transition.epoch } else { u64::MAX });
         self.announce(context, transition.revokes());
-        self.settle_wishes(context); self.review(); if transition.revokes() { self.plan_filling(context); }
+        self.settle_wishes(context);
+        self.review();
+        if transition.revokes() {
+            self.plan_filling(context);
+        }
         if status != Status::Member {
             self.summary.removed_unix_s = Some(context.host.clock().unix_s);
             self.abandon_wishes(context);

@@ -44,8 +44,8 @@ pub(super) struct Seeking {
     is_urgent: bool,
     /// The last attempt at which the relay said that the device has no seat.
     denied_at_attempt: u32,
-/// Whether that denial can be believed. A relay without a majority may have missed the add.
-is_denial_informed: bool,
+    /// Whether that denial can be believed. A relay without a majority may have missed the add.
+    is_denial_informed: bool,
     moved_at_attempt: u32,
     wants_second_opinion: bool,
     knock: Option<Knock>,
@@ -86,7 +86,8 @@ impl Seeking {
     }
 
     fn is_turned_away(&self) -> bool {
-        self.denied_at_attempt >= ATTEMPTS_BELIEVED && self.is_denial_informed
+        self.denied_at_attempt >= ATTEMPTS_BELIEVED
+            && self.is_denial_informed
             && self.knock.as_ref().is_none_or(|knock| knock.is_admitted == Some(false))
     }
 
@@ -179,7 +180,8 @@ impl Group {
         let has_link = self.invite_link().is_some();
         let Some(seeking) = &mut self.seeking else { return };
         seeking.is_denial_informed = context.is_mail_read && context.host.reachable().len() >= MAJORITY;
-let attempts = seeking.retry.attempts(); let is_first_answer = std::mem::replace(&mut seeking.denied_at_attempt, attempts) < attempts;
+        let attempts = seeking.retry.attempts();
+        let is_first_answer = std::mem::replace(&mut seeking.denied_at_attempt, attempts) < attempts;
         // An invitation usually runs just ahead of its add, which will seat a user's only device anyway.
         let is_only_device = context.account.directory.devices().len() <= 1;
         let is_time =

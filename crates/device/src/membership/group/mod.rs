@@ -73,7 +73,7 @@ pub(super) struct Context<'a> {
     pub lookups: &'a mut Lookups,
     pub events: &'a mut VecDeque<Event>,
     pub next_move_for_welcome: &'a mut Time,
-pub is_mail_read: bool,
+    pub is_mail_read: bool,
 }
 
 impl Group {

@@ -41,16 +41,17 @@ impl Group {
     }
 
     pub(super) fn plan_filling(&mut self, context: &mut Context) {
-    if context.settings.rotate_after.is_some()
-        && self.upkeep.fill_at.is_none()
-        && let Some(member) = self.member(context.host, context.account).filter(|member| has_wide_path(member))
-    {
-        let wait = up_to(context.host, FILL_INTERVAL * member.roster().seats().count() as u32);
-        self.upkeep.fill_at = Some(context.host.clock().now + wait);
+        if context.settings.rotate_after.is_some()
+            && self.upkeep.fill_at.is_none()
+            && let Some(member) =
+                self.member(context.host, context.account).filter(|member| has_wide_path(member))
+        {
+            let wait = up_to(context.host, FILL_INTERVAL * member.roster().seats().count() as u32);
+            self.upkeep.fill_at = Some(context.host.clock().now + wait);
+        }
     }
-}
 
-pub(super) fn advance_upkeep(&mut self, context: &mut Context) -> Option<Time> {
+    pub(super) fn advance_upkeep(&mut self, context: &mut Context) -> Option<Time> {
         let is_fill_due = self.upkeep.fill_at.take_if(|at| context.host.clock().now >= *at).is_some();
         if is_fill_due
             && self.wishes.is_empty()
@@ -65,11 +66,10 @@ pub(super) fn advance_upkeep(&mut self, context: &mut Context) -> Option<Time> {
     }
 
     fn find_chores(&mut self, context: &mut Context) {
-        
         let Some(member) = self.member(context.host, context.account) else { return };
         let mut chores = user_chores(context.account, member.roster());
         chores.extend(member.missing_links());
-        
+
         for action in chores {
             let is_wished =
                 self.wishes.values().any(|wish| matches!(&wish.goal, Goal::Act(wished) if *wished == action));
