@@ -7,10 +7,14 @@ import type { UserId } from './types.js';
 
 type Changes = Record<'added' | 'updated' | 'removed', number[]>;
 
+/** Presence may be lost on the way, and Yjs renews it only every 15 seconds. */
+const REPEAT_AFTER_MS = [500, 2000, 6000];
+
 export class Presence {
   /** Who signed each client's state. */
   readonly users = new Map<number, UserId>();
   private sender: UserId | undefined;
+  private repeats: ReturnType<typeof setTimeout>[] = [];
 
   constructor(
     private readonly awareness: Awareness,
@@ -21,13 +25,17 @@ export class Presence {
     awareness.on('update', this.handleUpdate);
   }
 
-  /** Sets the state again, since others ignore one whose clock has not risen. */
   announce(): void {
-    this.awareness.setLocalState(this.awareness.getLocalState());
+    // The state is set again, since others ignore one whose clock has not risen.
+    const renew = () => this.awareness.setLocalState(this.awareness.getLocalState());
+    renew();
+    this.repeats.forEach(clearTimeout);
+    this.repeats = REPEAT_AFTER_MS.map((ms) => setTimeout(renew, ms));
   }
 
   /** Tells the others that this client has gone, and forgets them. Its own state is kept for its return. */
   leave(): void {
+    this.repeats.forEach(clearTimeout);
     const { awareness } = this;
     const state = awareness.getLocalState();
     awareness.setLocalState(null);

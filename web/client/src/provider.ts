@@ -50,6 +50,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   private sequence = 0;
   /** Edits were made while no host had the board open. */
   private hasUnsent = false;
+  private epoch: number | undefined;
 
   constructor(
     private readonly client: Tessellate,
@@ -66,7 +67,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     });
     doc.on('afterTransactionCleanup', this.listenIfLocal);
     doc.on('destroy', this.handleDestroy);
-    client.on('boards', this.refresh);
+    client.on('boards', this.handleBoards);
     client.on('connectivity', this.refresh);
     addEventListener('pagehide', this.handlePageHide);
     if (connect) this.connect();
@@ -116,7 +117,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.doc.off('afterTransactionCleanup', this.listenIfLocal);
     this.doc.off('update', this.handleUpdate);
     this.doc.off('destroy', this.handleDestroy);
-    this.client.off('boards', this.refresh);
+    this.client.off('boards', this.handleBoards);
     this.client.off('connectivity', this.refresh);
     removeEventListener('pagehide', this.handlePageHide);
     super.destroy();
@@ -188,6 +189,14 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     const { view } = this;
     if (view && this.state) this.client.tab.send({ type: 'edit', view, update, sequence: ++this.sequence });
     else this.hasUnsent = true;
+    this.refresh();
+  };
+
+  /** A newcomer's greeting is dropped if it arrives before its epoch does, so the greeting starts here too. */
+  private readonly handleBoards = () => {
+    const epoch = this.board.info?.epoch;
+    if (epoch !== this.epoch && this.state) this.presence.announce();
+    this.epoch = epoch;
     this.refresh();
   };
 
