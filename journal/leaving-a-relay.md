@@ -31,6 +31,10 @@ A simulated federation that answers everything 2.5 s late still drew 10 moves in
 no failure test could see: on returning to its preferred relay, a device timed the first ping from the moment of the
 pong, believed in a round trip of zero, and left again. With that mended the test allows four.
 
+Killing a relay under load then showed stalls of 15 to 34 s. Its devices all went to the nearest survivor, which was slow
+to take them in, so they moved on together and started again. After a failover a device now stays for 10 s, doubling with
+strain, and one that does leave a slow relay picks the next at random.
+
 The price is that a real failure within a minute of such strain takes up to eight times as long to notice.
 
 A lying relay showed the opposite fault. Devices left it, and went home to it 20 s later, for ever. A relay that answers

@@ -12,7 +12,7 @@ use crate::Store;
 use crate::context::{Context, Core, Errand};
 use crate::cursor::Cursor;
 use crate::feed::Feed;
-use crate::membership::{Authority, Host};
+use crate::membership::Authority;
 use crate::rows::{Rows, Table};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 
@@ -122,7 +122,7 @@ impl Download {
         self.failures =
             if self.held.len() > held_before { 0 } else { self.failures + u32::from(!has_helped) };
         if !has_helped && std::mem::take(&mut self.has_seen_forgery) {
-            core.context.change_relay();
+            core.context.leave_relay();
         }
         self.feed.end_fetch(&mut core.context, has_helped, None);
         let progress = (self.feed.cursor.heads(), &self.held, self.count);

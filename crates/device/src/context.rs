@@ -81,6 +81,10 @@ impl<S: Store> Context<S> {
         self.link.strain.stretch(usual, self.clock.now)
     }
 
+    pub(crate) fn leave_relay(&mut self) {
+        self.link.leave_relay(self.clock.now);
+    }
+
     pub(crate) fn new_stream(&mut self) -> StreamId {
         StreamId(random_bytes(&mut self.rng))
     }
@@ -140,7 +144,7 @@ impl<S: Store> Host for Context<S> {
     }
 
     fn change_relay(&mut self) {
-        self.link.change_relay(self.clock.now);
+        self.link.change_relay_in_time(self.clock.now);
     }
 
     fn send(&mut self, request: Request) {

@@ -51,7 +51,7 @@ impl Exchange {
     fn fail<S: Store>(&mut self, context: &mut Context<S>, weight: u32) {
         self.failures = self.failures.saturating_add(weight);
         if self.failures >= PATIENCE {
-            context.change_relay();
+            context.link.change_relay(context.clock.now);
         }
     }
 }

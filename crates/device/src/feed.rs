@@ -140,7 +140,7 @@ impl Feed {
     /// Asks for the page after the cursor, or after `other`, unless one is on its way.
     pub fn fetch<S: Store>(&mut self, context: &mut Context<S>, other: Option<&Cursor>) {
         if self.conflicts > CONFLICTS {
-            context.change_relay();
+            context.leave_relay();
         }
         if self.fetch.should_ask(context, self.topic) {
             let cursor = other.unwrap_or(&self.cursor).heads();

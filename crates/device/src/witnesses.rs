@@ -162,7 +162,7 @@ impl Witnesses {
         if is_expired {
             context.link.probe();
             if reachable.len() >= MAJORITY && (uncovered > 1 || self.failures > 0) {
-                context.change_relay();
+                context.link.change_relay(context.clock.now);
             }
             let wait = doubled(STRAGGLERS_WITHIN / 2, self.failures);
             (self.round, self.failures) = (None, self.failures.saturating_add(1));

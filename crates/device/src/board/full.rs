@@ -11,7 +11,6 @@ use super::presence::Presence;
 use super::snapshot::{Offers, Snapshot, Stance, parse_notice, post_notice};
 use crate::context::{Core, Standing};
 use crate::feed::Feed;
-use crate::membership::Host;
 use crate::outbox::Outbox;
 use crate::witnesses::Witnesses;
 use crate::{Document, Store};
@@ -98,7 +97,7 @@ impl<D: Document> Full<D> {
         let early_bytes = self.content.replica.early_bytes(core);
         if early_bytes > MAX_EARLY_BYTES {
             self.content.is_tainted = true;
-            core.context.change_relay();
+            core.context.leave_relay();
         }
         is_loading || (early_bytes > MAX_EARLY_BYTES / 16 && !core.membership.is_current(group))
     }

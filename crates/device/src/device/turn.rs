@@ -124,6 +124,9 @@ impl<S: Store, D: Document> Device<S, D> {
             if matches!(event, Joined { .. }) && !self.subscriptions.knows_epoch(topic) {
                 self.subscriptions.renew(&mut core.context, topic);
             }
+            if matches!(event, Removed { .. }) || core.standing(group) == Standing::Reader {
+                self.outbox.end_stream(group);
+            }
             if matches!(event, Joined { .. } | Epoch { revokes: true, .. }) {
                 self.boards.get_mut(&group).into_iter().for_each(|board| board.handle_revocation(core));
             }

@@ -26,6 +26,9 @@ const SHUN: Duration = Duration::from_secs(15);
 const SHUN_IF_USELESS: Duration = Duration::from_secs(60);
 const PING_WHEN_WATCHING: Duration = Duration::from_secs(2);
 const FIRST_RETRY: Duration = Duration::from_millis(200);
+const SETTLE_IN: Duration = Duration::from_secs(10);
+/// Multiplies the wait before suspecting a relay while settling in.
+const SETTLING_PATIENCE: u32 = 4;
 const SEEK_MAJORITY_EVERY: Duration = Duration::from_secs(5);
 const SEEK_HOME_EVERY: Duration = Duration::from_secs(20);
 
@@ -41,6 +44,7 @@ pub(crate) struct Link {
     gateway_choice: [usize; RELAYS],
     shunned_until: [Time; RELAYS],
     let_downs: [u8; RELAYS],
+    full_until: [Time; RELAYS],
     session: Option<Session>,
     round: Option<Round>,
     attempts: Vec<Attempt>,
@@ -48,6 +52,11 @@ pub(crate) struct Link {
     next_round: [Time; 3],
     /// Rounds and sessions in a row that came to nothing.
     failures: u32,
+    /// The relay of the last session, if that was lost.
+    lost: Option<RelayId>,
+    /// Until when the relay is excused for slowness, after a failover to it.
+    settles_at: Time,
+    leaves_when_settled: bool,
     is_cut_off: bool,
     connections: u64,
 }
@@ -62,11 +71,15 @@ impl Link {
             gateway_choice: [0; RELAYS],
             shunned_until: Default::default(),
             let_downs: Default::default(),
+            full_until: Default::default(),
             session: None,
             round: None,
             attempts: Vec::new(),
             next_round: Default::default(),
             failures: 0,
+            lost: None,
+            settles_at: Time(0),
+            leaves_when_settled: false,
             is_cut_off: false,
             connections: 0,
         }
@@ -155,7 +168,32 @@ impl Link {
     }
 
     /// The relay answers but does not help. The device leaves if any other answers.
+    /// A relay that has just taken in the devices of a failed one is slow for that reason, and is given time.
     pub fn change_relay(&mut self, now: Time) {
+        if now >= self.settles_at {
+            self.leave_relay(now);
+        }
+    }
+
+    /// The same for a complaint that may not be repeated. It takes effect once the relay has had its time.
+    pub fn change_relay_in_time(&mut self, now: Time) {
+        self.leaves_when_settled |=
+            now < self.settles_at && self.session.as_ref().is_some_and(|session| session.has_had_time(now));
+        self.change_relay(now);
+    }
+
+    /// Leaves each relay for this at most once a minute, so that the device comes to rest if all are full.
+    pub fn handle_disk_full(&mut self, now: Time) {
+        let Some(session) = self.session.as_ref().filter(|session| session.has_had_time(now)) else { return };
+        let known_until = &mut self.full_until[session.node.relay.index()];
+        if *known_until <= now {
+            *known_until = now + SHUN_IF_USELESS;
+            self.leave_relay(now);
+        }
+    }
+
+    /// The relay has done what no load explains.
+    pub fn leave_relay(&mut self, now: Time) {
         if let Some(session) =
             self.session.as_mut().filter(|session| !session.is_unwanted && session.has_had_time(now))
         {
@@ -231,6 +269,7 @@ impl Link {
         self.blame(node, now);
         self.attempts.retain(|attempt| attempt.connection != connection);
         if let Some(session) = self.session.take_if(|session| session.connection == connection) {
+            self.lost = Some(node.relay);
             // A relay that takes sessions only to drop them must not be redialled in a tight loop.
             let wait = match session.reachable {
                 Some(_) => jittered(FIRST_RETRY, rng) - FIRST_RETRY,
@@ -247,7 +286,11 @@ impl Link {
 
     /// Probes, dials and gives up on whatever is due.
     pub fn advance(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
-        self.session.iter_mut().for_each(|session| session.patience = self.strain.factor(now));
+        if self.settles_at <= now && std::mem::take(&mut self.leaves_when_settled) {
+            self.leave_relay(now);
+        }
+        let patience = self.strain.factor(now).max(if now < self.settles_at { SETTLING_PATIENCE } else { 1 });
+        self.session.iter_mut().for_each(|session| session.patience = patience);
         let dead = self.session.as_ref().filter(|session| session.is_dead(now));
         let late = self.attempts.iter().filter(|attempt| attempt.expiry() <= now);
         let expired = dead.map(|dead| dead.connection).into_iter().chain(late.map(|late| late.connection));
@@ -270,7 +313,13 @@ impl Link {
             None => self.goal(now).map(|goal| self.next_round[goal as usize]),
         };
         let session = self.session.as_ref().map(|session| session.deadline(now));
-        self.attempts.iter().map(Attempt::expiry).chain(round).chain(session).min()
+        self.attempts
+            .iter()
+            .map(Attempt::expiry)
+            .chain(round)
+            .chain(session)
+            .chain(self.leaves_when_settled.then_some(self.settles_at))
+            .min()
     }
 
     fn adopt(&mut self, connection: ConnectionId, now: Time) {
@@ -282,7 +331,7 @@ impl Link {
         if let Some(old) = self.session.replace(session) {
             self.outputs.push_back(Output::Close { connection: old.connection });
             if old.is_suspect(now) || old.is_unwanted {
-                self.strain.note_move(now);
+                self.lost = Some(old.node.relay);
             }
             if old.is_suspect(now) {
                 self.blame(old.node, now);
@@ -291,6 +340,11 @@ impl Link {
                 self.shunned_until[index] = now + SHUN_IF_USELESS * (1 << self.let_downs[index].min(6));
                 self.let_downs[index] = self.let_downs[index].saturating_add(1);
             }
+        }
+        (self.settles_at, self.leaves_when_settled) = (now, false);
+        if self.lost.take().is_some_and(|lost| lost != attempt.node.relay) {
+            self.strain.note_move(now);
+            self.settles_at = now + SETTLE_IN * self.strain.factor(now);
         }
         self.round = None;
         self.next_round[Goal::Home as usize] = now + SEEK_HOME_EVERY;

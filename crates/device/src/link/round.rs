@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use rand::seq::SliceRandom;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 
@@ -73,7 +74,7 @@ impl Link {
         self.round.take_if(|round| Some(round.goal) != goal);
         let Some(goal) = goal else { return };
         if self.round.is_none() && self.next_round[goal as usize] <= now {
-            self.round = Some(Round { goal, dials: self.plan(goal, now) });
+            self.round = Some(Round { goal, dials: self.plan(goal, now, rng) });
         }
         while let Some(round) = &mut self.round {
             let is_idle = self.attempts.iter().all(|attempt| attempt.goal != goal);
@@ -100,7 +101,7 @@ impl Link {
         })
     }
 
-    fn plan(&self, goal: Goal, now: Time) -> VecDeque<(Time, RelayId)> {
+    fn plan(&self, goal: Goal, now: Time, rng: &mut Rng) -> VecDeque<(Time, RelayId)> {
         let is_shunned = |relay: RelayId| self.shunned_until[relay.index()] > now;
         let mut relays: Vec<RelayId> = match goal {
             Goal::Home if self.strain.factor(now) > 1 => Vec::new(),
@@ -108,8 +109,14 @@ impl Link {
             _ => RelayId::ALL.into_iter().filter(|relay| Some(*relay) != self.relay()).collect(),
         };
         let distance = |relay: RelayId| self.distances[relay.index()];
+        // Devices that leave a busy relay must not all pick the same one next.
+        let scatters = self.session.as_ref().is_some_and(|session| session.is_unwanted);
+        if scatters {
+            relays.shuffle(rng);
+        }
         relays.sort_by_key(|&relay| {
-            (is_shunned(relay), Some(relay) != self.preferred, distance(relay).unwrap_or(Duration::MAX))
+            let distance = distance(relay).filter(|_| !scatters).unwrap_or(Duration::MAX);
+            (is_shunned(relay), Some(relay) != self.preferred, distance)
         });
         let (mut at, patience) = (now, self.strain.factor(now));
         let mut dials = VecDeque::new();

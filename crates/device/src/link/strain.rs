@@ -27,7 +27,7 @@ impl Strain {
         (self.level, self.raised_at) = ((self.level(now) + 1).min(MAX_LEVEL), now);
     }
 
-    /// The device has left a relay that had not closed the connection. Once may be a failure.
+    /// The device has had to change relay. Once may be a failure.
     pub fn note_move(&mut self, now: Time) {
         if self.moved_at.replace(now).is_some_and(|last| now - last < 2 * CALM) {
             self.raise(now);

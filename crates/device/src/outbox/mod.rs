@@ -134,6 +134,11 @@ impl Outbox {
         self.queues.get(&Topic::Board(group))?.stream
     }
 
+    /// Later edits start a new stream, which depends on nothing that a loss of rights has put in doubt.
+    pub fn end_stream(&mut self, group: GroupId) {
+        self.queues.get_mut(&Topic::Board(group)).into_iter().for_each(|queue| queue.stream = None);
+    }
+
     pub fn is_uploading(&self, group: GroupId, blob: BlobId) -> bool {
         self.uploads.contains_key(&Topic::Blob(group, blob))
     }

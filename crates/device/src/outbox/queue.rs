@@ -205,7 +205,7 @@ impl Queue {
             let is_working =
                 context.link.strain.answered_at.is_some_and(|at| context.now() - at < RESEND_AFTER);
             if self.failures > if is_working { 2 } else { 0 } && reachable >= SAVED_RELAYS {
-                context.change_relay();
+                context.link.change_relay(context.clock.now);
             }
             self.failures = self.failures.saturating_add(1);
             self.rewind();

@@ -7,7 +7,7 @@ use tessellate_wire::{GroupId, Refusal, Topic, encode};
 
 use super::{Cargo, Outbox};
 use crate::context::{Core, Errand};
-use crate::membership::{Host, Status};
+use crate::membership::Status;
 use crate::rows::Table;
 use crate::{EditState, Event, Store};
 
@@ -46,8 +46,10 @@ impl Outbox {
             queue.paused_until = core.context.retry_time(Some(&refusal), queue.failures);
             queue.failures +=
                 u32::from(!matches!(refusal, Refusal::TooFast { .. }) && queue.failures < PATIENCE);
-            if refusal == Refusal::DiskFull || (queue.failures == PATIENCE && !is_lasting) {
-                core.context.change_relay();
+            if refusal == Refusal::DiskFull {
+                core.context.link.handle_disk_full(core.context.clock.now);
+            } else if queue.failures == PATIENCE && !is_lasting {
+                core.context.link.change_relay(core.context.clock.now);
             }
             if let Topic::Board(group) | Topic::Blob(group, _) = topic
                 && !is_about_access

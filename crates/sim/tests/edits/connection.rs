@@ -1,14 +1,16 @@
 //! Finding a relay, and leaving one that has failed.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Connectivity, Event};
-use tessellate_sim::{Fate, Lie, Message, Place, World, ms, relay};
-use tessellate_wire::RelayId;
-use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_sim::{Fate, Lie, Message, Packet, Place, World, ms, relay};
+use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
+use tessellate_wire::{Refusal, RelayId};
 
-use crate::{await_key, count_events, cut_from_peers, message_to, meter, pin, relay_of, team};
+use crate::{await_key, count_events, cut_from_peers, message_to, meter, pin, relay_of, request_from, team};
 
 #[test]
 fn an_active_editor_saves_and_sees_again_within_three_seconds() {
@@ -198,4 +200,54 @@ fn when_every_relay_is_slow_devices_stop_moving() {
         (0..40).map(|_| (world.set(ann, group, "key", "1"), world.run_for(ms(3000))).0).collect();
     assert!(edits[..37].iter().all(|edit| world.is_saved(*edit)));
     assert!(hellos.get() <= 4, "{} moves in two minutes", hellos.get());
+}
+
+#[test]
+fn after_a_failover_a_device_stays_with_a_relay_that_is_only_slow() {
+    let mut world = World::new(11);
+    let ([ann, _], group) = team(&mut world);
+    world.run_for(Duration::from_secs(2));
+    let busy = Rc::new(Cell::new(true));
+    let is_busy = busy.clone();
+    world.tamper(move |packet| match message_to(packet, ann) {
+        Some(ToDevice::Saved(_) | ToDevice::Witness(_)) if is_busy.get() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.kill(relay(0));
+    let edit = world.set(ann, group, "key", "1");
+    world.run_until("it has failed over", |world| relay_of(world, ann).is_some_and(|at| at != relay(0)));
+    let refuge = relay_of(&world, ann);
+    assert!(!world.run_within(Duration::from_secs(9), |world| relay_of(world, ann) != refuge));
+    assert!(
+        world.run_within(Duration::from_secs(30), |world| relay_of(world, ann) != refuge),
+        "but not for ever"
+    );
+    busy.set(false);
+    world.run_until("it is saved", |world| world.is_saved(edit));
+}
+
+#[test]
+fn a_device_comes_to_rest_when_every_disk_is_full() {
+    let mut world = World::new(12);
+    let ([ann, _], group) = team(&mut world);
+    world.tamper(move |packet| match request_from(packet, ann) {
+        Some(&Request::Submit { topic, .. }) => {
+            let refused =
+                ToDevice::Refused { topic, operation: Operation::Submit, refusal: Refusal::DiskFull };
+            Fate::Replace(vec![Packet {
+                from: packet.to,
+                to: packet.from,
+                message: Message::ToDevice(refused),
+            }])
+        }
+        _ => Fate::Deliver,
+    });
+    let hellos = meter(&mut world, |packet| {
+        usize::from(matches!(packet.message, Message::ToRelay(ToRelay::Hello(_))))
+    });
+    let edit = world.set(ann, group, "key", "1");
+    world.run_for(Duration::from_secs(55));
+    assert_eq!(hellos.get(), 5);
+    world.stop_tampering();
+    world.run_until("it is saved", |world| world.is_saved(edit));
 }
