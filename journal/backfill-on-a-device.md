@@ -39,3 +39,10 @@ relays move 1,000 shapes about 12,000 times a second, and a newcomer opens the b
 Snapshots were sound in the first version, but rare. Only the proposer's relay asked for a confirmation at once, and only among
 its own devices, so writers in two regions waited 15 s. The time depends on how many records follow the last snapshot, which is
 why the middle figure is the smallest. Ten million edits were not tried.
+
+## A fault in `yrs`
+
+Applying each stream in order was thought to be enough. But a republished edit carries part of another writer's updates, so
+those can still arrive out of order, and `yrs` 0.28 then sometimes leaves waiting parts unapplied after their dependency has come.
+One simulator seed in thousands showed a newcomer with every record merged and an edit missing. After each update, anything still
+waiting is now applied again until that changes nothing. The table above was measured before this, which adds to the log-by-log rows.

@@ -130,6 +130,7 @@ impl Witnesses {
         is_complete: bool,
     ) -> bool {
         let Some(round) = &mut self.round else { return false };
+        let awaits_epoch = feed.topic.group().is_some_and(|group| !core.membership.is_current(group));
         let (context, topic) = (&mut core.context, feed.topic);
         for &(log, head) in round.answers.iter().flat_map(|witness| &witness.statement.heads) {
             if !feed.cursor.relation(log, head).is_covered() {
@@ -141,7 +142,7 @@ impl Witnesses {
             .filter(|witness| feed.cursor.covers(&witness.statement.heads))
             .collect();
         let uncovered = round.answers.len() - covered.len();
-        if !is_complete || (feed.is_behind() && uncovered > 0) {
+        if !awaits_epoch && (!is_complete || (feed.is_behind() && uncovered > 0)) {
             round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
         }
         let is_expired = context.is_due(topic, round.expiry);

@@ -3,7 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use yrs::updates::decoder::Decode;
-use yrs::{ClientID, Doc, ID, Options, ReadTxn, StateVector, Transact, TransactionMut, Update};
+use yrs::{ClientID, Doc, ID, Options, ReadTxn, StateVector, Transact, TransactionMut, Update, WriteTxn};
 
 use super::{BadUpdate, Document, apply_all};
 
@@ -37,7 +37,19 @@ impl YrsDocument {
 impl Document for YrsDocument {
     fn apply(&mut self, update: &[u8]) -> Result<(), BadUpdate> {
         let update = decode(update)?;
-        guarded(|| self.doc.transact_mut().apply_update(update))
+        guarded(|| {
+            let mut transaction = self.doc.transact_mut();
+            transaction.apply_update(update)?;
+            // The library overlooks some waiting parts whose dependency has filled a gap in a client's clock.
+            while let Some(waiting) = transaction.prune_pending() {
+                let before = transaction.insert_set().clone();
+                transaction.apply_update(waiting)?;
+                if *transaction.insert_set() == before {
+                    break;
+                }
+            }
+            Ok::<_, yrs::error::UpdateError>(())
+        })
     }
 
     fn is_missing_dependencies(&self) -> bool {
@@ -98,7 +110,10 @@ fn guarded<T, E: ToString>(work: impl FnOnce() -> Result<T, E>) -> Result<T, Bad
 
 #[cfg(test)]
 mod tests {
-    use yrs::{Map, WriteTxn};
+    use rand::seq::SliceRandom;
+    use rand::{RngExt, SeedableRng};
+    use tessellate_wire::Rng;
+    use yrs::{Map, Text};
 
     use super::*;
 
@@ -138,5 +153,33 @@ mod tests {
         assert!(!reader.supplies_missing(&unrelated) && !reader.supplies_missing(&set(&author, "later")));
         reader.apply(&base).unwrap();
         assert!(!reader.is_missing_dependencies());
+    }
+
+    /// Republishing puts part of one writer's updates in another's stream, so they come in any order.
+    #[test]
+    fn updates_in_any_order_and_grouping_give_one_document() {
+        for seed in 0..2000 {
+            let mut rng = Rng::seed_from_u64(seed);
+            let mut writers = [1, 2, 3].map(YrsDocument::new);
+            let mut updates = Vec::new();
+            for _ in 0..12 {
+                let (author, place) = (rng.random_range(0..3), rng.random::<u32>());
+                let ((), update) = writers[author].edit(|transaction| {
+                    transaction.get_or_insert_map("map").insert(transaction, (place % 3).to_string(), 1);
+                    let text = transaction.get_or_insert_text("text");
+                    text.insert(transaction, place % (text.len(transaction) + 1), "ab");
+                });
+                let update = update.unwrap();
+                writers.iter_mut().for_each(|writer| writer.apply(&update).unwrap());
+                updates.push(update);
+            }
+            updates.push(updates[rng.random_range(0..12)].clone());
+            updates.shuffle(&mut rng);
+            let updates: Vec<&[u8]> = updates.iter().map(Vec::as_slice).collect();
+            let mut reader = YrsDocument::new(4);
+            updates.chunks(rng.random_range(1..13)).for_each(|chunk| apply_all(&mut reader, chunk));
+            assert!(!reader.is_missing_dependencies(), "seed {seed}");
+            assert!(writers[0].is_rebuilt_by(&[&reader.encode_state()]), "seed {seed}");
+        }
     }
 }
