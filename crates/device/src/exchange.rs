@@ -10,6 +10,8 @@ use crate::context::Context;
 use crate::membership::Host;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// Strain and repeats would otherwise multiply to minutes at a relay that never answers.
+const LONGEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Failures in a row after which another relay is tried.
 const PATIENCE: u32 = 8;
 /// A timeout counts as this many refusals.
@@ -34,7 +36,8 @@ impl Exchange {
             self.fail(context, TIMEOUT_WEIGHT);
         }
         self.is_asked = true;
-        self.due = context.now() + doubled(context.patience(TIMEOUT), self.failures / TIMEOUT_WEIGHT);
+        self.due = context.now()
+            + doubled(context.patience(TIMEOUT), self.failures / TIMEOUT_WEIGHT).min(LONGEST_TIMEOUT);
         context.agenda.wake(topic, self.due);
         true
     }
