@@ -41,6 +41,10 @@ From [figures.rs](batching-commits/figures.rs), in the same simulator:
 - **One call's adds took two to four epochs,** even for 11 users on loopback, because the first intent was committed before the other
   lookups had returned. The early joiners then verified every later add. A call's intents now wait until each of its lookups has
   been answered once, and an unknown user holds up nobody.
+- **An add of 2,000 still took two epochs** on real processes (1,238 and 761 intents), since the relay prompts with what has arrived
+  so far. Everyone seated by the first then verified the second. The committer now takes its own intents from its own store.
+- **Large proposals were uploaded two or three times.** The proposer repeats after 700 ms, and building a 2.9 MB value had
+  taken that long already. A repeat now also waits two seconds for each megabyte.
 - **Newcomers were sent the batch that added them.** With 2,000 at once that was 1.2 MB of intents beside a 0.9 MB Welcome, for
   each of them. The value's hash now covers the body through its hash, so a newcomer checks the certificate without it.
 - **Retries repeated large answers.** A device asked for its Welcome again after 200 ms, and a trace showed it arriving twice.
@@ -58,7 +62,7 @@ From [figures.rs](batching-commits/figures.rs), in the same simulator:
 | The same with the committer killed | Slowest 4.5 s | 4 s |
 | Onboarding 2,000 | Committed after 3.2 s, last joined at 10.9 s | 10 s |
 
-The last three miss. Relays' main threads were 22% busy, and the machine spent about 70 CPU-seconds on each burst playing the
+These predate the two fixes above for large adds and repeated uploads, whose effect we have not measured. The last three miss. Relays' main threads were 22% busy, and the machine spent about 70 CPU-seconds on each burst playing the
 members. Alone on a core, a member follows that burst in 44 ms, about two thirds of it in 700 signature checks. We did not
 separate the generator's share of the miss from the links'. Two remedies were not built:
 

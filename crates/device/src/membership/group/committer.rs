@@ -3,11 +3,13 @@
 //! A relay gives the turn to one member at a time. That only keeps proposers from duelling: what is
 //! chosen is safe under Paxos whoever proposes.
 
+use std::time::Duration;
+
 use tessellate_consensus::{Proposer, Step};
 use tessellate_group::{Action, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
-use tessellate_wire::epoch::{Accept, Claim, EpochRequest, Promise, RoundMark, Value};
+use tessellate_wire::epoch::{Accept, Choice, Claim, EpochRequest, Promise, RoundMark, Value};
 use tessellate_wire::log::Records;
 use tessellate_wire::{DeviceId, Federation, GroupId, SecretKey, Set, StreamId, Time};
 
@@ -21,6 +23,9 @@ const MAX_PROMPTED_INTENTS: usize = 4 * MAX_INTENTS_PER_EPOCH;
 /// Losing one race is normal. This many in one epoch suggest that the relay is cut off or lying.
 const FAILED_TURNS_PER_RELAY: u32 = 3;
 
+/// A large value takes longer to build, send and validate than the proposer waits before repeating it.
+const TIME_PER_BYTE: Duration = Duration::from_micros(2);
+
 pub(super) struct Committer {
     group: GroupId,
     key: SecretKey,
@@ -31,6 +36,8 @@ pub(super) struct Committer {
     offered: Option<(u64, Value)>,
     /// Phase 2, held back until the member has been stored.
     unsent: Option<Accept>,
+/// The proposal last sent with its value in this turn, and when that upload may be repeated.
+uploaded: Option<(Choice, Time)>,
     /// An epoch, and the turns in it that ended with the work undone.
     failures: (u64, u32),
 }
@@ -47,7 +54,7 @@ struct Turn {
 
 impl Committer {
     pub fn new(group: GroupId, key: SecretKey) -> Committer {
-        Committer { group, key, proposer: None, turn: None, offered: None, unsent: None, failures: (0, 0) }
+        Committer { group, key, proposer: None, turn: None, offered: None, unsent: None, uploaded: None, failures: (0, 0) }
     }
 
     pub fn seat(&self) -> DeviceId {
@@ -59,7 +66,7 @@ impl Committer {
     }
 
     pub fn stop(&mut self) {
-        (self.turn, self.unsent) = (None, None);
+        (self.turn, self.unsent, self.uploaded) = (None, None, None);
         self.proposer.iter_mut().for_each(|proposer| proposer.stop());
     }
 
@@ -95,7 +102,7 @@ impl Committer {
         epoch: u64,
         claim: Option<Claim>,
         intents: &Records,
-        is_wished: impl Fn(&Intent) -> bool,
+        own: Vec<&Intent>,
     ) {
         let seat = self.seat();
         if let Some(claim) = claim {
@@ -109,16 +116,17 @@ impl Committer {
         let Some(turn) = &mut self.turn else { return self.decline(host) };
         turn.epoch = turn.epoch.max(epoch);
         let room = MAX_PROMPTED_INTENTS.saturating_sub(turn.intents.len());
-        let parsed = intents.iter().take(room).filter_map(|record| Intent::parse(self.group, record).ok());
-        for intent in parsed {
+        for intent in intents.iter().take(room).filter_map(|record| Intent::parse(self.group, record).ok()) {
             // A copy of this device is locked out, and only a member with another leaf can replace theirs.
-            if intent.author() == seat && matches!(intent.action(), Action::Rejoin(_)) && !is_wished(&intent)
-            {
+            if intent.author() == seat && matches!(intent.action(), Action::Rejoin(_)) && !own.contains(&&intent) {
                 turn.has_skipped = true;
             } else if turn.known.insert(intent.id()) {
                 turn.intents.push(intent);
             }
         }
+        // Its own need not come back from the relay first. A large add would be split over two epochs,
+        // and everyone seated by the first would have to check the second.
+        turn.intents.extend(own.into_iter().filter(|intent| turn.known.insert(intent.id())).cloned());
     }
 
     /// Takes the proposer as far as it can go. Returns whether the member now holds a new pending commit.
@@ -149,7 +157,12 @@ impl Committer {
         let Some(accept) = self.unsent.take() else { return };
         let own = self.offered.as_ref().map(|(_, value)| value);
         let value = own.filter(|value| value.hash() == accept.proposal.choice.value).cloned();
-        host.send_when_durable(Request::Epoch {
+let (choice, now) = (accept.proposal.choice, host.clock().now);
+if self.uploaded.is_some_and(|(sent, until)| sent == choice && now < until) {
+    return;
+}
+self.uploaded = value.as_ref().map(|value| (choice, now + TIME_PER_BYTE * value.size() as u32));
+host.send_when_durable(Request::Epoch {
             group: self.group,
             request: EpochRequest::Accept { accept, value },
         });
@@ -205,13 +218,14 @@ impl Group {
             self.load(context.host, context.account);
         }
         let may_commit = is_member || self.seeking.is_some();
-        let rejoin = self.rejoin_wish().and_then(|wish| wish.intent.as_ref()).map(Intent::id);
+        let wishes = std::mem::take(&mut self.wishes);
+let own = wishes.values().filter_map(|wish| wish.intent.as_ref()).collect();
         match self.acting_replica().filter(|_| may_commit) {
             Some(replica) => replica
                 .committer
-                .handle_prompt(context.host, epoch, claim, intents, |intent| Some(intent.id()) == rejoin),
-            None => ask(context.host, self.id(), EpochRequest::Decline),
-        }
+                .handle_prompt(context.host, epoch, claim, intents, own),
+            None => ask(context.host, self.id(), EpochRequest::Decline), }
+self.wishes = wishes;
         if let Some(nudge) = &mut self.nudge {
             nudge.handle_pool(0);
         }
