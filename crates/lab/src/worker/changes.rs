@@ -33,7 +33,10 @@ pub async fn churn(team: Arc<Team>) {
             Some((guest, Some(false))) => ChangeKind::Add(guest..guest + 1),
             _ => ChangeKind::Rotate,
         };
-        let asker = rng.random_range(0..plan.writers.min(plan.founders));
+        let asker = match kind {
+            ChangeKind::Rotate => rng.random_range(0..plan.writers.min(plan.founders)),
+            _ => team.admins(group).choose(&mut rng).expect("a group has an admin"),
+        };
         tokio::spawn(ask(&team, group, asker, kind, due));
     }
 }
@@ -136,10 +139,13 @@ async fn burst(team: &Arc<Team>, at: Micros, within: Micros, each: usize, kill_c
     let members =
         || (0..plan.founders).filter(|device| is_online(*device) && is_in(team, 0, *device) == Some(true));
     let guests = (plan.founders..plan.regions.len()).filter(|guest| is_in(team, 0, *guest) == Some(false));
-    let kinds = guests.zip(members().rev()).take(each).flat_map(|(guest, member)| {
-        [ChangeKind::Add(guest..guest + 1), ChangeKind::Remove(member), ChangeKind::Rotate]
+    // The admins are the first members, so they add and remove while the next ones update their keys.
+    let online: Vec<usize> = members().collect();
+    let changes = guests.zip(members().rev()).take(each).enumerate().flat_map(|(nth, (guest, member))| {
+        let kinds = [ChangeKind::Add(guest..guest + 1), ChangeKind::Remove(member), ChangeKind::Rotate];
+        online.iter().copied().skip(nth).step_by(each).zip(kinds)
     });
-    let asks = spread(at, within, 3 * each).zip(members()).zip(kinds).map(|((due, asker), kind)| {
+    let asks = spread(at, within, 3 * each).zip(changes).map(|(due, (asker, kind))| {
         let team = team.clone();
         let asked = tokio::spawn(async move {
             team.run.clock.sleep_until(due).await;

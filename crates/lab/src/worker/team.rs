@@ -47,7 +47,7 @@ pub async fn play(run: Arc<Run>, plan: TeamPlan, in_set_up: mpsc::Sender<()>) ->
     if let Some((span, _)) = passing {
         drop(in_set_up);
         run.started().await;
-        let progress = 0.9 * plan.number as f64 / class.count as f64;
+        let progress = 0.85 * plan.number as f64 / class.count as f64;
         run.clock.sleep_until(span.start + (span.len() as f64 * progress) as Micros).await;
         let team = Team::set_up(run.clone(), plan).await?;
         run.late_teams.fetch_add((run.clock.now() > span.end).into(), Relaxed);
@@ -81,6 +81,12 @@ impl Team {
         &self.run.workload.teams[self.plan.class]
     }
 
+    /// The first is the group's creator. Founders take turns at that, since one device works on one thread.
+    pub fn admins(&self, group: usize) -> impl Iterator<Item = usize> + use<> {
+        let founders = self.plan.founders;
+        (group..group + self.class().admins.min(founders)).map(move |device| device % founders)
+    }
+
     pub fn opening(&self, group: usize, device: usize) -> Opening {
         let is_writer = device < self.plan.writers;
         let is_viewer = !is_writer || self.class().writers_watch;
@@ -110,18 +116,21 @@ impl Team {
     }
 
     async fn found(&self, index: usize) -> Result<Arc<TeamGroup>> {
-        // Founders take turns, since one device works on one thread.
-        let creator = index % self.plan.founders;
+        let admins: Vec<usize> = self.admins(index).collect();
+        let creator = admins[0];
         let (group, created) = self.devices[creator].client.create_group("")?;
         step("creating a group", created).await?;
         let nth_idle = index.checked_sub(self.plan.groups.len());
         let is_personal = nth_idle.is_some_and(|nth| is_chosen(nth, self.class().personal_share));
         let founders = if is_personal { creator..creator + 1 } else { 0..self.plan.founders };
-        let others = founders.clone().filter(|device| *device != creator);
-        let users: Vec<_> = others.map(|device| self.devices[device].client.user()).collect();
-        if !users.is_empty() {
-            let left_out = step("adding the founders", group.add(&users, Role::Admin)?).await?.left_out;
-            ensure!(left_out.is_empty(), "founders were left out: {left_out:?}");
+        for role in [Role::Admin, Role::Editor] {
+            let others = founders.clone().filter(|device| *device != creator);
+            let in_role = others.filter(|device| admins.contains(device) == (role == Role::Admin));
+            let users: Vec<_> = in_role.map(|device| self.devices[device].client.user()).collect();
+            if !users.is_empty() {
+                let left_out = step("adding the founders", group.add(&users, role)?).await?.left_out;
+                ensure!(left_out.is_empty(), "founders were left out: {left_out:?}");
+            }
         }
         let linked = (self.plan.regions.len()..self.devices.len()).filter(|_| founders.contains(&0));
         let members = founders.clone().chain(linked);
@@ -160,8 +169,10 @@ impl Team {
         let auditor = self.devices.len();
         let region = elsewhere[self.plan.seed as usize % elsewhere.len()];
         self.devices.push(self.enrol(auditor, region, None).await?);
-        let asker = self.devices.iter().position(|device| !device.is_cut_off()).unwrap_or(0);
         for group in audited {
+            let Some(asker) = self.admins(group).find(|admin| !self.devices[*admin].is_cut_off()) else {
+                continue;
+            };
             let opening = Opening { is_full: true, is_writer: false, is_viewer: true };
             self.devices[auditor].open(self.groups[group].id, opening)?;
             tokio::spawn(changes::ask(

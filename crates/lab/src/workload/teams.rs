@@ -17,6 +17,9 @@ pub struct TeamClass {
     /// Further devices, which start outside the groups and which changes add and remove.
     #[serde(default)]
     pub guests: usize,
+    /// How many founders may add and remove. Each takes a second seat, for its recovery key.
+    #[serde(default = "one")]
+    pub admins: usize,
     /// Groups with open boards, for each team.
     #[serde(default = "one")]
     pub groups: usize,
@@ -106,7 +109,7 @@ impl TeamClass {
     pub(super) fn validate(&self, phases: &[Phase]) -> Result<()> {
         let [fewest, most] = self.devices;
         ensure!(0 < fewest && fewest <= most, "`devices` is [fewest, most], and a team needs one");
-        ensure!(self.writers != Some(0), "a team needs a writer");
+        ensure!(self.writers != Some(0) && self.admins > 0, "a team needs a writer and an admin");
         ensure!(self.full_devices != Some(0), "a full group needs a full device");
         ensure!(self.full_share >= 0.01, "at least 1% of groups must run full devices");
         for share in [self.full_share, self.audit_share, self.personal_share, self.spanning] {

@@ -174,8 +174,11 @@ impl Phase {
             ensure!(class.groups > 0 && class.passing_in.is_none(), "`{}` have no open board", class.name);
             ensure!((0.0..=600.0).contains(&event.within_s), "`within_s` is 0 to 600");
             if let Action::Burst { each, .. } = event.action {
-                let fits = class.devices[0] > 4 * each && class.guests >= each;
-                ensure!(fits, "a burst of {each} needs {each} guests and over {} members", 4 * each);
+                let fits = class.devices[0] > 4 * each && class.guests >= each && class.admins >= 2 * each;
+                ensure!(
+                    fits,
+                    "a burst needs as many guests as `each`, twice as many admins and over four times as many members"
+                );
             }
         }
         Ok(())
