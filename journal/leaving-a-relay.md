@@ -32,8 +32,9 @@ no failure test could see: on returning to its preferred relay, a device timed t
 pong, believed in a round trip of zero, and left again. With that mended the test allows four.
 
 Killing a relay under load then showed stalls of 15 to 34 s. Its devices all went to the nearest survivor, which was slow
-to take them in, so they moved on together and started again. After a failover a device now stays for 10 s, doubling with
-strain, and one that does leave a slow relay picks the next at random.
+to take them in, so they moved on together and started again. After a failover a device now stays for 10 s, or 20 s under
+strain, and one that does leave a slow relay picks the next at random. Letting the stay double to 80 s was tried: lying relays
+then held devices for over a minute in three simulator seeds of 4,000.
 
 The price is that a real failure within a minute of such strain takes up to eight times as long to notice.
 

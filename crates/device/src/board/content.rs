@@ -117,7 +117,14 @@ impl<D: Document> Content<D> {
     }
 
     /// Merges whatever can be. `is_behind` says that more is about to arrive.
-    pub fn merge<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor, is_behind: bool) {
+    pub fn merge<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        outbox: &mut Outbox,
+        cursor: &Cursor,
+        is_behind: bool,
+        is_synced: bool,
+    ) {
         loop {
             for accepted in self.replica.retry(core, cursor) {
                 self.checkpoint_at.get_or_insert(core.context.now() + CHECKPOINT_EVERY);
@@ -137,7 +144,7 @@ impl<D: Document> Content<D> {
             if !is_stuck || self.unapplied_bytes > GATHER_BYTES {
                 self.apply(core);
             }
-            if is_behind || !self.take_needed(core) {
+            if is_behind || !is_synced || !self.take_needed(core, outbox) {
                 return;
             }
         }
@@ -202,7 +209,8 @@ impl<D: Document> Content<D> {
     }
 
     /// A doubtful record counts if an edit that counts builds on it. Returns whether there was one.
-    fn take_needed<S: Store>(&mut self, core: &mut Core<S>) -> bool {
+    /// It may hold more than was built on, which other members need not merge, so a writer republishes it.
+    fn take_needed<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) -> bool {
         if !std::mem::take(&mut self.may_need_doubtful)
             || self.replica.pending.waiting.is_empty()
             || !self.document.is_missing_dependencies()
@@ -213,6 +221,9 @@ impl<D: Document> Content<D> {
             self.replica.needed(core, |update| self.document.supplies_missing(update))
         {
             if self.borrowed.insert(edits.first) {
+                if core.standing(self.group) == Standing::Writer && !update.is_empty() {
+                    self.publish(core, outbox, update.clone());
+                }
                 self.queue(edits, epoch, update);
                 self.may_need_doubtful = true;
             }
@@ -236,6 +247,10 @@ impl<D: Document> Content<D> {
         };
         self.kept.remove(&lost.iter().map(|(digest, ..)| *digest).collect());
         lost.iter().rev().for_each(|(digest, record, place)| self.replica.take_back(*digest, record, *place));
+        self.publish(core, outbox, update);
+    }
+
+    fn publish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) {
         let (edits, blob) = outbox.push_edit(core, self.group, update.clone());
         blob.into_iter().for_each(|blob| self.replica.spend_on_echo(edits.first, blob));
         self.note_own(&edits, update);

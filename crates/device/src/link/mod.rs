@@ -26,6 +26,7 @@ const SHUN: Duration = Duration::from_secs(15);
 const SHUN_IF_USELESS: Duration = Duration::from_secs(60);
 const PING_WHEN_WATCHING: Duration = Duration::from_secs(2);
 const FIRST_RETRY: Duration = Duration::from_millis(200);
+/// Twice this under strain. Any longer, and a lying relay could hold a device for minutes.
 const SETTLE_IN: Duration = Duration::from_secs(10);
 /// Multiplies the wait before suspecting a relay while settling in.
 const SETTLING_PATIENCE: u32 = 4;
@@ -344,7 +345,7 @@ impl Link {
         (self.settles_at, self.leaves_when_settled) = (now, false);
         if self.lost.take().is_some_and(|lost| lost != attempt.node.relay) {
             self.strain.note_move(now);
-            self.settles_at = now + SETTLE_IN * self.strain.factor(now);
+            self.settles_at = now + SETTLE_IN * self.strain.factor(now).min(2);
         }
         self.round = None;
         self.next_round[Goal::Home as usize] = now + SEEK_HOME_EVERY;

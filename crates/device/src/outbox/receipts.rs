@@ -26,6 +26,8 @@ impl Outbox {
                 && self.is_genuine(&core.context.config.federation, &proof, &receipt)
             {
                 genuine.push(receipt);
+            } else {
+                core.context.leave_relay();
             }
         }
         proof.receipts = genuine;
