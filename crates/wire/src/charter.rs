@@ -3,6 +3,8 @@
 //! An operator signs its own map of nodes. A seat's key changes only by an amendment that a majority of
 //! the seats endorse. Whoever carries a charter needs no trust, since [`Charter::merge`] checks all news.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::federation::{NodeInfo, Operator};
@@ -81,9 +83,10 @@ impl Charter {
         let relays = &self.federation.relays;
         for seat in RelayId::ALL {
             let operator = &relays[seat.index()];
-            let is_shared = |key| seat.others().any(|other| relays[other.index()].keys.contains(key));
+            // A set, since an unverified charter may list any number of keys.
+            let others: BTreeSet<_> = seat.others().flat_map(|other| &relays[other.index()].keys).collect();
             operator.check_shape().map_err(|problem| CharterError::Seat { seat, problem })?;
-            if operator.keys.iter().any(is_shared) {
+            if operator.keys.iter().any(|key| others.contains(key)) {
                 return Err(CharterError::Seat { seat, problem: "another relay has the same key".into() });
             }
             if seat.others().any(|other| relays[other.index()].name == operator.name) {

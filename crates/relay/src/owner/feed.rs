@@ -16,7 +16,7 @@ use tessellate_wire::{NodeId, Time, Topic};
 use super::Owner;
 use super::rows::Table;
 
-pub const ERA: Duration = Duration::from_secs(10);
+const ERA: Duration = Duration::from_secs(10);
 const PAGE_TOPICS: usize = 512;
 /// A peer that is further behind than this lists every topic instead.
 const MAX_ROWS: u64 = 4_000_000;
@@ -150,6 +150,8 @@ impl<S: Store> Owner<S> {
 
     /// A page of every topic in key order, with the boards of groups that have epochs but no records yet.
     fn list_all(&mut self, from: &[u8], end_shard: u16) -> (Vec<Topic>, Option<Vec<u8>>) {
+        // A peer chose this key, and the disk panics on a very long one.
+        let from = &from[..from.len().min(Topic::KEY_BYTES)];
         let group_from = &from[..from.len().min(32)];
         let groups = self.with_epochs(|epochs, host| epochs.groups(host, group_from, PAGE_TOPICS + 2));
         let mut topics = self.store.topics(from, PAGE_TOPICS + 1);

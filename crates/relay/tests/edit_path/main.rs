@@ -1,3 +1,4 @@
+mod overreach;
 mod rig;
 
 use std::collections::BTreeSet;
