@@ -15,7 +15,7 @@ Counted, not built, except the last.
 | One Merkle root per sync, over the heads of the logs that it advanced | 1 a sync | every leaf and path, about 400 per busy group | the log's chain from its record to the leaf, so it must read the board to write it |
 | One per origin batch, over the records' digests, recomputed by each relay | 5 a batch | about 110 a batch | its record's digest |
 
-The starting design was the second. We chose the third: all five relays sign the same root, so the author gets one
+We first planned on the second, and chose the third: all five relays sign the same root, so the author gets one
 path and two signatures, and a device can write to a board without following it.
 
 ## The catch
