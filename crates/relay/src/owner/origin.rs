@@ -17,6 +17,7 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{Hash, Map, NodeId, RelaySet, Time, Topic, encode};
 
 use super::Owner;
+use super::absorb::chain;
 use super::downlinks::Downlinks;
 
 const FULL_BATCH_BYTES: usize = 128 * 1024;
@@ -91,7 +92,7 @@ impl<S: Store> Owner<S> {
         let others =
             state.logs.iter().filter(|span| span.log != log && span.head.position > span.base.position);
         let builds_on = others.map(|span| (span.log, span.head.position)).collect();
-        let head = digests.iter().fold(run.after, |head, digest| head.next(digest));
+        let head = chain(run.after, &digests);
 
         let index = self.batch_with_room(topic, digests.len());
         let first_leaf = self.origin.open[index].digests.len() as u16;

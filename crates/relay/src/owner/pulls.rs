@@ -12,6 +12,7 @@ use tessellate_wire::{Hash, Map, NodeId, Set, Time, Topic};
 
 use super::Owner;
 use super::absorb::{Absorbed, chain};
+use super::follower::Source;
 use super::topics::hash_at;
 
 const TOPICS_PER_PULL: usize = 256;
@@ -48,7 +49,7 @@ impl Pulls {
         self.in_flight.values().any(|pull| pull.peer == peer && !pull.is_urgent)
     }
 
-    fn room(&self, peer: NodeId, is_urgent: bool) -> bool {
+    fn has_room(&self, peer: NodeId, is_urgent: bool) -> bool {
         let same = self.in_flight.values().filter(|pull| pull.peer == peer && pull.is_urgent == is_urgent);
         same.count() < PULLS_PER_PEER
     }
@@ -97,7 +98,7 @@ impl<S: Store> Owner<S> {
         peers.rotate_left(first);
         for is_urgent in [true, false] {
             for &peer in &peers {
-                if self.repair.pulls.room(peer, is_urgent) && (is_urgent || !self.is_disk_behind) {
+                if self.repair.pulls.has_room(peer, is_urgent) && (is_urgent || !self.is_disk_behind) {
                     self.start_pull(peer, is_urgent);
                 }
             }
@@ -200,7 +201,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    fn source(&mut self, peer: NodeId) -> &mut super::follower::Source {
+    fn source(&mut self, peer: NodeId) -> &mut Source {
         self.repair.sources.get_mut(&peer).expect("pulls start only from sources")
     }
 

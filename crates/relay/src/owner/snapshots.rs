@@ -7,6 +7,7 @@ use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Heads, Records, head_of};
 use tessellate_wire::record::{Authored, Kind, Record, SnapshotNotice};
@@ -173,7 +174,7 @@ impl<S: Store> Owner<S> {
     pub(super) fn consider_snapshot(&mut self, group: GroupId) {
         let (board, now) = (Topic::Board(group), self.cx.now());
         // Relays wait for different lengths, so that usually only one of them asks.
-        let rank = (self.cx.id.relay.index() as u64 + u64::from(group.0[31])) % 5;
+        let rank = (self.cx.id.relay.index() as u64 + u64::from(group.0[31])) % RELAYS as u64;
         let threshold = |records: u64| records + records * rank / 8;
         let least = self.cx.limits.snapshot_after_records;
         let heads = self.topic(&board).heads();

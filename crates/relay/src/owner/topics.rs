@@ -22,7 +22,7 @@ pub struct TopicState {
     /// Members' rights, as far as they have been asked for since the last epoch.
     pub access: Map<DeviceId, Access>,
     pub records: Budget,
-    /// Batch entries that wait for more of this topic: the batch's root and the entry's index.
+    /// Batch entries that wait for more of this topic: the batch's root and the entry's first leaf.
     pub parked: Vec<(Hash, u16)>,
     /// Stored bytes that the group's usage row does not count yet.
     pub uncounted_bytes: u64,
