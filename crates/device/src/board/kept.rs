@@ -118,11 +118,11 @@ impl Kept {
         }
     }
 
-    /// The records that a relay with these heads lacks, and would take.
+    /// The records that a relay with these heads lacks. A removed writer's are among them, since an own
+    /// edit that builds on one makes it count.
     pub fn missing(&self, heads: &Heads) -> Vec<Bytes> {
         let is_missing = |merged: &&Merged| {
             self.orphans.contains_key(&merged.digest)
-                && merged.lost_in.is_none()
                 && merged.place.is_none_or(|(log, position)| position > head_of(heads, log).position)
         };
         self.records.iter().filter(is_missing).map(|merged| merged.record.clone()).collect()

@@ -139,3 +139,18 @@ fn a_removed_author_proves_a_saved_edit_that_only_one_relay_fences() {
     assert_eq!(world.device(eve).refused_edits(group), Ok(Vec::new()));
     world.settle();
 }
+
+#[test]
+fn a_doubtful_edit_that_no_relay_holds_is_handed_in_before_one_that_builds_on_it() {
+    let (mut world, [ann, bob, eve], group) = merge_a_removed_writers_edit(7, Role::Editor);
+    world.power_off(eve);
+    world.wipe(relay(4));
+    let edit = world.set(bob, group, "late", "bob");
+    world.heal();
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.power_off(bob);
+    assert_eq!(count_events(&world, bob, |event| matches!(event, Event::Republished { .. })), 0);
+    await_key(&mut world, ann, group, "late");
+    assert_eq!(world.board(ann, group)["late"], "bob");
+    world.settle();
+}
