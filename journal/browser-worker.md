@@ -38,10 +38,14 @@ Most of the rest was Yjs calling `TextDecoder` or `TextEncoder` for each of 260,
 | The page encodes it again, because a listener for `update` exists | The provider listens only during local transactions. |
 
 That gave 1.5 s and 0.6 s, and the page's share in the profile fell from 1.2 s to 0.24 s. The machine's load was about 100
-before and 70 after, so the ratios are rough. Signatures are now the largest part, about a third.
+before and 70 after, so the ratios are rough. An idle machine still took 1.43 s, against a target of 1 s: load had been
+assumed to explain the gap, and did not. In the worker, signatures are now about a third, Yjs a fifth and AES an eighth. The next
+things to try are replaying fewer records after a snapshot, and handing signatures and AES to WebCrypto.
 
 An edit cost the main thread 1.8 ms of CPU, benchmark loop included, while each went over a broadcast channel and got three
 answers (taken, stored, saved). It is about 1 ms with a direct line to the tab's own worker and at most two answers.
+
+Joining 2,000 members by link is usually 0.7 s and sometimes about 2 s, more often under load. The cause is not known.
 
 ## Size
 
