@@ -45,7 +45,10 @@ impl Ledger {
         if !is_news {
             return false;
         }
-        self.others.retain(|held| !supersedes(announcement, held));
+        // One with the same number and fewer shards stays too, or its forgetful author would reuse the number.
+        let incarnation = announcement.statement.incarnation;
+        self.others
+            .retain(|held| !supersedes(announcement, held) || held.statement.incarnation == incarnation);
         let has_room = self.others.iter().filter(|held| held.relay == announcement.relay).count()
             < ANNOUNCEMENTS_PER_RELAY;
         if has_room {

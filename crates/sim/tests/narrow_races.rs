@@ -3,8 +3,9 @@
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Lie, Message, Place, World, ms, relay};
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{GroupId, RelayId};
+use tessellate_wire::{GroupId, NodeId, RelayId};
 
 /// The liar takes a removed writer's edit, and only then hears of the removal, so its fence covers the edit.
 #[test]
@@ -56,6 +57,23 @@ fn an_edit_from_before_a_removal_is_not_saved_because_its_author_is_back() {
 
     world.stop_tampering();
     world.settle();
+}
+
+/// The checks fail if the node signs under an incarnation that it has used before.
+#[test]
+fn a_node_that_is_wiped_as_it_gains_shards_takes_a_new_incarnation() {
+    let mut world = World::new(4);
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let node = NodeId { relay: relay(3), number: 1 };
+    let halves = if group.shard().0 < SHARDS / 2 { [1, 0] } else { [0, 1] };
+    for owners in [&halves[..], &[1]] {
+        world.move_shards(relay(3), owners);
+        world.wipe(node);
+        world.settle();
+        world.commit(ann, group, Change::Rotate);
+        world.settle();
+    }
 }
 
 /// Ann's edit reaches Bob's relay and no other, and Bob builds on it there. Both devices and their relays are then lost.
