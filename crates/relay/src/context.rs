@@ -23,6 +23,8 @@ pub struct Context {
     pub limits: Limits,
     pub clock: Clock,
     pub started: Time,
+    /// Until then, devices are told not to come back from other relays.
+    pub busy_until: Time,
     pub rng: Rng,
     pub peers: Peers,
     pub outputs: VecDeque<Output>,

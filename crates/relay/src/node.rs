@@ -16,12 +16,14 @@ use crate::gateway::Gateway;
 use crate::job::Outcome;
 use crate::owner::{LinkNumber, Owner};
 use crate::peers::Peers;
-use crate::{Job, JobDone, NodeConfig, Status};
+use crate::{Boot, Job, JobDone, NodeConfig, Status};
 
 /// Heartbeats, resends and repair.
 const TICK: Duration = Duration::from_millis(200);
 /// Freeing what has gone idle.
 const SWEEP: Duration = Duration::from_secs(5);
+/// Long enough to learn how far behind the node is, and for its devices to start asking.
+const BUSY_AFTER_RESTART: Duration = Duration::from_secs(4);
 
 pub struct Node<S> {
     gateway: Gateway,
@@ -61,6 +63,7 @@ impl<S: Store> Node<S> {
             limits: config.limits,
             clock,
             started: clock.now,
+            busy_until: if config.boot == Boot::First { clock.now } else { clock.now + BUSY_AFTER_RESTART },
             rng: Rng::from_seed(config.seed),
             peers,
             outputs: VecDeque::new(),

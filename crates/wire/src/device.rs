@@ -102,6 +102,8 @@ pub enum ToDevice {
     /// `reachable` are the relays that this node hears from, its own included.
     Pong {
         reachable: RelaySet,
+        /// The node is catching up, or many devices are. One that is served elsewhere should stay there.
+        is_busy: bool,
     },
     /// The session's subscriptions and unanswered requests are void, as after a reconnection.
     /// The relay ignores requests until [`ToRelay::Restarted`].

@@ -29,8 +29,8 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             let begins_session = match message {
                 ToDevice::Challenge { challenge, .. } => self.handle_challenge(connection, node, challenge),
-                ToDevice::Pong { reachable } => {
-                    context.link.handle_pong(connection, reachable, context.clock.now)
+                ToDevice::Pong { reachable, is_busy } => {
+                    context.link.handle_pong(connection, reachable, is_busy, context.clock.now)
                 }
                 _ if !context.link.is_session(connection) => false,
                 ToDevice::Restart => {

@@ -238,13 +238,14 @@ impl Link {
     }
 
     /// Returns whether a new session has begun.
-    pub fn handle_pong(&mut self, connection: ConnectionId, reachable: RelaySet, now: Time) -> bool {
+    pub fn handle_pong(&mut self, connection: ConnectionId, reachable: RelaySet, is_busy: bool, now: Time) -> bool {
         let mut has_moved = false;
         if !self.is_session(connection) {
             let is_better = reachable.len() >= MAJORITY || reachable.len() > self.reachable().len();
             let is_greeted =
                 |attempt: &Attempt| attempt.connection == connection && attempt.greeted_at.is_some();
-            if !(is_better && self.goal(now).is_some() && self.attempts.iter().any(is_greeted)) {
+            let is_wanted = self.goal(now).is_some_and(|goal| goal != Goal::Home || !is_busy);
+            if !(is_better && is_wanted && self.attempts.iter().any(is_greeted)) {
                 self.drop_attempt(connection);
                 return false;
             }

@@ -188,7 +188,7 @@ impl Gateway {
             }
             (Stage::Ready { .. }, ToRelay::Ping) => {
                 let pong =
-                    ToDevice::Pong { reachable: cx.peers.reachable(cx.id.relay, cx.now() - cx.started) };
+                    ToDevice::Pong { reachable: cx.peers.reachable(cx.id.relay, cx.now() - cx.started), is_busy: cx.now() < cx.busy_until };
                 self.answer(cx, id, &pong);
             }
             (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => *is_restarting = false,

@@ -52,6 +52,10 @@ pub enum PeerRead {
 }
 
 impl Backfill {
+    pub fn queued_fetches(&self) -> usize {
+        self.fetches.iter().map(VecDeque::len).sum()
+    }
+
     pub fn deadline(&self, now: Time) -> Option<Time> {
         let has_fetches = self.fetches.iter().any(|queue| !queue.is_empty());
         let has_reads = self.peers.iter().any(|queue| !queue.is_empty());

@@ -21,6 +21,8 @@ mod trims;
 mod usage;
 mod witness;
 
+use std::time::Duration;
+
 use audiences::Audiences;
 use backfill::{Backfill, PeerRead};
 use copies::Copies;
@@ -46,6 +48,10 @@ use trims::Trims;
 use crate::context::Context;
 use crate::epochs::Epochs;
 use crate::{Boot, PeerStatus, Status};
+
+/// With this many fetches or topics waiting, the node calls itself busy for a while.
+const BUSY_BACKLOG: usize = 256;
+const BUSY_FOR: Duration = Duration::from_secs(5);
 
 pub struct Owner<S> {
     pub cx: Context,
@@ -198,6 +204,9 @@ impl<S: Store> Owner<S> {
         self.resend_batches();
         self.expire_pulls();
         self.follow_feeds();
+        if self.backfill.queued_fetches().max(self.repair.backlog()) > BUSY_BACKLOG {
+            self.cx.busy_until = now + BUSY_FOR;
+        }
         self.prune_feed();
         self.trim_due();
         if self.feed.is_era_over(now) {
