@@ -85,7 +85,7 @@ class Node:
         self.send(number)
         deadline = time.time() + 30
         with contextlib.suppress(OSError):
-            while pid and (self.pid() or len(os.listdir(f"/proc/{pid}/task")) > 1):
+            while pid and not is_dead(pid):
                 if time.time() > deadline:
                     raise SystemExit(f"{self.folder} did not stop")
                 time.sleep(0.01)
@@ -107,6 +107,12 @@ class Node:
     def has_recovered(self, seconds: int = 60) -> bool:
         command = [str(self.program), "operator", "status", "--config", str(self.config), "--wait", str(seconds)]
         return subprocess.run(command, capture_output=True, check=False).returncode == 0
+
+
+def is_dead(pid: int) -> bool:
+    """A dying process holds its files' locks until only its zombie is left."""
+    status = Path(f"/proc/{pid}/status").read_text()
+    return "State:\tZ" in status and "Threads:\t1\n" in status
 
 
 def scan(folder: Path) -> Event:
