@@ -28,7 +28,7 @@ batch for each distinct set of four peers.
 
 ## Dependencies moved from the record to the trunk
 
-The starting design had each record name the unsaved edits that it builds on. On a board with 200 editors that is
+We first meant each record to name the unsaved edits that it builds on. On a board with 200 editors that is
 up to 200 names an edit. The origin already knows an upper bound, its own heads, so it sends those (`builds_on`),
 and a peer signs only when it holds as much. Viewers get the record at once either way.
 

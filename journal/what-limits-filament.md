@@ -5,7 +5,7 @@ not read its source. The figures here come from a study of it, at commit b8639f1
 
 ## The problem
 
-The outside reading blamed two things: an actor per group that connects to every peer, and one commit per epoch.
+Its design suggests two culprits: an actor per group that connects to every peer, and one commit per epoch.
 Both exist, but the profiles put the time elsewhere. Fixing only those two would have left it as slow as before.
 
 | Seen in filament | Cost | Here |

@@ -9,6 +9,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::epoch::{Announced, Announcement, Incarnation, Incarnations, Report};
+use tessellate_wire::ids::common_shards;
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySigner, Shard};
 
 /// Far more than an operator's nodes. It bounds what one relay can make the others store.
@@ -113,5 +114,5 @@ fn supersedes(newer: &Announcement, older: &Announcement) -> bool {
 }
 
 fn overlap(a: &Range<u16>, b: &Range<u16>) -> bool {
-    a.start.max(b.start) < a.end.min(b.end)
+    !common_shards(a, b).is_empty()
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use mio::{Events, Poll, Token};
 use tessellate_relay::{Boot, Job, Node, NodeConfig, Output, Status};
 use tessellate_storage::DiskStore;
+use tessellate_wire::ids::common_shards;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, Clock, NodeId, Time};
 
@@ -265,7 +266,7 @@ impl Driver {
 fn unready_peers(home: &Home, status: &Status) -> impl Iterator<Item = NodeId> {
     let own = &home.info.shards;
     let co_owners = home.charter.federation.nodes().filter(|(id, node)| {
-        id.relay != home.id.relay && node.shards.start.max(own.start) < node.shards.end.min(own.end)
+        id.relay != home.id.relay && !common_shards(own, &node.shards).is_empty()
     });
     co_owners.map(|(id, _)| id).filter(|id| {
         !status.peers.iter().any(|peer| peer.node == *id && peer.is_up && peer.can_vote && peer.is_repaired)

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use tessellate_wire::ids::common_shards;
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
 
 const SILENCE: Duration = Duration::from_millis(1200);
@@ -36,7 +37,7 @@ impl Peers {
         let own = federation.node(id).map_or(0..0, |node| node.shards.clone());
         let sharing =
             federation.nodes().filter(|(other, _)| other.relay != id.relay).filter_map(|(other, node)| {
-                let shards = own.start.max(node.shards.start)..own.end.min(node.shards.end);
+                let shards = common_shards(&own, &node.shards);
                 let known = self.0.get(&other).cloned().unwrap_or_default();
                 (!shards.is_empty()).then_some((other, Peer { shards, ..known }))
             });

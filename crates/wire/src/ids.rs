@@ -1,5 +1,7 @@
 //! Names of things.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{PublicKey, byte_string};
@@ -130,6 +132,11 @@ impl Shard {
     fn of(id: &[u8; 32]) -> Shard {
         Shard(u16::from_be_bytes([id[0], id[1]]) >> 4)
     }
+}
+
+/// The shards that are in both ranges.
+pub fn common_shards(a: &Range<u16>, b: &Range<u16>) -> Range<u16> {
+    a.start.max(b.start)..a.end.min(b.end)
 }
 
 /// A set of records that is stored, copied and read as one. All of a group's topics share a shard.
