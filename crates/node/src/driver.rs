@@ -176,6 +176,7 @@ impl Driver {
             }
         }
         self.parts.trunks.flush(Instant::now());
+        self.core.set_backed_up_gateways(self.parts.trunks.backed_up());
         for (session, frame) in for_devices {
             match frame {
                 Some(frame) => self.devices.send(&mut self.core, session, &frame),
@@ -265,9 +266,11 @@ impl Driver {
 
 fn unready_peers(home: &Home, status: &Status) -> impl Iterator<Item = NodeId> {
     let own = &home.info.shards;
-    let co_owners = home.charter.federation.nodes().filter(|(id, node)| {
-        id.relay != home.id.relay && !common_shards(own, &node.shards).is_empty()
-    });
+    let co_owners = home
+        .charter
+        .federation
+        .nodes()
+        .filter(|(id, node)| id.relay != home.id.relay && !common_shards(own, &node.shards).is_empty());
     co_owners.map(|(id, _)| id).filter(|id| {
         !status.peers.iter().any(|peer| peer.node == *id && peer.is_up && peer.can_vote && peer.is_repaired)
     })

@@ -109,6 +109,23 @@ fn the_largest_frame_passes_and_control_overtakes_bulk() {
 }
 
 #[test]
+fn a_backlog_of_session_frames_is_reported_before_any_is_dropped() {
+    let wan = Wan::new(Conditions::clean(Duration::from_millis(2)));
+    let mut pair = Pair::new([wan.config(0), wan.config(1)]);
+    pair.reach(0, 0);
+    // The other end takes no turn, so nothing drains.
+    let mut sent = 0;
+    while pair.ends[0].trunks.backed_up().is_empty() {
+        assert!(sent < 64, "the lane would have overflowed");
+        pair.send(0, Lane::Sessions, sent, 1 << 20);
+        pair.ends[0].trunks.flush(Instant::now());
+        sent += 1;
+    }
+    assert_eq!(pair.ends[0].trunks.backed_up(), [pair.ends[1].id]);
+    assert_eq!(pair.ends[0].trunks.report()[0].dropped_frames, 0);
+}
+
+#[test]
 fn a_trunk_returns_after_either_end_is_killed_or_the_link_is_cut() {
     let wan = Wan::new(Conditions::clean(ROUND_TRIP));
     let mut pair = Pair::new([wan.config(0), wan.config(1)]);

@@ -148,6 +148,11 @@ impl<S: Store> Node<S> {
         self.owner.is_disk_behind = is_behind;
     }
 
+    /// Devices at these nodes are told to ask again for pages and directories, so that no trunk overflows.
+    pub fn set_backed_up_gateways(&mut self, gateways: Vec<NodeId>) {
+        self.owner.audiences.links.backed_up = gateways;
+    }
+
     /// Takes a newer charter, already verified, in which this node keeps its shards and its key.
     pub fn set_charter(&mut self, charter: Arc<Charter>) {
         let cx = &mut self.owner.cx;

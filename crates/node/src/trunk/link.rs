@@ -10,6 +10,7 @@ use quinn_proto::{
 use rustls::pki_types::CertificateDer;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::charter::Edition;
+use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, NodeId, PublicKey, decode, encode};
 
@@ -132,6 +133,11 @@ impl Link {
     pub fn close(&mut self, now: Instant, reason: &'static str) {
         self.connection.close(now, 0u32.into(), Bytes::from_static(reason.as_bytes()));
         self.has_output = true;
+    }
+
+    /// Whether a frame's worth of session traffic waits behind a full stream.
+    pub fn is_backed_up(&self) -> bool {
+        self.writer.held_bytes(Channel::Lane(Lane::Sessions)) > MAX_FRAME_BYTES
     }
 
     pub fn is_drained(&self) -> bool {

@@ -133,6 +133,11 @@ impl Trunks {
         }
     }
 
+    /// Peers that take [`Lane::Sessions`] more slowly than it is sent. If that lane fills, the link ends.
+    pub fn backed_up(&self) -> Vec<NodeId> {
+        self.links.values().filter(|link| link.is_backed_up()).filter_map(Link::peer).collect()
+    }
+
     /// When the next turn is due, if no packet comes first.
     pub fn deadline(&self) -> Option<Instant> {
         let links = self.links.values().filter_map(Link::deadline);

@@ -23,6 +23,8 @@ use crate::{Job, Output, SessionId};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
+/// A ping is one byte, so a single frame could otherwise ask for millions of answers.
+const MAX_PINGS_PER_S: u64 = 1000;
 /// Sent away at each tick while draining, so that they do not all reach the next node at once.
 const DRAINED_PER_TICK: usize = 1000;
 
@@ -187,6 +189,7 @@ impl Gateway {
                 waiting.push(message);
             }
             (Stage::Ready { .. }, ToRelay::Ping) => {
+                session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
                 let pong =
                     ToDevice::Pong { reachable: cx.peers.reachable(cx.id.relay, cx.now() - cx.started), is_busy: cx.now() < cx.busy_until };
                 self.answer(cx, id, &pong);

@@ -40,6 +40,7 @@ pub struct Session {
     pub blocked: Set<Topic>,
     pub requests: Budget,
     pub bytes: Budget,
+    pub pings: Budget,
     /// Handed to the driver but not yet taken by the socket.
     pub unwritten: usize,
     buffer: Vec<u8>,
@@ -80,6 +81,7 @@ impl Sessions {
             blocked: Set::default(),
             requests: Budget::default(),
             bytes: Budget::default(),
+            pings: Budget::default(),
             unwritten: 0,
             buffer: Vec::new(),
             due: None,

@@ -127,7 +127,8 @@ impl<S: Store> Owner<S> {
             self.backfill.fetches_of.insert(caller.session, queued - 1);
         }
         // The device may have been removed while it waited.
-        if let Err(refusal) = self.check_reader(caller, topic) {
+        let verdict = self.check_reader(caller, topic);
+        if let Err(refusal) = verdict.and_then(|()| self.audiences.links.check_room(caller.session)) {
             self.refuse(caller.session, topic, Operation::Fetch, refusal);
             return 0;
         }

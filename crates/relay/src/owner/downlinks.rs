@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::{Down, LinkFrame, Pace, Up};
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{NodeId, Time, encode};
+use tessellate_wire::{NodeId, Refusal, Time, encode};
 
 use crate::context::Context;
 use crate::link_end::LinkEnd;
@@ -43,6 +43,8 @@ pub struct Downlinks {
     pub local: VecDeque<Down>,
     /// Links that have ended, whose sessions the owner has yet to forget.
     pub ended: Vec<LinkNumber>,
+    /// Gateways whose trunk has much still to carry.
+    pub backed_up: Vec<NodeId>,
     links: BTreeMap<LinkNumber, (NodeId, LinkEnd<Down>)>,
     numbers: BTreeMap<NodeId, LinkNumber>,
     last_number: u32,
@@ -86,6 +88,14 @@ impl Downlinks {
 
     pub fn reply_encoded(&mut self, session: u64, pace: Pace, message: Bytes) {
         self.send(LinkNumber::of(session), Down::Reply { session: name_of(session), pace, message });
+    }
+
+    /// Whether the session's link can take a large answer now.
+    pub fn check_room(&self, session: u64) -> Result<(), Refusal> {
+        match self.links.get(&LinkNumber::of(session)) {
+            Some((gateway, _)) if self.backed_up.contains(gateway) => Err(Refusal::Later { retry_ms: 200 }),
+            _ => Ok(()),
+        }
     }
 
     pub fn keep_alive(&mut self, now: Time) {

@@ -33,6 +33,7 @@ use foldhash::fast::FixedState;
 use follower::Repair;
 use host::OwnerHost;
 use indexmap::IndexMap;
+use lookup::RunningLookups;
 pub use lookup::{Found, Lookup};
 use origin::Origin;
 use presence::Presence;
@@ -70,7 +71,7 @@ pub struct Owner<S> {
     backfill: Backfill,
     presence: Presence,
     trims: Trims,
-    running_lookups: usize,
+    lookups: RunningLookups,
 }
 
 impl<S: Store> Owner<S> {
@@ -108,7 +109,7 @@ impl<S: Store> Owner<S> {
             repair: Repair { repairing_since, ..Repair::default() },
             backfill: Backfill::default(),
             presence: Presence::default(),
-            running_lookups: 0,
+            lookups: RunningLookups::default(),
         };
         owner.update_sources();
         owner

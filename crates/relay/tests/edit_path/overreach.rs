@@ -1,14 +1,40 @@
 //! A device or a peer that asks for too much costs nobody else their service.
 
+use tessellate_group::{Mail, Revocation};
 use tessellate_relay::{Boot, Limits, Node, NodeConfig, Output};
 use tessellate_storage::{DiskStore, Options};
+use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
 use tessellate_wire::ids::SHARDS;
+use tessellate_wire::log::Records;
 use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::repair::{AskChanges, Mark, RepairMessage};
-use tessellate_wire::{Clock, RelaySigner, codec, encode};
+use tessellate_wire::{Clock, DeviceId, Refusal, RelaySigner, StreamId, Topic, UserId, codec, encode};
 
 use crate::rig;
-use crate::rig::{node, user_key};
+use crate::rig::{Rig, inbox, node, user_key};
+
+fn user_id(user: u8) -> UserId {
+    UserId(user_key(user).public().0)
+}
+
+fn publish(rig: &mut Rig, client: usize, user: u8, bodies: impl Iterator<Item = Vec<u8>>) {
+    let (topic, key) = (Topic::Keys(user_id(user)), &rig.clients[client].key);
+    let author = DeviceId(key.public().0);
+    let header = Header { kind: Kind::Mail, epoch: 0, author, stream: StreamId([0; 8]), sequence: 0 };
+    let records: Records = bodies.map(|body| Record::author(&topic, header, &body, key)).collect();
+    rig.request(client, Request::Submit { topic, records, resend: false });
+    rig.run_ms(1500);
+    rig.clients[client].got.clear();
+}
+
+fn refusals(rig: &Rig, client: usize, wanted: Operation) -> Vec<Refusal> {
+    let refusal = |message: &ToDevice| match message {
+        ToDevice::Refused { operation, refusal, .. } if *operation == wanted => Some(refusal.clone()),
+        _ => None,
+    };
+    rig.clients[client].got.iter().filter_map(refusal).collect()
+}
 
 #[test]
 fn a_peer_may_ask_for_a_listing_from_a_key_longer_than_the_disk_allows() {
@@ -28,4 +54,66 @@ fn a_peer_may_ask_for_a_listing_from_a_key_longer_than_the_disk_allows() {
     assert!(std::iter::from_fn(|| owner.poll_output()).any(|output| {
         matches!(output, Output::Peer { frame, .. } if codec::messages(&frame).any(is_answer))
     }));
+}
+
+#[test]
+fn a_flood_of_pings_ends_the_connection() {
+    let mut rig = rig([1; 5]);
+    let client = rig.connect(node(0, 0), 1);
+    rig.run_ms(5);
+    rig.send_frame(client, &encode(&ToRelay::Ping).repeat(1 << 20));
+    rig.run_ms(5);
+    let got = &rig.clients[client].got;
+    assert!(matches!(got.last(), Some(ToDevice::Goodbye(Refusal::TooFast { .. }))));
+    assert!(got.len() < 2_000);
+}
+
+#[test]
+fn lookups_of_a_swollen_directory_wait_and_leave_room_for_others() {
+    let mut rig = rig([1; 5]);
+    let (greedy, other) = (rig.connect(node(0, 0), 1), rig.connect(node(0, 0), 2));
+    publish(&mut rig, greedy, 1, (0..64).map(|_| vec![0xff; 60_000]));
+    publish(&mut rig, other, 2, [vec![0xff; 3_000]].into_iter());
+    (0..50).for_each(|_| rig.request(greedy, Request::Lookup { user: user_id(1) }));
+    rig.request(other, Request::Lookup { user: user_id(2) });
+    rig.run_ms(5);
+    assert!(refusals(&rig, greedy, Operation::Lookup).len() >= 40);
+    assert!(matches!(rig.clients[other].got[..], [ToDevice::Directory { .. }]));
+
+    rig.request(other, Request::Lookup { user: user_id(1) });
+    rig.run_ms(5);
+    assert!(matches!(rig.clients[other].got[..], [_, ToDevice::Directory { .. }]));
+}
+
+#[test]
+fn a_directory_that_fits_no_frame_is_refused() {
+    let mut rig = rig([1; 5]);
+    let client = rig.connect(node(0, 0), 1);
+    let revocation = |index: u8| {
+        let spared = vec![DeviceId([0; 32]); 1_900];
+        encode(&Mail::Revocation(Revocation::by_user(&user_key(1), DeviceId([index; 32]), spared)))
+    };
+    publish(&mut rig, client, 1, (1..140).map(revocation));
+    rig.request(client, Request::Lookup { user: user_id(1) });
+    rig.run_ms(5);
+    assert!(matches!(refusals(&rig, client, Operation::Lookup)[..], [Refusal::TooLarge { .. }]));
+}
+
+#[test]
+fn an_owner_sends_no_pages_to_a_gateway_whose_trunk_is_backed_up() {
+    let mut rig = rig([2, 1, 1, 1, 1]);
+    let owner = rig.charter.federation.owner(node(0, 0).relay, inbox(1).shard());
+    let gateway = node(0, 1 - owner.number);
+    let (far, near) = (rig.connect(gateway, 1), rig.connect(owner, 1));
+    let digest = rig.submit(near, inbox(1), 10, false);
+    let fetch = |rig: &mut Rig, client, backed_up| {
+        rig.nodes.get_mut(&owner).unwrap().set_backed_up_gateways(backed_up);
+        rig.request(client, Request::Fetch { topic: inbox(1), cursor: vec![], max_bytes: 1000 });
+        rig.run_ms(100);
+        rig.delivered(client).contains(&digest)
+    };
+    assert!(fetch(&mut rig, near, vec![gateway]));
+    assert!(!fetch(&mut rig, far, vec![gateway]));
+    assert!(matches!(refusals(&rig, far, Operation::Fetch)[..], [Refusal::Later { .. }]));
+    assert!(fetch(&mut rig, far, vec![]));
 }

@@ -38,7 +38,7 @@ pub struct Client {
     pub got: Vec<ToDevice>,
     pub is_reading: bool,
     pub is_closed: bool,
-    key: SecretKey,
+    pub key: SecretKey,
 }
 
 pub fn node(relay: usize, number: u16) -> NodeId {
