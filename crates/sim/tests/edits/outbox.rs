@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{EditState, Error, Event};
-use tessellate_sim::{Fate, Place, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Place, World, ms, relay};
 use tessellate_wire::Topic;
 use tessellate_wire::device::{Request, ToDevice};
 
@@ -12,23 +12,33 @@ use crate::{
     await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, relay_of, request_from, team,
 };
 
-fn sent_epochs(world: &World, device: tessellate_sim::Dev) -> Vec<u64> {
+fn sent_epochs(world: &World, device: Dev) -> Vec<u64> {
     let sent = world.events(device).iter();
     sent.filter_map(|event| if let Event::Sent { epoch, .. } = event { Some(*epoch) } else { None }).collect()
 }
 
 #[test]
 fn an_edit_leaves_before_it_reaches_the_devices_own_disk() {
-    let mut world = World::new(1);
-    let ([ann, bob], group) = team(&mut world);
-    world.run_for(Duration::from_secs(2));
-    world.slow_disk(ann, Duration::from_secs(10));
-    world.set(ann, group, "key", "1");
-    assert!(world.run_within(ms(1), |world| sent_epochs(world, ann).len() == 1));
-    await_key(&mut world, bob, group, "key");
-    world.power_off(ann);
-    world.settle();
-    assert!(world.board(ann, group).contains_key("key"), "it comes back from the relays");
+    let mut forgotten = 0;
+    for seed in 1..9 {
+        let mut world = World::new(seed);
+        let ([ann, bob], group) = team(&mut world);
+        world.run_for(Duration::from_secs(2));
+        let edit = world.set(ann, group, "key", "1");
+        assert!(world.run_within(ms(1), |world| sent_epochs(world, ann).len() == 1));
+        assert_eq!(world.edit_state(edit), None, "it is not synced yet");
+        world.power_off(ann);
+        await_key(&mut world, bob, group, "key");
+        world.start(ann);
+        // A power loss may or may not keep an unsynced write.
+        let is_kept = world.board(ann, group).contains_key("key");
+        let expected = if is_kept { Ok(EditState::Local) } else { Err(Error::UnknownEdit) };
+        assert_eq!(world.device(ann).edit_state(group, edit), expected);
+        forgotten += usize::from(!is_kept);
+        world.settle();
+        assert!(world.board(ann, group).contains_key("key"), "it comes back from the relays");
+    }
+    assert!(forgotten > 0, "no seed lost the write");
 }
 
 #[test]
@@ -104,7 +114,9 @@ fn a_demoted_editor_can_export_its_refused_edits_and_loses_them_from_the_board()
 
 #[test]
 fn an_unsaved_edit_that_another_member_built_on_is_handed_in() {
-    for does_builder_restart in [false, true] {
+    type Stop = fn(&mut World, Dev);
+    let stops: [Option<Stop>; 3] = [None, Some(World::kill), Some(World::power_off)];
+    for stop_builder in stops {
         let mut world = World::new(6);
         let ([ann, bob, cat], group) = team(&mut world);
         move_to(&mut world, bob, relay(0));
@@ -115,9 +127,11 @@ fn an_unsaved_edit_that_another_member_built_on_is_handed_in() {
         world.power_off(ann);
         world.wipe(relay(0));
         let second = world.set(bob, group, "first", "2");
-        if does_builder_restart {
+        if let Some(stop) = stop_builder {
             world.run_until("it is on disk", |world| world.edit_state(second) == Some(EditState::Local));
-            world.restart(bob);
+            stop(&mut world, bob);
+            assert!(!world.board(cat, group).contains_key("first"), "only Bob's disk has the first edit");
+            world.start(bob);
         }
         world.run_until("the second edit is saved", |world| world.is_saved(second));
         world.power_off(bob);

@@ -181,7 +181,9 @@ fn a_crash_at_each_step_of_snapshotting_and_trimming_loses_nothing() {
             world.power_off(victim);
             world.run_for(ms(300));
             world.start(victim);
-            world.run_until("Bob is back", |world| world.is_member(bob, group));
+            // Joining is not synced at once, so Bob may have to fetch his Welcome again.
+            let patience = if victim == Place::from(bob) { ms(500) } else { Duration::ZERO };
+            assert!(world.run_within(patience, |world| world.is_member(bob, group)), "Bob is not back");
             while trimmed(&mut world, group).0 == 0 {
                 assert!(
                     world.now().0 < 300_000_000,

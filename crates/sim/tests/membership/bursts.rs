@@ -1,10 +1,14 @@
 //! Many proposers at once.
 
-use tessellate_device::membership::{Change, ChangeId, Role};
-use tessellate_sim::{Dev, World, ms};
-use tessellate_wire::GroupId;
+use std::cell::Cell;
+use std::rc::Rc;
 
-use crate::support::{Membership, seconds};
+use tessellate_device::membership::{Change, ChangeId, Role};
+use tessellate_sim::{Dev, Fate, World, ms};
+use tessellate_wire::GroupId;
+use tessellate_wire::epoch::EpochRequest;
+
+use crate::support::{Membership, epoch_request, seconds};
 
 struct Burst {
     group: GroupId,
@@ -86,11 +90,22 @@ fn a_large_group_refills_its_tree_after_a_removal_and_then_rests() {
     world.run_for(seconds(60));
     assert_eq!(world.epoch(owner, group), onboarded);
 
+    let commit_bytes = Rc::new(Cell::new(0));
+    let latest = commit_bytes.clone();
+    world.tamper(move |packet| {
+        if let Some(EpochRequest::Accept { value: Some(value), .. }) = epoch_request(packet) {
+            latest.set(value.body.len());
+        }
+        Fate::Deliver
+    });
     let removed = world.commit(owner, group, world.removing(members[0])).epoch;
+    let blank_bytes = commit_bytes.get();
     // Each device waits up to ten seconds a seat, and rotates only if its path is still wide.
     world.run_for(seconds(10 * 152));
     let filled = world.epoch(owner, group);
     assert!((1..20).contains(&(filled - removed)), "{} rotations", filled - removed);
     world.run_for(seconds(120));
     assert_eq!(world.epoch(owner, group), filled);
+    world.commit(owner, group, Change::Rotate);
+    assert!(commit_bytes.get() + 1_000 < blank_bytes, "commits have not shrunk by a dozen keys");
 }

@@ -192,4 +192,5 @@ fn a_device_carries_a_removal_to_a_relay_that_is_cut_off() {
     // A device uses a relay without a majority only when it can reach no other.
     (0..4).for_each(|seat| world.cut(ann, relay(seat)));
     world.run_until("the cut-off relay holds the epoch", |_| holds.get());
+    assert!(enforces(&mut world));
 }

@@ -175,15 +175,19 @@ fn keys_rotate_on_a_schedule() {
 fn one_add_of_many_users_takes_one_epoch() {
     let mut world = World::new(1);
     let [ann] = world.add_users();
-    let (group, users) = (world.group_of(ann, &[]), world.add_many(150)); world.run_for(seconds(1));
+    let (group, users) = (world.group_of(ann, &[]), world.add_many(150));
+    world.run_for(seconds(1));
     // The relay passes its intents on a few at a time, as it does over a real link.
-world.tamper(|packet| {
-    if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { intents, .. }, .. }) = &mut packet.message {
-        *intents = intents.split_at(100).0;
-    }
-    Fate::Deliver
-});
-let epoch = world.epoch(ann, group); assert_eq!(world.commit(ann, group, world.adding(&users)).epoch, epoch + 1);
+    world.tamper(|packet| {
+        if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { intents, .. }, .. }) =
+            &mut packet.message
+        {
+            *intents = intents.split_at(100).0;
+        }
+        Fate::Deliver
+    });
+    let epoch = world.epoch(ann, group);
+    assert_eq!(world.commit(ann, group, world.adding(&users)).epoch, epoch + 1);
 }
 
 #[test]
@@ -204,7 +208,10 @@ fn a_relay_cannot_keep_a_welcome_from_a_device() {
     world.commit(ann, group, world.adding(&[bob]));
     world.run_for(seconds(2));
     assert!(!world.is_member(bob, group));
+    assert!(world.run_within(seconds(30), |world| world.is_member(bob, group)), "Bob asks elsewhere in time");
     world.assert_members(group, &[ann, bob]);
+    world.save(ann, group, "greeting");
+    world.await_key(bob, group, "greeting");
 }
 
 #[test]
