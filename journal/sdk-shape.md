@@ -40,3 +40,6 @@ would lose the link of an invite that commits later. So each change is a plain c
 - **Start-up was mostly the TLS library.** Commands took about 90 ms on a board where the SDK's part took 15. A profile
   showed AWS-LC gathering CPU jitter for 50 ms. `.cargo/config.toml` turns that off, so it seeds from the kernel and the
   CPU's generator. `cargo install --git` does not read that file.
+- **Timing every command found a stall that no test would.** One `init` in four took a second longer. Relays held back the
+  witnesses of a three-relay check as routine, and a device's first look at its mailbox is such a check. The first guess, a
+  lazy third receipt, was wrong. Of 80 runs, 21 took over a second before the fix, and the slowest took 38 ms after it.

@@ -238,7 +238,13 @@ impl Link {
     }
 
     /// Returns whether a new session has begun.
-    pub fn handle_pong(&mut self, connection: ConnectionId, reachable: RelaySet, is_busy: bool, now: Time) -> bool {
+    pub fn handle_pong(
+        &mut self,
+        connection: ConnectionId,
+        reachable: RelaySet,
+        is_busy: bool,
+        now: Time,
+    ) -> bool {
         let mut has_moved = false;
         if !self.is_session(connection) {
             let is_better = reachable.len() >= MAJORITY || reachable.len() > self.reachable().len();

@@ -190,8 +190,10 @@ impl Gateway {
             }
             (Stage::Ready { .. }, ToRelay::Ping) => {
                 session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
-                let pong =
-                    ToDevice::Pong { reachable: cx.peers.reachable(cx.id.relay, cx.now() - cx.started), is_busy: cx.now() < cx.busy_until };
+                let pong = ToDevice::Pong {
+                    reachable: cx.peers.reachable(cx.id.relay, cx.now() - cx.started),
+                    is_busy: cx.now() < cx.busy_until,
+                };
                 self.answer(cx, id, &pong);
             }
             (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => *is_restarting = false,

@@ -14,7 +14,9 @@ use super::Owner;
 impl<S: Store> Owner<S> {
     pub(super) fn ask_witnesses(&mut self, session: u64, topic: Topic, nonce: u64, relays: RelaySet) {
         // A routine check asks this relay and two others, and nobody waits for it.
-        let is_routine = relays.len() == MAJORITY && relays.contains(self.cx.id.relay);
+        // A mailbox is always checked that way, also by a device that is waiting to read it.
+        let is_routine =
+            topic.group().is_some() && relays.len() == MAJORITY && relays.contains(self.cx.id.relay);
         for relay in relays.iter() {
             let owner = self.cx.federation.owner(relay, topic.shard());
             if owner == self.cx.id {

@@ -144,7 +144,12 @@ fn watch_prints_each_change_until_its_device_is_removed() {
     let relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
     let group = alice.group_with(&[&bob]);
-    let mut watch = bob.command(&["board", "watch", &group]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut watch = bob
+        .command(&["board", "watch", &group])
+        .stdout(Stdio::piped())
+        .stderr(Stdio::null())
+        .spawn()
+        .unwrap();
     let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines().map(Result::unwrap);
     assert_eq!(lines.next().unwrap(), "{}");
     bob.refused(&["whoami", "--timeout", "0.1"], "open elsewhere");

@@ -10,6 +10,7 @@ mod durability;
 mod federation;
 mod harness;
 mod membership;
+mod old_stores;
 mod operations;
 mod secrecy;
 mod users;

@@ -36,8 +36,8 @@ pub(super) struct Committer {
     offered: Option<(u64, Value)>,
     /// Phase 2, held back until the member has been stored.
     unsent: Option<Accept>,
-/// The proposal last sent with its value in this turn, and when that upload may be repeated.
-uploaded: Option<(Choice, Time)>,
+    /// The proposal last sent with its value in this turn, and when that upload may be repeated.
+    uploaded: Option<(Choice, Time)>,
     /// An epoch, and the turns in it that ended with the work undone.
     failures: (u64, u32),
 }
@@ -54,7 +54,16 @@ struct Turn {
 
 impl Committer {
     pub fn new(group: GroupId, key: SecretKey) -> Committer {
-        Committer { group, key, proposer: None, turn: None, offered: None, unsent: None, uploaded: None, failures: (0, 0) }
+        Committer {
+            group,
+            key,
+            proposer: None,
+            turn: None,
+            offered: None,
+            unsent: None,
+            uploaded: None,
+            failures: (0, 0),
+        }
     }
 
     pub fn seat(&self) -> DeviceId {
@@ -118,7 +127,10 @@ impl Committer {
         let room = MAX_PROMPTED_INTENTS.saturating_sub(turn.intents.len());
         for intent in intents.iter().take(room).filter_map(|record| Intent::parse(self.group, record).ok()) {
             // A copy of this device is locked out, and only a member with another leaf can replace theirs.
-            if intent.author() == seat && matches!(intent.action(), Action::Rejoin(_)) && !own.contains(&&intent) {
+            if intent.author() == seat
+                && matches!(intent.action(), Action::Rejoin(_))
+                && !own.contains(&&intent)
+            {
                 turn.has_skipped = true;
             } else if turn.known.insert(intent.id()) {
                 turn.intents.push(intent);
@@ -157,12 +169,12 @@ impl Committer {
         let Some(accept) = self.unsent.take() else { return };
         let own = self.offered.as_ref().map(|(_, value)| value);
         let value = own.filter(|value| value.hash() == accept.proposal.choice.value).cloned();
-let (choice, now) = (accept.proposal.choice, host.clock().now);
-if self.uploaded.is_some_and(|(sent, until)| sent == choice && now < until) {
-    return;
-}
-self.uploaded = value.as_ref().map(|value| (choice, now + TIME_PER_BYTE * value.size() as u32));
-host.send_when_durable(Request::Epoch {
+        let (choice, now) = (accept.proposal.choice, host.clock().now);
+        if self.uploaded.is_some_and(|(sent, until)| sent == choice && now < until) {
+            return;
+        }
+        self.uploaded = value.as_ref().map(|value| (choice, now + TIME_PER_BYTE * value.size() as u32));
+        host.send_when_durable(Request::Epoch {
             group: self.group,
             request: EpochRequest::Accept { accept, value },
         });
@@ -219,13 +231,12 @@ impl Group {
         }
         let may_commit = is_member || self.seeking.is_some();
         let wishes = std::mem::take(&mut self.wishes);
-let own = wishes.values().filter_map(|wish| wish.intent.as_ref()).collect();
+        let own = wishes.values().filter_map(|wish| wish.intent.as_ref()).collect();
         match self.acting_replica().filter(|_| may_commit) {
-            Some(replica) => replica
-                .committer
-                .handle_prompt(context.host, epoch, claim, intents, own),
-            None => ask(context.host, self.id(), EpochRequest::Decline), }
-self.wishes = wishes;
+            Some(replica) => replica.committer.handle_prompt(context.host, epoch, claim, intents, own),
+            None => ask(context.host, self.id(), EpochRequest::Decline),
+        }
+        self.wishes = wishes;
         if let Some(nudge) = &mut self.nudge {
             nudge.handle_pool(0);
         }

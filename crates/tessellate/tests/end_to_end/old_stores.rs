@@ -1,0 +1,107 @@
+//! Stores written by earlier releases, which every later one must open.
+//!
+//! For each release, add its archive with `cargo test -p tessellate --test end_to_end -- --ignored write_`.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tessellate_node::cluster::Layout;
+use tessellate_node::files::FIRST_BOOT;
+
+use crate::harness::{Home, Relays, files_under, noise};
+
+/// Gives the relays the same keys in every run, on whichever ports are free.
+const SEED: [u8; 32] = *b"keys of the stored test clusters";
+const ATTACHMENT_BYTES: usize = 2_000;
+
+fn archives() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
+}
+
+fn tar(arguments: &[&str], archive: &Path, folder: &Path) {
+    let status = Command::new("tar").arg("--file").arg(archive).args(arguments).current_dir(folder).status();
+    assert!(status.unwrap().success());
+}
+
+fn start_relays(archive: Option<&Path>) -> Relays {
+    let folder = tempfile::tempdir().unwrap();
+    let cluster =
+        Layout { seed: SEED, ..Layout::local(1).unwrap() }.create(&folder.path().join("relays")).unwrap();
+    if let Some(archive) = archive {
+        tar(&["--extract", "--gzip"], archive, folder.path());
+        cluster.nodes.iter().for_each(|node| std::fs::remove_file(node.dir.join(FIRST_BOOT)).unwrap());
+    }
+    Relays::run(cluster, folder)
+}
+
+#[test]
+fn the_stores_of_every_release_open_and_work() {
+    let archives = files_under(&archives());
+    assert!(!archives.is_empty());
+    for archive in archives {
+        let relays = start_relays(Some(&archive));
+        // A node that could not read its disk would set it aside and start empty.
+        relays.cluster.nodes.iter().for_each(|node| assert_eq!(node.report().unwrap().boot, "unproven"));
+        let [alice, bob] = ["alice", "bob"].map(|name| {
+            std::fs::copy(relays.federation(), relays.path(name).join("federation.toml")).unwrap();
+            Home::empty(relays.path(name))
+        });
+        let facts: Value =
+            serde_json::from_slice(&std::fs::read(relays.path("facts.json")).unwrap()).unwrap();
+        let [group, attachment] = ["group", "attachment"].map(|fact| facts[fact].as_str().unwrap());
+
+        // Bob has not joined yet, so all that he reads comes from the relays' disks.
+        assert_eq!(bob.board(group), json!({ "first epoch": "1", "last epoch": "2" }));
+        assert_eq!(bob.status(group), facts["status"]);
+        let fetched = relays.path("fetched");
+        bob.ok(&["attachment", "get", group, attachment, "--output", fetched.to_str().unwrap()]);
+        assert_eq!(std::fs::read(fetched).unwrap(), noise(ATTACHMENT_BYTES));
+
+        alice.ok(&["sync"]);
+        assert_eq!(bob.board(group), json!({ "first epoch": "1", "last epoch": "2", "in the outbox": "3" }));
+        assert_eq!(bob.status(group)["title"], "Renamed offline");
+        bob.ok(&["group", "rotate", group]);
+        assert_eq!(alice.status(group), bob.status(group));
+    }
+}
+
+#[test]
+#[ignore = "writes a fixture"]
+fn write_this_releases_stores() {
+    let mut relays = start_relays(None);
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[]);
+    alice.set(&group, "first epoch", "1");
+    std::fs::write(relays.path("file"), noise(ATTACHMENT_BYTES)).unwrap();
+    let attachment = alice.ok(&["attachment", "add", &group, relays.path("file").to_str().unwrap()]);
+    alice.ok(&["group", "add", &group, &bob.user]);
+
+    // A clean stop moves the log into the tables, and a kill does not, so the disks hold some of each.
+    for node in 0..5 {
+        relays.signal(node, Signal::TERM);
+        assert_eq!(relays.exit_code(node), Some(0));
+        relays.restart([node]);
+        relays.wait_until_repaired();
+    }
+    alice.ok(&["group", "rotate", &group]);
+    alice.set(&group, "last epoch", "2");
+    let facts = json!({ "group": group, "attachment": attachment, "status": alice.status(&group) });
+    std::fs::write(relays.path("facts.json"), facts.to_string()).unwrap();
+    relays.kill(0..5);
+    alice.unconfirmed(&["board", "set", &group, "in the outbox", "3"]);
+    alice.unconfirmed(&["group", "rename", &group, "Renamed offline"]);
+
+    let disks: Vec<_> =
+        relays.cluster.nodes.iter().map(|node| format!("relays/nodes/{}/data", node.name)).collect();
+    let mut arguments = vec!["--create", "--gzip", "--sparse", "--owner=0", "--group=0", "facts.json"];
+    arguments.extend(["alice/device.sqlite", "bob/device.sqlite"]);
+    arguments.extend(disks.iter().map(String::as_str));
+    std::fs::create_dir_all(archives()).unwrap();
+    tar(
+        &arguments,
+        &archives().join(format!("stores-{}.tar.gz", env!("CARGO_PKG_VERSION"))),
+        &relays.path(""),
+    );
+}
