@@ -17,7 +17,7 @@ had `CopyDevice` in its plan.
 
 **Real cryptography.** Checking Ed25519 signatures was about 60% of the time. Fake signatures would have been quicker but
 would let a forged one through. Instead the thread remembers which signatures it made, and checks only the others. With
-livelocks gone as well, a seed went from about 0.3 s to 0.11 s.
+livelocks gone as well, a seed went from about 0.3 s to under 0.1 s.
 
 ## What it found
 
@@ -29,13 +29,18 @@ The first 300 seeds failed 39 times, with the demo already passing on real proce
 | Lost a saved edit | The same | A refusal meant for another record dropped the removed author's proof. |
 | Lost a saved edit | The same, and a crash | Proofs were kept only in memory. |
 | Lost a saved edit | Two stories, removal, adding again | The author continued a stream whose end one reader had set aside. |
-| Boards differed | A liar and a removal | Two ways for a member to keep a removed writer's edit without making it count. |
+| Lost a saved edit | Removal and adding again; no liar | A relay that knew of both signed for a record from before the removal, which no reader counts. |
+| Lost a saved edit | The same | The app could edit a board that was about to shed its refused edits, and so build on them. |
+| Could have forked | A disk lost while its node gained shards | Peers replaced the old announcement with a wider one of the same number, so the node reused an incarnation. One seed in 70,000; the model check has no shard ranges. |
+| Never saved again | A snapshot confirmation asked for twice | Two equal records in an outbox shared one digest, and one was never credited. |
+| Boards differed | A liar and a removal | Three ways for a member to keep a removed writer's edit without making it count. |
 | Never at rest | One flipped bit from a relay | Honest relays branched each other's branches; see [one record mechanism](one-record-mechanism.md). |
 | Never at rest | A wipe and a trimmed log | A fruitless urgent pull kept the topic from the peer that could help. |
 | Never at rest | A copied device | The copies locked each other out in turn: 236 epochs in a minute. |
 | Never at rest | A liar | Devices waited for ever for an invitation, a Welcome or a snapshot chunk from one relay. |
 
-No seed forked a group. Every loss involved a removal: the rule for a removed writer's last edits is the most fragile part
+No seed forked a group. The last run of 100,000 still has 27 failures, which [the manual](../docs/simulator.md#known-failures)
+lists. Every loss involved a removal: the rule for a removed writer's last edits is the most fragile part
 of the design, since "saved" and "counts" rest on different evidence.
 
 ## Where the checks were wrong
