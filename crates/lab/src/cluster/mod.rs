@@ -15,7 +15,7 @@ use self::node::{FAULTS_FILE, NodeProcess};
 use crate::check::{Promise, Violation};
 use crate::report::tally::{NodeUsage, Tally};
 use crate::time::{Micros, RunClock};
-use crate::workload::{Fault, Timeline, Workload};
+use crate::workload::{Fault, FaultKind, Timeline, Workload};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
 
@@ -97,8 +97,13 @@ impl Host {
             match step {
                 Step::Sample => samples.push(self.nodes.iter().map(sample).collect::<Vec<_>>()),
                 Step::Fault { fault, is_on } => {
-                    let mut struck = self.nodes.iter_mut().filter(|process| fault.strikes(process.node.id));
-                    struck.try_for_each(|process| process.set_fault(fault.kind, is_on))?;
+                    // A kill waits for its process to end, so the last node would otherwise die late.
+                    let is_fatal = is_on && matches!(fault.kind, FaultKind::Kill | FaultKind::Wipe);
+                    for kind in is_fatal.then_some(FaultKind::Pause).into_iter().chain([fault.kind]) {
+                        let mut struck =
+                            self.nodes.iter_mut().filter(|process| fault.strikes(process.node.id));
+                        struck.try_for_each(|process| process.set_fault(kind, is_on))?;
+                    }
                 }
             }
         }
