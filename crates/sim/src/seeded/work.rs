@@ -83,7 +83,7 @@ impl Work {
                     && world.device(*device).membership().is_current(group)
             };
             let admin = world.devices().into_iter().find(is_working_founder);
-            let Some(admin) = admin.filter(|_| !world.is_left_to_copies(group)) else { continue };
+            let admin = admin.expect("a copy of the founder works");
             let users = vec![world.user(self.latecomer)];
             world.commit(admin, group, Change::Add { users, role: Role::Editor });
             world.open(self.latecomer, group);
@@ -105,9 +105,6 @@ impl Work {
             _ => None,
         });
         for (group, blob) in saved.collect::<Vec<_>>() {
-            if !world.is_member(self.latecomer, group) {
-                continue;
-            }
             let fetch = |world: &mut World| world.act(self.latecomer, |core| core.attachment(group, blob));
             let has_arrived = (0..240).any(|_| {
                 world.run_for(ms(250));

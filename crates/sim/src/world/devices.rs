@@ -91,10 +91,6 @@ impl World {
         self.handsets[device.0].id.0
     }
 
-    pub fn is_copied(&self, device: Dev) -> bool {
-        self.handsets.iter().filter(|handset| handset.id == self.handsets[device.0].id).count() > 1
-    }
-
     pub fn device_id(&self, device: Dev) -> DeviceId {
         self.handsets[device.0].id.1
     }

@@ -1,7 +1,5 @@
 //! What must come true once faults stop.
 
-use std::time::Duration;
-
 use tessellate_device::membership::{Authority, Status};
 use tessellate_device::{Document, EditState};
 use tessellate_wire::log::LogId;
@@ -9,8 +7,6 @@ use tessellate_wire::{GroupId, RelayId, Topic};
 
 use super::{Dev, PATIENCE, Place, World, ms};
 use crate::checks::{read_map, read_text};
-
-const LONGEST_ROUND_TRIP: Duration = Duration::from_millis(340);
 
 type Unmet = Result<(), String>;
 
@@ -21,7 +17,7 @@ impl World {
     #[track_caller]
     pub fn settle(&mut self) {
         self.end_faults();
-        let (end, frames) = (self.now + PATIENCE + self.paging_time(), self.network.frames);
+        let (end, frames) = (self.now + PATIENCE, self.network.frames);
         loop {
             self.run_for(ms(250));
             // A store may have failed just before the faults ended.
@@ -52,22 +48,6 @@ impl World {
         self.devices().into_iter().filter(is_listed).collect()
     }
 
-    /// Pages so small that they hold one record make a reader spend a round trip on each.
-    fn paging_time(&mut self) -> Duration {
-        if self.device_config.page_bytes >= 1_000 {
-            return Duration::ZERO;
-        }
-        let mut records = 0;
-        for group in self.checks.epochs.groups() {
-            let owners = RelayId::ALL.map(|relay| self.federation().owner(relay, group.shard()));
-            let held = |owner| {
-                self.store(owner).logs(&Topic::Board(group)).iter().map(|span| span.head.position).sum()
-            };
-            records += owners.map(held).into_iter().max().unwrap_or(0);
-        }
-        LONGEST_ROUND_TRIP * records as u32
-    }
-
     /// Far more than coming to rest takes. It ends a livelock early.
     fn storm_frames(&self) -> u64 {
         2_000 * self.places().len() as u64
@@ -81,11 +61,7 @@ impl World {
         }
         for group in self.checks.epochs.groups() {
             let members = self.members(group);
-            if self.is_left_to_copies(group) {
-                continue;
-            }
-            let working: Vec<_> =
-                members.iter().copied().filter(|member| !self.is_locked_out_copy(*member, group)).collect();
+            let working = self.without_locked_out_copies(group, &members);
             members.iter().for_each(|member| self.open(*member, group));
             self.unmet_epochs(group, &members, &working)?;
             self.unmet_boards(group, &working)?;
@@ -95,16 +71,12 @@ impl World {
         Ok(())
     }
 
-    /// Running copies of one device share a leaf, and one that the others keep locking out stays out.
-    fn is_locked_out_copy(&self, device: Dev, group: GroupId) -> bool {
-        self.is_copied(device) && !self.device(device).membership().is_current(group)
-    }
-
-    /// Whether every member has been copied. Copies can then lock each other out with nobody to help,
-    /// so progress is not promised.
-    pub fn is_left_to_copies(&mut self, group: GroupId) -> bool {
-        let members = self.members(group);
-        !members.is_empty() && members.iter().all(|member| self.is_copied(*member))
+    /// Copies of one device share a leaf. With no other member to help, only one of them is sure to work.
+    fn without_locked_out_copies(&self, group: GroupId, members: &[Dev]) -> Vec<Dev> {
+        let is_alone = members.windows(2).all(|pair| self.device_id(pair[0]) == self.device_id(pair[1]));
+        let is_current = |member: &Dev| self.device(*member).membership().is_current(group);
+        let is_excusable = is_alone && members.iter().any(is_current);
+        members.iter().copied().filter(|member| !is_excusable || is_current(member)).collect()
     }
 
     fn unmet_epochs(&self, group: GroupId, members: &[Dev], working: &[Dev]) -> Unmet {

@@ -27,6 +27,8 @@ const FAILED_TURNS_PER_RELAY: u32 = 3;
 const TIME_PER_BYTE: Duration = Duration::from_micros(2);
 
 pub(super) struct Committer {
+    /// Whether a running copy of this device has shown itself.
+    has_copy: bool,
     group: GroupId,
     key: SecretKey,
     /// Outlives a turn, so that the next one can skip phase 1.
@@ -55,6 +57,7 @@ struct Turn {
 impl Committer {
     pub fn new(group: GroupId, key: SecretKey) -> Committer {
         Committer {
+            has_copy: false,
             group,
             key,
             proposer: None,
@@ -127,10 +130,10 @@ impl Committer {
         let room = MAX_PROMPTED_INTENTS.saturating_sub(turn.intents.len());
         for intent in intents.iter().take(room).filter_map(|record| Intent::parse(self.group, record).ok()) {
             // A copy of this device is locked out, and only a member with another leaf can replace theirs.
-            if intent.author() == seat
-                && matches!(intent.action(), Action::Rejoin(_))
-                && !own.contains(&&intent)
-            {
+            // Helping anyone else would lock that copy out again, so it is left to members that have none.
+            let is_others_rejoin = matches!(intent.action(), Action::Rejoin(_)) && !own.contains(&&intent);
+            self.has_copy |= is_others_rejoin && intent.author() == seat;
+            if is_others_rejoin && self.has_copy {
                 turn.has_skipped = true;
             } else if turn.known.insert(intent.id()) {
                 turn.intents.push(intent);
