@@ -42,17 +42,40 @@ fn strangers_and_removed_members_neither_read_nor_write() {
     alice.ok(&["group", "remove", &group, &bob.user]);
     alice.set(&group, "after", "2");
     for outsider in [&bob, &mallory, &unaware] {
-        outsider.refused(&["board", "set", &group, "forged", "3"], "not a member");
-        outsider.refused(&["board", "show", &group], "not a member");
-        outsider.refused(&["group", "add", &group, &mallory.user], "not a member");
+        assert_shut_out(outsider, &group, &mallory);
     }
     assert_eq!(bob.ok(&["board", "export", &group]), r#"{"before":"1"}"#);
     assert_eq!(alice.board(&group), json!({ "before": "1", "after": "2" }));
     alice.assert_members(&group, &[&alice]);
 
+    // The add may use a key package of Bob's copy. He then resets the group, and needs Alice for older keys.
+    alice.ok(&["group", "add", &group, &bob.user]);
+    bob.ok(&["sync"]);
+    alice.ok(&["sync"]);
+    bob.set(&group, "back", "4");
+    assert_eq!(bob.board(&group), json!({ "before": "1", "after": "2", "back": "4" }));
+}
+
+#[test]
+fn a_removed_member_that_is_added_again_reads_everything_with_nobody_online() {
+    let relays = Relays::start();
+    let [alice, bob, mallory] = ["alice", "bob", "mallory"].map(|name| relays.user(name));
+    let group = alice.group_with(&[&bob]);
+    bob.set(&group, "before", "1");
+    alice.ok(&["group", "remove", &group, &bob.user]);
+    alice.set(&group, "after", "2");
+    assert_shut_out(&bob, &group, &mallory);
+
     alice.ok(&["group", "add", &group, &bob.user]);
     bob.set(&group, "back", "4");
     assert_eq!(bob.board(&group), json!({ "before": "1", "after": "2", "back": "4" }));
+}
+
+#[track_caller]
+fn assert_shut_out(outsider: &Home, group: &str, friend: &Home) {
+    outsider.refused(&["board", "set", group, "forged", "3"], "not a member");
+    outsider.refused(&["board", "show", group], "not a member");
+    outsider.refused(&["group", "add", group, &friend.user], "not a member");
 }
 
 #[test]
