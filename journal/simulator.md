@@ -39,8 +39,12 @@ The first 300 seeds failed 39 times, with the demo already passing on real proce
 | Never at rest | A copied device | The copies locked each other out in turn: 236 epochs in a minute. |
 | Never at rest | A liar | Devices waited for ever for an invitation, a Welcome or a snapshot chunk from one relay. |
 
-No seed forked a group. The last run of 100,000 still has 27 failures, which [the manual](../docs/simulator.md#known-failures)
-lists. Every loss involved a removal: the rule for a removed writer's last edits is the most fragile part
+The last run of 100,000 has 553 failures, which [the manual](../docs/simulator.md#known-failures) lists. One is a fork by a
+single liar: the wait for a fourth promise is 200 ms, and São Paulo is 328 ms from Sydney, so distance alone makes two honest
+relays late. Waiting 600 ms mends that seed, but was not adopted: it left 22 of the first 3,000 seeds failing against 20, and
+no wait helps when the proposer's own relay is the liar and holds promises back. Only requiring four promises would.
+
+Every loss without a copied device involved a removal: the rule for a removed writer's last edits is the most fragile part
 of the design, since "saved" and "counts" rest on different evidence.
 
 ## Where the checks were wrong
@@ -49,4 +53,6 @@ of the design, since "saved" and "counts" rest on different evidence.
   a promised ballot must be reported in that promise.
 - A device that was added again, and forgot that in a crash, was accused of holding a later key.
 - A removed device was accused of receiving an edit made before any device had been told of the removal, which is allowed.
-- A reader with one-record pages was called stuck while it was working through a liar's duplicates.
+
+Twice we loosened the progress check instead of mending the system, and a review reversed both: extra time for readers with
+one-record pages, and excuses for copied devices. With them only 27 of 100,000 seeds failed.
