@@ -42,7 +42,7 @@ pub fn pinned(program: impl AsRef<OsStr>, cpus: Option<&str>) -> Command {
     command
 }
 
-pub fn usage(pid: u32) -> Result<Usage> {
+fn usage(pid: u32) -> Result<Usage> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
     // The second field is the program's name, which may hold spaces.
     let fields: Vec<&str> = stat.rsplit(')').next().unwrap_or_default().split_whitespace().collect();

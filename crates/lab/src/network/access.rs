@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use bytes::{Buf, Bytes};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use rustix::io::Errno;
 use tessellate_wire::RelayId;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
@@ -36,6 +37,8 @@ pub struct Access {
     pub region: Region,
     seed: u64,
     pub received_bytes: AtomicU64,
+    /// Dials that failed because this process had no descriptor left.
+    pub starved_dials: AtomicU64,
     /// Once set, no byte passes and no socket closes, as when a laptop's lid is shut.
     pub is_cut: AtomicBool,
 }
@@ -60,7 +63,15 @@ struct Lane {
 
 impl Access {
     pub fn new(network: Arc<Network>, clock: RunClock, region: Region, seed: u64) -> Access {
-        Access { network, clock, region, seed, received_bytes: 0.into(), is_cut: false.into() }
+        Access {
+            network,
+            clock,
+            region,
+            seed,
+            received_bytes: 0.into(),
+            starved_dials: 0.into(),
+            is_cut: false.into(),
+        }
     }
 
     pub async fn dial(self: Arc<Access>, relay: RelayId, address: &str) -> io::Result<AccessStream> {
@@ -68,7 +79,9 @@ impl Access {
         let handshake_done = self.arrival(relay, 1, &mut rng) + self.delay(relay);
         let mut timer = Box::pin(tokio::time::sleep_until(handshake_done.into()));
         timer.as_mut().await;
-        let socket = TcpStream::connect(address).await?;
+        let socket = TcpStream::connect(address).await.inspect_err(|error| {
+            self.starved_dials.fetch_add((Errno::from_io_error(error) == Some(Errno::MFILE)).into(), Relaxed);
+        })?;
         socket.set_nodelay(true)?;
         let (inbound, outbound) = Default::default();
         Ok(AccessStream { socket, access: self, relay, rng, inbound, outbound, has_ended: false, timer })

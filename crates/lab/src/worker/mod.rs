@@ -12,6 +12,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use rustix::time::{ClockId, clock_gettime};
 use tessellate_sdk::{Config, FederationFile, Options};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
@@ -22,7 +23,6 @@ use crate::check::{self, Promise, Violation};
 use crate::history::GroupHistory;
 use crate::network::Network;
 use crate::plan::{self, Share};
-use crate::process;
 use crate::report::measure::Measurer;
 use crate::report::tally::{Count, PhaseTally, Tally};
 use crate::time::{self, Micros, RunClock};
@@ -103,7 +103,7 @@ pub async fn work(
     });
     run.has_start.send_replace(true);
 
-    run.watch_phases(&mut tally.phases).await?;
+    run.watch_phases(&mut tally.phases).await;
     let mut histories = Vec::new();
     let (mut ended, deadline) = (Vec::new(), run.timeline.audited + LAST_WORD);
     while let Some(team) = run.clock.by(deadline, teams.join_next()).await.flatten() {
@@ -126,6 +126,10 @@ pub async fn work(
     }
     let late = run.late_teams.load(Relaxed);
     tally.void.extend((late > 0).then(|| format!("worker {}: {late} teams were set up late", share.index)));
+    let starved = run.sum(|recorder| recorder.access.starved_dials.load(Relaxed));
+    tally.void.extend(
+        (starved > 0).then(|| format!("worker {}: {starved} dials found no free descriptor", share.index)),
+    );
     Ok((tally, histories))
 }
 
@@ -157,12 +161,12 @@ impl Run {
     }
 
     /// Reads the counters at each phase's bounds.
-    async fn watch_phases(&self, phases: &mut [PhaseTally]) -> Result<()> {
+    async fn watch_phases(&self, phases: &mut [PhaseTally]) {
         self.clock.sleep_until(0).await;
-        let mut before = self.flows()?;
+        let mut before = self.flows();
         for ((span, _), tally) in self.timeline.phases.iter().zip(phases) {
             self.clock.sleep_until(span.end).await;
-            let after = self.flows()?;
+            let after = self.flows();
             after
                 .iter()
                 .zip(before)
@@ -176,15 +180,15 @@ impl Run {
             tally.count(Count::Boards, self.sum(|recorder| recorder.boards.load(Relaxed)));
             tally.count(Count::FullBoards, self.sum(|recorder| recorder.full_boards.load(Relaxed)));
         }
-        Ok(())
     }
 
-    fn flows(&self) -> Result<[(Count, u64); 3]> {
-        Ok([
+    fn flows(&self) -> [(Count, u64); 3] {
+        let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        [
             (Count::Deliveries, self.sum(|recorder| recorder.deliveries.load(Relaxed))),
             (Count::DeviceBytes, self.sum(|recorder| recorder.access.received_bytes.load(Relaxed))),
-            (Count::WorkerCpuUs, process::usage(std::process::id())?.cpu_us),
-        ])
+            (Count::WorkerCpuUs, cpu.as_micros() as u64),
+        ]
     }
 
     fn sum(&self, of: impl Fn(&Recorder) -> u64) -> u64 {
