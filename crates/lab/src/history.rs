@@ -61,6 +61,8 @@ pub struct Sent {
     pub due: Micros,
     pub made: Micros,
     pub saved: Micros,
+    /// The size of its update.
+    pub bytes: u32,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -151,7 +153,7 @@ impl Seat {
     /// The entries for these edits of the device's own, made if they are missing.
     pub fn sent_mut(&mut self, stream: StreamId, sequences: Range<u32>, now: Micros) -> &mut [Sent] {
         let (sent, end) = (self.sent.entry(stream).or_default(), sequences.end as usize);
-        sent.resize(sent.len().max(end), Sent { due: NEVER, made: now, saved: NEVER });
+        sent.resize(sent.len().max(end), Sent { due: NEVER, made: now, saved: NEVER, bytes: 0 });
         &mut sent[sequences.start as usize..end]
     }
 

@@ -2,7 +2,7 @@
 
 use std::io::{BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
@@ -11,7 +11,8 @@ use tessellate_node::cluster::{Cluster, Layout};
 use crate::cluster::{self, Host};
 use crate::network::Network;
 use crate::network::trunks::Trunks;
-use crate::process::Process;
+use crate::plan::reserved_workers;
+use crate::process::{Process, pinned};
 use crate::report::tally::Tally;
 use crate::time::{self, RunClock};
 use crate::workload::{Workload, WorkloadArguments};
@@ -37,6 +38,9 @@ pub struct LocalOptions {
     /// Pins the nodes to these processors, such as `0-5`.
     #[arg(long)]
     pub relay_cpus: Option<String>,
+    /// Pins the workers that teams have to themselves, so that they take no time from the others.
+    #[arg(long)]
+    pub own_worker_cpus: Option<String>,
     /// A `nats-server` program. The workload is then also played against JetStream, on the same processors.
     #[arg(long)]
     pub nats: Option<PathBuf>,
@@ -74,7 +78,7 @@ pub fn run(arguments: &WorkloadArguments, workload: &Workload, options: &LocalOp
 
     let count = options.workers.map_or(workload.workers, Into::into);
     let workers =
-        (0..count).map(|index| Worker::start(arguments, &federation, dir, (index, count), options.history));
+        (0..count).map(|index| Worker::start(arguments, &federation, dir, (index, count), workload, options));
     let mut workers = workers.collect::<Result<Vec<_>>>()?;
     eprintln!("setting up devices and groups in {count} workers");
     workers.iter_mut().try_for_each(Worker::wait_until_ready)?;
@@ -149,14 +153,16 @@ impl Worker {
         federation: &Path,
         dir: &Path,
         (index, count): (usize, usize),
-        keeps_history: bool,
+        workload: &Workload,
+        options: &LocalOptions,
     ) -> Result<Worker> {
         let result = dir.join(format!("worker-{index}.json"));
-        let mut command = Command::new(std::env::current_exe()?);
+        let cpus = options.own_worker_cpus.as_deref().filter(|_| index < reserved_workers(workload, count));
+        let mut command = pinned(std::env::current_exe()?, cpus);
         command.arg("work").arg(&arguments.workload).args(arguments.overrides.to_arguments());
         command.args([format!("--index={index}"), format!("--count={count}")]);
         command.arg("--federation").arg(federation).arg("--result").arg(&result);
-        if keeps_history {
+        if options.history {
             command.arg("--history").arg(dir.join(format!("history-{index}.jsonl")));
         }
         Ok(Worker { process: Process::spawn(command.stdin(Stdio::piped()).stdout(Stdio::piped()))?, result })

@@ -51,10 +51,8 @@ pub struct Arrivals {
 }
 
 /// Teams are dealt out in turn, busiest first, so workers get about the same load.
-/// Classes with workers of their own get the first ones, if that leaves any for the rest.
 pub fn teams(workload: &Workload, seed: u64, share: Share) -> Vec<TeamPlan> {
-    let wanted: usize = workload.teams.iter().map(|class| class.own_workers).sum();
-    let reserved = if wanted < share.count { wanted } else { 0 };
+    let reserved = reserved_workers(workload, share.count);
     let (mut taken, mut shared) = (0, (reserved..share.count).cycle());
     let mut plans = Vec::new();
     for (index, class) in workload.teams.iter().enumerate() {
@@ -65,6 +63,12 @@ pub fn teams(workload: &Workload, seed: u64, share: Share) -> Vec<TeamPlan> {
         plans.extend(mine.map(|number| TeamPlan::new(class, index, number, seed, total_weight)));
     }
     plans
+}
+
+/// Classes with workers of their own get the first ones, if that leaves any of `count` for the rest.
+pub fn reserved_workers(workload: &Workload, count: usize) -> usize {
+    let wanted = workload.teams.iter().map(|class| class.own_workers).sum();
+    if wanted < count { wanted } else { 0 }
 }
 
 pub fn derive_seed(seed: u64, purpose: &str, number: usize) -> u64 {

@@ -24,6 +24,7 @@ use crate::{Home, boot, files, jobs, services};
 /// Give it a process of its own. To take up new shards or a new key, or to recover from a damaged
 /// store, it executes the same command line again under the same process id.
 pub fn run(config: &Path) -> anyhow::Result<()> {
+    tessellate_wire::hashing::seed_maps(files::random());
     let home = Home::open(config)?;
     start_logging(home.config.log);
     let (name, pid_file) = (home.name(), home.dir.join(files::PID));

@@ -46,6 +46,7 @@ impl Options {
     }
 
     pub(crate) fn seeded_config(&self) -> Config {
+        tessellate_wire::hashing::seed_maps(fresh_random());
         Config { seed: fresh_random(), ..self.config.clone() }
     }
 }

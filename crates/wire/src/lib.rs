@@ -9,6 +9,7 @@ pub mod device;
 mod ed25519;
 pub mod epoch;
 pub mod federation;
+pub mod hashing;
 pub mod identity;
 pub mod ids;
 pub mod limits;
@@ -27,14 +28,10 @@ pub use charter::Charter;
 pub use codec::{Malformed, decode, encode};
 pub use crypto::{Hash, PublicKey, SecretKey, Signable, Signature};
 pub use federation::{Federation, RelaySigned, RelaySigner};
+pub use hashing::{Map, Set};
 pub use ids::{BlobId, DeviceId, GroupId, NodeId, RelayId, RelaySet, Shard, StreamId, Topic, UserId};
 pub use refusal::Refusal;
 pub use time::{Clock, Time};
 
 /// The cores' only source of randomness, so that a seed replays a run.
 pub type Rng = rand_chacha::ChaCha20Rng;
-
-/// Iterates in the same order in every run, which the simulator relies on.
-pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
-/// See [`Map`].
-pub type Set<T> = std::collections::HashSet<T, foldhash::fast::FixedState>;

@@ -58,6 +58,7 @@ impl Core {
         #[wasm_bindgen(unchecked_param_type = "[Uint8Array, Uint8Array][]")] rows: JsValue,
     ) -> Result<Core> {
         std::panic::set_hook(Box::new(|panic| log_error(&panic.to_string())));
+        tessellate_wire::hashing::seed_maps(*seed().first_chunk().expect("32 bytes"));
         let options: Options = serde_wasm_bindgen::from_value(options)?;
         let file = FederationFile::parse(&options.federation)?;
         let mut config = Config::new(Arc::new(file.charter.federation.clone()), seed());

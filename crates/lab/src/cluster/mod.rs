@@ -7,17 +7,19 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use tessellate_node::Report;
 use tessellate_node::cluster::{Cluster, ClusterNode, Layout, PORTS_PER_NODE, Place};
 use tessellate_wire::Hash;
 use tessellate_wire::ids::RELAYS;
 
 use self::node::{FAULTS_FILE, NodeProcess};
 use crate::check::{Promise, Violation};
-use crate::report::tally::{NodeUsage, Tally};
-use crate::time::{Micros, RunClock};
+use crate::report::tally::{NodeUsage, Tally, Wait};
+use crate::time::{Micros, NEVER, RunClock};
 use crate::workload::{Fault, FaultKind, Timeline, Workload};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const POLL_EVERY: Duration = Duration::from_millis(50);
 
 pub struct Host {
     nodes: Vec<NodeProcess>,
@@ -73,7 +75,7 @@ impl Host {
                     bail!(crash);
                 }
                 ensure!(began.elapsed() < READY_TIMEOUT, "{} did not become ready", process.node.name);
-                thread::sleep(Duration::from_millis(50));
+                thread::sleep(POLL_EVERY);
             }
         }
         Ok(())
@@ -90,7 +92,7 @@ impl Host {
             timeline.faults.iter().map(|(span, fault)| (span.start, Step::Fault { fault, is_on: true })),
         );
         steps.sort_by_key(|(at, _)| *at);
-        let mut samples = Vec::new();
+        let (mut samples, mut repairs) = (Vec::new(), Vec::new());
         for (at, step) in steps {
             clock.block_until(at);
             self.note_crashes(tally);
@@ -104,7 +106,19 @@ impl Host {
                             self.nodes.iter_mut().filter(|process| fault.strikes(process.node.id));
                         struck.try_for_each(|process| process.set_fault(kind, is_on))?;
                     }
+                    if !is_on && matches!(fault.kind, FaultKind::Kill | FaultKind::Wipe) {
+                        let started = self.nodes.iter().filter(|process| fault.strikes(process.node.id));
+                        repairs.extend(started.map(|process| {
+                            (at, process.node.id.relay, time_repair(process, clock, timeline.end))
+                        }));
+                    }
                 }
+            }
+        }
+        for (began, relay, repair) in repairs {
+            let ended = repair.join().expect("asking for a status does not panic");
+            if let Some(phase) = timeline.phase_at(began).filter(|_| began < timeline.end) {
+                tally.phases[phase].record(Wait::Repair, relay, ended.map_or(NEVER, |ended| ended - began));
             }
         }
         let joined =
@@ -127,6 +141,25 @@ impl Host {
     }
 }
 
+/// When a node that has just started holds all that its peers did, if that is before `end`.
+fn time_repair(process: &NodeProcess, clock: &RunClock, end: Micros) -> JoinHandle<Option<Micros>> {
+    let (node, clock) = (process.node.clone(), clock.clone());
+    let is_repaired = |report: Report| {
+        let peers = &report.core.peers;
+        let copied = peers.iter().filter(|peer| peer.lag.is_some()).count();
+        2 * copied > peers.len() && peers.iter().all(|peer| peer.lag.is_some() || !peer.is_up)
+    };
+    thread::spawn(move || {
+        while clock.now() < end {
+            if node.report().is_ok_and(is_repaired) {
+                return Some(clock.now());
+            }
+            thread::sleep(POLL_EVERY);
+        }
+        None
+    })
+}
+
 /// A paused node is slow to answer, so it is asked on a thread that holds up no fault.
 fn sample(process: &NodeProcess) -> JoinHandle<NodeUsage> {
     let (usage, node) = (process.usage(), process.node.clone());
@@ -135,6 +168,7 @@ fn sample(process: &NodeProcess) -> JoinHandle<NodeUsage> {
             links: report.trunks.len() as u64,
             busy_us: report.busy.as_micros() as u64,
             backfill_bytes: report.core.backfill_bytes,
+            records_repaired: report.core.records_repaired,
             ..NodeUsage::default()
         });
         NodeUsage { cpu_us: usage.cpu_us, rss_kib: usage.rss_kib, ..said.unwrap_or_default() }

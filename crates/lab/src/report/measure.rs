@@ -11,6 +11,9 @@ use crate::network::{Conditions, Network};
 use crate::time::{Micros, NEVER};
 use crate::workload::{Region, Timeline};
 
+/// What a record adds to its update at the least: header, nonce, tag, signature and lengths.
+const RECORD_OVERHEAD_BYTES: u64 = 142;
+
 pub struct Measurer<'a> {
     pub timeline: &'a Timeline,
     pub network: &'a Network,
@@ -35,6 +38,7 @@ impl Measurer<'_> {
             }
             for span in &seat.catch_ups {
                 self.record(Wait::CatchUp, seat.region, span.start, span.end);
+                self.needs(&group, device, seat, span.start);
             }
         }
         self.changes(history);
@@ -79,6 +83,17 @@ impl Measurer<'_> {
             let latency = tally.seen_excess_by_teams.entry(teams.to_owned()).or_default();
             begun.filter_map(Sample::excess).for_each(|excess| latency.record(excess));
         }
+    }
+
+    /// What others wrote between the device's leaving and its coming back.
+    fn needs(&mut self, group: &Group, device: usize, seat: &Seat, returned: Micros) {
+        let last = seat.watching.iter().rfind(|span| span.start < returned);
+        let (Some(last), Some(phase)) = (last, self.timeline.phase_at(returned)) else { return };
+        let others = group.streams.values().filter(|(author, _)| *author != device);
+        let missed =
+            others.flat_map(|(_, sent)| sent.iter()).filter(|edit| (last.end..returned).contains(&edit.made));
+        let bytes = missed.map(|edit| u64::from(edit.bytes) + RECORD_OVERHEAD_BYTES).sum();
+        self.phases[phase].count(Count::NeededBytes, bytes);
     }
 
     fn changes(&mut self, history: &GroupHistory) {
@@ -181,10 +196,21 @@ mod tests {
     }
 
     #[test]
+    fn a_device_needs_only_what_was_written_while_it_was_away() {
+        let mut history = honest();
+        history.seats[0].sent_mut(stream(0), 2..3, 0)[0] =
+            Sent { due: 50 * SECOND, made: 50 * SECOND, saved: 51 * SECOND, bytes: 57 };
+        assert_eq!(measured(&history).total(Count::NeededBytes), 0);
+        history.seats[1].stop_watching(49 * SECOND);
+        history.seats[1].catch_ups.push(52 * SECOND..53 * SECOND);
+        assert_eq!(measured(&history).total(Count::NeededBytes), 57 + RECORD_OVERHEAD_BYTES);
+    }
+
+    #[test]
     fn an_edit_that_never_arrives_is_the_slowest() {
         let mut history = honest();
         history.seats[0].sent_mut(stream(0), 2..3, 0)[0] =
-            Sent { due: 50 * SECOND, made: 50 * SECOND, saved: NEVER };
+            Sent { due: 50 * SECOND, made: 50 * SECOND, saved: NEVER, bytes: 20 };
         let tally = measured(&history);
         assert!(
             tally.latency(Wait::Seen).ms_at(1.0) > 3.6e6 && tally.latency(Wait::Saved).ms_at(1.0) > 3.6e6

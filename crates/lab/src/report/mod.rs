@@ -130,6 +130,8 @@ fn figures(tally: &PhaseTally, seconds: f64) -> Value {
         "bytes_per_device": round(total(Count::DeviceBytes) / total(Count::DevicesConnected).max(1.0)),
         "bytes_per_delivery": round(total(Count::DeviceBytes) / total(Count::Deliveries)),
         "backfill_bytes": of_nodes(over_nodes(|node| node.backfill_bytes)),
+        "needed_bytes": tally.total(Count::NeededBytes),
+        "records_repaired": of_nodes(over_nodes(|node| node.records_repaired)),
         "relay_cpu_us_per_edit": of_nodes(over_nodes(|node| node.cpu_us) / total(Count::EditsSaved).max(1.0)),
         "relay_cores": of_nodes(over_nodes(|node| node.cpu_us) / 1e6 / seconds),
         "relay_rss_mib": of_nodes(over_nodes(|node| node.rss_kib) / 1024.0),

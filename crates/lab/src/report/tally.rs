@@ -54,6 +54,7 @@ pub enum Wait {
     Commit,
     Join,
     CatchUp,
+    Repair,
     GeneratorLag,
 }
 
@@ -70,6 +71,7 @@ pub enum Count {
     ChangesRefused,
     Epochs,
     DeviceBytes,
+    NeededBytes,
     WorkerCpuUs,
 }
 
@@ -82,6 +84,7 @@ pub struct NodeUsage {
     pub rss_kib: u64,
     pub links: u64,
     pub backfill_bytes: u64,
+    pub records_repaired: u64,
 }
 
 impl Tally {
@@ -175,6 +178,7 @@ impl PhaseTally {
             ours.cpu_us += theirs.cpu_us;
             ours.busy_us += theirs.busy_us;
             ours.backfill_bytes += theirs.backfill_bytes;
+            ours.records_repaired += theirs.records_repaired;
             ours.rss_kib = ours.rss_kib.max(theirs.rss_kib);
             ours.links = ours.links.max(theirs.links);
         }
@@ -192,20 +196,19 @@ impl PhaseTally {
 impl NodeUsage {
     /// A node's own counters start again when it does.
     pub fn since(&self, before: &NodeUsage) -> NodeUsage {
+        let growth = |now: u64, before: u64| now.checked_sub(before).unwrap_or(now);
         NodeUsage {
             cpu_us: self.cpu_us.saturating_sub(before.cpu_us),
-            busy_us: self.busy_us.checked_sub(before.busy_us).unwrap_or(self.busy_us),
-            backfill_bytes: self
-                .backfill_bytes
-                .checked_sub(before.backfill_bytes)
-                .unwrap_or(self.backfill_bytes),
+            busy_us: growth(self.busy_us, before.busy_us),
+            backfill_bytes: growth(self.backfill_bytes, before.backfill_bytes),
+            records_repaired: growth(self.records_repaired, before.records_repaired),
             ..*self
         }
     }
 }
 
 impl Wait {
-    pub const ALL: [Wait; 8] = [
+    pub const ALL: [Wait; 9] = [
         Wait::Seen,
         Wait::Saved,
         Wait::SeenExcess,
@@ -213,6 +216,7 @@ impl Wait {
         Wait::Commit,
         Wait::Join,
         Wait::CatchUp,
+        Wait::Repair,
         Wait::GeneratorLag,
     ];
 }

@@ -91,24 +91,25 @@ impl Writer {
         let (device, group) = (&team.devices[self.device], team.groups[index].id);
         let Some(board) = device.board(group).filter(|_| !device.is_cut_off()) else { return };
         let made = team.run.clock.now();
-        let Ok(Some(EditId { stream, sequence, .. })) = self.make(&board, index) else {
+        let Ok((Some(EditId { stream, sequence, .. }), bytes)) = self.make(&board, index) else {
             return device.recorder.with_seat(group, |seat| seat.edits_turned_down.push(made));
         };
         device.recorder.unsaved.fetch_add(1, Relaxed);
         device.recorder.with_seat(group, |seat| {
             let sent = &mut seat.sent_mut(stream, sequence as u32..sequence as u32 + 1, made)[0];
-            (sent.due, sent.made) = (due, made);
+            (sent.due, sent.made, sent.bytes) = (due, made, bytes as u32);
         });
     }
 
-    fn make(&mut self, board: &Board, group: usize) -> tessellate_sdk::Result<Option<EditId>> {
+    /// Also returns the size of the update, which for a real document is only typical.
+    fn make(&mut self, board: &Board, group: usize) -> tessellate_sdk::Result<(Option<EditId>, usize)> {
         let (plan, rng) = (&self.team.plan, &mut self.rng);
         let gesture = Gesture::pick(&self.team.class().mix, rng);
         if plan.is_full(group, self.device) {
-            return board.edit(|transaction| gesture.apply(transaction, rng));
+            return Ok((board.edit(|transaction| gesture.apply(transaction, rng))?, gesture.bytes()));
         }
         if !plan.groups[group].is_full {
-            return board.apply_update(vec![0; gesture.bytes()]).map(Some);
+            return Ok((Some(board.apply_update(vec![0; gesture.bytes()])?), gesture.bytes()));
         }
         // A draft must hold nothing that was not sent, or later updates would build on a gap.
         let draft = self.drafts.remove(&group).unwrap_or_default();
@@ -117,7 +118,7 @@ impl Writer {
         let edit = board.apply_update(transaction.encode_update_v1())?;
         drop(transaction);
         self.drafts.insert(group, draft);
-        Ok(Some(edit))
+        Ok((Some(edit), gesture.bytes()))
     }
 }
 

@@ -29,7 +29,6 @@ use copies::Copies;
 pub use downlinks::LinkNumber;
 use durable::WhenSynced;
 use feed::Feed;
-use foldhash::fast::FixedState;
 use follower::Repair;
 use host::OwnerHost;
 use indexmap::IndexMap;
@@ -39,6 +38,7 @@ use origin::Origin;
 use presence::Presence;
 use rows::Table;
 use tessellate_storage::{Store, Ticket};
+use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::RepairMessage;
@@ -62,7 +62,7 @@ pub struct Owner<S> {
     pub is_disk_behind: bool,
     epochs: Epochs,
     when_synced: WhenSynced,
-    topics: IndexMap<Topic, Box<TopicState>, FixedState>,
+    topics: IndexMap<Topic, Box<TopicState>, MapHasher>,
     last_topic: usize,
     origin: Origin,
     copies: Copies,
