@@ -3,7 +3,7 @@
 use tessellate_wire::{decode, encode};
 
 use crate::value::{Body, part_hash};
-use crate::{EpochValue, Error, Identity};
+use crate::{EpochValue, Error, Identity, KeyUpdate};
 
 impl EpochValue {
     /// The same epoch with a commit that relays accept and that locks out every earlier member.
@@ -29,7 +29,14 @@ impl EpochValue {
     }
 }
 
-/// Both messages end in a tag that only members can check.
+impl KeyUpdate {
+    /// The same leaf with another nonce, so that committing it locks out its own device.
+    pub fn with_lost_secret(&self) -> KeyUpdate {
+        KeyUpdate(with_last_bit_flipped(&self.0).into())
+    }
+}
+
+/// Each message ends in a tag or nonce that relays cannot check.
 fn with_last_bit_flipped(message: &[u8]) -> Vec<u8> {
     let mut flipped = message.to_vec();
     flipped.last_mut().into_iter().for_each(|byte| *byte ^= 1);
@@ -70,7 +77,7 @@ mod tests {
         let seed = committer.key.seed();
         let commit_alone = |needs_path| {
             let changes = TreeChanges { proposals: Vec::new(), needs_path };
-            Keyed::start(&committer, seed).unwrap().commit(&changes, seed).unwrap().message
+            Keyed::start(&committer, seed).unwrap().commit(&changes, &[], seed).unwrap().message
         };
         let honest = || decode::<Body>(&value.body).unwrap();
         for (body, error) in [

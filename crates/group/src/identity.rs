@@ -29,6 +29,12 @@ impl Identity {
         self.credential.user
     }
 
+    /// Every secret that a seat brings into a group comes from its key and from a `label` that is published
+    /// with it. So a copy or a backup of the device can follow whatever the original does.
+    pub(crate) fn secret(&self, purpose: &str, label: &impl Serialize) -> Seed {
+        Seed(Hash::of(purpose, &(self.key.seed(), label)).0)
+    }
+
     pub(crate) fn derive(root: &SecretKey, kind: PackageKind) -> (Identity, Keyring) {
         let derive = |purpose| Seed(Hash::of(purpose, &root.seed()).0);
         let key = SecretKey::from(derive("tessellate derived seat"));

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::{Seed, random_bytes};
 use tessellate_wire::identity::Credential;
-use tessellate_wire::{DeviceId, Rng};
+use tessellate_wire::{DeviceId, Rng, Set};
 
 use crate::mls::{NewLeaf, PackageSecret};
 use crate::{Error, Identity, Mail, Reason, stored};
@@ -13,7 +13,7 @@ const DAY_S: u64 = 24 * 60 * 60;
 const ONE_TIME_PACKAGES: usize = 4;
 const ONE_TIME_LIFE_S: u64 = 90 * DAY_S;
 const REPLACE_BEFORE_EXPIRY_S: u64 = 30 * DAY_S;
-/// Two adders can pick the same package, and a Welcome can be late, so withdrawn secrets are kept.
+/// Kept so that no package is published again. Those from release 0.1.0 also cannot be derived for a late Welcome.
 const MAX_WITHDRAWN: usize = 256;
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,16 +69,17 @@ impl Keyring {
     }
 
     /// Replaces one-time packages that are used or near expiry. Returns whether any is new.
-    pub fn refill(&mut self, identity: &Identity, unix_s: u64, rng: &mut Rng) -> bool {
+    pub fn refill(&mut self, identity: &Identity, unix_s: u64) -> bool {
         self.withdraw(|_, package| package.expires_unix_s < unix_s.saturating_add(REPLACE_BEFORE_EXPIRY_S));
         if self.one_time.len() == ONE_TIME_PACKAGES {
             return false;
         }
         self.withdrawn.drain(..self.withdrawn.len().saturating_sub(MAX_WITHDRAWN));
-        let expires_unix_s = unix_s.saturating_add(ONE_TIME_LIFE_S);
-        self.one_time.resize_with(ONE_TIME_PACKAGES, || {
-            PackageSecret::generate(identity, PackageKind::OneTime, expires_unix_s, Seed(random_bytes(rng)))
-        });
+        // A package's keys follow from its expiry, so no two may share one.
+        let taken: Set<u64> = self.secrets().map(PackageSecret::expires_unix_s).collect();
+        let expiries = (unix_s.saturating_add(ONE_TIME_LIFE_S)..u64::MAX).filter(|at| !taken.contains(at));
+        let wanted = ONE_TIME_PACKAGES - self.one_time.len();
+        self.one_time.extend(expiries.take(wanted).map(|at| PackageSecret::one_time(identity, at)));
         self.generation += 1;
         true
     }

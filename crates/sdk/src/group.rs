@@ -107,6 +107,7 @@ impl Group {
     }
 
     /// Replaces this device's keys in the group. That also happens on a schedule.
+    /// It does not shut out a stolen copy of the store. Revoking the device does.
     pub fn rotate(&self) -> Result<Pending> {
         self.change(Change::Rotate)
     }

@@ -41,7 +41,7 @@ impl Account {
             Enrolment::Link(code) => code.keyring(),
             _ => Keyring::new(&identity, host.rng()),
         };
-        keyring.refill(&identity, unix_s, host.rng());
+        keyring.refill(&identity, unix_s);
         let directory = Directory::new(identity.user());
         let stored = Stored { identity, user_key: None, linked: Vec::new() };
         let mut account = Account { stored, keyring, directory, refill_at: None };
@@ -155,7 +155,7 @@ impl Account {
     pub fn upkeep(&mut self, host: &mut dyn Host, changes: &mut Changes) {
         let unix_s = host.clock().unix_s;
         self.refill_at = None;
-        if self.keyring.refill(&self.stored.identity, unix_s, host.rng()) {
+        if self.keyring.refill(&self.stored.identity, unix_s) {
             self.publish_packages(host, changes);
         }
         if self.stored.user_key.take_if(|(_, since)| unix_s.abs_diff(*since) >= USER_KEY_KEPT_S).is_some() {

@@ -1,12 +1,11 @@
 //! Entering epochs that consensus has chosen.
 
-use tessellate_wire::crypto::Seed;
 use tessellate_wire::decode;
 
-use super::{CommitSeeds, Member, Mls};
+use super::{Member, Mls};
 use crate::error::require;
 use crate::history::Keys;
-use crate::mls::{Keyed, Public};
+use crate::mls::{Keyed, Public, commit_nonce};
 use crate::roster::Decision;
 use crate::step::Step;
 use crate::{Access, EpochValue, Error, Identity, Keyring, Roster, Transition};
@@ -38,6 +37,18 @@ impl Member {
         Ok(Member::new(identity, roster, mls, Keys::new(welcome.history, key)))
     }
 
+    /// From the certified epoch 0 of a group that a copy of this device created. No Welcome seats a founder.
+    pub fn join_as_founder(
+        identity: &Identity,
+        keyring: &Keyring,
+        value: &EpochValue,
+    ) -> Result<Member, Error> {
+        require(value.header.committer == identity.device(), "another device founded the group")?;
+        let mut member = Member::new(identity, Roster::empty(), Mls::Gone, Keys::default());
+        member.take_step(keyring, Step::check(&member.roster, None, value)?, value)?;
+        Ok(member)
+    }
+
     /// Enters the next epoch, given its certified value. The Welcome is never needed.
     /// After an error nothing has changed.
     pub fn process(&mut self, keyring: &Keyring, value: &EpochValue) -> Result<Transition, Error> {
@@ -50,7 +61,10 @@ impl Member {
             Mls::Public(public) => public.leaves(),
             Mls::Gone => return Err(Error::NotMember),
         };
-        let step = Step::check(&self.roster, Some(leaves), value)?;
+        self.take_step(keyring, Step::check(&self.roster, Some(leaves), value)?, value)
+    }
+
+    fn take_step(&mut self, keyring: &Keyring, step: Step, value: &EpochValue) -> Result<Transition, Error> {
         let mls = if step.decision.roster.access(self.identity.device()) == Access::None {
             Mls::Gone
         } else if let Some(keyed) =
@@ -79,10 +93,7 @@ impl Member {
         self.roster = decision.roster;
         self.mls = mls;
         self.prepared = None;
-        self.pending.commits.clear();
-        // A leaf's secret must not outlast the leaf.
-        let applied = decision.updates.get(&self.identity.device());
-        self.pending.updates.retain(|(update, _)| Some(update) != applied);
+        self.stored_seeds.handle_epoch(decision.updates.get(&self.identity.device()));
         Ok(decision.transition)
     }
 
@@ -90,24 +101,23 @@ impl Member {
     fn follow_with_keys(&self, step: &Step, value: &EpochValue) -> Option<Keyed> {
         let (device, changes) = (self.identity.device(), &step.decision.changes);
         if value.header.committer == device {
-            let hash = value.hash();
-            let pending = self.pending.commits.iter().find(|(pending, _)| *pending == hash);
-            // Another holder of a link made this commit. Without a path, every seed gives the same state.
-            let any = CommitSeeds { basis: Seed([0; 32]), commit: Seed([0; 32]) };
-            let is_seedless = !changes.needs_path && step.fresh.is_none();
-            let seeds = pending.map(|(_, seeds)| *seeds).or(is_seedless.then_some(any))?;
+            let nonce = commit_nonce(&step.commit);
+            let seeds = self.stored_seeds.commit(value.hash()).unwrap_or_else(|| self.commit_seeds(nonce));
             let commit = match step.fresh {
-                Some(_) => Keyed::start(&self.identity, seeds.basis).ok()?.commit(changes, seeds.commit),
-                None => self.keyed().ok()?.commit(changes, seeds.commit),
+                Some(_) => {
+                    Keyed::start(&self.identity, seeds.basis).ok()?.commit(changes, nonce, seeds.commit)
+                }
+                None => self.keyed().ok()?.commit(changes, nonce, seeds.commit),
             };
             return Some(commit.ok()?.next);
         }
         if step.fresh.is_some() || step.decision.rekeyed.contains(&device) {
             return None;
         }
-        let own_update = step.decision.updates.get(&device);
-        let pending = self.pending.updates.iter().find(|(update, _)| Some(update) == own_update);
-        self.keyed().ok()?.after(&step.commit, changes, pending.map(|(_, seed)| *seed)).ok()
+        let own_update = step.decision.updates.get(&device).and_then(|update| {
+            self.stored_seeds.update(update).or_else(|| Some(self.update_seed(update.0.last_chunk()?)))
+        });
+        self.keyed().ok()?.after(&step.commit, changes, own_update).ok()
     }
 
     /// An error here means that no honest relay would have voted for the value.

@@ -2,10 +2,12 @@
 
 mod follow;
 mod propose;
+mod seeds;
 
 use bytes::Bytes;
+use seeds::{Nonce, StoredSeeds};
 use serde::{Deserialize, Serialize};
-use tessellate_wire::crypto::{Seed, random_bytes};
+use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::{Hash, Rng};
 
 use crate::error::require;
@@ -14,8 +16,6 @@ use crate::mls::{Keyed, Public};
 use crate::roster::Decision;
 use crate::{Action, ContentKey, Error, Identity, KeyUpdate, MAX_TITLE_BYTES, Roster, stored};
 
-/// Of each kind. If a forgotten one is chosen after all, the device is locked out and rejoins.
-const MAX_PENDING: usize = 64;
 const TITLE_CONTEXT: &[u8] = b"tessellate title";
 
 #[derive(Clone)]
@@ -24,7 +24,7 @@ pub struct Member {
     roster: Roster,
     mls: Mls,
     keys: Keys,
-    pending: Pending,
+    stored_seeds: StoredSeeds,
     /// Saves making the latest proposal's commit again when it is chosen.
     prepared: Option<Box<Prepared>>,
 }
@@ -46,21 +46,6 @@ enum Mls {
     Gone,
 }
 
-/// The seeds of secrets that this device has offered and the group has yet to decide on.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Pending {
-    /// By the hash of the value. All are for the next epoch.
-    commits: Vec<(Hash, CommitSeeds)>,
-    updates: Vec<(KeyUpdate, Seed)>,
-}
-
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct CommitSeeds {
-    /// For the new MLS group of a founding or a reset.
-    basis: Seed,
-    commit: Seed,
-}
-
 #[derive(Clone)]
 struct Prepared {
     value: Hash,
@@ -69,12 +54,12 @@ struct Prepared {
 }
 
 impl Member {
-    /// Store the member before sending the intent. It stays good while epochs pass.
-    pub fn update_key(&mut self, rng: &mut Rng) -> Result<Action, Error> {
-        let seed = Seed(random_bytes(rng));
-        let update = self.keyed()?.update(seed)?;
-        remember(&mut self.pending.updates, (update.clone(), seed));
-        Ok(Action::UpdateKey(update))
+    /// It stays good while epochs pass.
+    pub fn update_key(&self, rng: &mut Rng) -> Result<Action, Error> {
+        let nonce: Nonce = random_bytes(rng);
+        let mut update = self.keyed()?.update(self.update_seed(&nonce))?;
+        update.extend(nonce);
+        Ok(Action::UpdateKey(KeyUpdate(update.into())))
     }
 
     /// How many ciphertexts, of 82 bytes each, this device's next commit with a path would carry.
@@ -122,28 +107,35 @@ impl Member {
         self.keys.get(epoch)
     }
 
-    /// Holds secrets, and pending proposals and key updates.
+    /// Holds secrets.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mls = match &self.mls {
             Mls::Keyed(keyed) => StoredMls::Keyed(keyed.to_bytes().into()),
             Mls::Public(public) => StoredMls::Public(public.to_bytes().into()),
             Mls::Gone => StoredMls::Gone,
         };
-        stored::write(&(&self.roster, mls, &self.keys, &self.pending))
+        stored::write(&(&self.roster, mls, &self.keys, &self.stored_seeds))
     }
 
     pub fn from_bytes(identity: &Identity, bytes: &[u8]) -> Result<Member, Error> {
-        let (roster, mls, keys, pending) = stored::read(bytes)?;
+        let (roster, mls, keys, stored_seeds) = stored::read(bytes)?;
         let mls = match mls {
             StoredMls::Keyed(bytes) => Mls::Keyed(Box::new(Keyed::from_bytes(identity, &bytes)?)),
             StoredMls::Public(bytes) => Mls::Public(Box::new(Public::from_bytes(&bytes)?)),
             StoredMls::Gone => Mls::Gone,
         };
-        Ok(Member { pending, ..Member::new(identity, roster, mls, keys) })
+        Ok(Member { stored_seeds, ..Member::new(identity, roster, mls, keys) })
     }
 
     fn new(identity: &Identity, roster: Roster, mls: Mls, keys: Keys) -> Member {
-        Member { identity: identity.clone(), roster, mls, keys, pending: Pending::default(), prepared: None }
+        Member {
+            identity: identity.clone(),
+            roster,
+            mls,
+            keys,
+            stored_seeds: StoredSeeds::default(),
+            prepared: None,
+        }
     }
 
     fn keyed(&self) -> Result<&Keyed, Error> {
@@ -160,9 +152,4 @@ enum StoredMls {
     Keyed(Bytes),
     Public(Bytes),
     Gone,
-}
-
-fn remember<T>(pending: &mut Vec<T>, item: T) {
-    pending.push(item);
-    pending.drain(..pending.len().saturating_sub(MAX_PENDING));
 }

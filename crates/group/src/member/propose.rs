@@ -1,10 +1,10 @@
 //! Making an epoch's value.
 
 use bytes::Bytes;
-use tessellate_wire::crypto::{Seed, random_bytes};
+use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::{Rng, encode};
 
-use super::{CommitSeeds, Member, Mls, Prepared, Status, remember};
+use super::{Member, Mls, Nonce, Prepared, Status};
 use crate::history::Keys;
 use crate::mls::Keyed;
 use crate::roster::Draft;
@@ -21,25 +21,24 @@ impl Member {
         rng: &mut Rng,
     ) -> Result<(Member, EpochValue), Error> {
         let mut member = Member::new(identity, Roster::empty(), Mls::Gone, Keys::default());
-        let seeds = CommitSeeds::draw(rng);
-        let mls = Keyed::start(identity, seeds.basis)?;
+        let nonce: Nonce = random_bytes(rng);
+        let mls = Keyed::start(identity, member.commit_seeds(&nonce).basis)?;
         let basis = Basis::Founding {
             group_info: mls.group_info(true)?,
             founder: identity.credential.clone(),
             actions,
         };
-        let (value, prepared) = member.build(&mls, basis, &[], unix_s, seeds)?;
+        let (value, prepared) = member.build(&mls, basis, &[], unix_s, nonce)?;
         member.enter(&value, prepared.decision, Mls::Keyed(Box::new(prepared.mls)))?;
         Ok((member, value))
     }
 
     /// A value for the next epoch that decides as many of `intents` as it can, in order. It skips those
-    /// that are not waiting or would remove this device. Store the member before sending the value.
+    /// that are not waiting or would remove this device.
     /// The epoch does not move until the chosen value, this or another, is given to [`Member::process`].
     pub fn propose(&mut self, intents: &[Intent], unix_s: u64, rng: &mut Rng) -> Result<EpochValue, Error> {
-        let seeds = CommitSeeds::draw(rng);
-        let built = self.build(self.keyed()?, Basis::Previous, intents, unix_s, seeds)?;
-        Ok(self.offer(built, seeds))
+        let built = self.build(self.keyed()?, Basis::Previous, intents, unix_s, random_bytes(rng))?;
+        Ok(self.offer(built))
     }
 
     /// Like [`Member::propose`], but keys the group afresh from the other seats' last-resort packages.
@@ -54,8 +53,8 @@ impl Member {
         if self.status() == Status::Removed {
             return Err(Error::NotMember);
         }
-        let seeds = CommitSeeds::draw(rng);
-        let mls = Keyed::start(&self.identity, seeds.basis)?;
+        let nonce: Nonce = random_bytes(rng);
+        let mls = Keyed::start(&self.identity, self.commit_seeds(&nonce).basis)?;
         let seated = packages.iter().filter_map(|package| {
             package
                 .device()
@@ -64,12 +63,11 @@ impl Member {
         });
         let packages = seated.collect::<std::collections::BTreeMap<_, _>>().into_values().collect();
         let basis = Basis::Reset { group_info: mls.group_info(true)?, packages };
-        let built = self.build(&mls, basis, intents, unix_s, seeds)?;
-        Ok(self.offer(built, seeds))
+        let built = self.build(&mls, basis, intents, unix_s, nonce)?;
+        Ok(self.offer(built))
     }
 
-    fn offer(&mut self, (value, prepared): (EpochValue, Prepared), seeds: CommitSeeds) -> EpochValue {
-        remember(&mut self.pending.commits, (prepared.value, seeds));
+    fn offer(&mut self, (value, prepared): (EpochValue, Prepared)) -> EpochValue {
         self.prepared = Some(Box::new(prepared));
         value
     }
@@ -80,7 +78,7 @@ impl Member {
         basis: Basis,
         intents: &[Intent],
         unix_s: u64,
-        seeds: CommitSeeds,
+        nonce: Nonce,
     ) -> Result<(EpochValue, Prepared), Error> {
         let committer = self.identity.device();
         let leaves = mls.leaves();
@@ -92,7 +90,7 @@ impl Member {
         }
         let mut decision = draft.finish()?;
 
-        let commit = mls.commit(&decision.changes, seeds.commit)?;
+        let commit = mls.commit(&decision.changes, &nonce, self.commit_seeds(&nonce).commit)?;
         let key = commit.next.content_key()?;
         let link = self.keys.link_from(&key);
         let roster = decision.record_key(key.hash(), link);
@@ -128,11 +126,5 @@ impl Member {
         decision.roster.settle(&value);
         let prepared = Prepared { value: value.hash(), decision, mls: commit.next };
         Ok((value, prepared))
-    }
-}
-
-impl CommitSeeds {
-    fn draw(rng: &mut Rng) -> CommitSeeds {
-        CommitSeeds { basis: Seed(random_bytes(rng)), commit: Seed(random_bytes(rng)) }
     }
 }

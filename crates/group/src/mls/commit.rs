@@ -69,6 +69,14 @@ impl Leaves<'_> {
     }
 }
 
+/// What the committer published for its copies to derive the commit's secrets from.
+pub fn commit_nonce(commit: &MlsMessage) -> &[u8] {
+    match commit.description() {
+        MlsMessageDescription::PublicProtocolMessage { authenticated_data, .. } => authenticated_data,
+        _ => &[],
+    }
+}
+
 /// Reads the public keys of the path out of a PublicMessage (RFC 9420, sections 6 and 7.6).
 fn path_keys(commit: &[u8]) -> Result<Vec<Vec<u8>>, CodecError> {
     let skip_vector = |reader: &mut &[u8]| byte_vec::mls_decode::<Vec<u8>>(reader).map(drop);

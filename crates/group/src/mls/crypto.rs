@@ -2,7 +2,7 @@
 //!
 //! mls-rs draws randomness through its provider and takes no generator, so the seed is lent to the
 //! thread for the length of one call. The same seed gives the same key package, update or commit,
-//! which lets a simulation replay, and lets a device store 32 bytes for each secret that is pending.
+//! which lets a simulation replay, and lets a device make again what it or a copy of it has offered.
 
 use std::cell::RefCell;
 

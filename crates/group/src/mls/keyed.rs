@@ -16,11 +16,11 @@ use tessellate_wire::crypto::Seed;
 use tessellate_wire::{Hash, decode, encode};
 
 use super::crypto::{CIPHER_SUITE, Crypto, with_seed};
-use super::leaf::{Leaves, kind_extension};
+use super::leaf::{Leaves, kind_extension, package_expiry};
 use super::policy::{Policy, TreeChanges, with_changes};
 use super::signatures::in_batch;
 use super::{Public, no_time, signing_identity};
-use crate::{ContentKey, Error, Identity, KeyPackage, KeyUpdate, PackageKind};
+use crate::{ContentKey, Error, Identity, KeyPackage, PackageKind};
 
 type Config = WithMlsRules<Policy, WithIdentityProvider<Policy, WithCryptoProvider<Crypto, BaseConfig>>>;
 
@@ -75,6 +75,15 @@ impl PackageSecret {
         (secret, KeyPackage { credential: identity.credential.clone(), kind, expires_unix_s, mls })
     }
 
+    pub fn one_time(identity: &Identity, expires_unix_s: u64) -> (PackageSecret, KeyPackage) {
+        let seed = identity.secret("tessellate one-time package", &expires_unix_s);
+        PackageSecret::generate(identity, PackageKind::OneTime, expires_unix_s, seed)
+    }
+
+    pub fn expires_unix_s(&self) -> u64 {
+        self.expires_unix_s
+    }
+
     pub fn reference(&self) -> Hash {
         self.reference
     }
@@ -101,27 +110,33 @@ impl Keyed {
         Ok(Keyed { group: with_seed(seed, create)?, storage: client.group_state_storage() })
     }
 
-    /// Also returns the secret, among `candidates`, that opened the Welcome.
+    /// Also returns the secret that opened the Welcome: one of `candidates`, or that of a one-time package
+    /// which a copy of the device has published.
     pub fn join<'a>(
         identity: &Identity,
-        mut candidates: impl Iterator<Item = &'a PackageSecret>,
+        candidates: impl Iterator<Item = &'a PackageSecret>,
         secrets: &[u8],
         tree: &[u8],
     ) -> Result<(Keyed, PackageSecret), Error> {
         let welcome = MlsMessage::from_bytes(secrets)?;
         let references = welcome.welcome_key_package_references();
+        let tree = ExportedTree::from_bytes(tree)?;
+        let of_copy = std::iter::once_with(|| package_expiry(&tree, identity.device()));
         let secret = candidates
+            .copied()
+            .chain(of_copy.flatten().map(|expiry| PackageSecret::one_time(identity, expiry).0))
             .find(|secret| references.iter().any(|reference| reference[..] == secret.reference.0))
             .ok_or(Error::LockedOut)?;
         let (client, _) = secret.expand(identity);
-        let (group, _) =
-            in_batch(|| Ok(client.join_group(Some(ExportedTree::from_bytes(tree)?), &welcome, None)?))?;
-        Ok((Keyed { group, storage: client.group_state_storage() }, *secret))
+        let (group, _) = in_batch(|| Ok(client.join_group(Some(tree), &welcome, None)?))?;
+        Ok((Keyed { group, storage: client.group_state_storage() }, secret))
     }
 
-    pub fn commit(&self, changes: &TreeChanges, seed: Seed) -> Result<Commit, Error> {
+    /// The commit shows `nonce` as its authenticated data.
+    pub fn commit(&self, changes: &TreeChanges, nonce: &[u8], seed: Seed) -> Result<Commit, Error> {
         let mut next = self.clone();
-        let build = || next.group.commit_builder().commit_time(no_time()).build();
+        let build =
+            || next.group.commit_builder().authenticated_data(nonce.to_vec()).commit_time(no_time()).build();
         let output = with_seed(seed, || with_changes(changes, build))?;
         next.group.apply_pending_commit()?;
         let secrets = output.welcome_messages.first().map(MlsMessage::to_bytes).transpose()?;
@@ -147,19 +162,20 @@ impl Keyed {
         Ok(next)
     }
 
-    pub fn update(&self, seed: Seed) -> Result<KeyUpdate, Error> {
+    /// The new leaf, encoded.
+    pub fn update(&self, seed: Seed) -> Result<Vec<u8>, Error> {
         self.clone().propose_update(seed)
     }
 
     /// mls-rs keeps the new private key until the epoch ends. Proposing again from the same seed gives it back.
-    fn propose_update(&mut self, seed: Seed) -> Result<KeyUpdate, Error> {
+    fn propose_update(&mut self, seed: Seed) -> Result<Vec<u8>, Error> {
         with_seed(seed, || self.group.propose_update(Vec::new()))?;
         let cached = self.group.get_cached_proposals();
         self.group.clear_proposal_cache();
         let Some(Proposal::Update(update)) = cached.first().map(|cached| cached.proposal()) else {
             unreachable!("the cache holds only the update just proposed");
         };
-        Ok(KeyUpdate(update.mls_encode_to_vec()?.into()))
+        Ok(update.mls_encode_to_vec()?)
     }
 
     pub fn content_key(&self) -> Result<ContentKey, Error> {

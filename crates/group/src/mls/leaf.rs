@@ -118,6 +118,20 @@ impl<'a> Leaves<'a> {
     }
 }
 
+/// When the key package that the device's leaf came from expires.
+pub fn package_expiry(tree: &ExportedTree, device: DeviceId) -> Option<u64> {
+    tree.nodes().iter().find_map(|node| match node {
+        Some(Node::Leaf(LeafNode {
+            signing_identity,
+            leaf_node_source: LeafNodeSource::KeyPackage(lifetime),
+            ..
+        })) if signing_identity.signature_key[..] == device.0 => {
+            Some(lifetime.not_after.seconds_since_epoch())
+        }
+        _ => None,
+    })
+}
+
 pub fn kind_extension(kind: PackageKind) -> ExtensionList {
     vec![Extension::new(KIND_EXTENSION.into(), encode(&kind))].into()
 }

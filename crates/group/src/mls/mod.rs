@@ -8,6 +8,7 @@ mod policy;
 mod public;
 mod signatures;
 
+pub use commit::commit_nonce;
 pub use keyed::{Keyed, PackageSecret};
 pub use leaf::{Leaves, NewLeaf};
 use mls_rs::identity::SigningIdentity;

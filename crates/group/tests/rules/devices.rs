@@ -17,7 +17,7 @@ fn bad_key_packages_fail_alone_and_their_devices_join_later() {
     let users: Vec<_> = (0..8).map(|_| world.new_user()).collect();
     let mut packages: Vec<_> = users.iter().map(|who| world.package(*who)).collect();
     let Device { identity, keyring, .. } = &mut world.devices[users[0]];
-    keyring.refill(identity, 1000, &mut world.rng);
+    keyring.refill(identity, 1000);
     let Mail::Packages { packages: old, .. } = keyring.mail() else { panic!("not packages") };
     packages[0] = old[1].clone();
     packages[1].mls = packages[1].mls.slice(..100);

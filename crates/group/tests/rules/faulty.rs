@@ -13,11 +13,10 @@ fn reset(world: &mut World, who: Who, others: &[Who], intents: &[Intent]) {
     world.choose(&value);
 }
 
-/// The device goes back to a copy of its store from before a key update, which is then committed.
+/// A key update is committed whose secret its device cannot derive.
 fn lose_an_update(world: &mut World, who: Who) {
-    let copy = world.member(who).clone();
-    let update = world.update(who);
-    world.devices[who].member = Some(copy);
+    let Action::UpdateKey(update) = world.update(who).action().clone() else { unreachable!() };
+    let update = world.ask(who, Action::UpdateKey(update.with_lost_secret()));
     let value = world.propose(FOUNDER, &[update]).unwrap();
     world.choose(&value);
     assert_eq!(world.member(who).status(), Status::LockedOut);

@@ -16,8 +16,8 @@ fn post(author: &Identity, user: UserId, mail: &Mail) -> Vec<u8> {
 
 fn publish(world: &mut World, who: Who) -> Vec<u8> {
     let Device { identity, keyring, .. } = &mut world.devices[who];
-    assert!(keyring.refill(identity, world.unix_s, &mut world.rng));
-    assert!(!keyring.refill(identity, world.unix_s, &mut world.rng));
+    assert!(keyring.refill(identity, world.unix_s));
+    assert!(!keyring.refill(identity, world.unix_s));
     post(identity, identity.user(), &keyring.mail())
 }
 

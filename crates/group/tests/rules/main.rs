@@ -1,6 +1,7 @@
 //! The membership rules, through the public API.
 
 mod conflicts;
+mod copies;
 mod devices;
 mod epochs;
 mod faulty;

@@ -78,14 +78,8 @@ impl Work {
             self.groups.iter().filter(|group| world.is_member(self.founder, **group)).collect();
         assert_eq!(groups.first(), self.groups.first().as_ref(), "the founder is out of the first group");
         for group in groups.into_iter().copied() {
-            let is_working_founder = |device: &Dev| {
-                world.device_id(*device) == world.device_id(self.founder)
-                    && world.device(*device).membership().is_current(group)
-            };
-            let admin = world.devices().into_iter().find(is_working_founder);
-            let admin = admin.expect("a copy of the founder works");
             let users = vec![world.user(self.latecomer)];
-            world.commit(admin, group, Change::Add { users, role: Role::Editor });
+            world.commit(self.founder, group, Change::Add { users, role: Role::Editor });
             world.open(self.latecomer, group);
             world.run_until("the latecomer may write", |world| {
                 world.is_member(self.latecomer, group)

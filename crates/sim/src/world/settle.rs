@@ -61,35 +61,26 @@ impl World {
         }
         for group in self.checks.epochs.groups() {
             let members = self.members(group);
-            let working = self.without_locked_out_copies(group, &members);
             members.iter().for_each(|member| self.open(*member, group));
-            self.unmet_epochs(group, &members, &working)?;
-            self.unmet_boards(group, &working)?;
+            self.unmet_epochs(group, &members)?;
+            self.unmet_boards(group, &members)?;
             self.unmet_copies(group)?;
-            working.first().into_iter().for_each(|member| self.check_removed_writers(group, *member));
+            members.first().into_iter().for_each(|member| self.check_removed_writers(group, *member));
         }
         Ok(())
     }
 
-    /// Copies of one device share a leaf. With no other member to help, only one of them is sure to work.
-    fn without_locked_out_copies(&self, group: GroupId, members: &[Dev]) -> Vec<Dev> {
-        let is_alone = members.windows(2).all(|pair| self.device_id(pair[0]) == self.device_id(pair[1]));
-        let is_current = |member: &Dev| self.device(*member).membership().is_current(group);
-        let is_excusable = is_alone && members.iter().any(is_current);
-        members.iter().copied().filter(|member| !is_excusable || is_current(member)).collect()
-    }
-
-    fn unmet_epochs(&self, group: GroupId, members: &[Dev], working: &[Dev]) -> Unmet {
+    fn unmet_epochs(&self, group: GroupId, members: &[Dev]) -> Unmet {
         let newest = self.checks.epochs.newest(group);
         for device in self.devices() {
             let (info, place) = (self.group(device, group), device);
             let state = info.map(|info| (info.status, info.epoch));
-            if working.contains(&device) {
+            if members.contains(&device) {
                 let is_current = state == newest.map(|newest| (Status::Member, newest));
                 require(is_current, || format!("{place:?} is at {state:?} of {group:?}, not {newest:?}"))?;
                 let is_settled = self.device(device).membership().is_settled(group);
                 require(is_settled, || format!("{place:?} still has changes waiting in {group:?}"))?;
-            } else if !members.contains(&device) {
+            } else {
                 require(!self.is_member(device, group), || {
                     format!("{place:?} thinks it is in {group:?}: {state:?}")
                 })?;
@@ -120,8 +111,7 @@ impl World {
             })?;
         }
         for made in self.checks.edits.made.iter().filter(|made| made.group == group) {
-            let is_locked_out = self.is_member(made.device, group) && !members.contains(&made.device);
-            if made.state == Some(EditState::Local) && !is_locked_out && self.is_running(made.device) {
+            if made.state == Some(EditState::Local) && self.is_running(made.device) {
                 let state = self.device(made.device).edit_state(group, made.id);
                 require(matches!(state, Ok(EditState::Saved | EditState::Refused)), || {
                     format!("{made:?} is {state:?}")

@@ -144,37 +144,3 @@ fn a_device_catches_up_on_many_epochs_and_reloads_them_after_a_restart() {
     world.assert_members(group, &[ann, bob, cat]);
     world.settle();
 }
-
-#[test]
-fn two_running_copies_of_a_device_stop_locking_each_other_out() {
-    let (mut world, group, [ann, bob, cat]) = echoing_world(1);
-    let copy = world.copy_device(bob);
-    [ann, cat].into_iter().for_each(|device| world.kill(device));
-    world.commit(bob, group, Change::Rotate);
-    world.run_for(seconds(60));
-    let epoch = world.epoch(bob, group);
-    world.run_for(seconds(60));
-    assert_eq!(world.epoch(bob, group), epoch);
-    assert!([bob, copy].iter().any(|device| world.device(*device).membership().is_current(group)));
-
-    // Another member gives them a leaf whose keys both hold.
-    world.start(ann);
-    for (device, key) in [(bob, "one"), (copy, "two")] {
-        world.save(device, group, key);
-        [bob, copy].into_iter().for_each(|reader| world.await_key(reader, group, key));
-    }
-}
-
-#[test]
-fn two_copied_devices_stop_letting_each_others_copies_back_in() {
-    let (mut world, group, [ann, bob, cat]) = echoing_world(1);
-    world.kill(cat);
-    for device in [ann, bob] {
-        world.copy_device(device);
-    }
-    world.commit(bob, group, Change::Rotate);
-    world.run_for(seconds(50));
-    let epoch = world.epoch(bob, group);
-    world.run_for(seconds(60));
-    assert_eq!(world.epoch(bob, group), epoch);
-}

@@ -2,6 +2,7 @@
 
 mod bursts;
 mod conflicts;
+mod copies;
 mod crashes;
 mod devices;
 mod faulty;

@@ -48,10 +48,7 @@ fn strangers_and_removed_members_neither_read_nor_write() {
     assert_eq!(alice.board(&group), json!({ "before": "1", "after": "2" }));
     alice.assert_members(&group, &[&alice]);
 
-    // The add may use a key package of Bob's copy. He then resets the group, and needs Alice for older keys.
     alice.ok(&["group", "add", &group, &bob.user]);
-    bob.ok(&["sync"]);
-    alice.ok(&["sync"]);
     bob.set(&group, "back", "4");
     assert_eq!(bob.board(&group), json!({ "before": "1", "after": "2", "back": "4" }));
 }

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::harness::{Home, Relays};
+use crate::harness::{Home, Relays, copy_folder};
 
 fn link(relays: &Relays, old: &Home, name: &str) -> Home {
     let (code, mut new) = (old.ok(&["device", "link"]), Home::empty(relays.path(name)));
@@ -111,4 +111,26 @@ fn removing_a_user_removes_a_device_that_is_being_linked() {
         home.refused(&["board", "show", &group], "not a member");
     }
     assert_eq!(alice.status(&group)["devices"], 1);
+}
+
+#[test]
+fn a_backup_reads_all_that_its_device_did_later_until_the_device_is_revoked() {
+    let relays = Relays::start();
+    let (alice, backup) = (relays.user("alice"), Home::empty(relays.path("backup")));
+    let old = alice.group_with(&[]);
+    copy_folder(&alice.path, &backup.path);
+    let new = alice.group_with(&[]);
+    for group in [&old, &new] {
+        alice.ok(&["group", "rotate", group]);
+        alice.set(group, "a", "1");
+        assert_eq!(backup.board(group), json!({ "a": "1" }));
+        backup.ok(&["group", "rotate", group]);
+        backup.set(group, "b", "2");
+        assert_eq!(alice.board(group), json!({ "a": "1", "b": "2" }));
+    }
+
+    let phone = link(&relays, &alice, "phone");
+    phone.ok(&["device", "revoke", &devices(&alice, "this")[0]]);
+    phone.set(&new, "c", "3");
+    backup.refused(&["board", "show", &new], "device");
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tessellate_consensus::{Proposer, Step};
-use tessellate_group::{Action, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress};
+use tessellate_group::{Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Accept, Choice, Claim, EpochRequest, Promise, RoundMark, Value};
@@ -27,8 +27,6 @@ const FAILED_TURNS_PER_RELAY: u32 = 3;
 const TIME_PER_BYTE: Duration = Duration::from_micros(2);
 
 pub(super) struct Committer {
-    /// Whether a running copy of this device has shown itself.
-    has_copy: bool,
     group: GroupId,
     key: SecretKey,
     /// Outlives a turn, so that the next one can skip phase 1.
@@ -50,14 +48,11 @@ struct Turn {
     epoch: u64,
     intents: Vec<Intent>,
     known: Set<IntentId>,
-    /// An intent was left for another member.
-    has_skipped: bool,
 }
 
 impl Committer {
     pub fn new(group: GroupId, key: SecretKey) -> Committer {
         Committer {
-            has_copy: false,
             group,
             key,
             proposer: None,
@@ -116,7 +111,6 @@ impl Committer {
         intents: &Records,
         own: Vec<&Intent>,
     ) {
-        let seat = self.seat();
         if let Some(claim) = claim {
             // A stream of its own keeps this proposer's ballots apart from those of any copy of the device.
             let stream = StreamId(random_bytes(host.rng()));
@@ -129,13 +123,7 @@ impl Committer {
         turn.epoch = turn.epoch.max(epoch);
         let room = MAX_PROMPTED_INTENTS.saturating_sub(turn.intents.len());
         for intent in intents.iter().take(room).filter_map(|record| Intent::parse(self.group, record).ok()) {
-            // A copy of this device is locked out, and only a member with another leaf can replace theirs.
-            // Helping anyone else would lock that copy out again, so it is left to members that have none.
-            let is_others_rejoin = matches!(intent.action(), Action::Rejoin(_)) && !own.contains(&&intent);
-            self.has_copy |= is_others_rejoin && intent.author() == seat;
-            if is_others_rejoin && self.has_copy {
-                turn.has_skipped = true;
-            } else if turn.known.insert(intent.id()) {
+            if turn.known.insert(intent.id()) {
                 turn.intents.push(intent);
             }
         }
@@ -144,11 +132,10 @@ impl Committer {
         turn.intents.extend(own.into_iter().filter(|intent| turn.known.insert(intent.id())).cloned());
     }
 
-    /// Takes the proposer as far as it can go. Returns whether the member now holds a new pending commit.
-    fn advance(&mut self, host: &mut dyn Host, member: &mut Member, reset: Option<&[KeyPackage]>) -> bool {
+    /// Takes the proposer as far as it can go.
+    fn advance(&mut self, host: &mut dyn Host, member: &mut Member, reset: Option<&[KeyPackage]>) {
         let (now, slot) = (host.clock().now, member.epoch() + 1);
         self.offered.take_if(|(offered_slot, _)| *offered_slot != slot);
-        let mut has_built = false;
         while let (Some(proposer), Some(turn)) = (&mut self.proposer, &self.turn) {
             match proposer.poll(now, slot, |device| member.roster().seat(*device).is_some()) {
                 None => break,
@@ -156,7 +143,6 @@ impl Committer {
                 Some(Step::Accept(accept)) => self.unsent = Some(accept),
                 Some(Step::Choose) => {
                     self.offered = build(host, member, &turn.intents, reset).map(|value| (slot, value));
-                    has_built |= self.offered.is_some();
                     match self.offered.as_ref().map(|(_, value)| proposer.propose(now, slot, value.hash())) {
                         Some(accept) => self.unsent = accept,
                         None => self.decline(host),
@@ -164,10 +150,9 @@ impl Committer {
                 }
             }
         }
-        has_built
     }
 
-    /// Call once the member's row is written. A device that loses its pending commit cannot enter that epoch.
+    /// Call once the group's rows are written.
     pub fn send_accept(&mut self, host: &mut dyn Host) {
         let Some(accept) = self.unsent.take() else { return };
         let own = self.offered.as_ref().map(|(_, value)| value);
@@ -198,9 +183,7 @@ impl Replica {
         });
         let mut waiting = turn.intents.iter().filter(|intent| intent.epoch() <= roster.epoch()).peekable();
         if reset.is_none() {
-            if waiting.peek().is_none() && !turn.has_skipped {
-                return None;
-            }
+            waiting.peek()?;
             // Declining any sooner would leave two admins who remove each other with no committer.
             let is_powerless = waiting.all(|intent| roster.would_unseat(intent, seat));
             if is_powerless || self.member.key(roster.epoch()).is_none() {
@@ -208,9 +191,7 @@ impl Replica {
                 return None;
             }
         }
-        if self.committer.advance(host, &mut self.member, reset) {
-            self.note_new_secrets();
-        }
+        self.committer.advance(host, &mut self.member, reset);
         self.committer.proposer.as_ref()?.deadline()
     }
 }

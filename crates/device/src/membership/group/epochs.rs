@@ -34,6 +34,9 @@ impl Group {
     }
 
     pub(super) fn handle_epochs(&mut self, context: &mut Context, epochs: &[Epoch], newest: u64) {
+        if let Some(genesis) = epochs.first().filter(|epoch| epoch.number() == 0) {
+            self.handle_genesis(context, genesis);
+        }
         if self.seeking.is_some() {
             return self.handle_guest_epochs(context, epochs, newest);
         }

@@ -3,14 +3,15 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use tessellate_consensus::is_certified;
 use tessellate_group::{Action, EpochValue, Error, Identity, Intent, InviteLink, Member, Reason};
 use tessellate_wire::epoch::{Epoch, EpochRequest, Seating};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, Hash, Time, Topic};
+use tessellate_wire::{DeviceId, GroupId, Hash, Time, Topic};
 
 use super::guest::{Guest, Verdict};
-use super::replica::Replica;
+use super::replica::{Replica, keep_epoch};
 use super::{Context, Goal, Group, ask};
 use crate::membership::changes::Part;
 use crate::membership::retry::Retry;
@@ -148,9 +149,14 @@ impl Group {
         }
         let is_certified = self.is_own_certificate(context, &seating.certificate);
         let Some(value) = EpochValue::from_seating(seating).ok().filter(|_| is_certified) else { return };
+        let identity = context.account.identity().clone();
+        if status == Status::Joining && (value.header.epoch, value.header.committer) == (0, identity.device())
+        {
+            // A copy of this device created the group, and the founder's keys follow from the epoch's body.
+            return ask(context.host, group, EpochRequest::Fetch { from: 0, leaf: None });
+        }
         // An older Welcome is to a guest's seat, or to one that the device has since lost.
         let is_new = status == Status::Joining || value.header.epoch > self.info().epoch;
-        let identity = context.account.identity().clone();
         let joined = match is_new {
             true => Member::join(&identity, &mut context.account.keyring, &value),
             false => Err(Error::NotMember),
@@ -158,19 +164,35 @@ impl Group {
         match joined {
             Ok(member) => {
                 context.account.handle_joined(context.host);
-                self.replica = Some(Box::new(Replica::new(member, &identity)));
-                let was_syncing = self.seeking.as_ref().is_some_and(|seeking| seeking.is_urgent);
-                self.stop_seeking(context.host);
-                self.take_seat(context, value.header.committer);
+                self.start_as(context, member, value.header.committer);
                 self.note_offer(newest);
-                if was_syncing {
-                    self.sync();
-                }
             }
             Err(error) => match self.seeking.as_mut().and_then(|seeking| seeking.guest.as_mut()) {
                 Some(guest) => guest.handle_welcome(&value, newest),
                 None => tracing::warn!(?group, %error, "cannot use a Welcome"),
             },
+        }
+    }
+
+    pub(super) fn handle_genesis(&mut self, context: &mut Context, epoch: &Epoch) {
+        let account = &*context.account;
+        if self.info().status == Status::Joining
+            && is_certified(context.host.federation(), self.id(), epoch)
+            && let Ok(value) = EpochValue::from_wire(&epoch.value)
+            && let Ok(member) = Member::join_as_founder(account.identity(), &account.keyring, &value)
+        {
+            keep_epoch(context.host, self.id(), epoch);
+            self.start_as(context, member, value.header.committer);
+        }
+    }
+
+    fn start_as(&mut self, context: &mut Context, member: Member, committer: DeviceId) {
+        self.replica = Some(Box::new(Replica::new(member, context.account.identity())));
+        let was_syncing = self.seeking.as_ref().is_some_and(|seeking| seeking.is_urgent);
+        self.stop_seeking(context.host);
+        self.take_seat(context, committer);
+        if was_syncing {
+            self.sync();
         }
     }
 

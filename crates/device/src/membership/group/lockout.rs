@@ -18,14 +18,8 @@ const STAGGER_PER_SEAT: Duration = Duration::from_millis(250);
 const MAX_STAGGERED_SEATS: usize = 8;
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 const LONGEST_RETRY: Duration = Duration::from_secs(30);
-/// Running copies of a device share a leaf, so each commit by one locks the others out. Left alone they
-/// would reset and rejoin in turn without end, so after a few rounds the loser waits this long.
-const COPY_WAIT: Duration = Duration::from_secs(600);
-const RESETS_AGAINST_COPY: u32 = 1;
-const REJOINS_AGAINST_COPY: u32 = 3;
 
 pub(super) struct Lockout {
-    rejoin_at: Time,
     reset_at: Time,
     retry: Retry,
     /// The members' last-resort packages, once a reset is due and all have been looked up.
@@ -41,11 +35,7 @@ impl Group {
         if self.lockout.is_none() {
             self.lockout = Some(Box::new(self.begin_lockout(context)?));
         }
-        let Lockout { rejoin_at, reset_at, .. } = **self.lockout.as_ref()?;
-        let now = context.host.clock().now;
-        if now < rejoin_at {
-            return Some(rejoin_at);
-        }
+        let (now, reset_at) = (context.host.clock().now, self.lockout.as_ref()?.reset_at);
         if self.rejoin_wish().is_none() {
             let package = context.account.keyring.last_resort().clone();
             self.wish(context, Goal::Act(Action::Rejoin(package)), None);
@@ -56,20 +46,8 @@ impl Group {
     fn begin_lockout(&mut self, context: &mut Context) -> Option<Lockout> {
         let seats =
             self.member(context.host, context.account)?.roster().seats().take(MAX_STAGGERED_SEATS).count();
-        let now = context.host.clock().now;
-        let (mut rejoin_at, mut reset_at) =
-            (now, now + REJOIN_WAIT + up_to(context.host, STAGGER_PER_SEAT * seats as u32));
-        if self.info().committer == Some(context.account.identity().device()) {
-            self.lockouts_by_copy += 1;
-            if self.lockouts_by_copy > RESETS_AGAINST_COPY {
-                tracing::warn!(group = ?self.id(), "a copy of this device is running; link it as a device of its own");
-                reset_at = reset_at + COPY_WAIT;
-            }
-            if self.lockouts_by_copy > REJOINS_AGAINST_COPY {
-                rejoin_at = now + COPY_WAIT;
-            }
-        }
-        Some(Lockout { rejoin_at, reset_at, retry: Retry::default(), packages: None })
+        let wait = REJOIN_WAIT + up_to(context.host, STAGGER_PER_SEAT * seats as u32);
+        Some(Lockout { reset_at: context.host.clock().now + wait, retry: Retry::default(), packages: None })
     }
 
     /// Gathers every user's last-resort packages, then asks for the turn until the device has a key again.

@@ -48,8 +48,6 @@ pub(super) struct Group {
     directories: BTreeMap<UserId, Directory>,
     upkeep: Upkeep,
     lockout: Option<Box<Lockout>>,
-    /// Commits under this device's id, not made here, that have locked it out since the store was opened.
-    lockouts_by_copy: u32,
 }
 
 /// All that an idle group keeps in memory.
@@ -90,7 +88,6 @@ impl Group {
             directories: BTreeMap::new(),
             upkeep: Upkeep::default(),
             lockout: None,
-            lockouts_by_copy: 0,
         }
     }
 

@@ -18,7 +18,7 @@ const KEPT_EPOCHS: u64 = 2 * CHECKPOINT_EPOCHS;
 pub(super) struct Replica {
     pub member: Member,
     pub committer: Committer,
-    /// The epoch of the stored state. `None` if the state has secrets that replaying epochs would not give.
+    /// The epoch of the stored state. `None` if the state must be written in this turn.
     checkpoint: Option<u64>,
     seats: usize,
 }
@@ -79,14 +79,9 @@ impl Replica {
         // The state before holds keys that this epoch may have been made to retire.
         let own_seat = self.member.roster().seat(self.committer.seat());
         if own_seat.is_none_or(|seat| seat.keyed_unix_s == value.header.unix_s) {
-            self.note_new_secrets();
+            self.checkpoint = None;
         }
         Ok((value.header.committer, transition))
-    }
-
-    /// The state must be written in this turn.
-    pub fn note_new_secrets(&mut self) {
-        self.checkpoint = None;
     }
 
     pub fn store(&mut self, host: &mut dyn Host) {
