@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tessellate_wire::epoch::{Accept, AcceptorState, Ballot, Claim, Incarnations, Promised, Proposal};
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::{DeviceId, Federation, GroupId, Hash};
+use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelaySet};
 
 use crate::{Verifier, phase1};
 
@@ -48,12 +48,13 @@ impl Acceptor {
         is_higher
     }
 
-    pub fn promised(&self, group: GroupId, incarnations: Incarnations) -> Promised {
+    pub fn promised(&self, group: GroupId, incarnations: Incarnations, silent: RelaySet) -> Promised {
         Promised {
             group,
             ballot: self.ballot(),
             slot: self.slot(),
             voted: self.0.voted.clone(),
+            silent,
             incarnations,
         }
     }

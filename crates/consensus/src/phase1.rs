@@ -1,9 +1,9 @@
 //! What promises allow. A proposer applies this rule to pick a value, and every acceptor checks it again.
 
 use serde::Serialize;
-use tessellate_wire::epoch::{Accept, Ballot, Claim, Prepare, Promise, Proposal};
+use tessellate_wire::epoch::{Accept, Ballot, Claim, Prepare, Promise, Promised, Proposal};
 use tessellate_wire::ids::{MAJORITY, RELAYS};
-use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelaySet, Signable};
+use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelayId, RelaySet, Signable};
 
 use crate::Verifier;
 use crate::quorum::{Signer, is_quorum};
@@ -52,6 +52,7 @@ pub fn is_justified(
     let promises: Vec<&Promise> = accept.promises.iter().collect();
     is_member(&choice.ballot.device)
         && is_quorum(&promises.iter().map(|promise| signer(promise)).collect::<Vec<_>>())
+        && outweighs_a_liar(&promises, choice.slot)
         && promises.iter().all(|promise| {
             (promise.statement.group, promise.statement.ballot) == (choice.group, choice.ballot)
                 && speaks_for(promise, choice.slot, &is_member)
@@ -88,6 +89,19 @@ pub(crate) enum Allowed {
 
 pub(crate) fn signer(promise: &Promise) -> Signer<'_> {
     (promise.relay, &promise.statement.incarnations)
+}
+
+/// A quorum of three may share only a liar with the three that chose a value. So it counts only where the
+/// other two cannot be had: each of its signers says so itself, and says it in this very slot.
+pub(crate) fn outweighs_a_liar(quorum: &[&Promise], slot: u64) -> bool {
+    let signers: RelaySet = quorum.iter().map(|promise| promise.relay).collect();
+    let misses_the_rest = |promised: &Promised| {
+        promised.slot == slot
+            && RelayId::ALL
+                .into_iter()
+                .all(|relay| signers.contains(relay) || promised.silent.contains(relay))
+    };
+    quorum.len() > MAJORITY || quorum.iter().all(|promise| misses_the_rest(&promise.statement))
 }
 
 /// A promise from a later slot says nothing about this one, and one that reports an invented vote is a lie.

@@ -11,8 +11,6 @@ use crate::Verifier;
 use crate::phase1::{self, Allowed, Prepares};
 use crate::quorum::quorums;
 
-/// How long three promises wait for a fourth. With four, a relay that hides its vote cannot cause a fork.
-const FOURTH_PROMISE_WAIT: Duration = Duration::from_millis(200);
 const FIRST_RETRY: Duration = Duration::from_millis(700);
 const LONGEST_RETRY: Duration = Duration::from_secs(5);
 
@@ -56,9 +54,6 @@ struct Turn {
     has_prepared: bool,
     /// The ballot is known to be too low, and serves only to collect the marks for a higher round.
     is_probe: bool,
-    /// When three promises stop waiting for a fourth.
-    settle_at: Option<Time>,
-    has_settled: bool,
     /// The quorum that leaves the slot free, once `Choose` has been reported.
     free_by: Option<Vec<Promise>>,
     retry_at: Option<Time>,
@@ -129,7 +124,7 @@ impl Proposer {
                 // An earlier turn left this slot open. A new ballot frees the device from that value.
                 self.to_beat = self.to_beat.max(Some(self.claim.ballot));
             }
-            // A ballot that was won with three promises seeks a fourth before each slot.
+            // Three promises hold for one slot only.
             let has_prepared = self.promises.len() > MAJORITY;
             *turn = Turn { slot, has_prepared, ..Turn::default() };
         }
@@ -166,8 +161,7 @@ impl Proposer {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let turn = self.turn.as_ref()?;
-        turn.retry_at.into_iter().chain(turn.settle_at).min()
+        self.turn.as_ref()?.retry_at
     }
 
     fn note_mark(&mut self, mark: RoundMark) {
@@ -223,17 +217,11 @@ impl Proposer {
     /// Ends phase 1 for the slot, if the promises suffice.
     fn settle(&mut self, now: Time, is_member: impl Fn(&DeviceId) -> bool) -> Option<Step> {
         let turn = self.turn.as_mut()?;
-        if turn.settle_at.take_if(|at| now >= *at).is_some() {
-            turn.has_settled = true;
-        }
         let usable =
             self.promises.values().filter(|promise| phase1::speaks_for(promise, turn.slot, &is_member));
-        let largest = quorums(&usable.collect::<Vec<_>>(), phase1::signer).pop()?;
-        if largest.len() == MAJORITY && !turn.has_settled {
-            turn.settle_at.get_or_insert(now + FOURTH_PROMISE_WAIT);
-            return None;
-        }
-        turn.settle_at = None;
+        let largest = quorums(&usable.collect::<Vec<_>>(), phase1::signer)
+            .into_iter()
+            .rfind(|quorum| phase1::outweighs_a_liar(quorum, turn.slot))?;
         let allowed = phase1::allowed(&largest, turn.slot);
         let promises = largest.into_iter().cloned().collect();
         match allowed {

@@ -8,6 +8,7 @@ use tessellate_wire::ids::common_shards;
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
 
 const SILENCE: Duration = Duration::from_millis(1200);
+const LONGEST_TICK: Duration = Duration::from_millis(500);
 /// Time to dial the furthest peer and hear back.
 const FIRST_CONTACT: Duration = Duration::from_millis(2500);
 
@@ -21,6 +22,9 @@ pub struct Peer {
     pub is_up: bool,
     pub can_vote: bool,
     pub is_repaired: bool,
+    /// For how long no answer has said that it can vote. A pause or clock jump at this node adds little.
+    pub silence: Duration,
+    checked_at: Option<Time>,
     answered_at: Time,
     round_trip: Duration,
 }
@@ -82,11 +86,17 @@ impl Peers {
         let sample = (now - sent).min(SILENCE);
         peer.round_trip = if peer.is_up { (peer.round_trip * 3 + sample) / 4 } else { sample };
         (peer.answered_at, peer.can_vote, peer.is_repaired) = (now, can_vote, is_repaired);
+        if can_vote {
+            (peer.silence, peer.checked_at) = (Duration::ZERO, Some(now));
+        }
         !std::mem::replace(&mut peer.is_up, true)
     }
 
     /// Whether any peer has just fallen silent.
     pub fn expire(&mut self, now: Time) -> bool {
+        for peer in self.0.values_mut() {
+            peer.silence += (now - peer.checked_at.replace(now).unwrap_or(now)).min(LONGEST_TICK);
+        }
         let silent = self.0.values_mut().filter(|peer| peer.is_up && now - peer.answered_at > SILENCE);
         silent.map(|peer| peer.is_up = false).count() > 0
     }

@@ -32,8 +32,10 @@ pub enum Lie {
     SwapKeyPackages,
     /// Hears of no new epoch, and so goes on taking a removed device's edits and signing for them.
     IgnoreRemovals,
-    /// Hides its votes from proposers, and votes for every proposal.
+    /// Hides its votes from proposers, calls every relay silent, and votes for every proposal.
     Equivocate,
+    /// Keeps from its own devices the promises of two relays, and any that report a vote.
+    DropPromises,
 }
 
 struct Liar {
@@ -102,6 +104,13 @@ impl Liar {
     }
 
     fn send(&mut self, packet: &mut Packet) -> Fate {
+        if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Promise { promise, .. }, .. }) =
+            &packet.message
+            && self.is_inconvenient(promise)
+            && self.tells(Lie::DropPromises)
+        {
+            return Fate::Drop;
+        }
         let is_second_audience = match packet.to {
             Place::Device(_) => self.rng.random(),
             place => place.relay().is_some_and(|relay| relay.index() % 2 == 0),
@@ -190,11 +199,17 @@ impl Liar {
         run.records = records.into_iter().collect();
     }
 
+    fn is_inconvenient(&self, promise: &Promise) -> bool {
+        let is_shunned = self.signer.relay.others().take(2).any(|relay| relay == promise.relay);
+        is_shunned || promise.relay != self.signer.relay && !promise.statement.voted.is_empty()
+    }
+
     fn hide_votes(&mut self, promise: &mut Promise) {
         if promise.relay == self.signer.relay {
             self.incarnations = promise.statement.incarnations;
             if self.tells(Lie::Equivocate) {
-                *promise = self.signer.sign(Promised { voted: Vec::new(), ..promise.statement });
+                let silent = RelayId::ALL.into_iter().collect();
+                *promise = self.signer.sign(Promised { voted: Vec::new(), silent, ..promise.statement });
             }
         }
     }

@@ -3,7 +3,9 @@
 use tessellate_wire::crypto::Seed;
 use tessellate_wire::epoch::{Accept, Ballot, Choice, Promise, Promised, Proposal, Reached, RoundMark};
 use tessellate_wire::federation::Operator;
-use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelayId, RelaySigner, SecretKey, StreamId};
+use tessellate_wire::{
+    DeviceId, Federation, GroupId, Hash, RelayId, RelaySet, RelaySigner, SecretKey, StreamId,
+};
 
 pub const GROUP: GroupId = GroupId([7; 32]);
 pub const SLOT: u64 = 1;
@@ -51,12 +53,24 @@ impl Cast {
         Proposal { choice, signature: self.devices[device].sign(&choice) }
     }
 
+    /// It names every relay as silent, so that three are enough.
     pub fn promise(&self, seat: usize, ballot: Ballot, voted: Vec<Proposal>) -> Promise {
+        self.promise_naming(RelayId::ALL.into_iter().collect(), seat, ballot, voted)
+    }
+
+    pub fn promise_naming(
+        &self,
+        silent: RelaySet,
+        seat: usize,
+        ballot: Ballot,
+        voted: Vec<Proposal>,
+    ) -> Promise {
         self.relays[seat].sign(Promised {
             group: GROUP,
             ballot,
             slot: SLOT,
             voted,
+            silent,
             incarnations: Default::default(),
         })
     }

@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tessellate_consensus::{Tally, Verifier, is_justified, is_valid_certificate};
 use tessellate_wire::epoch::{Promised, Proposal, Voted};
-use tessellate_wire::{Map, Rng, encode};
+use tessellate_wire::{Map, RelayId, Rng, encode};
 
 use crate::cast::{Cast, GROUP, SLOT, STRANGER, accept};
 use crate::node::Node;
@@ -283,6 +283,7 @@ impl Model<'_> {
                 ballot,
                 slot: SLOT,
                 voted,
+                silent: RelayId::ALL.into_iter().collect(),
                 incarnations: Default::default(),
             };
             promises[LIAR] = reports.map(lie).collect();
@@ -291,9 +292,7 @@ impl Model<'_> {
         if let Some(known) = self.justifiable.get(&key) {
             return *known;
         }
-        let fewest =
-            if self.scenario.has_liar && self.scenario.keeps(Rule::AwaitFourthPromise) { 4 } else { 3 };
-        let mut quorums = selections(&promises).into_iter().filter(|quorum| quorum.len() >= fewest);
+        let mut quorums = selections(&promises).into_iter().filter(|quorum| quorum.len() >= 3);
         let is_justifiable = quorums.any(|quorum| self.justifies(&quorum, &proposal));
         self.justifiable.insert(key, is_justifiable);
         is_justifiable

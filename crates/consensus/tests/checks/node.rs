@@ -43,7 +43,8 @@ impl Node {
         let ballot = cast.ballot(device);
         self.acceptor.promise(&Claim { ballot, backing: Vec::new() });
         if self.acceptor.ballot() == ballot {
-            let promised = self.acceptor.promised(GROUP, self.incarnations(scenario, seat));
+            let promised =
+                self.acceptor.promised(GROUP, self.incarnations(scenario, seat), scenario.silent_to(seat));
             insert(&mut self.promises, promised);
         }
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_consensus::{Proposer, Step, Verifier, is_justified};
 use tessellate_wire::epoch::{Accept, Ballot, Claim, Proposal};
-use tessellate_wire::{Hash, StreamId, Time};
+use tessellate_wire::{Hash, RelayId, StreamId, Time};
 
 use crate::cast::{Cast, GROUP, SLOT, STRANGER};
 
@@ -15,12 +15,18 @@ struct Script {
 }
 
 #[test]
-fn three_promises_wait_briefly_for_a_fourth_and_seek_it_again_for_the_next_slot() {
+fn three_promises_serve_one_slot_and_only_once_each_names_the_others_silent() {
     let mut script = Script::prepared();
-    script.promises(0..3, None);
+    for seat in 0..3 {
+        let silent = RelayId::ALL[3..4].iter().copied().collect();
+        let promise = script.cast.promise_naming(silent, seat, script.cast.ballot(1), Vec::new());
+        script.proposer.handle_promise(&script.cast.federation, promise, script.cast.mark(seat, 1));
+    }
+    script.promises(0..2, None);
+    script.now = Time(0) + Duration::from_secs(60);
+    assert!(matches!(script.poll(SLOT), Some(Step::Prepare(_))));
     assert_eq!(script.poll(SLOT), None);
-    script.now = script.proposer.deadline().unwrap();
-    assert!(script.now < Time(0) + Duration::from_millis(500));
+    script.promises(2..3, None);
     assert_eq!(script.poll(SLOT), Some(Step::Choose));
     assert_eq!(script.propose(SLOT, 1).promises.len(), 3);
     assert!(matches!(script.poll(SLOT + 1), Some(Step::Prepare(_))));

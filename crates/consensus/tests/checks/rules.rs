@@ -48,15 +48,16 @@ fn a_round_needs_a_majority_in_the_round_before() {
 }
 
 #[test]
-fn a_promise_covers_its_own_slot_and_later_ones() {
+fn a_promise_covers_its_own_slot_and_among_four_later_ones_too() {
     let cast = Cast::new();
-    let is_enough = |slot| {
+    let is_enough = |others, slot| {
         let promise = |seat| cast.promise(seat, cast.ballot(1), Vec::new());
-        let third = cast.relays[2].sign(Promised { slot, ..promise(2).statement });
-        let accept = accept(cast.proposal(1, 1), vec![promise(0), promise(1), third]);
+        let last = cast.relays[4].sign(Promised { slot, ..promise(4).statement });
+        let accept = accept(cast.proposal(1, 1), (0..others).map(promise).chain([last]).collect());
         is_justified(&cast.federation, &mut Verifier::default(), &accept, |device| cast.is_member(device))
     };
-    assert!(is_enough(SLOT - 1) && is_enough(SLOT) && !is_enough(SLOT + 1));
+    assert!(is_enough(3, SLOT - 1) && is_enough(3, SLOT) && !is_enough(3, SLOT + 1));
+    assert!(!is_enough(2, SLOT - 1) && is_enough(2, SLOT) && !is_enough(2, SLOT + 1));
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What the model is asked. Each rule is also taken away once, to show that the search would notice.
 
+use tessellate_wire::{RelayId, RelaySet};
+
 use crate::model::{Verdict, check, sample};
 
 const WALKS: usize = 20_000;
@@ -13,6 +15,8 @@ pub struct Scenario {
     pub has_liar: bool,
     /// The first proposer may sign both values under its one ballot.
     pub has_equivocator: bool,
+    /// Each honest relay names as silent the seats below its entry here.
+    pub silent_below: [usize; 5],
     pub without: Option<Rule>,
 }
 
@@ -31,7 +35,6 @@ pub enum Rule {
     KeepPromises,
     JustifyProposals,
     CountRivalValues,
-    AwaitFourthPromise,
     SignReportedVotes,
     RecoverBeforeVoting,
     MergeThreePeers,
@@ -42,10 +45,17 @@ pub enum Rule {
     IgnoreEmptyDisks,
 }
 
-const PLAIN: Scenario =
-    Scenario { proposers: 2, faults: &[], has_liar: false, has_equivocator: false, without: None };
+const PLAIN: Scenario = Scenario {
+    proposers: 2,
+    faults: &[],
+    has_liar: false,
+    has_equivocator: false,
+    silent_below: [5; 5],
+    without: None,
+};
 const EQUIVOCATOR: Scenario = Scenario { has_equivocator: true, ..PLAIN };
-const LIAR: Scenario = Scenario { has_liar: true, ..PLAIN };
+/// Nobody hears the liar or the second relay, and the second hears nobody: the most silence that is safe.
+const LIAR: Scenario = Scenario { has_liar: true, silent_below: [5, 5, 2, 2, 2], ..PLAIN };
 const WIPE: Scenario = Scenario { faults: &[&[Fault::Wipe]], ..PLAIN };
 const WIPED_TWICE: Scenario = Scenario { faults: &[&[Fault::Wipe, Fault::Wipe]], ..PLAIN };
 const TWO_WIPES: Scenario = Scenario { faults: &[&[Fault::Wipe], &[Fault::Wipe]], ..PLAIN };
@@ -60,7 +70,13 @@ impl Scenario {
     }
 
     pub fn special_seats(&self) -> usize {
-        self.faults.len().max(self.has_liar.into())
+        let alike =
+            self.silent_below.iter().rev().take_while(|below| **below == self.silent_below[4]).count();
+        self.faults.len().max(self.has_liar.into()).max(5 - alike)
+    }
+
+    pub fn silent_to(&self, seat: usize) -> RelaySet {
+        RelayId::ALL.into_iter().take(self.silent_below[seat]).collect()
     }
 
     /// Up to one fault, every state is visited. `MODEL_WALKS` sets how hard the rest are sampled.
@@ -104,8 +120,13 @@ fn a_member_that_proposes_two_values() {
 #[test]
 fn a_lying_relay() {
     Scenario { proposers: 3, ..LIAR }.assert_safe();
-    LIAR.assert_needs(Rule::AwaitFourthPromise);
     LIAR.assert_needs(Rule::SignReportedVotes);
+}
+
+#[test]
+fn a_lying_relay_can_fork_only_once_two_honest_ones_both_name_the_other_two_silent() {
+    Scenario { silent_below: [5, 2, 2, 2, 3], ..LIAR }.assert_safe();
+    Scenario { silent_below: [5, 0, 0, 3, 3], ..LIAR }.assert_forks();
 }
 
 #[test]

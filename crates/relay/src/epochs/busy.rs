@@ -10,6 +10,7 @@ use tessellate_group::Roster;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::{DeviceId, GroupId, NodeId, Time};
 
+use super::inquiry::Inquiry;
 use super::learning::Learner;
 use super::load::Load;
 use super::memory::Memory;
@@ -30,6 +31,7 @@ pub struct Busy {
     /// Read on first use. It is that of the epoch before the acceptor's slot.
     pub roster: Option<Arc<Roster>>,
     pub voter: Voter,
+    pub inquiry: Inquiry,
     pub learner: Learner,
     pub audience: Audience,
     pub pool: Pool,
@@ -62,6 +64,7 @@ impl Busy {
             is_forked: needs_attention && rows::FORKS.get(store, id, &()).is_some(),
             roster: None,
             voter: Voter::new(&row.acceptor),
+            inquiry: Inquiry::default(),
             learner: Learner::default(),
             audience: Audience::new(row.acceptor.slot()),
             turns: Turns::new(row.acceptor.state().promised.clone(), !pool.is_empty()),
@@ -88,6 +91,7 @@ impl<H: Host> Group<'_, H> {
         self.tend_learning();
         self.tend_merging();
         self.tend_voting();
+        self.tend_inquiry();
         self.tend_release();
         self.tend_welcomes();
         self.tend_turns();

@@ -30,6 +30,8 @@ pub trait Host {
 
     /// `None` while the peer is silent.
     fn round_trip(&self, peer: NodeId) -> Option<Duration>;
+    /// How long this node has been running without a heartbeat that says that the peer can vote.
+    fn silence(&self, peer: NodeId) -> Duration;
     /// May be lost, repeated or reordered.
     fn send(&mut self, to: NodeId, message: EpochPeerMessage);
     /// Leaves once everything written so far is durable. Sending to this node itself is allowed, and

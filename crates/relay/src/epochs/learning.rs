@@ -11,6 +11,7 @@ use tessellate_wire::epoch::{Ballot, Certificate, Epoch, EpochPeerMessage, Epoch
 use tessellate_wire::{GroupId, Hash, NodeId, RelayId, Time};
 
 use super::busy::Group;
+use super::inquiry::Inquiry;
 use super::job::{self, Advance, Base, Job, JobDone, Step, Work};
 use super::rows::{self, SeatRow, Welcomes};
 use super::{Host, Learned};
@@ -61,7 +62,7 @@ fn tell_holds(host: &mut impl Host, to: NodeId, group: GroupId, epoch: u64) {
 
 impl<H: Host> Group<'_, H> {
     pub fn handle_vote(&mut self, from: NodeId, vote: Vote) {
-        self.memory.check_incarnation(self.host, from, &vote.statement);
+        self.memory.check_incarnation(self.host, from, self.id, &vote.statement.incarnations);
         let slot = vote.statement.choice.slot;
         if slot >= self.slot()
             && vote.relay == from.relay
@@ -289,6 +290,7 @@ impl<H: Host> Group<'_, H> {
         (learner.validated, learner.fetching, learner.behind_since) = (None, None, None);
         learner.tally.forget_below(slot);
         self.voter.close_slot();
+        self.inquiry = Inquiry::default();
         self.peers().into_iter().for_each(|peer| self.tell_newest(peer));
         self.review_pool();
         self.note_epoch(chosen_under);

@@ -4,9 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessellate_consensus::Ledger;
-use tessellate_wire::epoch::{
-    Announcement, EpochPeerMessage, Findings, Incarnations, Report, Subject, Voted,
-};
+use tessellate_wire::epoch::{Announcement, EpochPeerMessage, Findings, Incarnations, Report, Subject};
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::{GroupId, NodeId, RelayId, decode, encode};
 
@@ -164,11 +162,16 @@ impl Memory {
         self.save(host);
     }
 
-    /// A peer that votes under a superseded incarnation wastes its votes until it is told.
-    pub fn check_incarnation(&self, host: &mut impl Host, peer: NodeId, voted: &Voted) {
+    /// A peer that signs under a superseded incarnation wastes its promises and votes until it is told.
+    pub fn check_incarnation(
+        &self,
+        host: &mut impl Host,
+        peer: NodeId,
+        group: GroupId,
+        listed: &Incarnations,
+    ) {
         let seat = peer.relay.index();
-        if peer.relay != self.relay && voted.incarnations[seat] < self.incarnations(voted.choice.group)[seat]
-        {
+        if peer.relay != self.relay && listed[seat] < self.incarnations(group)[seat] {
             let known = self.ledger.all().filter(|held| held.relay == peer.relay).cloned().collect();
             host.send(peer, EpochPeerMessage::Outdated(known));
         }

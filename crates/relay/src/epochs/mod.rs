@@ -4,6 +4,7 @@
 
 mod busy;
 mod host;
+mod inquiry;
 mod job;
 mod learning;
 mod load;
@@ -20,6 +21,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use busy::{Busy, Group};
 pub use host::{Caller, Host};
+pub use inquiry::LONG_SILENCE;
 pub use job::{Job, JobDone};
 use load::Load;
 use memory::Memory;
@@ -28,6 +30,7 @@ use sweep::Sweep;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochRequest, Findings};
 use tessellate_wire::record::Authored;
 use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time};
+use voting::Via;
 
 use crate::Boot;
 
@@ -133,11 +136,14 @@ impl Epochs {
                 self.visit(host, GroupId(value.hash().0), |group| group.handle_create(from, value));
             }
             Message::Prepare { group, prepare } => {
-                self.visit(host, group, |group| group.handle_prepare(from, prepare))
+                self.visit(host, group, |group| group.handle_prepare(from, prepare, Via::Proposer))
+            }
+            Message::Inquire { group, prepare } => {
+                self.visit(host, group, |group| group.handle_inquiry(from, prepare))
             }
             Message::Promise { promise, mark, values } => {
                 self.visit(host, promise.statement.group, |group| {
-                    group.handle_promise(promise, mark, values)
+                    group.handle_promise(from, promise, mark, values)
                 });
             }
             Message::Accept { accept, value } => {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use tessellate_group::Roster;
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{Ballot, Claim, EpochPeerMessage, EpochReply};
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{DeviceId, NodeId, Set, Time};
 
 use super::busy::Group;
@@ -248,7 +248,8 @@ impl<H: Host> Group<'_, H> {
         self.tend_own_turn(&roster);
         let Some((_, oldest)) = self.pool.waiting(self.slot()).next() else { return };
         let answering = self.peers().into_iter().filter(|peer| self.host.round_trip(*peer).is_some()).count();
-        if answering + 1 < MAJORITY || self.load.is_full() {
+        let awaited = if self.silent_relays().len() + MAJORITY < RELAYS { MAJORITY + 1 } else { MAJORITY };
+        if answering + 1 < awaited || self.load.is_full() {
             // Nobody is to blame, and nobody else would do better.
             if self.load.is_full() || self.turns.turn.is_some() || self.candidate(&roster).is_some() {
                 self.wake_by(self.now + POLL);

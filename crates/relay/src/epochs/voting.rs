@@ -28,7 +28,7 @@ const FIRST_BALLOT_GAP: Duration = Duration::from_secs(1);
 /// kind, so that a liar displaces only its own.
 #[derive(Default)]
 pub struct Voter {
-    prepares: BTreeMap<RelayId, Pending<Prepare>>,
+    prepares: BTreeMap<(RelayId, Via), Pending<Prepare>>,
     accepts: BTreeMap<RelayId, Pending<(Accept, Value)>>,
     creation: Option<(NodeId, Value)>,
     pub verifier: Verifier,
@@ -37,7 +37,14 @@ pub struct Voter {
     /// Values that promises reported, for the local committer to finish.
     reported: BTreeMap<RelayId, Vec<(Hash, Value)>>,
     /// How many ballots each relay has started in this slot, and when the last.
-    ballots: BTreeMap<RelayId, (u32, Time)>,
+    ballots: BTreeMap<(RelayId, Via), (u32, Time)>,
+}
+
+/// Whom a relay speaks for when it sends a `Prepare`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Via {
+    Proposer,
+    Inquiry,
 }
 
 struct Pending<T> {
@@ -78,8 +85,8 @@ impl Voter {
     }
 
     /// A relay whose ballots come to nothing must leave ever longer gaps, in which the others can commit.
-    fn next_ballot_at(&self, relay: RelayId) -> Time {
-        let (count, at) = self.ballots.get(&relay).copied().unwrap_or_default();
+    fn next_ballot_at(&self, sender: (RelayId, Via)) -> Time {
+        let (count, at) = self.ballots.get(&sender).copied().unwrap_or_default();
         count.checked_sub(FREE_BALLOTS).map_or(Time(0), |over| at + FIRST_BALLOT_GAP * (1 << over.min(3)))
     }
 }
@@ -104,7 +111,7 @@ impl<H: Host> Group<'_, H> {
         if self.has_turn(caller, prepare.claim.ballot) {
             self.follow(caller.session, prepare.slot, u64::MAX);
             self.tell_peers(&EpochPeerMessage::Prepare { group: self.id, prepare: prepare.clone() });
-            self.handle_prepare(self.host.id(), prepare);
+            self.handle_prepare(self.host.id(), prepare, Via::Proposer);
         }
     }
 
@@ -135,9 +142,16 @@ impl<H: Host> Group<'_, H> {
         self.handle_accept(self.host.id(), accept, value);
     }
 
-    pub fn handle_promise(&mut self, promise: Promise, mark: RoundMark, values: Vec<Value>) {
+    pub fn handle_promise(&mut self, from: NodeId, promise: Promise, mark: RoundMark, values: Vec<Value>) {
+        if promise.relay == from.relay {
+            self.memory.check_incarnation(self.host, from, self.id, &promise.statement.incarnations);
+            self.expect(from, promise.statement.slot);
+            if let Some(to) = self.note_answer(&promise) {
+                let (promise, mark, values) = (promise.clone(), mark.clone(), values.clone());
+                self.host.send(to, EpochPeerMessage::Promise { promise, mark, values });
+            }
+        }
         let Some(session) = self.turns.session() else { return };
-        self.expect(self.host.federation().owner(promise.relay, self.id.shard()), promise.statement.slot);
         // A vote without its value could never be finished, so such a promise is no use.
         let values: Vec<_> = values.into_iter().map(|value| (value.hash(), value)).collect();
         let voted = promise.statement.voted.iter().map(|vote| vote.choice.value);
@@ -175,11 +189,23 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    pub fn handle_prepare(&mut self, from: NodeId, prepare: Prepare) {
+    pub fn handle_prepare(&mut self, from: NodeId, prepare: Prepare, via: Via) {
         self.expect(from, prepare.slot);
-        let held = self.voter.prepares.get(&from.relay).map(|pending| pending.request.claim.ballot);
+        let held = self.voter.prepares.get(&(from.relay, via)).map(|pending| pending.request.claim.ballot);
         if held <= Some(prepare.claim.ballot) {
-            self.voter.prepares.insert(from.relay, Pending { from, request: prepare, is_checked: false });
+            self.voter
+                .prepares
+                .insert((from.relay, via), Pending { from, request: prepare, is_checked: false });
+        }
+    }
+
+    /// Whatever holds up the ballot here, the asker must not take this node for silent.
+    pub fn handle_inquiry(&mut self, from: NodeId, prepare: Prepare) {
+        if self.is_recovered() {
+            self.send_promise(from);
+        }
+        if !self.is_recovered() || prepare.claim.ballot > self.row.acceptor.ballot() {
+            self.handle_prepare(from, prepare, Via::Inquiry);
         }
     }
 
@@ -197,9 +223,9 @@ impl<H: Host> Group<'_, H> {
     }
 
     pub fn tend_voting(&mut self) {
-        for (relay, mut pending) in std::mem::take(&mut self.voter.prepares) {
-            if !self.settle_prepare(&mut pending) {
-                self.voter.prepares.insert(relay, pending);
+        for ((relay, via), mut pending) in std::mem::take(&mut self.voter.prepares) {
+            if !self.settle_prepare(&mut pending, via) {
+                self.voter.prepares.insert((relay, via), pending);
             }
         }
         for (relay, mut pending) in std::mem::take(&mut self.voter.accepts) {
@@ -234,7 +260,7 @@ impl<H: Host> Group<'_, H> {
     }
 
     /// Whether the request is done with.
-    fn settle_prepare(&mut self, pending: &mut Pending<Prepare>) -> bool {
+    fn settle_prepare(&mut self, pending: &mut Pending<Prepare>, via: Via) -> bool {
         let prepare = &pending.request;
         if prepare.slot > self.slot() {
             return false;
@@ -244,8 +270,9 @@ impl<H: Host> Group<'_, H> {
         }
         // A ballot that has lost changes nothing, so it need not be checked.
         if !pending.is_checked && prepare.claim.ballot >= self.row.acceptor.ballot() {
-            let (relay, is_new) = (pending.from.relay, prepare.claim.ballot > self.row.acceptor.ballot());
-            if is_new && !self.is_due(self.voter.next_ballot_at(relay)) {
+            let (sender, is_new) =
+                ((pending.from.relay, via), prepare.claim.ballot > self.row.acceptor.ballot());
+            if is_new && !self.is_due(self.voter.next_ballot_at(sender)) {
                 return false;
             }
             pending.is_checked = self.members()(&prepare.claim.ballot.device)
@@ -260,10 +287,12 @@ impl<H: Host> Group<'_, H> {
                 return true;
             }
             if is_new && self.is_recovered() {
-                let (count, at) = self.busy.voter.ballots.entry(relay).or_default();
+                let (count, at) = self.busy.voter.ballots.entry(sender).or_default();
                 (*count, *at) = (*count + 1, self.now);
             }
-            self.note_ballot(pending.from, &prepare.claim, Phase::One);
+            if is_new || via == Via::Proposer {
+                self.note_ballot(pending.from, &prepare.claim, Phase::One);
+            }
         }
         if !self.is_recovered() {
             return false;
@@ -273,6 +302,11 @@ impl<H: Host> Group<'_, H> {
             self.set_acceptor(acceptor);
         }
         self.send_promise(pending.from);
+        if via == Via::Proposer
+            && (prepare.slot, prepare.claim.ballot) == (self.slot(), self.row.acceptor.ballot())
+        {
+            self.open_inquiry(pending.from, prepare.clone());
+        }
         true
     }
 
@@ -294,6 +328,7 @@ impl<H: Host> Group<'_, H> {
             }
             let claim = Claim { ballot: choice.ballot, backing: accept.backing.clone() };
             self.note_ballot(pending.from, &claim, Phase::Two);
+            self.inquiry.note_proposal(&accept.proposal);
         }
         let mut acceptor = self.row.acceptor.clone();
         if let Err(rejection) = acceptor.vote(accept) {
@@ -319,10 +354,11 @@ impl<H: Host> Group<'_, H> {
         is_valid
     }
 
-    fn send_promise(&mut self, to: NodeId) {
+    pub fn send_promise(&mut self, to: NodeId) {
+        let silent = self.silent_relays();
         let acceptor = &self.busy.row.acceptor;
         let incarnations = self.memory.incarnations(self.id);
-        let (promised, voter) = (acceptor.promised(self.id, incarnations), &mut self.busy.voter);
+        let (promised, voter) = (acceptor.promised(self.id, incarnations, silent), &mut self.busy.voter);
         voter.last_promise.take_if(|(last, _)| last.statement != promised);
         let (promise, mark) = voter
             .last_promise

@@ -116,6 +116,10 @@ impl<S: Store> Host for OwnerHost<'_, S> {
         self.cx.peers.round_trip(peer)
     }
 
+    fn silence(&self, peer: NodeId) -> Duration {
+        self.cx.peers.get(peer).map_or(Duration::ZERO, |peer| peer.silence)
+    }
+
     fn send(&mut self, to: NodeId, message: EpochPeerMessage) {
         if to == self.cx.id {
             self.send_when_synced(to, message);

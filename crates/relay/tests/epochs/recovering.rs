@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use tessellate_relay::Boot;
+use tessellate_relay::epochs::LONG_SILENCE;
 use tessellate_storage::MemoryStore;
 use tessellate_wire::epoch::{Choice, EpochPeerMessage};
 use tessellate_wire::federation::NodeInfo;
@@ -17,6 +18,9 @@ fn three_relays_commit_when_one_of_them_restarted_on_a_current_disk() {
     world.stop(node(3));
     world.stop(node(4));
     restart(&mut world, 1, Boot::Current);
+    // The two that are down might only be late, until they have been silent for long.
+    assert!(world.change(0).unwrap() < LONG_SILENCE + ms(1000));
+    world.run_for(ms(5000));
     assert!(world.change(0).unwrap() < ms(1000));
 }
 

@@ -8,7 +8,7 @@ use tessellate_relay::epochs::{Caller, Epochs, Host, Job};
 use tessellate_storage::{MemoryStore, Store};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
-use tessellate_wire::{Clock, Federation, GroupId, NodeId, RelaySigner, Rng};
+use tessellate_wire::{Clock, Federation, GroupId, NodeId, RelayId, RelaySigner, Rng, Time};
 
 pub struct Relay {
     pub epochs: Epochs,
@@ -23,6 +23,8 @@ pub struct Surroundings {
     pub signer: RelaySigner,
     pub store: MemoryStore,
     pub answering: BTreeSet<NodeId>,
+    /// When each peer last answered, or else when this node started.
+    pub heard_at: BTreeMap<RelayId, Time>,
     /// Every session subscribes to the one group. Whether it is a member follows the acceptor's rows.
     pub sessions: BTreeMap<u64, (Caller, bool)>,
     pub sent: Vec<(NodeId, EpochPeerMessage)>,
@@ -58,6 +60,10 @@ impl Host for Surroundings {
 
     fn round_trip(&self, peer: NodeId) -> Option<Duration> {
         self.answering.contains(&peer).then_some(Duration::ZERO)
+    }
+
+    fn silence(&self, peer: NodeId) -> Duration {
+        self.clock.now - self.heard_at[&peer.relay]
     }
 
     fn send(&mut self, to: NodeId, message: EpochPeerMessage) {

@@ -125,6 +125,7 @@ impl World {
             signer,
             store,
             answering: Default::default(),
+            heard_at: RelayId::ALL.map(|relay| (relay, self.clock.now)).into(),
             sessions: BTreeMap::new(),
             sent: Vec::new(),
             held_for_sync: Vec::new(),
@@ -236,10 +237,10 @@ impl World {
             let event_at = self.events.first_key_value().map(|((at, _), _)| *at);
             let Some(at) = event_at.into_iter().chain(timer.map(|(at, _)| at)).min().filter(|at| *at <= end)
             else {
-                self.clock.now = end;
+                self.advance_to(end);
                 return false;
             };
-            self.clock.now = self.clock.now.max(at);
+            self.advance_to(self.clock.now.max(at));
             match timer.filter(|_| event_at != Some(at)) {
                 Some((_, Ok(id))) => self.at(id, |epochs, host| epochs.handle_timeout(host)),
                 Some((_, Err(who))) => self.poll_device(who),
@@ -271,6 +272,17 @@ impl World {
             events.push((SYNC_DELAY, Event::Synced(id, std::mem::take(&mut host.held_for_sync))));
         }
         events.into_iter().for_each(|(after, event)| self.schedule(after, event));
+    }
+
+    /// Heartbeats pass between the nodes that reach each other meanwhile.
+    fn advance_to(&mut self, now: Time) {
+        self.clock.now = now;
+        let nodes: Vec<NodeId> = self.relays.keys().copied().collect();
+        for id in &nodes {
+            let heard: Vec<_> = nodes.iter().filter(|peer| self.reaches(*id, **peer)).collect();
+            let host = &mut self.relays.get_mut(id).unwrap().host;
+            host.heard_at.extend(heard.into_iter().map(|peer| (peer.relay, now)));
+        }
     }
 
     fn handle(&mut self, event: Event) {

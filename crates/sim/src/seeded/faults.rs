@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
+use tessellate_relay::epochs::LONG_SILENCE;
 use tessellate_storage::SimDisk;
 use tessellate_wire::{NodeId, RelayId, Rng, Time, UserId};
 
 use super::{Plan, pick, some};
-use crate::{Place, Weather, World, ms};
+use crate::{Lie, Place, Weather, World, ms};
 
 pub struct Faults {
     kinds: Vec<Fault>,
@@ -18,6 +19,9 @@ pub struct Faults {
     repairs: Vec<(Time, Repair)>,
     backups: Vec<(NodeId, SimDisk)>,
     forgetful: Option<RelayId>,
+    /// While a relay lies about its votes, no two honest ones may be long silent. Faults of relays are then
+    /// brief, and the next comes no sooner than this.
+    calm_until: Option<Time>,
     /// Users whose devices are never destroyed.
     spared: [UserId; 2],
 }
@@ -48,6 +52,12 @@ pub enum Fault {
     DestroyDevice,
 }
 
+impl Fault {
+    fn silences_relays(self) -> bool {
+        matches!(self, Fault::Cut | Fault::Partition | Fault::Pause | Fault::Kill | Fault::ShutDown)
+    }
+}
+
 enum Repair {
     Heal,
     ClearWeather,
@@ -71,6 +81,7 @@ impl Faults {
             repairs: Vec::new(),
             backups: Vec::new(),
             forgetful: None,
+            calm_until: plan.liar.iter().any(|liar| liar.lies.contains(&Lie::Equivocate)).then_some(Time(0)),
             spared,
         }
     }
@@ -91,7 +102,14 @@ impl Faults {
             }
         }
         if let Some(fault) = self.kinds.choose(rng).copied().filter(|_| rng.random_bool(self.chance)) {
-            let lasts = ms(pick(rng, &[0, 100, 500, 1_500, 4_000]));
+            let mut lasts = ms(pick(rng, &[0, 100, 500, 1_500, 4_000]));
+            if let Some(calm_until) = self.calm_until.as_mut().filter(|_| fault.silences_relays()) {
+                if now < *calm_until {
+                    return;
+                }
+                lasts = lasts.min(LONG_SILENCE - ms(1_500));
+                *calm_until = now + lasts + ms(1_200);
+            }
             let repairs = self.cause(fault, world, rng);
             self.repairs.extend(repairs.into_iter().map(|repair| (now + lasts, repair)));
         }

@@ -55,7 +55,6 @@ impl Plan {
 }
 
 /// A run with a liar loses no disk, since "saved" may rest on the liar and one other relay.
-/// While a relay lies about its votes, the honest ones are never late.
 fn draw_faults(rng: &mut Rng) -> (Vec<Fault>, Vec<Lie>) {
     use Fault::*;
     use Lie::*;
@@ -68,7 +67,11 @@ fn draw_faults(rng: &mut Rng) -> (Vec<Fault>, Vec<Lie>) {
         [FakeSaved, FakeChosen, Withhold, Replay, TwoStories, Corrupt, SwapKeyPackages, IgnoreRemovals];
     let mut lies = some(rng, &lies, 0.3);
     match rng.random_range(0..10) {
-        0 => lies.push(Equivocate),
+        0 => {
+            lies.push(Equivocate);
+            lies.extend(some(rng, &[DropPromises], 0.5));
+            faults.extend(some(rng, &[Weather, Cut, Partition, Pause, Kill, ShutDown, JumpClock], 0.4));
+        }
         1..4 => faults.extend(some(rng, &of_relays, 0.3)),
         _ => {
             lies.clear();

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::ids::RELAYS;
-use crate::{DeviceId, GroupId, Hash, RelaySigned, Signable, Signature, StreamId};
+use crate::{DeviceId, GroupId, Hash, RelaySet, RelaySigned, Signable, Signature, StreamId};
 
 /// The stream tells a device from a copy of itself, and from itself before a crash.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -84,6 +84,8 @@ pub struct Promised {
     pub slot: u64,
     /// Its last vote in `slot`. After a recovery it may have several candidates, all of one ballot.
     pub voted: Vec<Proposal>,
+    /// The relays that have not answered the signer for seconds.
+    pub silent: RelaySet,
     pub incarnations: Incarnations,
 }
 

@@ -16,6 +16,11 @@ pub enum EpochPeerMessage {
         group: GroupId,
         prepare: Prepare,
     },
+    /// A `Prepare` that has led to no proposal, passed on by an acceptor. Always answered by a `Promise`.
+    Inquire {
+        group: GroupId,
+        prepare: Prepare,
+    },
     /// Comes with the value of each vote that it reports, so that the proposer's relay can finish it.
     Promise {
         promise: Promise,
