@@ -8,9 +8,12 @@ from pathlib import Path
 
 from common import Event, read_events
 from history import History, TeamHistory, is_final, is_within, name
+from stalls import plays, print_table
 
 # Seconds that a fault must last before progress during it is required.
 LONG_FAULT = 10
+# Seconds for which the loss, restart or change of one relay may stall a connected editor.
+LONGEST_STALL = 3
 CHANGES = ("add", "remove", "rotate")
 Problems = Iterator[str]
 
@@ -152,6 +155,20 @@ def nodes_recover(history: History) -> Problems:
         yield from (f"{node} did not recover from {event['name']}" for node in event["stuck"])
 
 
+def lab_finds_nothing(history: History) -> Problems:
+    for lab in history.of("lab"):
+        yield from map(str, lab["violations"])
+        yield from (f"{fault['name']} outlasted the load" for fault in history.faults if fault["end"] > lab["end"])
+
+
+def editors_carry_on(history: History) -> Problems:
+    for play in plays(history):
+        is_mild = all(len(fault["relays"]) == 1 and fault["kind"] != "partition" for fault in play.faults)
+        if is_mild and play.longest["stall"] > LONGEST_STALL:
+            yield f"an editor stalled for {play.longest['stall']:.1f} s in {play.name}"
+
+
+RUN_CHECKS: list[Callable[[History], Problems]] = [no_plaintext, nodes_recover, lab_finds_nothing, editors_carry_on]
 TEAM_CHECKS: list[Callable[[History, TeamHistory], Problems]] = [
     one_history,
     changes_hold,
@@ -173,7 +190,7 @@ def check(events: list[Event]) -> dict[str, list[str]]:
     found = {rule.__name__: [text for team in history.teams for text in rule(history, team)] for rule in TEAM_CHECKS}
     if not history.teams:
         found[faults_cost_only_time.__name__].append("the record has no calls")
-    return found | {rule.__name__: list(rule(history)) for rule in (no_plaintext, nodes_recover)}
+    return found | {rule.__name__: list(rule(history)) for rule in RUN_CHECKS}
 
 
 def describe(history: History) -> None:
@@ -182,6 +199,10 @@ def describe(history: History) -> None:
     for fault in (fault for fault in history.faults if fault["end"] - fault["start"] >= 2):
         inside = [call for call in history.calls if is_within(call, fault) and call["op"] in (*CHANGES, "set", "show")]
         print(f"  {fault['name']} {fault['relays']} {fault['end'] - fault['start']:.0f} s:", tally(inside))
+    for lab in history.of("lab"):
+        print("background load:", {key: lab.get(key) for key in ("exit", "edits_per_s", "changes_committed", "void")})
+    print(f"slowest recovery: {max((event['seconds'] for event in history.of('recovery')), default=0):.1f} s")
+    print_table(history)
     ages, overheard = [], 0
     for team in history.teams:
         saved = [edit for edit in team.edits.values() if edit["exit"] == 0]
@@ -200,26 +221,20 @@ def tally(calls: list[Event]) -> str:
     return ", ".join(f"{outcome} x{count}" for outcome, count in sorted(counts.items()))
 
 
-def window(text: str) -> Event:
-    kind, relays, start, end = text.split(":")
-    if kind not in ("down", "partition", "repair"):
-        raise ValueError(kind)
-    seats = [int(seat) for seat in relays.split(",")]
-    return {"op": "fault", "name": kind, "kind": kind, "relays": seats, "start": float(start), "end": float(end)}
-
-
 def events_from_arguments(description: str | None) -> list[Event]:
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("records", nargs="+", type=Path, help="the clients' record, scans and recorded faults")
-    parser.add_argument("--fault", type=window, action="append", default=[], metavar="KIND:SEATS:START:END")
     args = parser.parse_args()
-    return [event for path in args.records for event in read_events(path)] + list(args.fault)
+    return [event for path in args.records for event in read_events(path)]
 
 
 def main() -> None:
     events = events_from_arguments(__doc__)
-    describe(History(events))
+    history = History(events)
+    describe(history)
     found = check(events)
+    if not history.of("lab"):
+        del found[lab_finds_nothing.__name__], found[editors_carry_on.__name__]
     for rule, problems in found.items():
         print(f"{rule}: {f'BROKEN {len(problems)} times' if problems else 'holds'}")
         for problem in problems[:8]:

@@ -1,6 +1,7 @@
 """Tests the checker: forges one broken promise at a time into a real record, and requires each to be caught."""
 
 import json
+import math
 from collections.abc import Callable
 
 from check import check, events_from_arguments
@@ -21,7 +22,7 @@ def removed_guest(team: TeamHistory) -> Event:
 
 
 def outage(seats: list[int], start: float, end: float) -> Event:
-    return {"op": "fault", "name": "forged", "kind": "down", "relays": seats, "start": start, "end": end}
+    return {"op": "fault", "name": "forged", "play": start, "kind": "down", "relays": seats, "start": start, "end": end}
 
 
 def one_history(_: History, team: TeamHistory) -> None:
@@ -88,6 +89,15 @@ def no_plaintext(history: History, _: TeamHistory) -> None:
 
 def nodes_recover(history: History, _: TeamHistory) -> None:
     history.events.append({"op": "recovery", "name": "forged", "stuck": ["tokyo"]})
+
+
+def lab_finds_nothing(history: History, _: TeamHistory) -> None:
+    history.events.append({"op": "lab", "violations": ["forged"], "end": math.inf})
+
+
+def editors_carry_on(history: History, team: TeamHistory) -> None:
+    end = team.calls[-1]["end"]
+    history.events += [outage([0], end, end + 1), {"op": "waits", "start": end, "longest": {"stall": 3.1}}]
 
 
 def main() -> None:

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from common import Event
+from witness import faults_from
 
 # Seconds without a wide fault that a saved edit gets to reach a majority, after which every read owes it.
 SPREAD = 3.0
@@ -70,7 +71,7 @@ class History:
     def __init__(self, events: list[Event]) -> None:
         self.events = events
         self.calls = [event for event in events if "device" in event]
-        self.faults = self.of("fault")
+        self.faults = self.of("fault") + faults_from(self.of("silence"))
         rosters = {event["team"]: event["members"] for event in self.of("roster")}
         self.teams = [
             TeamHistory([call for call in self.calls if call["team"] == team], rosters.get(team, {}))

@@ -1,43 +1,49 @@
 """Runs a whole audit on this machine: five relays, load, faults, the check, and the check's own test."""
 
 import argparse
+import contextlib
 import subprocess
 import sys
-import time
+from collections.abc import Iterator
 from pathlib import Path
 
-from common import RELAYS, Journal
-from faults import FULL, QUICK, free_address
-from relay import Node, form, scan
+from common import Journal
+from crew import Crew
+from faults import FULL, QUICK, Faults
+from operators import Operators
+from relay import Node, scan
 
 
 def script(name: str, *words: str | Path) -> list[str]:
     return [sys.executable, str(Path(__file__).with_name(f"{name}.py")), *map(str, words)]
 
 
-def play(program: Path, folder: Path, faults: list[str], seed: int, teams: int, trims: bool) -> bool:
-    formed, stop = folder / "formed", folder / "stop"
-    form(program, formed, [free_address() for _ in RELAYS], trims)
-    nodes = [Node(program, folder / "nodes" / name) for name in RELAYS]
-    for node in nodes:
-        node.create(formed / "federation.toml", formed / f"{node.folder.name}.keys", first_boot=True)
-        node.start()
-    if not all(node.has_recovered() for node in nodes):
-        raise SystemExit("the relays did not start")
-    load = script("record", "--program", program, "--federation", formed / "devices.toml", "--teams", str(teams))
-    load += map(str, ["--homes", folder / "homes", "--out", folder / "clients.jsonl"])
-    harm = script("faults", "--program", program, "--dir", folder, "--out", folder / "faults.jsonl")
+@contextlib.contextmanager
+def recording(program: Path, folder: Path, out: Path, teams: int) -> Iterator[None]:
+    """Devices make load throughout the block, and then take their last readings."""
+    stop = folder / "stop"
+    load = script("record", "--program", program, "--federation", folder / "formed/devices.toml", "--teams", str(teams))
+    load += map(str, ["--homes", folder / "homes", "--out", out / "clients.jsonl"])
     with subprocess.Popen([*load, "--seconds", "3600", "--stop-file", stop], stdout=subprocess.PIPE) as recorder:
         try:
             assert recorder.stdout
             if not recorder.stdout.readline():
                 raise SystemExit("the load did not start")
-            time.sleep(3)
-            played = subprocess.run([*harm, "--seed", str(seed), *faults], check=False)
+            print("load starts", flush=True)
+            yield
         finally:
             stop.touch()
-        recorder.communicate()
-    return played.returncode == 0 and recorder.returncode == 0
+            recorder.communicate()
+    if recorder.returncode:
+        raise SystemExit("the record was cut short")
+
+
+def verdict(homes: Path, out: Path) -> None:
+    if not scan(homes)["leaks"]:
+        raise SystemExit("the search for plaintext finds none even on the devices")
+    records = sorted(out.glob("*.jsonl"))
+    codes = [subprocess.run(script(name, *records), check=False).returncode for name in ("check", "doctor")]
+    raise SystemExit(1 if any(codes) else 0)
 
 
 def main() -> None:
@@ -53,9 +59,11 @@ def main() -> None:
     program, folder = args.program.resolve(), args.dir.resolve()
     folder.mkdir(parents=True)
     try:
-        is_whole = play(
-            program, folder, args.faults or (FULL if args.full else QUICK), args.seed, args.teams, args.trim
-        )
+        operators = Operators(program, folder, Crew())
+        operators.form(args.trim)
+        with recording(program, folder, folder, args.teams):
+            faults = Faults(operators, Journal(folder / "faults.jsonl"), 12, args.seed)
+            faults.play_all(args.faults or (FULL if args.full else QUICK))
     finally:
         scans = Journal(folder / "scans.jsonl")
         for path in folder.glob("nodes/*"):
@@ -63,13 +71,7 @@ def main() -> None:
             node.stop()
             node.forget_memory()
             scans.write(scan(path))
-    if not scan(folder / "homes")["leaks"]:
-        raise SystemExit("the search for plaintext finds none even on the devices")
-    records = sorted(folder.glob("*.jsonl"))
-    for name in ("check", "doctor"):
-        if subprocess.run(script(name, *records), check=False).returncode:
-            raise SystemExit(1)
-    raise SystemExit(0 if is_whole else "the run was cut short")
+    verdict(folder / "homes", folder)
 
 
 if __name__ == "__main__":

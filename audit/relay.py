@@ -1,4 +1,4 @@
-"""Forms a federation as docs/operations.md describes, and runs, harms and searches this machine's nodes."""
+"""Runs, harms and searches one node on this machine."""
 
 import argparse
 import contextlib
@@ -11,7 +11,7 @@ import subprocess
 import time
 from pathlib import Path
 
-from common import CANARY, RELAYS, Event
+from common import CANARY, Event
 
 TRIM_OFTEN = "[limits]\nsnapshot_after_records = 40\ntrim_grace_s = 2\n"
 
@@ -21,19 +21,15 @@ def operator(program: Path, *words: str | Path) -> str:
     return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout
 
 
-def describe(program: Path, keys: Path, name: str, address: str) -> Path:
+def describe(program: Path, keys: Path, name: str, address: str) -> None:
     operator(program, "keygen", "--keys", keys)
     description = keys.with_suffix(".toml")
     description.write_text(operator(program, "describe", "--keys", keys, "--name", name, "--node", address))
-    return description
 
 
-def form(program: Path, formed: Path, addresses: list[str], trims: bool = False) -> None:
-    """Writes every operator's keys, federation.toml for nodes, and devices.toml, which adds a token."""
-    formed.mkdir(parents=True)
+def assemble(program: Path, formed: Path, descriptions: list[Path], trims: bool) -> None:
+    """Writes federation.toml for nodes, and devices.toml, which adds a token."""
     (formed / "limits.toml").write_text(TRIM_OFTEN if trims else "")
-    seats = zip(RELAYS, addresses, strict=True)
-    descriptions = [describe(program, formed / f"{name}.keys", name, address) for name, address in seats]
     maker, federation = formed / "maker.keys", formed / "federation.toml"
     key = operator(program, "keygen", "--keys", maker).strip()
     operator(program, "assemble", "--federation", federation, "--admission-key", key, *descriptions)
@@ -50,7 +46,7 @@ class Node:
         self.memory = Path("/dev/shm") / f"audit-{hashlib.sha256(bytes(self.folder)).hexdigest()[:16]}"
 
     def create(self, federation: Path, keys: Path, number: int = 0, first_boot: bool = False) -> None:
-        self.folder.mkdir(parents=True)
+        self.folder.mkdir(parents=True, exist_ok=True)
         self.memory.mkdir(exist_ok=True)
         shutil.copy(federation, self.federation)
         keys = Path(shutil.copy(keys, self.folder / "operator.keys"))
@@ -132,37 +128,19 @@ def scan(folder: Path) -> Event:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, required=True, help="the tessellate binary")
-    parser.add_argument("--dir", type=Path, required=True, help="the folder to form in, or the node's")
-    commands = parser.add_subparsers(dest="command", required=True)
-    forming = commands.add_parser("form", help="make keys and federation files")
-    forming.add_argument("addresses", nargs=5, metavar="HOST:PORT")
-    forming.add_argument("--trim", action="store_true", help="take snapshots and trim boards often")
-    first = commands.add_parser("first-boot", help="set a node up and start it in the background")
-    first.add_argument("--formed", type=Path, required=True)
-    first.add_argument("--seat", type=int, choices=range(5), required=True)
-    restart = commands.add_parser("restart", help="kill the node if it runs, and start it in the background")
-    restart.add_argument("--disk", choices=["same", "empty", "old", "backed-up"], default="same")
-    restart.add_argument("--rebooted", action="store_true", help="also clear what a reboot would")
-    commands.add_parser("wait", help="exit with 0 once the node and its peers have caught up")
-    commands.add_parser("scan", help="print a record of the search for plaintext")
+    parser.add_argument("--dir", type=Path, required=True, help="the node's folder")
+    parser.add_argument("command", choices=["boot", "wait", "stop"], help="boot starts a node after a power loss")
     args = parser.parse_args()
     node = Node(args.program, args.dir)
-    if args.command == "form":
-        form(node.program, args.dir, args.addresses, args.trim)
-    elif args.command == "first-boot":
-        node.create(args.formed / "federation.toml", args.formed / f"{RELAYS[args.seat]}.keys", first_boot=True)
+    if args.command == "wait":
+        start = time.time()
+        stuck = [] if node.has_recovered() else [node.folder.name]
+        print(json.dumps({"op": "recovery", "name": "outside", "seconds": time.time() - start, "stuck": stuck}))
+        return
+    node.stop()
+    node.forget_memory()
+    if args.command == "boot":
         node.start()
-    elif args.command == "restart":
-        node.stop()
-        if args.disk != "same":
-            {"empty": node.wipe, "old": node.roll_back, "backed-up": node.back_up}[args.disk]()
-        if args.rebooted:
-            node.forget_memory()
-        node.start()
-    elif args.command == "wait":
-        raise SystemExit(0 if node.has_recovered() else 1)
-    else:
-        print(json.dumps(scan(args.dir)))
 
 
 if __name__ == "__main__":

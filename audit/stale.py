@@ -4,10 +4,11 @@ import argparse
 import time
 from pathlib import Path
 
-from common import RELAYS, Journal
+from common import Journal
+from crew import Crew
 from device import Device, Setting
-from faults import free_address
-from relay import Node, form
+from operators import Operators
+from relay import Node
 
 
 def wait_for(nodes: list[Node]) -> None:
@@ -57,13 +58,11 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, required=True, help="a new folder, which is kept")
     args = parser.parse_args()
     program, formed = args.program.resolve(), args.dir / "formed"
-    form(program, formed, [free_address() for _ in RELAYS])
-    nodes = [Node(program, args.dir / "nodes" / name) for name in RELAYS]
+    operators = Operators(program, args.dir, Crew())
+    nodes = operators.here(list(range(5)))
     journal, wrong = Journal(args.dir / "clients.jsonl"), []
     try:
-        for node in nodes:
-            node.create(formed / "federation.toml", formed / f"{node.folder.name}.keys", first_boot=True)
-            node.start()
+        operators.form(trims=False)
         for case in ("behind", "empty"):
             wrong += play(Setting(program, formed / "devices.toml", args.dir / "homes", journal, 6), nodes, case)
     finally:

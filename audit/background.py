@@ -1,0 +1,46 @@
+"""Runs the lab as background load, and records its verdict and its editors' longest waits in each second."""
+
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+from common import Journal
+
+# Seconds between the lab's announcement and its first phase, found by comparing stalls with the faults' times.
+COUNTDOWN = 1
+
+
+class Background:
+    def __init__(self, lab: Path, federation: Path, out: Path, seconds: int) -> None:
+        """Returns once the load is about to begin."""
+        self.out, self.report, self.seconds = out, out / "lab-report.json", seconds
+        teams = Path(__file__).with_name("load.toml").read_text().split("[[phases]]")[0]
+        workload = out / "lab-workload.toml"
+        workload.write_text(teams + "".join(f'[[phases]]\nname = "{n}"\nseconds = 1\n' for n in range(seconds)))
+        command: list[str | Path] = [lab, "run", workload, "--federation", federation, "--report", self.report]
+        self.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+        assert self.process.stderr
+        for line in self.process.stderr:
+            sys.stderr.write(line)
+            if line.startswith("playing"):
+                self.start = time.time() + COUNTDOWN
+                return
+        raise SystemExit("the lab did not start")
+
+    def finish(self) -> None:
+        sys.stderr.write(self.process.communicate()[1])
+        verdict = {"op": "lab", "exit": self.process.returncode, "start": self.start, "end": self.start + self.seconds}
+        journal = Journal(self.out / "lab.jsonl")
+        if not self.report.exists():
+            journal.write(verdict | {"violations": ["no report"]})
+            return
+        report = json.loads(self.report.read_text())
+        journal.write(
+            verdict | {key: report[key] for key in ("violations", "void", "edits_per_s", "changes_committed")}
+        )
+        for second, phase in report["phases"].items():
+            waits = {key: phase[f"{key}_ms"]["max"] / 1000 for key in ("saved", "seen", "commit")}
+            waits["stall"] = phase["longest_stall_ms"] / 1000
+            journal.write({"op": "waits", "start": self.start + int(second), "longest": waits})

@@ -1,0 +1,75 @@
+"""One machine's part in an audit on seven. Start the same step on all of them; README.md gives the order."""
+
+import argparse
+import time
+from pathlib import Path
+
+from background import Background
+from common import Journal
+from crew import CLIENT, MACHINES, Apart
+from faults import FULL, Faults
+from local import recording, verdict
+from operators import Operators
+from relay import scan
+
+
+def load(args: argparse.Namespace, operators: Operators) -> None:
+    """Plays the faults while the client's machine makes load. With none, it leaves time for faults from outside."""
+    crew = operators.crew
+    if not crew.is_at(CLIENT):
+        crew.meet()
+        Faults(operators, Journal(args.dir / "faults.jsonl"), args.hold, args.seed).play_all(args.faults)
+        return
+    background = Background(args.lab, operators.formed / "devices.toml", args.out, args.seconds)
+    try:
+        with recording(args.program, args.dir, args.out, args.teams):
+            crew.meet()
+            Faults(operators, Journal(args.out / "faults.jsonl"), args.hold, args.seed).play_all(args.faults)
+            time.sleep(max(0, background.start + args.seconds - time.time()))
+    finally:
+        background.finish()
+
+
+def judge(args: argparse.Namespace, operators: Operators) -> None:
+    """Gathers every machine's records at the client's, and checks them there."""
+    crew, out = operators.crew, args.out
+    if not crew.is_at(CLIENT):
+        scans = Journal(out / f"scans-{args.index}.jsonl")
+        for folder in args.dir.glob("nodes/*"):
+            scans.write(scan(folder))
+    records = {} if crew.is_at(CLIENT) else {path.name: path.read_text() for path in out.glob("*.jsonl")}
+    gathered = crew.meet(records)
+    if crew.is_at(CLIENT):
+        for name, text in (record for records in gathered for record in records.items()):
+            (out / name).write_text(text)
+        verdict(args.dir / "homes", out)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("step", choices=["run", "judge"])
+    parser.add_argument("--hosts", nargs=7, required=True, help="five relays, the spare and the client")
+    parser.add_argument("--index", type=int, choices=MACHINES, required=True, help="this machine's place among them")
+    parser.add_argument("--port", type=int, default=7300, help="where they meet, on the client's machine")
+    parser.add_argument("--program", type=Path, required=True, help="the tessellate binary")
+    parser.add_argument("--lab", type=Path, required=True, help="the tessellate-lab binary")
+    parser.add_argument("--dir", type=Path, required=True, help="a new folder for nodes or devices")
+    parser.add_argument("--out", type=Path, required=True, help="a folder for records, which a power loss spares")
+    parser.add_argument("--faults", nargs="*", choices=sorted(set(FULL)), default=FULL)
+    parser.add_argument("--seconds", type=int, default=270, help="length of the load, which must outlast the faults")
+    parser.add_argument("--hold", type=float, default=12, help="seconds that a fault lasts")
+    parser.add_argument("--seed", type=int, default=0, help="chooses the relays")
+    parser.add_argument("--teams", type=int, default=4)
+    parser.add_argument("--trim", action="store_true", help="take snapshots and trim boards often")
+    args = parser.parse_args()
+    args.program, args.dir = args.program.resolve(), args.dir.resolve()
+    operators = Operators(args.program, args.dir, Apart(args.hosts, args.index, args.port))
+    if args.step == "run":
+        operators.form(args.trim)
+        load(args, operators)
+    else:
+        judge(args, operators)
+
+
+if __name__ == "__main__":
+    main()
