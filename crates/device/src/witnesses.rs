@@ -28,6 +28,8 @@ pub(crate) struct Witnesses {
     round: Option<Box<Round>>,
     next_round: Option<Time>,
     is_in_use: bool,
+    /// Something waits for the next round, although the topic is synced.
+    is_awaited: bool,
     failures: u32,
 }
 
@@ -45,15 +47,20 @@ impl Witnesses {
         *self = Witnesses { next_round: Some(Time(0)), ..Witnesses::default() };
     }
 
-    /// Makes sure that a round starts by then.
+    /// Makes sure that a round starts by then, and that its answers are not held back.
     pub fn ask_by(&mut self, at: Time) {
+        self.is_awaited = true;
+        self.plan(at);
+    }
+
+    fn plan(&mut self, at: Time) {
         self.next_round = Some(self.next_round.map_or(at, |planned| planned.min(at)));
     }
 
     /// There are records that no round has covered yet.
     pub fn note_use<S: Store>(&mut self, context: &mut Context<S>) {
         if !std::mem::replace(&mut self.is_in_use, true) {
-            self.ask_by(context.clock.now + jittered(ASK_EVERY, &mut context.rng));
+            self.plan(context.clock.now + jittered(ASK_EVERY, &mut context.rng));
         }
     }
 
@@ -82,7 +89,7 @@ impl Witnesses {
     /// The own relay will not ask for now.
     pub fn handle_refused(&mut self, retry_at: Time) {
         self.round = None;
-        self.ask_by(retry_at);
+        self.plan(retry_at);
     }
 
     /// `is_complete` says that everything read is merged. Returns whether a round has just succeeded.
@@ -94,7 +101,7 @@ impl Witnesses {
         let has_succeeded = self.conclude(core, epoch.flatten(), feed, is_complete);
         if has_succeeded {
             let context = &mut core.context;
-            self.ask_by(context.clock.now + jittered(context.config.idle_check_every, &mut context.rng));
+            self.plan(context.clock.now + jittered(context.config.idle_check_every, &mut context.rng));
         }
         if self.round.is_none() && self.next_round.is_some_and(|at| core.context.is_due(feed.topic, at)) {
             self.ask(core, feed.topic);
@@ -108,15 +115,16 @@ impl Witnesses {
         let mut others: Vec<RelayId> = own.others().collect();
         let reachable = context.link.reachable();
         // Mail is in its sender's outbox until three relays have it, so any three will do for that.
-        let is_routine = self.is_synced || topic.group().is_none();
-        if is_routine && self.failures == 0 && reachable.len() >= MAJORITY {
+        let will_any_do = self.is_synced || topic.group().is_none();
+        if will_any_do && self.failures == 0 && reachable.len() >= MAJORITY {
             others.retain(|relay| reachable.contains(*relay));
             others.shuffle(&mut context.rng);
             others.truncate(MAJORITY - 1);
         }
         let (nonce, asked) = (context.rng.random(), others.into_iter().chain([own]).collect());
         let expiry = context.now() + context.patience(DELIVERY_WITHIN);
-        context.send(Request::AskWitnesses { topic, nonce, relays: asked });
+        let is_routine = self.is_synced && self.failures == 0 && !std::mem::take(&mut self.is_awaited);
+        context.send(Request::AskWitnesses { topic, nonce, relays: asked, is_routine });
         context.agenda.wake(topic, expiry);
         self.round = Some(Box::new(Round { nonce, asked, answers: Vec::new(), majority_at: None, expiry }));
         (self.next_round, self.is_in_use) = (None, false);
@@ -167,7 +175,7 @@ impl Witnesses {
             }
             let wait = doubled(STRAGGLERS_WITHIN / 2, self.failures);
             (self.round, self.failures) = (None, self.failures.saturating_add(1));
-            self.ask_by(context.now() + jittered(wait, &mut context.rng));
+            self.plan(context.now() + jittered(wait, &mut context.rng));
         }
         false
     }

@@ -4,7 +4,7 @@ use std::fmt::Debug;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessellate_wire::receipt::SavedProof;
+use tessellate_wire::receipt::{Pledge, SavedProof};
 use tessellate_wire::record::{Fence, Header, Record};
 use tessellate_wire::{GroupId, RelaySigned, Topic, codec, decode, encode};
 
@@ -34,7 +34,8 @@ pub fn records() -> Vec<Vec<u8>> {
         examples::<Header>().into_iter().map(|header| Record::author(&TOPIC, header.value, b"body", &key(0)));
     let fences = examples::<RelaySigned<Fence>>().into_iter().map(|fence| Record::Fence(fence.value));
     let proofs = examples::<SavedProof>().into_iter().map(|proof| Record::Proof(proof.value));
-    authored.chain(fences.chain(proofs).map(|record| encode(&record))).collect()
+    let pledges = examples::<Box<Pledge>>().into_iter().map(|pledge| Record::Pledge(pledge.value));
+    authored.chain(fences.chain(proofs).chain(pledges).map(|record| encode(&record))).collect()
 }
 
 /// No sample is signed by the key that it names, so no change to one may verify.
@@ -45,6 +46,7 @@ pub fn check_record(bytes: &[u8]) -> bool {
         Record::Authored(authored) => assert!(!authored.is_signed_for(&TOPIC)),
         Record::Fence(fence) => assert!(!fence.is_valid(federation)),
         Record::Proof(proof) => assert_eq!(proof.saved_digests(federation), []),
+        Record::Pledge(pledge) => assert_eq!(pledge.accepted_digests(federation), []),
     }
     true
 }

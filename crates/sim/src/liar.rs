@@ -6,8 +6,8 @@ use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{Accept, Certificate, Epoch, EpochPeerMessage, EpochReply, EpochRequest};
 use tessellate_wire::epoch::{Incarnations, Promise, Promised, Value, Voted};
 use tessellate_wire::log::{Records, Run};
-use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::receipt::{SavedProof, Stored};
+use tessellate_wire::peer::{BatchEntry, PeerMessage};
+use tessellate_wire::receipt::{SavedProof, Stored, Taken};
 use tessellate_wire::record::Record;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{Map, RelayId, RelaySigned, RelaySigner, Rng, Topic, merkle};
@@ -163,10 +163,14 @@ impl Liar {
     fn rewrite_for_peer(&mut self, message: &mut PeerMessage, is_second_audience: bool) -> bool {
         match message {
             PeerMessage::Batch(batch) => {
-                batch
-                    .entries
-                    .iter_mut()
-                    .for_each(|entry| self.retell(&entry.topic, &mut entry.run, is_second_audience));
+                let mut digests = Vec::new();
+                for BatchEntry { topic, run, .. } in &mut batch.entries {
+                    self.retell(topic, run, is_second_audience);
+                    digests.extend(run.records.iter().map(|record| Record::digest(topic, record)));
+                }
+                let (root, except) =
+                    (merkle::Tree::new(digests).root(), batch.taken.statement.except.clone());
+                batch.taken = self.signer.sign(Taken { root, except });
             }
             PeerMessage::Repair(RepairMessage::Pulled { pages, .. }) => {
                 for page in pages {

@@ -66,6 +66,8 @@ pub enum Request {
         topic: Topic,
         nonce: u64,
         relays: RelaySet,
+        /// Nobody waits for the answers, so they may ride along with other traffic.
+        is_routine: bool,
     },
     /// An encoded record of kind `Presence`, for the board's live subscribers.
     Presence {

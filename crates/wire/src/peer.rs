@@ -7,9 +7,9 @@ use smallvec::SmallVec;
 use crate::epoch::EpochPeerMessage;
 use crate::link::{Down, LinkFrame, Pace, Up};
 use crate::log::{LogId, Run};
-use crate::receipt::{Receipt, Witness};
+use crate::receipt::{Receipt, Taken, Witness};
 use crate::repair::RepairMessage;
-use crate::{GroupId, Topic};
+use crate::{GroupId, Hash, RelaySigned, Topic};
 
 /// How a frame travels between two nodes. Any frame may be lost when a connection breaks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +36,7 @@ pub enum PeerMessage {
     },
     Batch(Batch),
     Receipt(Receipt),
+    Pledge(PledgeMessage),
     Epoch(EpochPeerMessage),
     AskWitness {
         asker: Asker,
@@ -59,6 +60,21 @@ pub enum PeerMessage {
     },
 }
 
+/// With these a relay learns when it need no longer keep the signatures on a batch.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PledgeMessage {
+    /// The roots of batches that the sender has synced whole, while all their authors could write.
+    Covered(Vec<Hash>),
+    /// "Have you copied all that I held this long ago?" Only a yes is answered.
+    AskCopied {
+        id: u64,
+        age_us: u64,
+    },
+    Copied {
+        id: u64,
+    },
+}
+
 /// Where a witness's answer goes. The witness only sends it back.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Asker {
@@ -70,6 +86,7 @@ pub struct Asker {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
     pub entries: Vec<BatchEntry>,
+    pub taken: RelaySigned<Taken>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -50,6 +50,43 @@ impl SavedProof {
     }
 }
 
+/// "I took these records while their authors could write." An origin signs it before it has synced, so it
+/// makes nothing saved.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Taken {
+    pub root: Hash,
+    /// Leaves by an author who had lost the right.
+    pub except: Vec<u16>,
+}
+
+impl Signable for Taken {
+    const PURPOSE: &'static str = "tessellate taken";
+}
+
+/// What either signer of a saved edit can show alone: that the origin and another relay both accepted it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pledge {
+    pub records: merkle::Proof,
+    pub taken: RelaySigned<Taken>,
+    pub receipt: Receipt,
+}
+
+impl Pledge {
+    /// The digests that both relays accepted, under any key that their seats have had.
+    pub fn accepted_digests(&self, federation: &Federation) -> Vec<Hash> {
+        let Pledge { records, taken, receipt } = self;
+        let is_sound = taken.relay != receipt.relay
+            && taken.statement.root == receipt.statement.root
+            && records.root() == Some(taken.statement.root)
+            && taken.is_valid(federation)
+            && receipt.is_valid(federation);
+        let is_accepted = |(leaf, _): &&(u16, Hash)| {
+            is_sound && !taken.statement.except.contains(leaf) && !receipt.statement.except.contains(leaf)
+        };
+        records.leaves.iter().filter(is_accepted).map(|(_, digest)| *digest).collect()
+    }
+}
+
 /// "After you chose this nonce, this was all that I held." A relay that is catching up signs none.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Holds {

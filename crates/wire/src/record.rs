@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::log::Heads;
-use crate::receipt::SavedProof;
+use crate::receipt::{Pledge, SavedProof};
 use crate::{BlobId, DeviceId, GroupId, Hash, Malformed, RelaySigned, SecretKey, Signable, Signature};
 use crate::{StreamId, Topic, codec};
 
@@ -14,6 +14,8 @@ pub enum Record<'a> {
     Fence(RelaySigned<Fence>),
     /// A removed writer's evidence that edits of its own were saved while it could still write.
     Proof(SavedProof),
+    /// The same from a relay that signed for them, which does not need the author to return.
+    Pledge(Box<Pledge>),
 }
 
 /// A record that a device signed. Relays read the header and leave the signature to other devices.

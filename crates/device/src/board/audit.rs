@@ -108,6 +108,8 @@ impl Audit {
             return Finding::Unsound;
         }
         if !newcomer.has_matched {
+            newcomer.replica.locate_fences(&newcomer.feed.cursor);
+            newcomer.replica.admit_confirmed(cursor);
             let accepted = newcomer.replica.retry(core, &newcomer.feed.cursor);
             newcomer.updates.extend(accepted.into_iter().map(|accepted| accepted.update));
             for (edits, update, _) in outbox.own_edits(own.group) {

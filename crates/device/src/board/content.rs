@@ -111,9 +111,12 @@ impl<D: Document> Content<D> {
         }
     }
 
-    pub fn handle_confirmed(&mut self, cursor: &Cursor) {
+    pub fn handle_confirmed<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, cursor: &Cursor) {
         self.kept.prune_confirmed(cursor);
         self.checkpoint_at = Some(Time(0));
+        if self.replica.admit_confirmed(cursor) {
+            self.merge(core, outbox, cursor, false, false);
+        }
     }
 
     /// Merges whatever can be. `is_behind` says that more is about to arrive.

@@ -5,12 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::log::{Heads, LogId};
-use tessellate_wire::record::Fence;
-use tessellate_wire::{Hash, RelayId, RelaySet};
+use tessellate_wire::record::{Fence, Record};
+use tessellate_wire::{Federation, GroupId, Hash, RelayId, RelaySet, Time};
 
 use crate::cursor::{Cursor, Place, Relation};
 
-/// Signatures are checked before anything is put here.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Evidence {
     fences: Vec<(RelayId, Fence)>,
@@ -21,20 +20,35 @@ pub(super) struct Evidence {
     found_in: BTreeMap<Hash, Vec<LogId>>,
 }
 
-impl Evidence {
-    pub fn add_fence(&mut self, relay: RelayId, fence: Fence) {
-        if !self.fences.iter().any(|known| (known.0, &known.1) == (relay, &fence)) {
-            self.fences.push((relay, fence));
-        }
-    }
+/// Evidence that too few relays are known to hold. The own relay may have shown it to nobody else, or may
+/// lose it, so it counts for nothing yet. It is not stored, since it lies beyond the stored cursor.
+pub(super) struct Hearsay {
+    pub evidence: Evidence,
+    pub place: Place,
+    pub heard_at: Time,
+}
 
-    pub fn add_proved(&mut self, digests: impl IntoIterator<Item = Hash>) {
-        self.proved.extend(digests);
+impl Evidence {
+    /// What the record shows, if its signatures are good.
+    pub fn in_record(record: Record, group: GroupId, federation: &Federation) -> Option<Evidence> {
+        let (fences, proved) = match record {
+            Record::Fence(fence) if fence.statement.group == group && fence.is_valid(federation) => {
+                (vec![(fence.relay, fence.statement)], Vec::new())
+            }
+            Record::Proof(proof) => (Vec::new(), proof.saved_digests(federation)),
+            Record::Pledge(pledge) => (Vec::new(), pledge.accepted_digests(federation)),
+            Record::Fence(_) | Record::Authored(_) => return None,
+        };
+        Some(Evidence { fences, proved: proved.into_iter().collect(), found_in: BTreeMap::new() })
     }
 
     pub fn absorb(&mut self, other: Evidence) {
-        other.fences.into_iter().for_each(|(relay, fence)| self.add_fence(relay, fence));
-        self.add_proved(other.proved);
+        for fence in other.fences {
+            if !self.fences.contains(&fence) {
+                self.fences.push(fence);
+            }
+        }
+        self.proved.extend(other.proved);
         other.found_in.into_iter().for_each(|(hash, logs)| _ = self.found_in.entry(hash).or_insert(logs));
     }
 

@@ -115,6 +115,14 @@ impl<D: Document> Full<D> {
         if self.content.kept.bytes > KEPT_BYTES {
             witnesses.ask_by(now + SOON);
         }
+        let needs_evidence = waiting > 0
+            || self.content.kept.has_doubts()
+            || self.audit.is_some()
+            || matches!(self.draft, Draft::Wanted);
+        // The waits grow, since the own relay may have made the evidence up.
+        if let Some(newest) = self.content.replica.hearsay.last().filter(|_| needs_evidence) {
+            witnesses.ask_by(now + (now - newest.heard_at).max(SOON / 2));
+        }
     }
 
     fn advance_draft<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
@@ -124,6 +132,7 @@ impl<D: Document> Full<D> {
                 if feed.is_caught_up()
                     && content.is_whole()
                     && !content.kept.has_doubts()
+                    && content.replica.hearsay.is_empty()
                     && !content.is_tainted
                     && !content.replica.awaits_blob(core) =>
             {

@@ -191,8 +191,13 @@ impl<D: Document> Board<D> {
         let was_synced = self.witnesses.is_synced;
         if self.witnesses.advance(core, &mut self.feed, is_complete) {
             self.is_caught_up = true;
-            self.full.iter_mut().for_each(|full| full.content.handle_confirmed(&self.feed.cursor));
-            if !was_synced {
+            self.full
+                .iter_mut()
+                .for_each(|full| full.content.handle_confirmed(core, outbox, &self.feed.cursor));
+            if !was_synced && self.full.as_ref().is_some_and(|full| !full.content.is_complete()) {
+                // An edit that has just turned out to count lacks its key or blob.
+                self.witnesses.resync();
+            } else if !was_synced {
                 core.context.emit(Event::Synced { group: self.group });
             }
             if self.full.as_ref().is_some_and(|full| !full.content.kept.is_empty()) {

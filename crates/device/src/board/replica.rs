@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic, decode};
 
-use super::evidence::Evidence;
+use super::evidence::{Evidence, Hearsay};
 use super::signatures::are_all_signed;
 use crate::blob::{self, Availability};
 use crate::context::Core;
@@ -25,6 +25,7 @@ pub(super) struct Replica {
     /// Each stream's next sequence number.
     pub streams: Map<StreamKey, u64>,
     pub pending: Pending,
+    pub hearsay: Vec<Hearsay>,
     /// What has changed since the last checkpoint.
     pub changed_streams: Set<StreamKey>,
     pub has_pending_changed: bool,
@@ -84,6 +85,7 @@ impl Replica {
             group,
             streams,
             pending,
+            hearsay: Vec::new(),
             changed_streams,
             has_pending_changed,
             is_blocked,
@@ -139,6 +141,7 @@ impl Replica {
 
     /// Drops what lies beyond a cursor that has stepped back. Those places may yet hold other records.
     pub fn forget_unread(&mut self, cursor: &Cursor) {
+        self.hearsay.retain(|hearsay| cursor.has_read(hearsay.place));
         self.has_pending_changed |= !self.pending.waiting.is_empty();
         self.pending.waiting.retain(|_, waiting| {
             waiting.places.retain(|place| cursor.has_read(*place));
@@ -148,6 +151,15 @@ impl Replica {
 
     pub fn locate_fences(&mut self, cursor: &Cursor) {
         self.has_pending_changed |= self.pending.evidence.locate(cursor);
+        self.hearsay.iter_mut().for_each(|hearsay| _ = hearsay.evidence.locate(cursor));
+    }
+
+    /// Admits the evidence that a majority holds, and every member will therefore get. Returns whether there was any.
+    pub fn admit_confirmed(&mut self, cursor: &Cursor) -> bool {
+        let confirmed = self.hearsay.extract_if(.., |hearsay| cursor.is_confirmed(hearsay.place));
+        let admitted = confirmed.map(|hearsay| self.pending.evidence.absorb(hearsay.evidence)).count() > 0;
+        self.has_pending_changed |= admitted;
+        admitted
     }
 
     pub fn waiting_places(&self) -> impl Iterator<Item = Place> {
@@ -169,16 +181,7 @@ impl Replica {
         arrival: Arrival,
         is_signed: bool,
     ) -> Option<Accepted> {
-        let federation = &core.context.config.federation;
         match Record::parse(&arrival.record).ok()? {
-            Record::Fence(fence) if fence.statement.group == self.group && fence.is_valid(federation) => {
-                self.pending.evidence.add_fence(fence.relay, fence.statement);
-                self.has_pending_changed = true;
-            }
-            Record::Proof(proof) => {
-                self.pending.evidence.add_proved(proof.saved_digests(federation));
-                self.has_pending_changed = true;
-            }
             Record::Authored(record) if record.header.kind == Kind::Edit => {
                 let edits = edits_of(&record)?;
                 let (stream, sequence) = (stream_of(&edits), edits.first.sequence);
@@ -209,7 +212,10 @@ impl Replica {
                 }
                 self.hold((stream, sequence, arrival.digest), &arrival.record, arrival.place);
             }
-            _ => {}
+            other => {
+                let evidence = Evidence::in_record(other, self.group, &core.context.config.federation)?;
+                self.hearsay.push(Hearsay { evidence, place: arrival.place, heard_at: core.context.now() });
+            }
         }
         None
     }

@@ -97,6 +97,7 @@ impl Snapshot {
         content.note_applied(self.state);
         content.replica.absorb(&self.streams, self.pending);
         cursor.skip_to(&self.covers);
+        content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
         content.kept.handle_snapshot(cursor);
         let streams = (self.streams.into_iter())
             .map(|((author, stream), count)| Edits { first: EditId { author, stream, sequence: 0 }, count });

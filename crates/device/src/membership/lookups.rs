@@ -74,7 +74,12 @@ impl Lookups {
             lookup.retry = Retry::after(host, LONGEST_RETRY.min(EMPTY_ANSWER_WAIT * rounds));
             // Asking for witnesses makes the relay fetch what its peers hold.
             let relays = RelayId::ALL.into_iter().collect();
-            host.send(Request::AskWitnesses { topic: Topic::Keys(user), nonce: lookup.nonce, relays });
+            host.send(Request::AskWitnesses {
+                topic: Topic::Keys(user),
+                nonce: lookup.nonce,
+                relays,
+                is_routine: false,
+            });
             return Some((self.wanted_by.get(&user)?.clone(), None));
         }
         self.in_flight.remove(&user);

@@ -69,22 +69,32 @@ impl Copies {
 impl<S: Store> Owner<S> {
     pub(super) fn handle_batch(&mut self, from: NodeId, batch: Batch) {
         let mut digests = Vec::new();
-        let mut entries = Vec::with_capacity(batch.entries.len());
-        for entry in batch.entries {
+        let mut leaves = Vec::with_capacity(batch.entries.len());
+        for entry in &batch.entries {
             let first = digests.len();
             digests.extend(entry.run.records.iter().map(|record| Record::digest(&entry.topic, record)));
             let is_sound = self.cx.owns(entry.topic.shard()) && entry.run.records.is_well_formed();
             if !is_sound || digests.len() > MAX_BATCH_RECORDS || digests.len() == first {
                 return tracing::debug!(?from, "ignoring a batch that is malformed or for another node");
             }
-            entries.push(Waiting { entry, leaves: first as u16..digests.len() as u16, is_held: false });
+            leaves.push(first as u16..digests.len() as u16);
         }
         let root = Tree::new(digests.clone()).root();
-        let statement = Stored { root, except: Vec::new(), stale: Vec::new() };
+        let taken = &batch.taken;
+        if (taken.relay, taken.statement.root) != (from.relay, root)
+            || taken.statement.except.len() > digests.len()
+            || !taken.is_valid(&self.cx.federation)
+        {
+            return tracing::debug!(?from, "ignoring a batch that its origin has not signed");
+        }
+        self.open_pledge(&batch, &digests);
+        // What the origin does not vouch for could be called saved and then not be shown to be.
+        let statement = Stored { root, except: batch.taken.statement.except, stale: Vec::new() };
         let mut copy = Copy { from, digests, waiting: Vec::new(), statement, bytes: 0 };
         // A resent batch starts afresh, since the same records may now sit at other positions.
         self.copies.remove(&root);
-        for mut waiting in entries {
+        for (entry, leaves) in batch.entries.into_iter().zip(leaves) {
+            let mut waiting = Waiting { entry, leaves, is_held: false };
             let topic = waiting.entry.topic;
             let is_covered = self.try_cover(&mut copy, &mut waiting);
             if waiting.is_held {
@@ -237,7 +247,13 @@ impl<S: Store> Owner<S> {
     fn sign_for(&mut self, copy: &Copy) {
         let mut statement = copy.statement.clone();
         statement.except.extend(copy.waiting.iter().flat_map(|waiting| waiting.leaves.clone()));
+        statement.except.sort_unstable();
+        statement.except.dedup();
+        if statement.except.is_empty() {
+            self.announce_covered(statement.root);
+        }
         let receipt = self.cx.signer.sign(statement);
+        self.keep_receipt(&receipt);
         self.when_synced.push(copy.from, Lane::Live, PeerMessage::Receipt(receipt));
     }
 

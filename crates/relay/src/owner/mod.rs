@@ -11,6 +11,7 @@ mod follower;
 mod host;
 mod lookup;
 mod origin;
+mod pledges;
 mod presence;
 mod pulls;
 mod requests;
@@ -35,6 +36,7 @@ use indexmap::IndexMap;
 use lookup::RunningLookups;
 pub use lookup::{Found, Lookup};
 use origin::Origin;
+use pledges::Pledges;
 use presence::Presence;
 use rows::Table;
 use tessellate_storage::{Store, Ticket};
@@ -66,6 +68,7 @@ pub struct Owner<S> {
     last_topic: usize,
     origin: Origin,
     copies: Copies,
+    pledges: Pledges,
     feed: Feed,
     repair: Repair,
     backfill: Backfill,
@@ -95,6 +98,7 @@ impl<S: Store> Owner<S> {
         let mut owner = Owner {
             epochs: Epochs::new(host, boot),
             trims: Trims::open(&store, now),
+            pledges: Pledges::open(&store),
             cx,
             store,
             audiences,
@@ -146,6 +150,7 @@ impl<S: Store> Owner<S> {
             }
             PeerMessage::Batch(batch) => self.handle_batch(from, batch),
             PeerMessage::Receipt(receipt) => self.handle_receipt(from, receipt),
+            PeerMessage::Pledge(message) => self.handle_pledge_message(from, message),
             PeerMessage::Epoch(message) => {
                 self.run_epochs(|epochs, host| epochs.handle_peer(host, from, message))
             }
@@ -203,6 +208,7 @@ impl<S: Store> Owner<S> {
         self.audiences.links.keep_alive(now);
         self.audiences.forget_ended_links();
         self.resend_batches();
+        self.tend_pledges();
         self.expire_pulls();
         self.follow_feeds();
         if self.backfill.queued_fetches().max(self.repair.backlog()) > BUSY_BACKLOG {

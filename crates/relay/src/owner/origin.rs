@@ -12,7 +12,7 @@ use tessellate_wire::link::Pace;
 use tessellate_wire::log::{LogId, Records, Run};
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, Lane, PeerMessage};
-use tessellate_wire::receipt::{Receipt, SavedProof, Stored};
+use tessellate_wire::receipt::{Receipt, SavedProof, Stored, Taken};
 use tessellate_wire::record::Record;
 use tessellate_wire::{Hash, Map, NodeId, RelaySet, Time, Topic, encode};
 
@@ -116,12 +116,22 @@ impl<S: Store> Owner<S> {
     }
 
     /// The origin checks no signature here. The author does, and waits for the next receipt if one is bad.
+    /// A peer's receipt that must be on this node's disk first comes back from the node itself.
     pub(super) fn handle_receipt(&mut self, from: NodeId, receipt: Receipt) {
-        let root = receipt.statement.root;
-        let Some(batch) = self.origin.sent.get_mut(&root).filter(|_| receipt.relay == from.relay) else {
-            return;
-        };
-        batch.unanswered.retain(|(peer, _)| *peer != from);
+        let Stored { root, ref except, ref stale } = receipt.statement;
+        if from != self.cx.id {
+            if receipt.relay != from.relay || except.len().max(stale.len()) > MAX_BATCH_RECORDS {
+                return;
+            }
+            if except.is_empty() {
+                self.note_covered(from.relay, &root);
+            }
+            if self.origin.sent.contains_key(&root) && self.keep_receipt(&receipt) {
+                return self.when_synced.push(self.cx.id, Lane::Live, PeerMessage::Receipt(receipt));
+            }
+        }
+        let Some(batch) = self.origin.sent.get_mut(&root) else { return };
+        batch.unanswered.retain(|(peer, _)| peer.relay != receipt.relay);
         let earlier = batch.receipts.iter().position(|earlier| earlier.relay == receipt.relay);
         if earlier
             .is_none_or(|index| receipt.statement.except.len() < batch.receipts[index].statement.except.len())
@@ -172,9 +182,15 @@ impl<S: Store> Owner<S> {
 
     fn seal(&mut self, mut batch: OpenBatch) {
         let now = self.cx.now();
-        let tree = Tree::new(batch.digests);
+        let tree = Tree::new(batch.digests.clone());
         let root = tree.root();
-        let message = Bytes::from(encode(&PeerMessage::Batch(Batch { entries: batch.entries })));
+        let taken = self.cx.signer.sign(Taken { root, except: batch.except.clone() });
+        let sealed = Batch { entries: batch.entries, taken };
+        self.open_pledge(&sealed, &batch.digests);
+        if batch.except.is_empty() {
+            self.announce_covered(root);
+        }
+        let message = Bytes::from(encode(&PeerMessage::Batch(sealed)));
         let mut unanswered = SmallVec::new();
         for peer in batch.peers {
             let round_trip = self.cx.peers.round_trip(peer);

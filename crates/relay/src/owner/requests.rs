@@ -72,9 +72,9 @@ impl<S: Store> Owner<S> {
                 self.check_reader(caller, topic)?;
                 self.queue_fetch(caller, topic, cursor, max_bytes)?;
             }
-            Request::AskWitnesses { topic, nonce, relays } => {
+            Request::AskWitnesses { topic, nonce, relays, is_routine } => {
                 self.check_reader(caller, topic)?;
-                self.ask_witnesses(caller.session, topic, nonce, relays);
+                self.ask_witnesses(caller.session, topic, nonce, relays, is_routine);
             }
             Request::Presence { group, record } => {
                 self.check_access(caller, group, Access::Read)?;

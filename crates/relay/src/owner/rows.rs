@@ -18,6 +18,10 @@ pub enum Table {
     Log = b'l',
     /// A peer, to how far its feed has been copied.
     Marks = b'm',
+    /// A bound on the numbers that batches in `Pledges` have had.
+    PledgeNumbers = b'n',
+    /// A batch's number and a row's, to what shows that the batch was saved.
+    Pledges = b'p',
     /// Present until the node has caught up after losing data.
     Repairing = b'r',
     /// A group, to its snapshots.

@@ -2,7 +2,6 @@
 
 use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::link::Pace;
 use tessellate_wire::peer::{Asker, Lane, PeerMessage};
 use tessellate_wire::receipt::{Holds, Witness};
@@ -12,11 +11,14 @@ use tessellate_wire::{NodeId, RelaySet, Topic};
 use super::Owner;
 
 impl<S: Store> Owner<S> {
-    pub(super) fn ask_witnesses(&mut self, session: u64, topic: Topic, nonce: u64, relays: RelaySet) {
-        // A routine check asks this relay and two others, and nobody waits for it.
-        // A mailbox is always checked that way, also by a device that is waiting to read it.
-        let is_routine =
-            topic.group().is_some() && relays.len() == MAJORITY && relays.contains(self.cx.id.relay);
+    pub(super) fn ask_witnesses(
+        &mut self,
+        session: u64,
+        topic: Topic,
+        nonce: u64,
+        relays: RelaySet,
+        is_routine: bool,
+    ) {
         for relay in relays.iter() {
             let owner = self.cx.federation.owner(relay, topic.shard());
             if owner == self.cx.id {

@@ -9,7 +9,9 @@ use tessellate_relay::{Boot, Limits};
 use tessellate_storage::{MemoryStore, Store};
 use tessellate_wire::device::{Interest, Request, ToDevice, ToRelay};
 use tessellate_wire::log::{Head, Records, Run};
+use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, PeerMessage};
+use tessellate_wire::receipt::Taken;
 use tessellate_wire::record::Record;
 use tessellate_wire::{Refusal, RelayId, encode};
 
@@ -96,6 +98,7 @@ fn a_wiped_relay_copies_every_topic_and_bears_no_witness_until_then() {
                 topic: inbox(1),
                 nonce: 1,
                 relays: [RelayId::ALL[3]].into_iter().collect(),
+                is_routine: false,
             },
         );
         rig.run_ms(300);
@@ -141,12 +144,15 @@ fn both_stories_of_a_lying_origin_reach_every_relay() {
         for (victim, length) in [(1, first_length), (2, second_length)] {
             let records: Records = (0..length).map(|index| vec![victim as u8, index]).collect();
             written.extend(records.iter().map(|record| Record::digest(&topic, record)));
+            let root =
+                Tree::new(records.iter().map(|record| Record::digest(&topic, record)).collect()).root();
+            let taken = rig.signer(liar.relay).sign(Taken { root, except: Vec::new() });
             let entry = BatchEntry {
                 topic,
                 run: Run { log: span.log, after: span.head, records },
                 builds_on: Default::default(),
             };
-            let frame = encode(&PeerMessage::Batch(Batch { entries: vec![entry] }));
+            let frame = encode(&PeerMessage::Batch(Batch { entries: vec![entry], taken }));
             rig.nodes.get_mut(&node(victim, 0)).unwrap().handle_peer_frame(liar, &frame);
         }
         rig.run_ms(45_000);

@@ -97,11 +97,15 @@ impl Rig {
         rig
     }
 
+    pub fn signer(&self, relay: RelayId) -> RelaySigner {
+        RelaySigner { relay, key: 0, secret: self.keys[relay.index()].clone() }
+    }
+
     pub fn start(&mut self, id: NodeId, store: MemoryStore, boot: Boot) {
         let config = NodeConfig {
             id,
             charter: self.charter.clone(),
-            signer: RelaySigner { relay: id.relay, key: 0, secret: self.keys[id.relay.index()].clone() },
+            signer: self.signer(id.relay),
             boot,
             limits: self.limits.clone(),
             seed: self.rng.random(),

@@ -2,6 +2,7 @@
 
 mod blobs;
 mod connection;
+mod evidence;
 mod outbox;
 mod reading;
 mod removal;

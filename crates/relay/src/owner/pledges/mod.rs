@@ -1,0 +1,195 @@
+//! Keeping what shows that an edit was saved, in case its author is removed and one of its two signers fails.
+//!
+//! An edit that three relays cover ends up under two fences, whichever of them lies or loses its disk. Until
+//! then each signer has the other's signature on its own disk. Those rows normally go within half a second.
+//! The rest wait for a review, which publishes them for authors that have lost the right to write.
+
+mod review;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tessellate_storage::Store;
+use tessellate_wire::limits::SETTLED_RELAYS;
+use tessellate_wire::peer::{Batch, Lane, PeerMessage, PledgeMessage};
+use tessellate_wire::receipt::{Receipt, Taken};
+use tessellate_wire::record::{Kind, Record};
+use tessellate_wire::{DeviceId, GroupId, Hash, Map, NodeId, RelayId, RelaySet, RelaySigned};
+use tessellate_wire::{Set, Time, Topic};
+
+use self::review::Review;
+use super::Owner;
+use super::rows::Table;
+
+/// Longer than any relay gives or passes on receipts for a batch.
+const OPEN_FOR: Duration = Duration::from_secs(6);
+/// With this relay they make a majority, and one of them is sure to keep what it has.
+const OTHER_HOLDERS: usize = SETTLED_RELAYS - 1;
+
+#[derive(Default)]
+pub struct Pledges {
+    open: Map<Hash, Open>,
+    opened: VecDeque<(Time, Hash, u64)>,
+    /// Open batches whose records came again, under another origin's signature.
+    replaced: Set<u64>,
+    /// The numbers of batches that were left for a review lie in here.
+    overdue: Range<u64>,
+    next_number: u64,
+    /// For each peer, the batches that it has yet to hear this node covers.
+    covered: BTreeMap<NodeId, Vec<Hash>>,
+    review: Option<Review>,
+}
+
+/// A recent batch that too few relays are known to cover.
+struct Open {
+    number: u64,
+    taken: RelaySigned<Taken>,
+    /// Any one of its boards. All have the same owners.
+    group: GroupId,
+    receipts: u16,
+    covered_by: RelaySet,
+}
+
+/// The first row of a batch. Its receipts follow.
+#[derive(Serialize, Deserialize)]
+struct BatchRow {
+    taken: RelaySigned<Taken>,
+    digests: Vec<Hash>,
+    edits: Vec<EditLeaf>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EditLeaf {
+    leaf: u16,
+    group: GroupId,
+    author: DeviceId,
+    epoch: u64,
+}
+
+impl Pledges {
+    /// Whatever is left from before the start awaits a review.
+    pub fn open(store: &impl Store) -> Pledges {
+        let next_number = Table::PledgeNumbers.get(store, &[]).unwrap_or(0);
+        Pledges { overdue: 0..next_number, next_number, ..Pledges::default() }
+    }
+}
+
+impl<S: Store> Owner<S> {
+    /// Call it before any receipt for the batch is given or passed on.
+    pub(super) fn open_pledge(&mut self, batch: &Batch, digests: &[Hash]) {
+        let (root, taken) = (batch.taken.statement.root, &batch.taken);
+        if self.pledges.open.get(&root).is_some_and(|open| open.taken == *taken) {
+            return;
+        }
+        let edits = edits_of(batch);
+        let Some(group) = edits.first().map(|edit| edit.group) else { return };
+        let number = self.next_pledge_number();
+        let row = BatchRow { taken: taken.clone(), digests: digests.to_vec(), edits };
+        Table::Pledges.put(&mut self.store, &row_id(number, 0), &row);
+        let open = Open { number, taken: row.taken, group, receipts: 0, covered_by: RelaySet::default() };
+        if let Some(replaced) = self.pledges.open.insert(root, open) {
+            self.pledges.replaced.insert(replaced.number);
+        }
+        self.pledges.opened.push_back((self.cx.now(), root, number));
+    }
+
+    /// Returns whether the receipt was written, and so must not reach an author before the next sync.
+    pub(super) fn keep_receipt(&mut self, receipt: &Receipt) -> bool {
+        let Some(open) = self.pledges.open.get_mut(&receipt.statement.root) else { return false };
+        open.receipts = open.receipts.saturating_add(1);
+        Table::Pledges.put(&mut self.store, &row_id(open.number, open.receipts), receipt);
+        true
+    }
+
+    /// This node is about to sync the whole batch, and doubts none of it.
+    pub(super) fn announce_covered(&mut self, root: Hash) {
+        let Some(open) = self.pledges.open.get(&root) else { return };
+        for relay in self.cx.id.relay.others().filter(|relay| *relay != open.taken.relay) {
+            let peer = self.cx.federation.owner(relay, open.group.shard());
+            self.pledges.covered.entry(peer).or_default().push(root);
+        }
+    }
+
+    pub(super) fn note_covered(&mut self, by: RelayId, root: &Hash) {
+        let Some(open) = self.pledges.open.get_mut(root) else { return };
+        open.covered_by.insert(by);
+        if open.covered_by.len() >= OTHER_HOLDERS {
+            (0..=open.receipts)
+                .for_each(|row| Table::Pledges.delete(&mut self.store, &row_id(open.number, row)));
+            self.pledges.open.remove(root);
+        }
+    }
+
+    pub(super) fn handle_pledge_message(&mut self, from: NodeId, message: PledgeMessage) {
+        let now = self.cx.now();
+        match message {
+            PledgeMessage::Covered(roots) => {
+                roots.iter().for_each(|root| self.note_covered(from.relay, root))
+            }
+            PledgeMessage::AskCopied { id, age_us } => {
+                let caught_up_at = self.repair.sources.get(&from).and_then(|source| source.caught_up_at);
+                if caught_up_at.is_some_and(|at| now - at <= Duration::from_micros(age_us)) {
+                    self.when_synced.push(
+                        from,
+                        Lane::Live,
+                        PeerMessage::Pledge(PledgeMessage::Copied { id }),
+                    );
+                }
+            }
+            PledgeMessage::Copied { id } => {
+                if let Some(review) = self.pledges.review.as_mut().filter(|review| review.id == id) {
+                    review.copied_at.entry(from).or_insert(now);
+                }
+            }
+        }
+    }
+
+    pub(super) fn tend_pledges(&mut self) {
+        let (now, pledges) = (self.cx.now(), &mut self.pledges);
+        for (peer, roots) in std::mem::take(&mut pledges.covered) {
+            if self.cx.peers.round_trip(peer).is_some() {
+                self.when_synced.push(peer, Lane::Live, PeerMessage::Pledge(PledgeMessage::Covered(roots)));
+            }
+        }
+        while let Some((_, root, number)) = pledges.opened.pop_front_if(|(at, ..)| now - *at > OPEN_FOR) {
+            let is_open = pledges.open.get(&root).is_some_and(|open| open.number == number);
+            if (is_open && pledges.open.remove(&root).is_some()) || pledges.replaced.remove(&number) {
+                let start = if pledges.overdue.is_empty() { number } else { pledges.overdue.start };
+                pledges.overdue = start..number + 1;
+            }
+        }
+        self.review_pledges();
+    }
+
+    /// Numbers are reserved in blocks, so that a start knows where the rows from before it end.
+    fn next_pledge_number(&mut self) -> u64 {
+        const BLOCK: u64 = 1 << 20;
+        let number = self.pledges.next_number;
+        if number.is_multiple_of(BLOCK) {
+            Table::PledgeNumbers.put(&mut self.store, &[], &(number + BLOCK));
+        }
+        self.pledges.next_number += 1;
+        number
+    }
+}
+
+fn row_id(number: u64, row: u16) -> Vec<u8> {
+    [&number.to_be_bytes()[..], &row.to_be_bytes()].concat()
+}
+
+/// The edits that the origin vouches for.
+fn edits_of(batch: &Batch) -> Vec<EditLeaf> {
+    let records =
+        batch.entries.iter().flat_map(|entry| entry.run.records.iter().map(|record| (entry.topic, record)));
+    let edit = |(leaf, (topic, record))| match (topic, Record::parse(record)) {
+        (Topic::Board(group), Ok(Record::Authored(record)))
+            if record.header.kind == Kind::Edit && !batch.taken.statement.except.contains(&leaf) =>
+        {
+            Some(EditLeaf { leaf, group, author: record.header.author, epoch: record.header.epoch })
+        }
+        _ => None,
+    };
+    (0..).zip(records).filter_map(edit).collect()
+}

@@ -1,0 +1,118 @@
+//! Deciding about the batches that too few relays were known to cover in time.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use tessellate_storage::Store;
+use tessellate_wire::log::Records;
+use tessellate_wire::merkle::Tree;
+use tessellate_wire::peer::{Lane, PeerMessage, PledgeMessage};
+use tessellate_wire::receipt::{Pledge, Receipt};
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, NodeId, RelayId, Time, Topic, decode, encode};
+
+use super::{BatchRow, EditLeaf, OTHER_HOLDERS, row_id};
+use crate::owner::Owner;
+use crate::owner::rows::Table;
+
+/// In leaves, each of which costs a read.
+const REVIEWED_PER_TICK: usize = 4096;
+
+pub struct Review {
+    pub id: u64,
+    began: Time,
+    numbers: Range<u64>,
+    /// When each peer said that it has all that this node had.
+    pub copied_at: BTreeMap<NodeId, Time>,
+}
+
+impl<S: Store> Owner<S> {
+    pub(super) fn review_pledges(&mut self) {
+        if self.pledges.review.is_none() && !self.pledges.overdue.is_empty() {
+            let numbers = std::mem::take(&mut self.pledges.overdue);
+            let (id, began) = (self.cx.random(), self.cx.now());
+            self.pledges.review = Some(Review { id, began, numbers, copied_at: BTreeMap::new() });
+        }
+        let Some(mut review) = self.pledges.review.take() else { return };
+        if self.is_review_due(&review) {
+            self.go_on_reviewing(&mut review.numbers);
+        } else {
+            self.ask_whether_copied(&review);
+        }
+        self.pledges.review = Some(review).filter(|review| !review.numbers.is_empty());
+    }
+
+    /// Two relays have copied the records, and this node has since learned every epoch that they knew. So an
+    /// author that may still write here could when they copied, and their fences will cover it.
+    fn is_review_due(&self, review: &Review) -> bool {
+        let is_level = |relay: &RelayId| {
+            let mut sources = self.repair.sources.iter().filter(|(node, _)| node.relay == *relay).peekable();
+            sources.peek().is_some()
+                && sources.all(|(node, source)| {
+                    review.copied_at.get(node).is_some_and(|at| source.caught_up_at >= Some(*at))
+                })
+        };
+        RelayId::ALL.into_iter().filter(is_level).count() >= OTHER_HOLDERS
+    }
+
+    fn ask_whether_copied(&mut self, review: &Review) {
+        let age_us = (self.cx.now() - review.began).as_micros() as u64;
+        let question = PeerMessage::Pledge(PledgeMessage::AskCopied { id: review.id, age_us });
+        for peer in self.repair.sources.keys().filter(|peer| !review.copied_at.contains_key(peer)) {
+            if self.cx.peers.round_trip(*peer).is_some() {
+                self.cx.send(*peer, Lane::Live, &question);
+            }
+        }
+    }
+
+    fn go_on_reviewing(&mut self, numbers: &mut Range<u64>) {
+        let mut leaves = 0;
+        while leaves < REVIEWED_PER_TICK {
+            let Some((key, first)) = self.pledge_rows(numbers.clone(), 1).pop() else {
+                return numbers.start = numbers.end;
+            };
+            let number = u64::from_be_bytes(*key[1..].first_chunk().expect("a key holds its batch's number"));
+            let batch: BatchRow = decode(&first).expect("a batch's rows are written and deleted together");
+            let rows = self.pledge_rows(number..number + 1, usize::MAX);
+            let receipts: Vec<Receipt> = rows[1..].iter().filter_map(|(_, row)| decode(row).ok()).collect();
+            leaves += batch.digests.len() + 8 * rows.len();
+            self.publish_pledges(batch, &receipts);
+            rows.iter().for_each(|(key, _)| self.store.delete(key));
+            numbers.start = number + 1;
+        }
+    }
+
+    fn publish_pledges(&mut self, BatchRow { taken, digests, edits }: BatchRow, receipts: &[Receipt]) {
+        let mut in_doubt: BTreeMap<GroupId, Vec<u16>> = BTreeMap::new();
+        for EditLeaf { leaf, group, author, epoch } in edits {
+            if self.with_epochs(|epochs, host| epochs.has_lost_right_since(host, group, author, epoch)) {
+                in_doubt.entry(group).or_default().push(leaf);
+            }
+        }
+        let tree = (!in_doubt.is_empty()).then(|| Tree::new(digests));
+        for (group, mut leaves) in in_doubt {
+            let board = Topic::Board(group);
+            let Some(tree) = tree.as_ref().filter(|_| self.cx.owns(group.shard())) else { continue };
+            // The last receipts cover the most.
+            for receipt in receipts.iter().rev() {
+                let is_genuine = receipt.is_valid(&self.cx.federation);
+                let is_covered = |leaf: &mut u16| is_genuine && !receipt.statement.except.contains(leaf);
+                let covered: Vec<u16> = leaves.extract_if(.., is_covered).collect();
+                if !covered.is_empty() && !self.topic(&board).is_gone() {
+                    let pledge = Pledge {
+                        records: tree.prove(&covered),
+                        taken: taken.clone(),
+                        receipt: receipt.clone(),
+                    };
+                    self.take(board, Records::one(&encode(&Record::Pledge(Box::new(pledge)))), None);
+                }
+            }
+        }
+    }
+
+    fn pledge_rows(&self, numbers: Range<u64>, limit: usize) -> Vec<(Bytes, Bytes)> {
+        let [start, end] = [numbers.start, numbers.end].map(|number| Table::Pledges.key(&row_id(number, 0)));
+        self.store.scan(&start[..]..&end[..], limit)
+    }
+}

@@ -1,0 +1,101 @@
+//! What shows that a removed writer's edit counts must outlive one faulty relay, and reach every member.
+
+use std::time::Duration;
+
+use tessellate_device::membership::Change;
+use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::log::{Head, LogId, Records, Run};
+use tessellate_wire::record::{Fence, Record};
+use tessellate_wire::{GroupId, RelayId, Topic, encode};
+
+use crate::{await_key, team};
+
+/// Relays 3 and 4 save Eve's edit while the others remove her. Then she is destroyed, and both lose power.
+fn save_in_a_minority(seed: u64) -> (World, Dev, GroupId) {
+    let mut world = World::new(seed);
+    let ([ann, bob, _, eve], group) = team(&mut world);
+    world.partition(&[relay(3).into(), relay(4).into(), eve.into()]);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    let edit = world.set(eve, group, "late", "eve");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.destroy(eve);
+    [3, 4].into_iter().for_each(|signer| world.power_off(relay(signer)));
+    (world, bob, group)
+}
+
+fn pledge_rows(world: &mut World) -> usize {
+    world.nodes().into_iter().map(|node| world.store(node).scan(&b"p"[..]..b"q", usize::MAX).len()).sum()
+}
+
+#[test]
+fn a_saved_edit_counts_though_its_author_is_gone_and_either_signer_loses_its_disk() {
+    for wiped in [3, 4] {
+        let (mut world, bob, group) = save_in_a_minority(1);
+        world.wipe(relay(wiped));
+        world.end_faults();
+        await_key(&mut world, bob, group, "late");
+        world.settle();
+    }
+}
+
+#[test]
+fn a_saved_edit_counts_though_its_author_is_gone_and_either_signer_never_speaks_again() {
+    for liar in [relay(3), relay(4)] {
+        let (mut world, bob, group) = save_in_a_minority(2);
+        world.distrust(liar);
+        world
+            .tamper(move |packet| if packet.from.relay() == Some(liar) { Fate::Drop } else { Fate::Deliver });
+        world.end_faults();
+        await_key(&mut world, bob, group, "late");
+    }
+}
+
+#[test]
+fn relays_keep_signatures_only_until_a_third_has_the_edit() {
+    let mut world = World::new(3);
+    let ([ann, _, _, eve], group) = team(&mut world);
+    world.set(ann, group, "key", "ann");
+    world.run_for(ms(100));
+    assert!(pledge_rows(&mut world) > 0);
+    world.run_for(ms(900));
+    assert_eq!(pledge_rows(&mut world), 0);
+
+    world.partition(&[relay(3).into(), relay(4).into(), eve.into()]);
+    world.set(eve, group, "key", "eve");
+    world.run_for(Duration::from_secs(120));
+    assert!(pledge_rows(&mut world) > 0);
+    world.heal();
+    world.run_until("the rows are gone", |world| pledge_rows(world) == 0);
+}
+
+#[test]
+fn a_fence_that_a_liar_shows_to_one_device_counts_for_nothing() {
+    let mut world = World::new(4);
+    let ([ann, bob, _, _, eve], group) = team(&mut world);
+    world.partition(&[relay(4).into(), eve.into()]);
+    let epoch = world.commit(ann, group, Change::Remove { user: world.user(eve) }).epoch;
+    world.set(eve, group, "late", "eve");
+    world.run_for(Duration::from_secs(1));
+    world.heal();
+    world.run_for(Duration::from_secs(15));
+
+    let (liar, topic): (RelayId, _) = (relay(1), Topic::Board(group));
+    let node = world.federation().owner(liar, group.shard());
+    let heads = world.store(node).logs(&topic).iter().map(|span| (span.log, span.head)).collect();
+    let fence = Record::Fence(world.signer(liar).sign(Fence { group, epoch, heads }));
+    let run = Run {
+        log: LogId { relay: liar, run: 1 },
+        after: Head::START,
+        records: Records::one(&encode(&fence)),
+    };
+    world.distrust(liar);
+    world.inject(Packet {
+        from: node.into(),
+        to: bob.into(),
+        message: Message::ToDevice(ToDevice::Run { topic, run }),
+    });
+    world.run_for(Duration::from_secs(30));
+    assert!(world.board(bob, group).is_empty());
+    world.settle();
+}
