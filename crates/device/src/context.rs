@@ -115,20 +115,12 @@ impl<S: Store> Host for Context<S> {
         &self.config.federation
     }
 
-    fn get(&self, key: &[u8]) -> Option<Bytes> {
-        self.rows.get_bytes(key)
+    fn rows(&self) -> &Rows<dyn Store + '_> {
+        &self.rows
     }
 
-    fn scan(&self, prefix: &[u8]) -> Vec<(Bytes, Bytes)> {
-        self.rows.scan_bytes(prefix)
-    }
-
-    fn put(&mut self, key: &[u8], value: Bytes) {
-        self.rows.put_bytes(key.to_vec(), value.into());
-    }
-
-    fn delete(&mut self, key: &[u8]) {
-        self.rows.delete(key.to_vec());
+    fn rows_mut(&mut self) -> &mut Rows<dyn Store + '_> {
+        &mut self.rows
     }
 
     fn sync_rows(&mut self) {

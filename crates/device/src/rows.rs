@@ -7,10 +7,28 @@ use tessellate_wire::{GroupId, StreamId, Topic, decode, encode};
 
 use crate::{Batch, Store, StoreError};
 
-/// The first byte of a row's key. Upper-case letters belong to membership.
-#[derive(Clone, Copy)]
+/// The first byte of a row's key. Upper-case letters belong to membership, whose keys are made by [`Table::of`].
+#[derive(Debug, Clone, Copy)]
 #[repr(u8)]
 pub(crate) enum Table {
+    Account = b'A',
+    /// By change id: what has come of the change so far.
+    Changes = b'C',
+    Directory = b'D',
+    /// By group and number: its latest certified epochs.
+    Epochs = b'E',
+    /// By group: the little that stays in memory.
+    Groups = b'G',
+    Keyring = b'K',
+    /// By group: its MLS state and roster, at most a few stored epochs behind.
+    Members = b'M',
+    NextId = b'N',
+    /// By digest: mail that is not saved yet.
+    Posts = b'P',
+    /// By group: its first epoch, until that is certified.
+    Genesis = b'V',
+    /// By group and id: the intents that this device has made or has yet to make.
+    Wishes = b'W',
     /// A board's merged updates, by group and number.
     Journal = b'b',
     /// Where to resume reading, by topic.
@@ -42,6 +60,10 @@ impl Table {
         vec![self as u8]
     }
 
+    pub fn of(self, id: &impl Serialize) -> Vec<u8> {
+        encode(&(self as u8, id))
+    }
+
     pub fn of_topic(self, topic: Topic) -> Vec<u8> {
         [&[self as u8][..], &topic.key()].concat()
     }
@@ -70,23 +92,25 @@ pub(crate) type Ticket = u64;
 
 /// The first failure is latched, reads then find nothing, and the device stops before anything from that
 /// turn leaves it. So callers need no error paths of their own.
-pub(crate) struct Rows<S> {
-    pub store: S,
+pub struct Rows<S: ?Sized> {
     unwritten: Batch,
     written: Ticket,
     wanted: Ticket,
     syncing: Option<Ticket>,
     durable: Ticket,
     failure: std::cell::OnceCell<StoreError>,
+    pub(crate) store: S,
 }
 
 impl<S: Store> Rows<S> {
-    pub fn new(store: S) -> Rows<S> {
+    pub(crate) fn new(store: S) -> Rows<S> {
         // What an earlier process wrote may still be in the page cache, so it is the first batch.
         let (unwritten, failure) = Default::default();
         Rows { store, unwritten, written: 1, wanted: 0, syncing: None, durable: 0, failure }
     }
+}
 
+impl<S: Store + ?Sized> Rows<S> {
     pub fn get_bytes(&self, key: &[u8]) -> Option<Bytes> {
         let value = self.unwritten.get(key).cloned().unwrap_or_else(|| self.latch(self.store.get(key))?);
         value.map(Bytes::from)
@@ -111,6 +135,12 @@ impl<S: Store> Rows<S> {
             Some((topic, number, self.decode(&value)?))
         });
         rows.collect()
+    }
+
+    /// A whole table whose keys were made by [`Table::of`].
+    pub(crate) fn all<Id: DeserializeOwned, T: DeserializeOwned>(&self, table: Table) -> Vec<(Id, T)> {
+        let rows = self.scan_bytes(&table.key()).into_iter();
+        rows.filter_map(|(key, value)| Some((self.decode(&key[1..])?, self.decode(&value)?))).collect()
     }
 
     pub fn put_bytes(&mut self, key: Vec<u8>, value: Vec<u8>) {

@@ -10,8 +10,8 @@ use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{DeviceId, SecretKey, StreamId, Time, Topic, encode};
 
 use super::changes::Changes;
-use super::rows::Table;
 use super::{DeviceInfo, Enrolment, Error, Host, LinkCode};
+use crate::rows::Table;
 
 /// How long a recovered device keeps the user's key, to get back into groups and revoke the lost devices.
 const USER_KEY_KEPT_S: u64 = 3600;
@@ -54,17 +54,18 @@ impl Account {
             Enrolment::Recover(user_key) => account.stored.user_key = Some((user_key.0.clone(), unix_s)),
             Enrolment::Link(_) => {}
         }
-        Table::Account.put(host, &(), &account.stored);
+        host.rows_mut().put(Table::Account.key(), &account.stored);
         account.publish_packages(host, changes);
         account
     }
 
     pub fn open(host: &dyn Host) -> Result<Account, Error> {
-        let stored: Stored = Table::Account.get(host, &())?;
-        let keyring = Keyring::from_bytes(&Table::Keyring.get_bytes(host, &())?)
-            .map_err(|error| Table::Keyring.damaged(error))?;
+        let (rows, missing) = (host.rows(), || Error::damaged("its keys are missing"));
+        let stored: Stored = rows.get(&Table::Account.key()).ok_or_else(missing)?;
+        let keyring = rows.get_bytes(&Table::Keyring.key()).ok_or_else(missing)?;
+        let keyring = Keyring::from_bytes(&keyring).map_err(Error::damaged)?;
         let mut directory = Directory::new(stored.identity.user());
-        for record in Table::Directory.get::<Vec<Bytes>>(host, &())? {
+        for record in rows.get::<Vec<Bytes>>(&Table::Directory.key()).ok_or_else(missing)? {
             directory.insert(&record);
         }
         Ok(Account { stored, keyring, directory, refill_at: None })
@@ -99,7 +100,7 @@ impl Account {
     pub fn link_device(&mut self, host: &mut dyn Host) -> Result<LinkCode, Error> {
         let code = LinkCode::issue(self.identity(), host.rng())?;
         self.stored.linked.push(code.device());
-        Table::Account.put(host, &(), &self.stored);
+        host.rows_mut().put(Table::Account.key(), &self.stored);
         host.sync_rows();
         Ok(code)
     }
@@ -125,7 +126,7 @@ impl Account {
     pub fn learn(&mut self, host: &mut dyn Host, record: &[u8]) -> bool {
         let is_news = self.directory.insert(record);
         if is_news {
-            Table::Directory.put(host, &(), &self.directory.records());
+            host.rows_mut().put(Table::Directory.key(), &self.directory.records());
         }
         is_news
     }
@@ -143,7 +144,7 @@ impl Account {
 
     /// A Welcome has used up a key package.
     pub fn handle_joined(&mut self, host: &mut dyn Host) {
-        Table::Keyring.put_bytes(host, &(), self.keyring.to_bytes());
+        host.rows_mut().put_bytes(Table::Keyring.key(), self.keyring.to_bytes());
         self.refill_at.get_or_insert(host.clock().now + REFILL_DELAY);
     }
 
@@ -159,12 +160,12 @@ impl Account {
             self.publish_packages(host, changes);
         }
         if self.stored.user_key.take_if(|(_, since)| unix_s.abs_diff(*since) >= USER_KEY_KEPT_S).is_some() {
-            Table::Account.put(host, &(), &self.stored);
+            host.rows_mut().put(Table::Account.key(), &self.stored);
         }
     }
 
     fn publish_packages(&mut self, host: &mut dyn Host, changes: &mut Changes) {
-        Table::Keyring.put_bytes(host, &(), self.keyring.to_bytes());
+        host.rows_mut().put_bytes(Table::Keyring.key(), self.keyring.to_bytes());
         let record = sign_mail(host, self.identity(), self.keys_topic(), &self.keyring.mail());
         self.publish(host, changes, record, None);
     }

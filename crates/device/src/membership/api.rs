@@ -158,6 +158,12 @@ pub enum Authority {
     Unknown,
 }
 
+impl Error {
+    pub(super) fn damaged(cause: impl ToString) -> Error {
+        Error::Damaged(cause.to_string())
+    }
+}
+
 impl From<tessellate_group::Reason> for Refused {
     fn from(reason: tessellate_group::Reason) -> Refused {
         Refused(reason.to_string())

@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Refusal, Topic, UserId};
 
-use super::rows::Table;
-use super::{ChangeId, Committed, Error, Event, Host, Refused};
+use super::{ChangeId, Committed, Event, Host, Refused};
+use crate::rows::Table;
 
 #[derive(Default)]
 pub(super) struct Changes {
@@ -51,17 +51,17 @@ struct Progress {
 }
 
 impl Changes {
-    pub fn open(host: &dyn Host) -> Result<Changes, Error> {
-        Ok(Changes {
-            open: Table::Changes.all(host)?.into_iter().collect(),
-            posts: Table::Posts.all(host)?.into_iter().collect(),
-            next_id: Table::NextId.all(host)?.pop().map_or(0, |((), id)| id),
-        })
+    pub fn open(host: &dyn Host) -> Changes {
+        Changes {
+            open: host.rows().all(Table::Changes).into_iter().collect(),
+            posts: host.rows().all(Table::Posts).into_iter().collect(),
+            next_id: host.rows().get(&Table::NextId.key()).unwrap_or(0),
+        }
     }
 
     pub fn next_id(&mut self, host: &mut dyn Host) -> u64 {
         self.next_id += 1;
-        Table::NextId.put(host, &(), &self.next_id);
+        host.rows_mut().put(Table::NextId.key(), &self.next_id);
         self.next_id
     }
 
@@ -76,7 +76,7 @@ impl Changes {
     pub fn add_part(&mut self, host: &mut dyn Host, change: ChangeId) {
         if let Some(progress) = self.open.get_mut(&change) {
             progress.parts += 1;
-            Table::Changes.put(host, &change, progress);
+            host.rows_mut().put(Table::Changes.of(&change), progress);
         }
     }
 
@@ -84,10 +84,10 @@ impl Changes {
         let progress = self.open.get_mut(&change)?;
         progress.note(part);
         if progress.parts > 0 {
-            Table::Changes.put(host, &change, progress);
+            host.rows_mut().put(Table::Changes.of(&change), progress);
             return None;
         }
-        Table::Changes.delete(host, &change);
+        host.rows_mut().delete(Table::Changes.of(&change));
         host.sync_rows();
         let progress = self.open.remove(&change)?;
         Some(Event::Outcome { change, group: progress.group, result: progress.result() })
@@ -99,7 +99,7 @@ impl Changes {
         if let Some(change) = change {
             self.add_part(host, change);
         }
-        Table::Posts.put(host, &digest, &(topic, change));
+        host.rows_mut().put(Table::Posts.of(&digest), &(topic, change));
         self.posts.insert(digest, (topic, change));
         host.post(topic, record);
     }
@@ -111,7 +111,7 @@ impl Changes {
         result: Result<(), Refusal>,
     ) -> Option<Event> {
         let (topic, change) = self.posts.remove(&digest)?;
-        Table::Posts.delete(host, &digest);
+        host.rows_mut().delete(Table::Posts.of(&digest));
         let part = match (topic, result) {
             (Topic::Keys(_), Err(refusal)) => Part::Refused(Refused(refusal.to_string())),
             // The add stands without its invitation: the user can still open the group by its id.

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessellate_wire::{GroupId, Time};
 
 use super::group::{Context, Group};
-use super::rows::Table;
 use super::{Error, Host};
+use crate::rows::Table;
 
 /// Loaded groups may weigh this much in all. See [`Group::weight`].
 const MAX_LOADED_WEIGHT: usize = 40_000;
@@ -31,11 +31,11 @@ struct Entry {
 impl Groups {
     pub fn open(host: &mut dyn Host) -> Result<Groups, Error> {
         let mut groups = Groups::default();
-        for (_, summary) in Table::Groups.all::<GroupId, _>(host)? {
+        for (_, summary) in host.rows().all::<GroupId, _>(Table::Groups) {
             groups.insert(Group::new(summary));
         }
-        for ((group, id), wish) in Table::Wishes.all(host)? {
-            let owner = groups.touch(group).ok_or_else(|| Table::Wishes.damaged("a wish has no group"))?;
+        for ((group, id), wish) in host.rows().all(Table::Wishes) {
+            let owner = groups.touch(group).ok_or_else(|| Error::damaged("a wish has no group"))?;
             owner.restore_wish(id, wish);
         }
         Ok(groups)

@@ -6,19 +6,18 @@ use bytes::Bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::{Clock, Federation, GroupId, Hash, RelayId, RelaySet, Rng, Topic};
 
+use crate::Store;
+use crate::rows::Rows;
+
 /// No method calls back into [`super::Membership`].
 pub trait Host {
     fn clock(&self) -> Clock;
     fn rng(&mut self) -> &mut Rng;
     fn federation(&self) -> &Arc<Federation>;
 
-    /// Membership's keys begin with an upper-case ASCII letter. A write is readable at once.
-    /// A crash keeps a prefix of the turns, each whole or not at all.
-    fn get(&self, key: &[u8]) -> Option<Bytes>;
-    /// Every row whose key starts with `prefix`, in key order.
-    fn scan(&self, prefix: &[u8]) -> Vec<(Bytes, Bytes)>;
-    fn put(&mut self, key: &[u8], value: Bytes);
-    fn delete(&mut self, key: &[u8]);
+    /// A write is readable at once. A crash keeps a prefix of the turns, each whole or not at all.
+    fn rows(&self) -> &Rows<dyn Store + '_>;
+    fn rows_mut(&mut self) -> &mut Rows<dyn Store + '_>;
     /// Starts making the rows written in this turn durable.
     fn sync_rows(&mut self);
 

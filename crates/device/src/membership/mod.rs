@@ -15,7 +15,6 @@ mod lookups;
 mod operations;
 mod questions;
 mod retry;
-mod rows;
 mod text;
 
 use std::collections::VecDeque;
@@ -61,7 +60,7 @@ impl Membership {
     }
 
     pub fn open(host: &mut impl Host, settings: Settings) -> Result<Membership, Error> {
-        let (account, changes, groups) = (Account::open(host)?, Changes::open(host)?, Groups::open(host)?);
+        let (account, changes, groups) = (Account::open(host)?, Changes::open(host), Groups::open(host)?);
         Ok(Membership::start(host, settings, account, changes, groups))
     }
 

@@ -11,8 +11,8 @@ use tessellate_wire::{DeviceId, Hash, Time};
 use super::catch_up::CatchUp;
 use super::replica::{Rejected, Replica, keep_epoch, kept_epoch};
 use super::{Context, Group};
-use crate::membership::rows::Table;
 use crate::membership::{Error, Event, Status};
+use crate::rows::Table;
 
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(4);
@@ -26,7 +26,7 @@ impl Group {
         let (member, value) = Member::create(identity, vec![own_seats], unix_s, context.host.rng())
             .map_err(|error| Error::Invalid(error.to_string()))?;
         let mut group = Group::unknown(value.group());
-        Table::Genesis.put(context.host, &group.id(), &value.to_wire());
+        context.host.rows_mut().put(Table::Genesis.of(&group.id()), &value.to_wire());
         group.replica = Some(Box::new(Replica::new(member, identity)));
         group.summary.info.title = title.into();
         group.summarise(context, Status::Creating);
@@ -70,7 +70,7 @@ impl Group {
             if self.catch_up.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
                 context.host.change_relay();
             }
-            let request = EpochRequest::Create(Table::Genesis.get(context.host, &group).ok()?);
+            let request = EpochRequest::Create(context.host.rows().get(&Table::Genesis.of(&group))?);
             context.host.send_when_durable(Request::Epoch { group, request });
         }
         Some(self.catch_up.retry.at())
@@ -110,7 +110,7 @@ impl Group {
         if is_certified(context.host.federation(), self.id(), epoch)
             && self.load(context.host, context.account).is_some()
         {
-            Table::Genesis.delete(context.host, &self.id());
+            context.host.rows_mut().delete(Table::Genesis.of(&self.id()));
             keep_epoch(context.host, self.id(), epoch);
             self.take_seat(context, context.account.identity().device());
         }

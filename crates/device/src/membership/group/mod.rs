@@ -31,8 +31,8 @@ use wishes::Wish;
 use super::account::{Account, sign_mail};
 use super::changes::Changes;
 use super::lookups::Lookups;
-use super::rows::Table;
 use super::{ChangeId, Event, GroupInfo, Host, Settings, Status};
+use crate::rows::Table;
 
 pub(super) struct Group {
     summary: Summary,
@@ -267,9 +267,9 @@ impl Group {
             replica.store(host);
         }
         if self.is_forgotten() {
-            Table::Groups.delete(host, &group);
+            host.rows_mut().delete(Table::Groups.of(&group));
         } else if !std::mem::replace(&mut self.is_summary_stored, true) {
-            Table::Groups.put(host, &group, &self.summary);
+            host.rows_mut().put(Table::Groups.of(&group), &self.summary);
         }
         if let Some(replica) = self.acting_replica() {
             replica.committer.send_accept(host);

@@ -7,8 +7,8 @@ use tessellate_wire::{DeviceId, Federation, GroupId};
 
 use super::committer::Committer;
 use crate::membership::account::Account;
-use crate::membership::rows::Table;
 use crate::membership::{Error, Host};
+use crate::rows::Table;
 
 /// A large group's state is megabytes and most epochs are kilobytes, so the state is written only this often.
 const CHECKPOINT_EPOCHS: u64 = 8;
@@ -41,14 +41,14 @@ impl Replica {
     }
 
     pub fn load(host: &dyn Host, account: &Account, group: GroupId, epoch: u64) -> Result<Replica, Error> {
-        let damaged = |error| Table::Members.damaged(error);
-        let bytes = Table::Members.get_bytes(host, &group)?;
-        let mut member = Member::from_bytes(account.identity(), &bytes).map_err(damaged)?;
+        let missing = || Error::damaged("a group's state is missing");
+        let bytes = host.rows().get_bytes(&Table::Members.of(&group)).ok_or_else(missing)?;
+        let mut member = Member::from_bytes(account.identity(), &bytes).map_err(Error::damaged)?;
         let checkpoint = member.epoch();
         for number in checkpoint + 1..=epoch {
-            let stored: Epoch = Table::Epochs.get(host, &(group, number))?;
-            let value = EpochValue::from_wire(&stored.value).map_err(damaged)?;
-            member.process(&account.keyring, &value).map_err(damaged)?;
+            let stored = kept_epoch(host, group, number).ok_or_else(missing)?;
+            let value = EpochValue::from_wire(&stored.value).map_err(Error::damaged)?;
+            member.process(&account.keyring, &value).map_err(Error::damaged)?;
         }
         Ok(Replica { checkpoint: Some(checkpoint), ..Replica::new(member, account.identity()) })
     }
@@ -87,7 +87,8 @@ impl Replica {
     pub fn store(&mut self, host: &mut dyn Host) {
         let epoch = self.member.epoch();
         if self.checkpoint.is_none_or(|stored| epoch >= stored + CHECKPOINT_EPOCHS) {
-            Table::Members.put_bytes(host, &self.member.roster().group(), self.member.to_bytes());
+            host.rows_mut()
+                .put_bytes(Table::Members.of(&self.member.roster().group()), self.member.to_bytes());
             self.checkpoint = Some(epoch);
         }
     }
@@ -95,12 +96,12 @@ impl Replica {
 
 pub(super) fn keep_epoch(host: &mut dyn Host, group: GroupId, epoch: &Epoch) {
     let kept = Epoch { certificate: epoch.certificate.clone(), value: epoch.value.without_welcome() };
-    Table::Epochs.put(host, &(group, epoch.number()), &kept);
+    host.rows_mut().put(Table::Epochs.of(&(group, epoch.number())), &kept);
     if let Some(oldest) = epoch.number().checked_sub(KEPT_EPOCHS) {
-        Table::Epochs.delete(host, &(group, oldest));
+        host.rows_mut().delete(Table::Epochs.of(&(group, oldest)));
     }
 }
 
 pub(super) fn kept_epoch(host: &dyn Host, group: GroupId, number: u64) -> Option<Epoch> {
-    Table::Epochs.get(host, &(group, number)).ok()
+    host.rows().get(&Table::Epochs.of(&(group, number)))
 }

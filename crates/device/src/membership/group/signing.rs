@@ -7,7 +7,7 @@ use super::nudge::Nudge;
 use super::wishes::Wish;
 use super::{Context, Goal, Group};
 use crate::membership::Refused;
-use crate::membership::rows::Table;
+use crate::rows::Table;
 
 /// Wishes about the same subject go out one at a time, since relays keep no order between intents.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -94,7 +94,7 @@ impl Group {
         let Some(wish) = self.wishes.get_mut(&id) else { return };
         let intent = Intent::sign(context.account.identity(), group, epoch, action, context.host.rng());
         (wish.record, wish.intent) = (Some(intent.record().clone()), Some(intent));
-        Table::Wishes.put(context.host, &(group, id), wish);
+        context.host.rows_mut().put(Table::Wishes.of(&(group, id)), wish);
         wish.post(context.host, group);
         self.nudge.get_or_insert_with(|| Nudge::for_wish(context.host));
     }

@@ -13,8 +13,8 @@ use tessellate_wire::{GroupId, Hash, Refusal, Time, Topic, UserId};
 
 use super::{Context, Group};
 use crate::membership::changes::Part;
-use crate::membership::rows::Table;
 use crate::membership::{ChangeId, Error, Host, Refused, Status};
+use crate::rows::Table;
 
 /// A key update is spoilt whenever the device's leaf changes before it is committed.
 const MAX_REMAKES: u8 = 8;
@@ -62,7 +62,7 @@ impl Group {
         let id = context.changes.next_id(context.host);
         change.into_iter().for_each(|change| context.changes.add_part(context.host, change));
         let wish = Wish { goal, change, record: None, remakes: 0, intent: None, is_posted: false };
-        Table::Wishes.put(context.host, &(self.id(), id), &wish);
+        context.host.rows_mut().put(Table::Wishes.of(&(self.id(), id)), &wish);
         self.wishes.insert(id, wish);
         // Wishes are read back through their group's row.
         self.is_summary_stored = false;
@@ -204,7 +204,7 @@ impl Group {
     pub(super) fn end_wish(&mut self, context: &mut Context, id: u64, part: Part) {
         let Some(wish) = self.wishes.remove(&id) else { return };
         wish.withdraw(context.host, self.id());
-        Table::Wishes.delete(context.host, &(self.id(), id));
+        context.host.rows_mut().delete(Table::Wishes.of(&(self.id(), id)));
         context
             .events
             .extend(wish.change.and_then(|change| context.changes.end_part(context.host, change, part)));
@@ -235,6 +235,6 @@ impl Wish {
     fn unsign(&mut self, host: &mut dyn Host, group: GroupId, id: u64) {
         self.withdraw(host, group);
         (self.record, self.intent) = (None, None);
-        Table::Wishes.put(host, &(group, id), self);
+        host.rows_mut().put(Table::Wishes.of(&(group, id)), self);
     }
 }
