@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::charter::{Charter, Edition};
 use crate::epoch::{EpochReply, EpochRequest};
 use crate::identity::{AdmissionToken, Credential};
+use crate::ids::RELAYS;
 use crate::log::{Heads, Records, Run};
 use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::{GroupId, Refusal, RelaySet, Signature, Topic, UserId};
@@ -106,7 +107,11 @@ pub enum ToDevice {
         reachable: RelaySet,
         /// The node is catching up, or many devices are. One that is served elsewhere should stay there.
         is_busy: bool,
+        /// To each relay, or zero if unknown. A device that must leave tries the nearest first.
+        round_trips_ms: [u16; RELAYS],
     },
+    /// The relays that this node hears from, unasked: when that changes, and after a challenge if some are missing.
+    Reachable(RelaySet),
     /// The session's subscriptions and unanswered requests are void, as after a reconnection.
     /// The relay ignores requests until [`ToRelay::Restarted`].
     Restart,

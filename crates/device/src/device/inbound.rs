@@ -3,7 +3,7 @@
 use tessellate_wire::codec::messages;
 use tessellate_wire::device::{Hello, Operation, ToDevice, ToRelay};
 use tessellate_wire::identity::SessionProof;
-use tessellate_wire::limits::PROTOCOL_VERSION;
+use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
 use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::{NodeId, Refusal, Topic};
 
@@ -27,10 +27,18 @@ impl<S: Store, D: Document> Device<S, D> {
                 context.link.close(connection, context.clock.now, &mut context.rng);
                 return context.emit(Event::Dismissed { node, refusal });
             }
+            let could_save = context.link.reachable().len() >= SAVED_RELAYS;
             let begins_session = match message {
                 ToDevice::Challenge { challenge, .. } => self.handle_challenge(connection, node, challenge),
-                ToDevice::Pong { reachable, is_busy } => {
-                    context.link.handle_pong(connection, reachable, is_busy, context.clock.now)
+                ToDevice::Pong { reachable, is_busy, round_trips_ms } => context.link.handle_pong(
+                    connection,
+                    reachable,
+                    is_busy,
+                    round_trips_ms,
+                    context.clock.now,
+                ),
+                ToDevice::Reachable(reachable) => {
+                    context.link.handle_reachable(connection, reachable, context.clock.now)
                 }
                 _ if !context.link.is_session(connection) => false,
                 ToDevice::Restart => {
@@ -44,6 +52,9 @@ impl<S: Store, D: Document> Device<S, D> {
             };
             if begins_session {
                 self.begin_session();
+            } else if !could_save && self.core.context.link.reachable().len() >= SAVED_RELAYS {
+                // The relay has given up on what it took meanwhile, and the resend timers have backed off.
+                self.outbox.restart(&mut self.core.context);
             }
         }
     }
@@ -132,8 +143,11 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             ToDevice::Refused { topic, operation, refusal } => self.handle_refused(topic, operation, refusal),
             ToDevice::Charter(charter) => core.context.follow_charter(&charter),
-            ToDevice::Challenge { .. } | ToDevice::Goodbye(_) | ToDevice::Pong { .. } | ToDevice::Restart => {
-            }
+            ToDevice::Challenge { .. }
+            | ToDevice::Goodbye(_)
+            | ToDevice::Pong { .. }
+            | ToDevice::Reachable(_)
+            | ToDevice::Restart => {}
         }
     }
 

@@ -23,6 +23,8 @@ const WORTH_MOVING: Duration = Duration::from_millis(40);
 pub(super) enum Goal {
     /// There is none, or it is silent or useless. The first relay to answer is taken.
     Session,
+    /// It is silent, but that may be load. Another relay is taken if that one cannot hear it either.
+    SecondOpinion,
     /// Its relay hears from no majority.
     Majority,
     /// It is not at the preferred or the nearest relay.
@@ -39,17 +41,24 @@ pub(super) struct Attempt {
     pub node: NodeId,
     pub goal: Goal,
     pub started: Time,
-    pub greeted_at: Option<Time>,
+    pub step: Step,
     patience: Duration,
 }
 
-impl Round {
-    pub fn next_dial(&self) -> Option<Time> {
-        self.dials.front().map(|(at, _)| *at)
-    }
+#[derive(PartialEq)]
+pub(super) enum Step {
+    Dialled,
+    /// For word that the own relay has gone, with the greeting that would follow.
+    Listening(Vec<u8>),
+    Greeted(Time),
 }
 
 impl Attempt {
+    /// No other relay would know sooner, so none is dialled meanwhile.
+    fn is_listening(&self) -> bool {
+        matches!(self.step, Step::Listening(_))
+    }
+
     pub fn expiry(&self) -> Time {
         self.started + self.patience
     }
@@ -59,7 +68,9 @@ impl Link {
     pub(super) fn goal(&self, now: Time) -> Option<Goal> {
         match &self.session {
             Some(session) if !session.is_unwanted && !session.is_suspect(now) => {
-                if self.reachable().len() < MAJORITY {
+                if session.is_doubted(now) {
+                    Some(Goal::SecondOpinion)
+                } else if self.reachable().len() < MAJORITY {
                     Some(Goal::Majority)
                 } else {
                     self.home().filter(|home| *home != session.node.relay).map(|_| Goal::Home)
@@ -72,11 +83,17 @@ impl Link {
     pub(super) fn advance_round(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
         let goal = self.goal(now);
         self.round.take_if(|round| Some(round.goal) != goal);
+        let spent = self
+            .attempts
+            .extract_if(.., |attempt| attempt.is_listening() && goal != Some(Goal::SecondOpinion));
+        self.outputs.extend(spent.map(|attempt| Output::Close { connection: attempt.connection }));
         let Some(goal) = goal else { return };
         if self.round.is_none() && self.next_round[goal as usize] <= now {
             self.round = Some(Round { goal, dials: self.plan(goal, now, rng) });
         }
-        while let Some(round) = &mut self.round {
+        while !self.attempts.iter().any(Attempt::is_listening)
+            && let Some(round) = &mut self.round
+        {
             let is_idle = self.attempts.iter().all(|attempt| attempt.goal != goal);
             match round.dials.front() {
                 Some(&(at, relay)) if at <= now || is_idle => {
@@ -92,6 +109,14 @@ impl Link {
         }
     }
 
+    pub(super) fn next_dial(&self, now: Time) -> Option<Time> {
+        match &self.round {
+            Some(_) if self.attempts.iter().any(Attempt::is_listening) => None,
+            Some(round) => round.dials.front().map(|(at, _)| *at),
+            None => self.goal(now).map(|goal| self.next_round[goal as usize]),
+        }
+    }
+
     fn home(&self) -> Option<RelayId> {
         let distance = |relay: RelayId| self.distances[relay.index()];
         self.preferred.or_else(|| {
@@ -102,10 +127,11 @@ impl Link {
     }
 
     fn plan(&self, goal: Goal, now: Time, rng: &mut Rng) -> VecDeque<(Time, RelayId)> {
-        let is_shunned = |relay: RelayId| self.shunned_until[relay.index()] > now;
+        let is_useless = |relay: RelayId| self.shunned_until[relay.index()] > now;
+        let is_shunned = |relay: RelayId| is_useless(relay) || !self.working.contains(relay);
         let mut relays: Vec<RelayId> = match goal {
             Goal::Home if self.strain.factor(now) > 1 => Vec::new(),
-            Goal::Home => self.home().into_iter().filter(|home| !is_shunned(*home)).collect(),
+            Goal::Home => self.home().into_iter().filter(|home| !is_useless(*home)).collect(),
             _ => RelayId::ALL.into_iter().filter(|relay| Some(*relay) != self.relay()).collect(),
         };
         let distance = |relay: RelayId| self.distances[relay.index()];
@@ -115,7 +141,9 @@ impl Link {
             relays.shuffle(rng);
         }
         relays.sort_by_key(|&relay| {
-            let distance = distance(relay).filter(|_| !scatters).unwrap_or(Duration::MAX);
+            // A handshake that met a busy moment must not make a near relay seem far.
+            let distance = distance(relay).into_iter().chain(self.guesses[relay.index()]).min();
+            let distance = distance.filter(|_| !scatters).unwrap_or(Duration::MAX);
             (is_shunned(relay), Some(relay) != self.preferred, distance)
         });
         let (mut at, patience) = (now, self.strain.factor(now));
@@ -126,7 +154,7 @@ impl Link {
             if Some(relay) == self.preferred && !is_shunned(relay) && self.session.is_none() {
                 at = at + PREFERRED_HEAD_START * patience;
             } else if distance(relay).is_some() || next_is_shunned || self.session.is_some() || patience > 1 {
-                at = at + STAGGER * patience;
+                at = at + STAGGER * patience.min(2);
             }
         }
         dials
@@ -141,7 +169,7 @@ impl Link {
         let node = NodeId { relay, number: gateways[choice].number };
         let patience = doubled(HANDSHAKE_TIMEOUT, (self.failures / 4).min(2))
             .max(HANDSHAKE_TIMEOUT * self.strain.factor(now));
-        self.attempts.push(Attempt { connection, node, goal, started: now, greeted_at: None, patience });
+        self.attempts.push(Attempt { connection, node, goal, started: now, step: Step::Dialled, patience });
         self.outputs.push_back(Output::Connect { connection, node });
     }
 
@@ -150,7 +178,7 @@ impl Link {
         self.is_cut_off |= goal == Goal::Majority;
         self.session.iter_mut().for_each(|session| session.is_unwanted = false);
         let wait = match goal {
-            Goal::Session => self.back_off(rng),
+            Goal::Session | Goal::SecondOpinion => self.back_off(rng),
             Goal::Majority => jittered(SEEK_MAJORITY_EVERY, rng),
             Goal::Home => jittered(SEEK_HOME_EVERY, rng),
         };

@@ -12,13 +12,18 @@ use crate::{ConnectionId, Output};
 
 /// Silence after a request, before a ping. Above the time that "saved" takes across an ocean.
 const PING_AFTER_REQUEST: Duration = Duration::from_millis(500);
-/// Silence before a ping grows from the first to the second as the last activity recedes.
-const PING_WHEN_ACTIVE: Duration = Duration::from_secs(1);
+/// Silence before a ping is at least one of the first two, and grows to the third as the last activity recedes.
+const PING_WHEN_EDITING: Duration = Duration::from_millis(1500);
+const PING_WHEN_WATCHING: Duration = Duration::from_secs(3);
 const PING_WHEN_IDLE: Duration = Duration::from_secs(45);
+/// A device counts as editing for this long after an edit.
+const EDITING_FOR: Duration = Duration::from_secs(30);
+/// A move takes five round trips, and the relays left to a device that is far from its own are further still.
+const MOVE_ROUND_TRIPS: u32 = 5;
 /// While the relay lacks a majority, so that its return is noticed.
 const PING_WHEN_CUT_OFF: Duration = Duration::from_secs(2);
 /// Silence after a ping, beyond the usual round trip, before other relays are dialled.
-const SUSPECT_AFTER: Duration = Duration::from_millis(500);
+const SUSPECT_AFTER: Duration = Duration::from_millis(400);
 /// Assumed until a ping has been timed.
 const FIRST_ROUND_TRIP: Duration = Duration::from_secs(1);
 const SLOWEST_ROUND_TRIP: Duration = Duration::from_secs(4);
@@ -29,13 +34,16 @@ const FRAME_BYTES: usize = 256 * 1024;
 pub(super) struct Session {
     pub connection: ConnectionId,
     pub node: NodeId,
-    /// From the last pong.
+    /// What the relay said last.
     pub reachable: Option<RelaySet>,
     pub active_at: Time,
+    pub edited_at: Time,
     pub wants_probe: bool,
     pub is_unwanted: bool,
     /// Multiplies every wait, while the system is under strain.
     pub patience: u32,
+    /// Whether to ask another relay about this one without that patience.
+    pub doubts_early: bool,
     started: Time,
     frame: Vec<u8>,
     heard_at: Time,
@@ -54,9 +62,11 @@ impl Session {
             node,
             reachable: None,
             active_at: now,
+            edited_at: now,
             wants_probe: false,
             is_unwanted: false,
             patience: 1,
+            doubts_early: true,
             started: now,
             frame: Vec::new(),
             heard_at: now,
@@ -95,9 +105,9 @@ impl Session {
         (self.heard_at, self.asked_at) = (now, None);
     }
 
-    pub fn handle_pong(&mut self, reachable: RelaySet, now: Time) {
+    pub fn handle_pong(&mut self, now: Time) {
         self.round_trip = (now - self.pinged_at).min(SLOWEST_ROUND_TRIP);
-        (self.reachable, self.awaits_pong) = (Some(reachable), false);
+        self.awaits_pong = false;
     }
 
     /// A complaint made before any answer could have come is about the relay before this one.
@@ -105,8 +115,12 @@ impl Session {
         now - self.started >= self.round_trip
     }
 
+    pub fn is_doubted(&self, now: Time) -> bool {
+        self.awaits_pong && self.overdue_at(self.first_patience()) <= now
+    }
+
     pub fn is_suspect(&self, now: Time) -> bool {
-        self.awaits_pong && self.suspect_at() <= now
+        self.awaits_pong && self.overdue_at(self.patience) <= now
     }
 
     pub fn is_dead(&self, now: Time) -> bool {
@@ -118,8 +132,10 @@ impl Session {
             self.ping_due()
         } else if self.is_suspect(now) {
             self.silent_since() + DEAD_AFTER * self.patience
+        } else if self.is_doubted(now) {
+            self.overdue_at(self.patience)
         } else {
-            self.suspect_at()
+            self.overdue_at(self.first_patience())
         }
     }
 
@@ -128,15 +144,23 @@ impl Session {
         self.pinged_at.max(self.heard_at)
     }
 
-    fn suspect_at(&self) -> Time {
-        self.silent_since() + (self.round_trip + SUSPECT_AFTER) * self.patience
+    fn first_patience(&self) -> u32 {
+        if self.doubts_early { 1 } else { self.patience }
+    }
+
+    fn overdue_at(&self, patience: u32) -> Time {
+        self.silent_since() + (self.round_trip + SUSPECT_AFTER) * patience
     }
 
     fn ping_due(&self) -> Time {
-        let quiet = self.heard_at + (self.heard_at - self.active_at).clamp(PING_WHEN_ACTIVE, PING_WHEN_IDLE);
+        let least = match self.heard_at - self.edited_at < EDITING_FOR {
+            true => PING_WHEN_EDITING - (self.round_trip * MOVE_ROUND_TRIPS).min(PING_WHEN_EDITING / 2),
+            false => PING_WHEN_WATCHING,
+        };
+        let quiet = self.heard_at + (self.heard_at - self.active_at).clamp(least, PING_WHEN_IDLE);
         let lacks_majority = self.reachable.is_some_and(|reachable| reachable.len() < MAJORITY);
         let routine = self.pinged_at + if lacks_majority { PING_WHEN_CUT_OFF } else { PING_WHEN_IDLE };
-        let unanswered = self.asked_at.map(|at| at + PING_AFTER_REQUEST * self.patience);
+        let unanswered = self.asked_at.map(|at| at + PING_AFTER_REQUEST * self.first_patience());
         let probe = self.wants_probe.then(|| self.pinged_at + PING_AFTER_REQUEST * self.patience);
         unanswered.into_iter().chain(probe).fold(quiet.min(routine), Time::min)
     }

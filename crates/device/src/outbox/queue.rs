@@ -194,6 +194,7 @@ impl Queue {
         }
         if let Some(unsaved) = self.first_unsaved().filter(|_| self.saved < self.sent) {
             let since = unsaved.sent_at.max(self.progress_at);
+            context.link.expect_answer(context.clock.now);
             if context.is_due(self.topic, since + context.patience(PROBE_AFTER)) {
                 context.link.probe();
             }

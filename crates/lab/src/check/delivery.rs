@@ -58,3 +58,10 @@ pub fn different_boards(group: &Group) -> Option<Finding> {
     let (other, _) = boards.find(|(_, other)| *other != board)?;
     Some((Promise::SameBoard, format!("devices {first} and {other} ended with different boards")))
 }
+
+pub fn endless_catch_up(group: &Group) -> Option<Finding> {
+    let (device, began) = group.viewers().find_map(|(device, seat)| {
+        Some((device, seat.catch_ups.last().filter(|span| span.end == NEVER)?.start))
+    })?;
+    Some((Promise::Progress, format!("device {device} has been catching up since {began} µs")))
+}

@@ -82,6 +82,7 @@ impl<'a> Group<'a> {
             delivery::unsaved_edit,
             delivery::missing_edit,
             delivery::different_boards,
+            delivery::endless_catch_up,
         ];
         rules.into_iter().filter_map(|rule: fn(&Group) -> Option<Finding>| rule(self))
     }
@@ -106,9 +107,15 @@ impl<'a> Group<'a> {
         !self.seats[author].is_away && !was_outside
     }
 
-    /// When someone next asked to add a removed device.
+    /// When the first device learned that a removed one had been added again. Asking opens nothing.
     fn added_again(&self, seat: usize, removal: &Change) -> Micros {
         let adds = self.changes.iter().filter(|change| change.adds(seat) && change.asked > removal.asked);
-        adds.map(|add| add.asked).min().unwrap_or(NEVER)
+        adds.filter_map(|add| self.first_told(add)).min().unwrap_or(NEVER)
+    }
+
+    /// When the first device learned that the change was committed.
+    fn first_told(&self, change: &Change) -> Option<Micros> {
+        let epoch = change.committed_in()?;
+        self.seats.iter().map(|seat| seat.reached(epoch)).chain([change.ended]).min()
     }
 }

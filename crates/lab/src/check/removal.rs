@@ -10,8 +10,7 @@ pub fn leak(group: &Group, network: &Network) -> Option<Finding> {
         let (ChangeKind::Remove(device), Some(epoch)) = (&change.kind, change.committed_in()) else {
             return None;
         };
-        let first_entered = group.seats.iter().map(|seat| seat.reached(epoch)).min()?;
-        let removal = Removal { group, network, change, epoch, told: first_entered.min(change.ended) };
+        let removal = Removal { group, network, change, epoch, told: group.first_told(change)? };
         // A member reads the whole board, so being added again opens everything.
         let (seat, added_again) = (group.seats[*device], group.added_again(*device, change));
         let mut arrivals = seat.arrivals.iter().flatten().filter(|arrival| arrival.at < added_again);

@@ -130,6 +130,23 @@ fn each_kind_of_leak_to_a_removed_device_is_caught() {
 }
 
 #[test]
+fn only_a_committed_add_ends_a_removal() {
+    let asked_back_at_35 = |edited_at: Micros, outcome: Outcome| {
+        broken("", |history| {
+            let is_back = outcome == Outcome::Committed { epoch: 3 };
+            let (kind, asked, ended) = (ChangeKind::Add(CAROL..CAROL + 1), 35 * SECOND, 45 * SECOND);
+            history.changes.push(Change { asker: ALICE, kind, asked, ended, outcome });
+            history.seats.iter_mut().filter(|_| is_back).for_each(|seat| enter(seat, 3, ended));
+            edit(history, BOB, edited_at, 2, &[ALICE, CAROL]);
+        })
+        .contains(&Promise::RemovalHolds)
+    };
+    assert!(asked_back_at_35(40 * SECOND, Outcome::Committed { epoch: 3 }));
+    assert!(asked_back_at_35(50 * SECOND, Outcome::Refused("no".into())));
+    assert!(!asked_back_at_35(50 * SECOND, Outcome::Committed { epoch: 3 }));
+}
+
+#[test]
 fn a_partition_excuses_only_a_sender_that_did_not_know() {
     let split = "{ at_s = 15, for_s = 40, do = 'partition', relays = [3, 4] }";
     assert_eq!(broken(split, |history| edit(history, BOB, 21 * SECOND + 1, 1, &[ALICE, CAROL])), []);
@@ -162,6 +179,7 @@ fn edits_must_go_on_with_two_relays_and_not_with_one() {
 #[test]
 fn what_never_ends_is_caught() {
     assert_eq!(broken("", |history| first_edit(history).saved = NEVER), [Promise::Progress]);
+    assert_eq!(broken("", |history| history.seats[BOB].start_catching_up(SECOND)), [Promise::Progress]);
     assert_eq!(broken("", |history| history.changes[0].outcome = Outcome::Waiting), [Promise::Progress]);
     assert_eq!(broken("", |history| history.seats[BOB].edits_turned_down.push(1)), [Promise::Progress]);
 }

@@ -2,6 +2,7 @@
 
 mod admission;
 mod fan_out;
+mod outlook;
 mod requests;
 mod sessions;
 mod uplinks;
@@ -9,6 +10,7 @@ mod uplinks;
 use std::time::Duration;
 
 pub use admission::{Admission, Verdict};
+use outlook::Outlook;
 use sessions::{Sessions, Stage};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::{ToDevice, ToRelay};
@@ -37,6 +39,7 @@ pub struct Gateway {
     audiences: Map<Topic, Vec<SessionId>>,
     sessions_of: Map<DeviceId, usize>,
     last_session: u64,
+    outlook: Outlook,
 }
 
 impl Gateway {
@@ -51,6 +54,7 @@ impl Gateway {
             self.dismiss(cx, id, Refusal::Later { retry_ms: 5000 });
         } else {
             self.sessions.send(cx, id, &ToDevice::Challenge { version: PROTOCOL_VERSION, challenge });
+            self.outlook.tell_newcomer(cx, &mut self.sessions, id);
         }
         id
     }
@@ -122,6 +126,7 @@ impl Gateway {
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.uplinks.keep_alive(cx);
+        self.outlook.tell_changes(cx, &mut self.sessions);
         if self.is_draining {
             for id in self.sessions.matching(|_| true).into_iter().take(DRAINED_PER_TICK) {
                 self.dismiss(cx, id, Refusal::Draining);
@@ -190,11 +195,7 @@ impl Gateway {
             }
             (Stage::Ready { .. }, ToRelay::Ping) => {
                 session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
-                let pong = ToDevice::Pong {
-                    reachable: cx.peers.reachable(cx.id.relay, cx.now() - cx.started),
-                    is_busy: cx.now() < cx.busy_until,
-                };
-                self.answer(cx, id, &pong);
+                self.answer(cx, id, &outlook::pong(cx));
             }
             (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => *is_restarting = false,
             (Stage::Ready { is_restarting: true, .. }, ToRelay::Request(_)) => {}

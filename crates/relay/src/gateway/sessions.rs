@@ -45,7 +45,7 @@ pub struct Session {
     pub unwritten: usize,
     buffer: Vec<u8>,
     due: Option<Time>,
-    written_at: Time,
+    pub written_at: Time,
 }
 
 pub enum Stage {

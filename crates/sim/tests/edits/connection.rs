@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Connectivity, Event};
-use tessellate_sim::{Fate, Lie, Message, Packet, Place, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Place, World, ms, relay};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
-use tessellate_wire::{Refusal, RelayId};
+use tessellate_wire::{GroupId, Refusal, RelayId};
 
-use crate::{await_key, count_events, cut_from_peers, message_to, meter, pin, relay_of, request_from, team};
+use crate::{
+    await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, relay_of, request_from, team,
+};
 
 #[test]
 fn an_active_editor_saves_and_sees_again_within_three_seconds() {
@@ -33,6 +35,60 @@ fn an_active_editor_saves_and_sees_again_within_three_seconds() {
         assert!(world.run_within(Duration::from_secs(3), has_recovered), "relay {seat} was {name}");
         world.settle();
     }
+}
+
+/// Types for a while, and returns the longest that an edit took to be saved.
+fn longest_save(world: &mut World, device: Dev, group: GroupId, edits: usize) -> Duration {
+    let save = |_| {
+        let (edit, made) = (world.set(device, group, "typing", "1"), world.now());
+        world.run_until("it is saved", |world| world.is_saved(edit));
+        world.now() - made
+    };
+    (0..edits).map(save).max().unwrap()
+}
+
+#[test]
+fn a_failure_soon_after_others_is_noticed_as_quickly() {
+    let mut world = World::new(13);
+    let ([ann, _], group) = team(&mut world);
+    for _ in 0..4 {
+        longest_save(&mut world, ann, group, 10);
+        world.run_until("it is online", |world| relay_of(world, ann).is_some());
+        let failed = relay_of(&world, ann).unwrap();
+        world.pause(failed);
+        assert!(longest_save(&mut world, ann, group, 10) < Duration::from_secs(3), "{failed:?}");
+        world.resume(failed);
+    }
+}
+
+#[test]
+fn saving_resumes_at_once_when_a_lone_relay_is_heard_again() {
+    let mut world = World::new(14);
+    let ([ann, _], group) = team(&mut world);
+    pin(&mut world, ann, relay(0));
+    cut_from_peers(&mut world, relay(0));
+    let edit = world.set(ann, group, "key", "1");
+    world.run_for(Duration::from_secs(37));
+    world.heal();
+    pin(&mut world, ann, relay(0));
+    assert!(world.run_within(Duration::from_secs(2), |world| world.is_saved(edit)));
+}
+
+#[test]
+fn a_watcher_leaves_a_relay_that_loses_its_peers_while_edits_go_on_there() {
+    let mut world = World::new(15);
+    let ([ann, bob, eve], group) = team(&mut world);
+    move_to(&mut world, eve, relay(0));
+    world.run_for(Duration::from_secs(2));
+    world.set(ann, group, "local", "1");
+    pin(&mut world, ann, relay(0));
+    cut_from_peers(&mut world, relay(0));
+    world.set(bob, group, "remote", "1");
+    for _ in 0..15 {
+        world.set(ann, group, "local", "1");
+        world.run_for(ms(200));
+    }
+    assert!(world.board(eve, group).contains_key("remote"));
 }
 
 #[test]

@@ -240,6 +240,7 @@ fn a_sole_writers_board_is_trimmed_and_its_unused_blobs_are_freed() {
 fn a_board_with_a_doubtful_edit_is_still_snapshotted() {
     let (mut world, [ann, bob, _], group) = crate::removal::merge_a_removed_writers_edit(6, Role::Editor);
     world.settle();
+    crate::move_to(&mut world, bob, relay(4));
     let confirmations = meter(&mut world, notices_from(ann));
     ask_for_snapshot(&mut world, bob, 4, group);
     world.run_for(Duration::from_secs(3));

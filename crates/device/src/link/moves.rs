@@ -1,0 +1,219 @@
+//! Leaving one relay for another: the reasons to, and taking up the one that answers.
+
+use std::time::Duration;
+
+use tessellate_wire::device::ToRelay;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::limits::SAVED_RELAYS;
+use tessellate_wire::{NodeId, RelayId, RelaySet, Time, encode};
+
+use super::round::{Attempt, Goal, Step};
+use super::session::Session;
+use super::{Link, SEEK_HOME_EVERY};
+use crate::{ConnectionId, Output};
+
+/// How long a relay that the device wants to leave is tried last.
+const SHUN: Duration = Duration::from_secs(15);
+/// The same once it has left, since a relay that answers but does not help may be lying. It doubles each time.
+const SHUN_IF_USELESS: Duration = Duration::from_secs(60);
+/// Twice this under strain. Any longer, and a lying relay could hold a device for minutes.
+const SETTLE_IN: Duration = Duration::from_secs(10);
+/// TCP, TLS and WebSocket.
+const HANDSHAKE_ROUND_TRIPS: u32 = 3;
+
+impl Link {
+    /// The relay answers but does not help. The device leaves if any other answers.
+    /// A relay that has just taken in the devices of a failed one is slow for that reason, and is given time.
+    pub fn change_relay(&mut self, now: Time) {
+        if now >= self.settles_at {
+            self.leave_relay(now);
+        }
+    }
+
+    /// The same for a complaint that may not be repeated. It takes effect once the relay has had its time.
+    pub fn change_relay_in_time(&mut self, now: Time) {
+        self.leaves_when_settled |=
+            now < self.settles_at && self.session.as_ref().is_some_and(|session| session.has_had_time(now));
+        self.change_relay(now);
+    }
+
+    /// Leaves each relay for this at most once a minute, so that the device comes to rest if all are full.
+    pub fn handle_disk_full(&mut self, now: Time) {
+        let Some(session) = self.session.as_ref().filter(|session| session.has_had_time(now)) else { return };
+        let known_until = &mut self.full_until[session.node.relay.index()];
+        if *known_until <= now {
+            *known_until = now + SHUN_IF_USELESS;
+            self.leave_relay(now);
+        }
+    }
+
+    /// The relay has done what no load explains.
+    pub fn leave_relay(&mut self, now: Time) {
+        if let Some(session) =
+            self.session.as_mut().filter(|session| !session.is_unwanted && session.has_had_time(now))
+        {
+            session.is_unwanted = true;
+            self.shunned_until[session.node.relay.index()] = now + SHUN;
+        }
+    }
+
+    /// Returns whether a new session has begun. `hello` is only made if the connection is of use.
+    pub fn handle_challenge(
+        &mut self,
+        connection: ConnectionId,
+        hello: impl FnOnce() -> ToRelay,
+        now: Time,
+    ) -> bool {
+        let goal = self.goal(now);
+        let is_unanswered =
+            |attempt: &&mut Attempt| attempt.connection == connection && attempt.step == Step::Dialled;
+        let Some(attempt) = self.attempts.iter_mut().find(is_unanswered) else { return false };
+        self.distances[attempt.node.relay.index()] = Some(now - attempt.started);
+        let is_urgent = goal == Some(Goal::Session);
+        if !is_urgent && (attempt.goal == Goal::Session || self.round.is_none()) {
+            self.drop_attempt(connection);
+            return false;
+        }
+        let frame = [encode(&hello()), encode(&ToRelay::Ping)].concat();
+        if goal == Some(Goal::SecondOpinion) {
+            attempt.step = Step::Listening(frame);
+            return false;
+        }
+        attempt.step = Step::Greeted(now);
+        self.outputs.push_back(Output::Send { connection, frame });
+        if is_urgent {
+            self.adopt(connection, now);
+        }
+        is_urgent
+    }
+
+    /// Returns whether a new session has begun.
+    pub fn handle_pong(
+        &mut self,
+        connection: ConnectionId,
+        reachable: RelaySet,
+        is_busy: bool,
+        round_trips_ms: [u16; RELAYS],
+        now: Time,
+    ) -> bool {
+        let has_moved = !self.is_session(connection) && self.weigh(connection, reachable, is_busy, now);
+        if let Some(session) = self.session.as_mut().filter(|session| session.connection == connection) {
+            session.handle_pong(now);
+            let relay = session.node.relay;
+            self.guess_distances(relay, round_trips_ms);
+            self.failures = 0;
+            self.note_reachable(reachable, now);
+        }
+        has_moved
+    }
+
+    /// Returns whether a new session has begun.
+    pub fn handle_reachable(&mut self, connection: ConnectionId, reachable: RelaySet, now: Time) -> bool {
+        if let Some(session) = self.session.as_ref().filter(|session| session.connection == connection) {
+            // Only a pong shows that the relay has admitted the device.
+            if session.reachable.is_some() {
+                self.note_reachable(reachable, now);
+            }
+            return false;
+        }
+        let misses_own = self.relay().is_some_and(|own| !reachable.contains(own));
+        let is_doubted = self.goal(now) == Some(Goal::SecondOpinion);
+        let attempt = self.attempts.iter_mut().find(|attempt| attempt.connection == connection);
+        let Some(Attempt { step: step @ Step::Listening(_), .. }) = attempt else { return false };
+        if reachable.len() < MAJORITY {
+            self.drop_attempt(connection);
+        } else if misses_own
+            && is_doubted
+            && let Step::Listening(frame) = std::mem::replace(step, Step::Greeted(now))
+        {
+            self.outputs.push_back(Output::Send { connection, frame });
+            self.adopt(connection, now);
+            self.working = reachable;
+        }
+        self.is_session(connection)
+    }
+
+    fn note_reachable(&mut self, reachable: RelaySet, now: Time) {
+        let earlier = self.session.as_mut().and_then(|session| session.reachable.replace(reachable));
+        if reachable.len() < MAJORITY {
+            return;
+        }
+        // What is late now is late from the outage. A liar can use that excuse only so often.
+        if earlier.is_some_and(|earlier| earlier.len() < MAJORITY) && self.excusable_from <= now {
+            (self.settles_at, self.excusable_from) = (now + SETTLE_IN, now + SHUN_IF_USELESS);
+        }
+        (self.is_cut_off, self.working) = (false, reachable);
+    }
+
+    /// Takes up another relay that has said whom it hears from, if that is a gain. Returns whether it did.
+    fn weigh(&mut self, connection: ConnectionId, reachable: RelaySet, is_busy: bool, now: Time) -> bool {
+        let is_greeted =
+            |attempt: &Attempt| attempt.connection == connection && matches!(attempt.step, Step::Greeted(_));
+        let is_better = reachable.len() >= MAJORITY || reachable.len() > self.reachable().len();
+        let is_wanted = match self.goal(now).filter(|_| is_better && self.attempts.iter().any(is_greeted)) {
+            Some(Goal::Session) => true,
+            // A relay that has just started lacks recent edits, and soon gives the present one its majority back.
+            Some(Goal::Majority) => !is_busy || self.reachable().len() < SAVED_RELAYS,
+            Some(Goal::Home) => !is_busy,
+            Some(Goal::SecondOpinion) | None => false,
+        };
+        if is_wanted {
+            self.adopt(connection, now);
+        } else {
+            self.drop_attempt(connection);
+        }
+        is_wanted
+    }
+
+    /// No relay is further than the way through this one.
+    fn guess_distances(&mut self, through: RelayId, round_trips_ms: [u16; RELAYS]) {
+        let Some(first_leg) = self.distances[through.index()] else { return };
+        for (guess, ms) in self.guesses.iter_mut().zip(round_trips_ms).filter(|(_, ms)| *ms > 0) {
+            let distance = first_leg + Duration::from_millis(ms.into()) * HANDSHAKE_ROUND_TRIPS;
+            *guess = Some(guess.map_or(distance, |earlier| earlier.min(distance)));
+        }
+    }
+
+    fn adopt(&mut self, connection: ConnectionId, now: Time) {
+        let Some(Attempt { node, step: Step::Greeted(greeted_at), .. }) =
+            self.attempts.extract_if(.., |attempt| attempt.connection == connection).next()
+        else {
+            return;
+        };
+        let session = Session::new(connection, node, greeted_at, now);
+        if let Some(old) = self.session.replace(session) {
+            self.outputs.push_back(Output::Close { connection: old.connection });
+            if old.is_doubted(now) || old.is_unwanted {
+                self.lost = Some(old.node.relay);
+            }
+            // A relay that hung up, or that others miss too, has failed. Any other move may be down to load.
+            if old.is_suspect(now) || old.is_unwanted {
+                self.strain.note_move(now);
+            }
+            if old.is_doubted(now) {
+                self.blame(old.node);
+            } else if old.is_unwanted {
+                let index = old.node.relay.index();
+                self.shunned_until[index] = now + SHUN_IF_USELESS * (1 << self.let_downs[index].min(6));
+                self.let_downs[index] = self.let_downs[index].saturating_add(1);
+            }
+        }
+        (self.settles_at, self.leaves_when_settled) = (now, false);
+        if self.lost.take().is_some_and(|lost| lost != node.relay) {
+            self.settles_at = now + SETTLE_IN * self.strain.factor(now).min(2);
+        }
+        self.round = None;
+        self.next_round[Goal::Home as usize] = now + SEEK_HOME_EVERY;
+    }
+
+    pub(super) fn drop_attempt(&mut self, connection: ConnectionId) {
+        self.attempts.retain(|attempt| attempt.connection != connection);
+        self.outputs.push_back(Output::Close { connection });
+    }
+
+    pub(super) fn blame(&mut self, node: NodeId) {
+        let index = node.relay.index();
+        self.working.remove(node.relay);
+        self.gateway_choice[index] = self.gateway_choice[index].wrapping_add(1);
+    }
+}

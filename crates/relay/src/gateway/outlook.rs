@@ -1,0 +1,68 @@
+//! What a gateway tells devices about the other relays, so that they fail over on evidence and not by the clock.
+
+use std::time::Duration;
+
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::link::Pace;
+use tessellate_wire::{RelayId, RelaySet, encode};
+
+use super::sessions::Sessions;
+use crate::SessionId;
+use crate::context::Context;
+
+/// A session that has been quiet for longer learns of a change from its next pong.
+const ACTIVE_WITHIN: Duration = Duration::from_secs(10);
+
+pub struct Outlook {
+    told: RelaySet,
+}
+
+impl Default for Outlook {
+    fn default() -> Outlook {
+        Outlook { told: RelayId::ALL.into_iter().collect() }
+    }
+}
+
+impl Outlook {
+    /// A device may have dialled only to find out whether its own relay is still there.
+    pub fn tell_newcomer(&self, cx: &mut Context, sessions: &mut Sessions, id: SessionId) {
+        if self.told.len() < RelayId::ALL.len() {
+            sessions.send(cx, id, &ToDevice::Reachable(self.told));
+        }
+    }
+
+    pub fn tell_changes(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        let (now, reachable) = (cx.now(), reachable(cx));
+        let earlier = std::mem::replace(&mut self.told, reachable);
+        if earlier == reachable {
+            return;
+        }
+        let is_urgent = earlier.len().min(reachable.len()) < MAJORITY;
+        let message = encode(&ToDevice::Reachable(reachable));
+        for id in sessions.matching(|session| now - session.written_at < ACTIVE_WITHIN) {
+            // One that has asked for nothing yet is waiting for just this.
+            let is_waiting = sessions.get_mut(id).is_some_and(|session| session.owners.is_empty());
+            sessions.push(
+                cx,
+                id,
+                if is_urgent || is_waiting { Pace::Soon } else { Pace::Lazy },
+                &message,
+                usize::MAX,
+            );
+        }
+    }
+}
+
+pub fn pong(cx: &Context) -> ToDevice {
+    let round_trip_ms = |relay| cx.peers.nearest_round_trip(relay).map_or(0, |time| time.as_millis() as u16);
+    ToDevice::Pong {
+        reachable: reachable(cx),
+        is_busy: cx.now() < cx.busy_until,
+        round_trips_ms: RelayId::ALL.map(round_trip_ms),
+    }
+}
+
+fn reachable(cx: &Context) -> RelaySet {
+    cx.peers.reachable(cx.id.relay, cx.now() - cx.started)
+}
