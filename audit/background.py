@@ -34,11 +34,17 @@ class Background:
         verdict = {"op": "lab", "exit": self.process.returncode, "start": self.start, "end": self.start + self.seconds}
         journal = Journal(self.out / "lab.jsonl")
         if not self.report.exists():
-            journal.write(verdict | {"violations": ["no report"]})
+            journal.write(
+                verdict | {"violations": [{"promise": "progress", "detail": "no report"}], "violation_count": 1}
+            )
             return
         report = json.loads(self.report.read_text())
         journal.write(
-            verdict | {key: report[key] for key in ("violations", "void", "edits_per_s", "changes_committed")}
+            verdict
+            | {
+                key: report[key]
+                for key in ("violations", "violation_count", "void", "edits_per_s", "changes_committed")
+            }
         )
         for second, phase in report["phases"].items():
             waits = {key: phase[f"{key}_ms"]["max"] / 1000 for key in ("saved", "seen", "commit")}

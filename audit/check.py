@@ -1,6 +1,7 @@
 """Checks records against the promises in promises.md. Exits with 1 if one is broken."""
 
 import argparse
+import re
 import math
 from collections import Counter
 from collections.abc import Callable, Iterator
@@ -155,9 +156,20 @@ def nodes_recover(history: History) -> Problems:
         yield from (f"{node} did not recover from {event['name']}" for node in event["stuck"])
 
 
+def is_excused(history: History, lab: Event, violation: Event) -> bool:
+    """The lab excuses this one case in a partition of its own making. It cannot know of ours."""
+    told = re.search(r"at (\d+) µs, made after another device was told of the removal$", violation["detail"])
+    if not told or violation["promise"] != "removal_holds":
+        return False
+    moment = lab["start"] + int(told[1]) / 1e6
+    return history.is_partitioned({"start": moment, "end": moment})
+
+
 def lab_finds_nothing(history: History) -> Problems:
     for lab in history.of("lab"):
-        yield from map(str, lab["violations"])
+        yield from (str(violation) for violation in lab["violations"] if not is_excused(history, lab, violation))
+        if lab["violation_count"] > len(lab["violations"]):
+            yield "the lab's report does not list all its violations"
         yield from (f"{fault['name']} outlasted the load" for fault in history.faults if fault["end"] > lab["end"])
 
 
@@ -200,7 +212,9 @@ def describe(history: History) -> None:
         inside = [call for call in history.calls if is_within(call, fault) and call["op"] in (*CHANGES, "set", "show")]
         print(f"  {fault['name']} {fault['relays']} {fault['end'] - fault['start']:.0f} s:", tally(inside))
     for lab in history.of("lab"):
-        print("background load:", {key: lab.get(key) for key in ("exit", "edits_per_s", "changes_committed", "void")})
+        print("background load:", {key: lab.get(key) for key in ("edits_per_s", "changes_committed", "void")})
+        excused = sum(is_excused(history, lab, violation) for violation in lab["violations"])
+        print(f"the lab's violations that a partition excuses: {excused} of {lab['violation_count']}")
     print(f"slowest recovery: {max((event['seconds'] for event in history.of('recovery')), default=0):.1f} s")
     print_table(history)
     ages, overheard = [], 0

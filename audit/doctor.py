@@ -92,7 +92,9 @@ def nodes_recover(history: History, _: TeamHistory) -> None:
 
 
 def lab_finds_nothing(history: History, _: TeamHistory) -> None:
-    history.events.append({"op": "lab", "violations": ["forged"], "end": math.inf})
+    """The one violation that a partition would excuse, with no partition."""
+    late = {"promise": "removal_holds", "detail": "at 0 µs, made after another device was told of the removal"}
+    history.events.append({"op": "lab", "violations": [late], "violation_count": 1, "start": 0, "end": math.inf})
 
 
 def editors_carry_on(history: History, team: TeamHistory) -> None:
