@@ -1,8 +1,8 @@
 """Checks records against the promises in promises.md. Exits with 1 if one is broken."""
 
 import argparse
-import re
 import math
+import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
