@@ -11,9 +11,10 @@ use rustls::{ClientConnection, StreamOwned};
 use tessellate_node::cluster::{Cluster, Layout};
 use tessellate_node::files::new_secret;
 use tessellate_trust::tls;
+use tessellate_wire::codec::decode_first;
 use tessellate_wire::device::{Hello, Request, ToDevice, ToRelay};
 use tessellate_wire::identity::{Credential, SessionProof};
-use tessellate_wire::{DeviceId, GroupId, decode, encode};
+use tessellate_wire::{DeviceId, GroupId, encode};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, WebSocket};
 
@@ -64,7 +65,7 @@ fn connect(cluster: &Cluster) -> anyhow::Result<WebSocket<StreamOwned<ClientConn
     let stream = StreamOwned::new(ClientConnection::new(tls, tls::SERVER_NAME.try_into()?)?, socket);
     let config = WebSocketConfig::default().read_buffer_size(256);
     let (mut socket, _) = tungstenite::client::client_with_config("wss://relay/", stream, Some(config))?;
-    let ToDevice::Challenge { version, challenge } = decode(&socket.read()?.into_data())? else {
+    let (ToDevice::Challenge { version, challenge }, _) = decode_first(&socket.read()?.into_data())? else {
         anyhow::bail!("the relay sent no challenge");
     };
     let device = new_secret();

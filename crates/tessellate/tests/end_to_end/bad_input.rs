@@ -33,7 +33,9 @@ impl RawDevice {
         let url = format!("wss://{address}/");
         let (mut socket, _) = tokio_tungstenite::client_async(url, tls.await.unwrap()).await.unwrap();
         let first = socket.next().await.unwrap().unwrap().into_data();
-        let Ok(ToDevice::Challenge { challenge, .. }) = codec::decode(&first) else { panic!("no challenge") };
+        let Ok((ToDevice::Challenge { challenge, .. }, _)) = codec::decode_first(&first) else {
+            panic!("no challenge")
+        };
 
         let key = SecretKey::from(Seed([7; 32]));
         let hello = Hello {

@@ -28,7 +28,10 @@ fn get(address: SocketAddr, path: &str) -> String {
 
 fn is_challenged(stream: impl Read + Write) -> bool {
     tungstenite::client("ws://localhost/", stream).is_ok_and(|(mut socket, _)| {
-        matches!(tessellate_wire::decode(&socket.read().unwrap().into_data()), Ok(ToDevice::Challenge { .. }))
+        matches!(
+            tessellate_wire::codec::decode_first(&socket.read().unwrap().into_data()),
+            Ok((ToDevice::Challenge { .. }, _))
+        )
     })
 }
 
