@@ -13,7 +13,7 @@ use crate::options::fresh_random;
 use crate::shared::{Core, Handle, Shared, clock};
 use crate::storage::AnyStorage;
 use crate::{Connectivity, DeviceId, DeviceInfo, Enrolment, Error, Event, Group, GroupId, GroupInfo};
-use crate::{InviteLink, LinkCode, Options, Pending, RecoveryKey, RelayId, Result, Storage, UserId};
+use crate::{InviteLink, LinkCode, Options, Pending, RecoveryKey, RelayId, Result, Role, Storage, UserId};
 
 const EVENT_BUFFER: usize = 1024;
 
@@ -105,6 +105,24 @@ impl Client {
     /// Makes a group with this user as its admin. Its board can be edited at once.
     pub fn create_group(&self, title: &str) -> Result<(Group, Pending)> {
         let (group, pending) = self.request(|membership, host| membership.create_group(host, title))?;
+        Ok((self.group(group), pending))
+    }
+
+    /// Like [`Self::create_group`] followed by [`Group::add`], at about half the cost and a third of the wait.
+    /// It first fetches the users' keys, so it needs a relay in reach, and does nothing if dropped before then.
+    pub async fn create_group_with(
+        &self,
+        title: &str,
+        members: &[(UserId, Role)],
+    ) -> Result<(Group, Pending)> {
+        let members: Vec<_> = self.with_membership(|membership, _| {
+            Ok(members.iter().map(|(user, role)| (membership.look_up(*user), *role)).collect())
+        })?;
+        self.shared
+            .wait_for(|_| Ok(members.iter().all(|(lookup, _)| lookup.is_answered()).then_some(())))
+            .await?;
+        let (group, pending) =
+            self.request(|membership, host| membership.create_group_with(host, title, &members))?;
         Ok((self.group(group), pending))
     }
 

@@ -1,6 +1,7 @@
 //! Fetches other users' key packages, many at a time.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use rand::RngExt;
@@ -22,11 +23,24 @@ const ATTEMPTS_PER_RELAY: u32 = 4;
 const EMPTY_ANSWERS_PER_RELAY: u32 = 4;
 const EMPTY_ANSWER_WAIT: Duration = Duration::from_millis(400);
 
+/// A user's keys, on their way from the relay. Use it soon: it does not follow later revocations.
+#[derive(Clone)]
+pub struct Lookup {
+    pub(super) user: UserId,
+    pub(super) directory: Arc<OnceLock<Directory>>,
+}
+
 #[derive(Default)]
 pub(super) struct Lookups {
-    wanted_by: Map<UserId, Vec<GroupId>>,
+    wanted_by: Map<UserId, Wanters>,
     queued: VecDeque<UserId>,
     in_flight: BTreeMap<UserId, InFlight>,
+}
+
+#[derive(Default)]
+struct Wanters {
+    groups: Vec<GroupId>,
+    app: Weak<OnceLock<Directory>>,
 }
 
 #[derive(Default)]
@@ -40,15 +54,32 @@ struct InFlight {
     is_known_somewhere: bool,
 }
 
+impl Lookup {
+    pub fn is_answered(&self) -> bool {
+        self.directory.get().is_some()
+    }
+}
+
 impl Lookups {
     pub fn want(&mut self, user: UserId, group: GroupId) {
-        let groups = self.wanted_by.entry(user).or_default();
-        if groups.is_empty() {
-            self.queued.push_back(user);
-        }
+        let groups = &mut self.wanters(user).groups;
         if !groups.contains(&group) {
             groups.push(group);
         }
+    }
+
+    pub fn want_for_app(&mut self, user: UserId) -> Lookup {
+        let wanters = self.wanters(user);
+        let directory = wanters.app.upgrade().unwrap_or_default();
+        wanters.app = Arc::downgrade(&directory);
+        Lookup { user, directory }
+    }
+
+    fn wanters(&mut self, user: UserId) -> &mut Wanters {
+        self.wanted_by.entry(user).or_insert_with(|| {
+            self.queued.push_back(user);
+            Wanters::default()
+        })
     }
 
     /// Whether the relay has answered that it does not know the user, and is being asked again.
@@ -80,10 +111,12 @@ impl Lookups {
                 relays,
                 is_routine: false,
             });
-            return Some((self.wanted_by.get(&user)?.clone(), None));
+            return Some((self.wanted_by.get(&user)?.groups.clone(), None));
         }
         self.in_flight.remove(&user);
-        Some((self.wanted_by.remove(&user)?, Some(directory)))
+        let Wanters { groups, app } = self.wanted_by.remove(&user)?;
+        app.upgrade().into_iter().for_each(|answer| _ = answer.set(directory.clone()));
+        Some((groups, Some(directory)))
     }
 
     pub fn handle_witness(&mut self, host: &dyn Host, witness: &Witness) {

@@ -26,6 +26,7 @@ pub use enrolment::{Enrolment, LinkCode, RecoveryKey};
 use group::Context;
 use groups::Groups;
 pub use host::Host;
+pub use lookups::Lookup;
 use lookups::Lookups;
 pub use tessellate_group::{ContentKey, Identity, InviteLink, Role};
 use tessellate_wire::{Time, Topic};

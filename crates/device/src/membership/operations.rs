@@ -5,24 +5,45 @@ use std::collections::BTreeSet;
 use tessellate_group::{Action, MAX_SEATS, MAX_TITLE_BYTES, Mail};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::EpochRequest;
-use tessellate_wire::{DeviceId, GroupId};
+use tessellate_wire::{DeviceId, GroupId, UserId};
 
 use super::account::sign_mail;
 use super::group::{Context, Goal, Group};
-use super::{Change, ChangeId, Error, Host, InviteLink, LinkCode, Membership, Role, Status};
+use super::{Change, ChangeId, Error, Host, InviteLink, LinkCode, Lookup, Membership, Role, Status};
 
 impl Membership {
     /// The board can be edited at once. The change ends when the relays have certified the group.
     pub fn create_group(&mut self, host: &mut impl Host, title: &str) -> Result<(GroupId, ChangeId), Error> {
+        self.create_group_with(host, title, &[])
+    }
+
+    /// For [`Self::create_group_with`].
+    pub fn look_up(&mut self, user: UserId) -> Lookup {
+        self.shared.lookups.want_for_app(user)
+    }
+
+    /// Users whose lookups are answered are members from epoch 0 on, which takes one round of votes.
+    /// The others are added afterwards, as part of the same change.
+    pub fn create_group_with(
+        &mut self,
+        host: &mut impl Host,
+        title: &str,
+        members: &[(Lookup, Role)],
+    ) -> Result<(GroupId, ChangeId), Error> {
         check_title(title)?;
+        let mut named = BTreeSet::from([self.identity().user()]);
+        if members.len() >= MAX_SEATS || !members.iter().all(|(lookup, _)| named.insert(lookup.user)) {
+            return Err(Error::Invalid(format!("name fewer than {MAX_SEATS} other users, each once")));
+        }
         let context = &mut self.shared.with(host);
-        let mut group = Group::create(context, title)?;
+        let (mut group, unseated) = Group::create(context, title, members)?;
         let (id, user) = (group.id(), context.account.identity().user());
         let change = context.changes.start(context.host, Some(id));
         group.wish(context, Goal::Create, Some(change));
         if !title.is_empty() {
             group.wish(context, Goal::SetTitle(title.into()), Some(change));
         }
+        unseated.into_iter().for_each(|goal| group.wish(context, goal, Some(change)));
         context.invite(user, id, Some(change));
         self.groups.insert(group);
         Ok((id, change))

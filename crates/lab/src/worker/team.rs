@@ -118,20 +118,17 @@ impl Team {
     async fn found(&self, index: usize) -> Result<Arc<TeamGroup>> {
         let admins: Vec<usize> = self.admins(index).collect();
         let creator = admins[0];
-        let (group, created) = self.devices[creator].client.create_group("")?;
-        step("creating a group", created).await?;
         let nth_idle = index.checked_sub(self.plan.groups.len());
         let is_personal = nth_idle.is_some_and(|nth| is_chosen(nth, self.class().personal_share));
         let founders = if is_personal { creator..creator + 1 } else { 0..self.plan.founders };
-        for role in [Role::Admin, Role::Editor] {
-            let others = founders.clone().filter(|device| *device != creator);
-            let in_role = others.filter(|device| admins.contains(device) == (role == Role::Admin));
-            let users: Vec<_> = in_role.map(|device| self.devices[device].client.user()).collect();
-            if !users.is_empty() {
-                let left_out = step("adding the founders", group.add(&users, role)?).await?.left_out;
-                ensure!(left_out.is_empty(), "founders were left out: {left_out:?}");
-            }
-        }
+        let role = |device| if admins.contains(&device) { Role::Admin } else { Role::Editor };
+        let others = founders.clone().filter(|device| *device != creator);
+        let others: Vec<_> =
+            others.map(|device| (self.devices[device].client.user(), role(device))).collect();
+        let creating = self.devices[creator].client.create_group_with("", &others);
+        let (group, created) = step("looking up the founders", creating).await?;
+        let left_out = step("creating a group", created).await?.left_out;
+        ensure!(left_out.is_empty(), "founders were left out: {left_out:?}");
         let linked = (self.plan.regions.len()..self.devices.len()).filter(|_| founders.contains(&0));
         let members = founders.clone().chain(linked);
         try_join_all(members.map(|device| self.join(index, group.id(), device))).await?;

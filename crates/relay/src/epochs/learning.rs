@@ -66,6 +66,7 @@ impl<H: Host> Group<'_, H> {
         let slot = vote.statement.choice.slot;
         if slot >= self.slot()
             && vote.relay == from.relay
+            && (from == self.host.id() || self.learner.tally.certificate(slot).is_none())
             && self.busy.voter.verifier.is_valid(self.host.federation(), &vote)
         {
             self.expect(from, slot);

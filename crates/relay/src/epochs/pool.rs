@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessellate_group::{INTENT_WINDOW_EPOCHS, Intent, IntentId, Progress};
 use tessellate_storage::Store;
 use tessellate_wire::log::Records;
-use tessellate_wire::record::Authored;
+use tessellate_wire::record::{Authored, Record};
 use tessellate_wire::{DeviceId, GroupId, Refusal, Set, Time};
 
 use super::busy::Group;
@@ -31,6 +31,8 @@ pub struct Pool {
     ids: Set<IntentId>,
     bytes: usize,
     author_bytes: BTreeMap<DeviceId, usize>,
+    /// Checked on admission and about to be stored, so that its signature is checked only once.
+    admitted: Option<Intent>,
 }
 
 struct Entry {
@@ -126,6 +128,7 @@ impl<H: Host> Group<'_, H> {
             return Err(Refusal::TooFast { retry_ms: RETRY_MS });
         }
         self.note_submission(caller);
+        self.pool.admitted = Some(intent);
         Ok(())
     }
 
@@ -138,7 +141,11 @@ impl<H: Host> Group<'_, H> {
         {
             return;
         }
-        let Ok(intent) = Intent::from_authored(self.id, record) else { return };
+        let is_same = |intent: &Intent| {
+            Record::parse(intent.record()).is_ok_and(|held| held == Record::Authored(record.clone()))
+        };
+        let admitted = self.pool.admitted.take().filter(is_same);
+        let Ok(intent) = admitted.map_or_else(|| Intent::from_authored(self.id, record), Ok) else { return };
         if !self.may_be_decided(&intent) {
             return;
         }

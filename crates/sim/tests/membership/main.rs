@@ -6,6 +6,7 @@ mod copies;
 mod crashes;
 mod devices;
 mod faulty;
+mod founding;
 mod invites;
 mod joining;
 mod support;

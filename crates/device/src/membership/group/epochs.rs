@@ -1,38 +1,16 @@
 //! Following a group's certified epochs, from the first.
 
-use std::time::Duration;
-
-use tessellate_consensus::{is_certified, is_fork, is_valid_certificate};
-use tessellate_group::{Member, Role, Transition};
-use tessellate_wire::device::Request;
-use tessellate_wire::epoch::{Certificate, Epoch, EpochRequest};
-use tessellate_wire::{DeviceId, Hash, Time};
+use tessellate_consensus::{is_fork, is_valid_certificate};
+use tessellate_group::Transition;
+use tessellate_wire::epoch::{Certificate, Epoch};
+use tessellate_wire::{DeviceId, Hash};
 
 use super::catch_up::CatchUp;
-use super::replica::{Rejected, Replica, keep_epoch, kept_epoch};
+use super::replica::{Rejected, keep_epoch, kept_epoch};
 use super::{Context, Group};
-use crate::membership::{Error, Event, Status};
-use crate::rows::Table;
-
-const FIRST_RETRY: Duration = Duration::from_secs(1);
-const LONGEST_RETRY: Duration = Duration::from_secs(4);
-const ATTEMPTS_PER_RELAY: u32 = 4;
+use crate::membership::{Event, Status};
 
 impl Group {
-    /// Seats all of the user's devices, and its recovery key.
-    pub fn create(context: &mut Context, title: &str) -> Result<Group, Error> {
-        let (identity, unix_s) = (context.account.identity(), context.host.clock().unix_s);
-        let own_seats = context.account.directory.add(Role::Admin, unix_s, context.host.rng());
-        let (member, value) = Member::create(identity, vec![own_seats], unix_s, context.host.rng())
-            .map_err(|error| Error::Invalid(error.to_string()))?;
-        let mut group = Group::unknown(value.group());
-        context.host.rows_mut().put(Table::Genesis.of(&group.id()), &value.to_wire());
-        group.replica = Some(Box::new(Replica::new(member, identity)));
-        group.summary.info.title = title.into();
-        group.summarise(context, Status::Creating);
-        Ok(group)
-    }
-
     pub(super) fn handle_epochs(&mut self, context: &mut Context, epochs: &[Epoch], newest: u64) {
         if let Some(genesis) = epochs.first().filter(|epoch| epoch.number() == 0) {
             self.handle_genesis(context, genesis);
@@ -64,18 +42,6 @@ impl Group {
         }
     }
 
-    pub(super) fn advance_creation(&mut self, context: &mut Context) -> Option<Time> {
-        let group = self.id();
-        if self.catch_up.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
-            if self.catch_up.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
-                context.host.change_relay();
-            }
-            let request = EpochRequest::Create(context.host.rows().get(&Table::Genesis.of(&group))?);
-            context.host.send_when_durable(Request::Epoch { group, request });
-        }
-        Some(self.catch_up.retry.at())
-    }
-
     /// Brings the summary up to date with the loaded state.
     pub(super) fn summarise(&mut self, context: &Context, status: Status) {
         let (Some(replica), identity) = (&self.replica, context.account.identity()) else { return };
@@ -104,16 +70,6 @@ impl Group {
         self.announce(context, false);
         self.handle_seated(context);
         self.review();
-    }
-
-    fn confirm_creation(&mut self, context: &mut Context, epoch: &Epoch) {
-        if is_certified(context.host.federation(), self.id(), epoch)
-            && self.load(context.host, context.account).is_some()
-        {
-            context.host.rows_mut().delete(Table::Genesis.of(&self.id()));
-            keep_epoch(context.host, self.id(), epoch);
-            self.take_seat(context, context.account.identity().device());
-        }
     }
 
     fn enter(&mut self, context: &mut Context, epoch: &Epoch) {

@@ -3,6 +3,7 @@
 mod catch_up;
 mod committer;
 mod epochs;
+mod founding;
 mod guest;
 mod joining;
 mod lockout;

@@ -86,8 +86,9 @@ impl Group {
     pub(super) fn handle_seated(&mut self, context: &mut Context) {
         let (group, epoch) = (self.id(), self.info().epoch);
         for id in self.wish_ids(|wish| matches!(wish.goal, Goal::Create | Goal::Join(_))) {
-            if let Wish { goal: Goal::Join(_), change, .. } = self.wishes[&id] {
-                context.invite(context.account.identity().user(), group, change);
+            match self.wishes[&id] {
+                Wish { goal: Goal::Create, change, .. } => self.invite_founders(context, change),
+                Wish { change, .. } => context.invite(context.account.identity().user(), group, change),
             }
             self.end_wish(context, id, Part::Committed { epoch });
         }

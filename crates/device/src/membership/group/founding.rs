@@ -1,0 +1,93 @@
+//! Making a group's first epoch, and having it certified.
+
+use std::time::Duration;
+
+use tessellate_consensus::is_certified;
+use tessellate_group::{Action, MAX_INTENT_BYTES_PER_EPOCH, Member, Role, Roster};
+use tessellate_wire::device::Request;
+use tessellate_wire::epoch::{Epoch, EpochRequest};
+use tessellate_wire::{Map, Time, UserId, encode};
+
+use super::replica::{Replica, keep_epoch};
+use super::{Context, Goal, Group};
+use crate::membership::{ChangeId, Error, Lookup, Status};
+use crate::rows::Table;
+
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const LONGEST_RETRY: Duration = Duration::from_secs(4);
+const ATTEMPTS_PER_RELAY: u32 = 4;
+
+impl Group {
+    /// Seats all of the user's devices, its recovery key, and those of `members` that can be seated now.
+    /// Returns an add for each of the rest.
+    pub fn create(
+        context: &mut Context,
+        title: &str,
+        members: &[(Lookup, Role)],
+    ) -> Result<(Group, Vec<Goal>), Error> {
+        let (identity, unix_s) = (context.account.identity(), context.host.clock().unix_s);
+        let mut actions = vec![context.account.directory.add(Role::Admin, unix_s, context.host.rng())];
+        let (mut offered, mut bytes) = (Map::default(), 0);
+        for (lookup, role) in members {
+            if let Some(directory) = lookup.directory.get().filter(|found| !found.devices().is_empty())
+                && bytes < MAX_INTENT_BYTES_PER_EPOCH
+            {
+                let add = directory.add(*role, unix_s, context.host.rng());
+                bytes += encode(&add).len();
+                offered.insert(lookup.user, add.clone());
+                actions.push(add);
+            }
+        }
+        let (member, value) = Member::create(identity, actions, unix_s, context.host.rng())
+            .map_err(|error| Error::Invalid(error.to_string()))?;
+        let is_seated = |user| offered.get(&user).is_some_and(|add| is_whole(add, member.roster()));
+        let unseated = members.iter().filter(|(lookup, _)| !is_seated(lookup.user));
+        let unseated = unseated.map(|(lookup, role)| Goal::Add { user: lookup.user, role: *role }).collect();
+
+        let mut group = Group::unknown(value.group());
+        context.host.rows_mut().put(Table::Genesis.of(&group.id()), &value.to_wire());
+        group.replica = Some(Box::new(Replica::new(member, identity)));
+        group.summary.info.title = title.into();
+        group.summarise(context, Status::Creating);
+        Ok((group, unseated))
+    }
+
+    pub(super) fn advance_creation(&mut self, context: &mut Context) -> Option<Time> {
+        let group = self.id();
+        if self.catch_up.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
+            if self.catch_up.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
+                context.host.change_relay();
+            }
+            let request = EpochRequest::Create(context.host.rows().get(&Table::Genesis.of(&group))?);
+            context.host.send_when_durable(Request::Epoch { group, request });
+        }
+        Some(self.catch_up.retry.at())
+    }
+
+    pub(super) fn confirm_creation(&mut self, context: &mut Context, epoch: &Epoch) {
+        if is_certified(context.host.federation(), self.id(), epoch)
+            && self.load(context.host, context.account).is_some()
+        {
+            context.host.rows_mut().delete(Table::Genesis.of(&self.id()));
+            keep_epoch(context.host, self.id(), epoch);
+            self.take_seat(context, context.account.identity().device());
+        }
+    }
+
+    /// Comes after the certificate, so that a Welcome is there when its device asks.
+    pub(super) fn invite_founders(&mut self, context: &mut Context, change: Option<ChangeId>) {
+        let (group, own_user) = (self.id(), context.account.identity().user());
+        let Some(replica) = &self.replica else { return };
+        let users: Vec<UserId> = replica.member.roster().users().map(|(user, _)| user).collect();
+        users
+            .into_iter()
+            .filter(|user| *user != own_user)
+            .for_each(|user| context.invite(user, group, change));
+    }
+}
+
+/// Whether every package of the add got its seat.
+fn is_whole(add: &Action, roster: &Roster) -> bool {
+    matches!(add, Action::Add { packages, .. }
+        if packages.iter().all(|package| package.device().and_then(|device| roster.seat(device)).is_some()))
+}

@@ -1,0 +1,72 @@
+//! Groups that are made together with their first members.
+
+use tessellate_device::membership::{ChangeId, Error, Lookup, Role};
+use tessellate_sim::{Dev, World};
+use tessellate_wire::{GroupId, UserId};
+
+use crate::support::Membership;
+
+#[test]
+fn first_members_are_seated_in_epoch_zero_and_find_the_group_by_themselves() {
+    let mut world = World::new(1);
+    let [ann, bob, cat] = world.add_users();
+    let bobs_phone = world.link_device(bob);
+    world.settle();
+    let named = [(world.user(bob), Role::Admin), (world.user(cat), Role::Viewer)];
+    let members = look_up(&mut world, ann, &named);
+    let (group, change) = create(&mut world, ann, &members).unwrap();
+    // The creator's invitations must outlive it.
+    world.run_for(tessellate_sim::ms(20));
+    world.restart(ann);
+    let committed = world.await_outcome(ann, change).unwrap();
+    assert_eq!((committed.epoch, committed.left_out), (0, Vec::new()));
+
+    world.assert_members(group, &[ann, bob, bobs_phone, cat]);
+    assert_eq!(world.epoch(cat, group), 0);
+    assert_eq!(world.group(cat, group).unwrap().role, Some(Role::Viewer));
+    world.open(bobs_phone, group);
+    world.save(bobs_phone, group, "first");
+    world.await_key(cat, group, "first");
+    let removal = world.removing(cat);
+    world.commit(bob, group, removal);
+    world.assert_members(group, &[ann, bob]);
+    world.settle();
+}
+
+#[test]
+fn a_user_without_keys_is_reported_and_one_not_yet_looked_up_is_added_afterwards() {
+    let mut world = World::new(2);
+    let [ann, bob] = world.add_users();
+    let (nobody, late) = (UserId([9; 32]), world.user(bob));
+    let mut members = look_up(&mut world, ann, &[(nobody, Role::Editor)]);
+    members.push((ask(&mut world, ann, late), Role::Editor));
+    let (group, change) = create(&mut world, ann, &members).unwrap();
+    let committed = world.await_outcome(ann, change).unwrap();
+    assert_eq!(committed.left_out.iter().map(|(user, _)| *user).collect::<Vec<_>>(), [nobody]);
+    world.assert_members(group, &[ann, bob]);
+}
+
+#[test]
+fn a_user_cannot_be_named_twice() {
+    let mut world = World::new(3);
+    let [ann, bob] = world.add_users();
+    for users in [[bob, bob], [ann, bob]] {
+        let named = users.map(|device| (world.user(device), Role::Editor));
+        let members = look_up(&mut world, ann, &named);
+        assert!(matches!(create(&mut world, ann, &members), Err(Error::Invalid(_))));
+    }
+}
+
+fn ask(world: &mut World, device: Dev, user: UserId) -> Lookup {
+    world.act(device, |core| core.with_membership(|groups, _| groups.look_up(user)))
+}
+
+fn look_up(world: &mut World, device: Dev, users: &[(UserId, Role)]) -> Vec<(Lookup, Role)> {
+    let members: Vec<_> = users.iter().map(|(user, role)| (ask(world, device, *user), *role)).collect();
+    world.run_until("the lookups are answered", |_| members.iter().all(|(lookup, _)| lookup.is_answered()));
+    members
+}
+
+fn create(world: &mut World, device: Dev, members: &[(Lookup, Role)]) -> Result<(GroupId, ChangeId), Error> {
+    world.act(device, |core| core.with_membership(|groups, host| groups.create_group_with(host, "", members)))
+}
