@@ -193,6 +193,7 @@ impl<S: Store> Node<S> {
             self.gateway.sweep(&mut self.owner.cx);
         }
         self.owner.work();
+        self.owner.audiences.release_due(now);
         let is_beat = is_tick || (now >= self.next_beat && self.needs_beat());
         if is_beat {
             self.next_beat = now + self.owner.cx.limits.batch_spacing();
@@ -210,7 +211,8 @@ impl<S: Store> Node<S> {
 
     pub fn deadline(&self) -> Time {
         let beat = self.needs_beat().then_some(self.next_beat);
-        let others = [beat, self.owner.deadline(), self.gateway.sessions.deadline()];
+        let others =
+            [beat, self.owner.deadline(), self.owner.audiences.deadline(), self.gateway.sessions.deadline()];
         others.into_iter().flatten().fold(self.next_tick, Time::min)
     }
 

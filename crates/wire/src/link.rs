@@ -21,7 +21,7 @@ pub enum Up {
     Closed { session: u64 },
 }
 
-/// Each `message` is an encoded [`crate::device::ToDevice`], which the gateway passes on unread.
+/// Each `message` is one or more encoded [`crate::device::ToDevice`], which the gateway passes on unread.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Down {
     Reply {

@@ -221,7 +221,7 @@ impl Gateway {
         let Some(session) = self.sessions.get_mut(id) else { return };
         let name = session.name(id);
         session.restarts = session.restarts.wrapping_add(1);
-        session.blocked.clear();
+        session.blocked = Default::default();
         for owner in std::mem::take(&mut session.owners) {
             self.uplinks.send(cx, owner, Up::Closed { session: name }, 0);
         }

@@ -29,18 +29,14 @@ impl Gateway {
         let Some(session) = self.sessions.get_mut(id) else { return };
         let topic = request.topic();
         if let Request::Submit { resend, .. } = &request
-            && session.blocked.contains(&topic)
+            && session.blocked.holds_back(&topic, *resend)
         {
-            if !resend {
-                return;
-            }
-            session.blocked.remove(&topic);
+            return;
         }
         if let Err(refusal) = admit(cx, session, &request, bytes) {
-            if matches!(request, Request::Submit { .. }) {
-                session.blocked.insert(topic);
-            }
-            if session.blocked.len() > cx.limits.subscriptions_per_session {
+            if matches!(request, Request::Submit { .. })
+                && session.blocked.block(topic) > cx.limits.subscriptions_per_session
+            {
                 return self.dismiss(cx, id, refusal);
             }
             cx.counters.refusals += 1;

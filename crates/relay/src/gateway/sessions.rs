@@ -12,6 +12,7 @@ use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::link::Pace;
 use tessellate_wire::{DeviceId, Map, NodeId, Set, Time, Topic, UserId, encode};
 
+use crate::blocked::Blocked;
 use crate::budget::Budget;
 use crate::context::Context;
 use crate::{Output, SessionId};
@@ -36,8 +37,7 @@ pub struct Session {
     pub restarts: u8,
     pub owners: SmallVec<[NodeId; 4]>,
     pub subscribed: Set<Topic>,
-    /// Topics whose submissions were refused here and have not been resent yet.
-    pub blocked: Set<Topic>,
+    pub blocked: Blocked,
     pub requests: Budget,
     pub bytes: Budget,
     pub pings: Budget,
@@ -78,7 +78,7 @@ impl Sessions {
             restarts: 0,
             owners: SmallVec::new(),
             subscribed: Set::default(),
-            blocked: Set::default(),
+            blocked: Blocked::default(),
             requests: Budget::default(),
             bytes: Budget::default(),
             pings: Budget::default(),

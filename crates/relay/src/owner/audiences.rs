@@ -1,13 +1,17 @@
 //! Who listens to each topic, and telling them.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tessellate_wire::device::{Interest, ToDevice};
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
-use tessellate_wire::{Map, Set, Topic, encode};
+use tessellate_wire::{Map, Set, Time, Topic, encode};
 
 use super::downlinks::{Downlinks, LinkNumber, name_of};
+use super::pacing::Pacing;
+use crate::blocked::Blocked;
 use crate::epochs::Caller;
 
 #[derive(Default)]
@@ -15,6 +19,8 @@ pub struct Audiences {
     pub links: Downlinks,
     by_topic: Map<Topic, Audience>,
     by_session: Map<u64, SessionTopics>,
+    /// When each topic that holds records back lets them go.
+    releases: BTreeSet<(Time, Topic)>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -33,13 +39,13 @@ struct Audience {
     /// Each gateway with live listeners, and how many.
     live_links: SmallVec<[(LinkNumber, u32); 2]>,
     has_untold: bool,
+    pacing: Pacing,
 }
 
 #[derive(Default)]
 struct SessionTopics {
     subscribed: Set<Topic>,
-    /// Topics whose submissions were refused and have not been resent yet.
-    blocked: Set<Topic>,
+    blocked: Blocked,
 }
 
 impl Seat {
@@ -72,6 +78,7 @@ impl Audiences {
         audience.listeners.push((caller, seat));
         audience.has_untold |= seat == Seat::Hint { is_told: false };
         if seat == Seat::Live {
+            audience.release(&mut self.links, topic);
             let link = LinkNumber::of(caller.session);
             match audience.live_links.iter_mut().find(|(known, _)| *known == link) {
                 Some((_, count)) => *count += 1,
@@ -104,21 +111,15 @@ impl Audiences {
 
     /// Returns how many topics the session now has blocked.
     pub fn block(&mut self, topic: Topic, session: u64) -> usize {
-        let blocked = &mut self.by_session.entry(session).or_default().blocked;
-        blocked.insert(topic);
-        blocked.len()
+        self.by_session.entry(session).or_default().blocked.block(topic)
     }
 
     /// Whether a submission must be ignored, because an earlier one was refused.
     pub fn stays_blocked(&mut self, topic: &Topic, session: u64, is_resend: bool) -> bool {
-        let Some(topics) = self.by_session.get_mut(&session) else { return false };
-        if is_resend {
-            topics.blocked.remove(topic);
-        }
-        topics.blocked.contains(topic)
+        self.by_session.get_mut(&session).is_some_and(|topics| topics.blocked.holds_back(topic, is_resend))
     }
 
-    pub fn deliver(&mut self, topic: Topic, run: &Run, author: Option<u64>) {
+    pub fn deliver(&mut self, topic: Topic, run: &Run, author: Option<u64>, now: Time) {
         let Some(audience) = self.by_topic.get_mut(&topic) else { return };
         if std::mem::take(&mut audience.has_untold) {
             let hint = Bytes::from(encode(&ToDevice::Changed { topic }));
@@ -129,19 +130,49 @@ impl Audiences {
                 }
             }
         }
-        audience.fan_out(
-            &mut self.links,
-            topic,
-            Pace::Soon,
-            author,
-            &ToDevice::Run { topic, run: run.clone() },
-        );
+        if audience.live_links.is_empty() {
+            return;
+        }
+        let (wait, was_holding) = (audience.pacing.wait(now), audience.pacing.is_holding());
+        if wait.is_zero() && !was_holding {
+            audience.spend(now);
+            let message = encode(&ToDevice::Run { topic, run: run.clone() });
+            return audience.fan_out(&mut self.links, topic, Pace::Soon, author, message);
+        }
+        audience.pacing.hold(run);
+        if audience.pacing.is_full() {
+            audience.release(&mut self.links, topic);
+        } else if !was_holding {
+            self.releases.insert((now + wait, topic));
+        }
+    }
+
+    pub fn release_due(&mut self, now: Time) {
+        while let Some(&(_, topic)) = self.releases.first().filter(|(due, _)| *due <= now) {
+            self.releases.pop_first();
+            if let Some(audience) =
+                self.by_topic.get_mut(&topic).filter(|audience| audience.pacing.is_holding())
+            {
+                audience.spend(now);
+                audience.release(&mut self.links, topic);
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.releases.first().map(|(due, _)| *due)
     }
 
     /// Sends a message once to each gateway that has live listeners.
     pub fn fan_out(&mut self, topic: Topic, pace: Pace, author: Option<u64>, message: &ToDevice) {
-        if let Some(audience) = self.by_topic.get(&topic) {
-            audience.fan_out(&mut self.links, topic, pace, author, message);
+        if let Some(audience) =
+            self.by_topic.get_mut(&topic).filter(|audience| !audience.live_links.is_empty())
+        {
+            // Presence has no place in the order.
+            if pace != Pace::Droppable {
+                audience.release(&mut self.links, topic);
+            }
+            audience.fan_out(&mut self.links, topic, pace, author, encode(message));
         }
     }
 
@@ -163,6 +194,7 @@ impl Audiences {
             return;
         };
         if audience.listeners.swap_remove(index).1 == Seat::Live {
+            audience.release(&mut self.links, topic);
             let link = LinkNumber::of(session);
             audience.live_links.retain_mut(|(known, count)| {
                 *count -= u32::from(*known == link);
@@ -177,18 +209,27 @@ impl Audiences {
 }
 
 impl Audience {
+    /// Must come before anything else is sent for the topic, and before a seat changes.
+    fn release(&mut self, links: &mut Downlinks, topic: Topic) {
+        if self.pacing.is_holding() {
+            let messages = self.pacing.release(topic);
+            self.fan_out(links, topic, Pace::Soon, None, messages);
+        }
+    }
+
+    fn spend(&mut self, now: Time) {
+        self.pacing.spend(now, self.live_links.iter().map(|(_, count)| u64::from(*count)).sum());
+    }
+
     fn fan_out(
         &self,
         links: &mut Downlinks,
         topic: Topic,
         pace: Pace,
         author: Option<u64>,
-        message: &ToDevice,
+        message: Vec<u8>,
     ) {
-        if self.live_links.is_empty() {
-            return;
-        }
-        let message = Bytes::from(encode(message));
+        let message = Bytes::from(message);
         for (link, _) in &self.live_links {
             let author = author.filter(|session| LinkNumber::of(*session) == *link).map(name_of);
             links.send(*link, Down::FanOut { topic, pace, author, message: message.clone() });

@@ -11,6 +11,7 @@ mod follower;
 mod host;
 mod lookup;
 mod origin;
+mod pacing;
 mod pledges;
 mod presence;
 mod pulls;

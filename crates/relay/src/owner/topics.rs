@@ -141,7 +141,7 @@ impl<S: Store> Owner<S> {
                 }
             }
         }
-        self.audiences.deliver(topic, run, author);
+        self.audiences.deliver(topic, run, author, self.cx.now());
     }
 
     pub(super) fn evict_topics(&mut self) {

@@ -8,7 +8,7 @@ use rig::{Rig, inbox, node};
 use tessellate_relay::{Boot, Limits};
 use tessellate_storage::{MemoryStore, Store};
 use tessellate_wire::device::{Interest, Request, ToDevice, ToRelay};
-use tessellate_wire::log::{Head, Records, Run};
+use tessellate_wire::log::{Head, Records, Run, head_of};
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, PeerMessage};
 use tessellate_wire::receipt::Taken;
@@ -48,6 +48,38 @@ fn records_are_saved_delivered_and_copied_across_unequal_shard_maps_under_loss()
     for (user, written) in by_user.iter().enumerate() {
         assert_eq!(&rig.delivered(readers[user]), written);
         (0..5).for_each(|relay| assert_eq!(&rig.stored(relay, inbox(user as u8)), written));
+    }
+}
+
+#[test]
+fn a_busy_crowd_gets_every_record_once_in_few_runs_from_where_each_joined() {
+    let mut rig = Rig::new(1, [1; 5], Limits { sessions_per_device: 500, ..Limits::default() });
+    let writers: Vec<_> = (0..2).map(|relay| rig.connect(node(relay, 0), 100)).collect();
+    let crowd: Vec<_> = (0..300).map(|_| watch(&mut rig, 0, 1)).collect();
+    let latecomer = rig.connect(node(0, 0), 1);
+    let mut written = BTreeSet::new();
+    for step in 0..1000 {
+        written.insert(rig.submit(writers[step % 2], inbox(1), 50, false));
+        if step == 507 {
+            rig.request(latecomer, Request::Subscribe { topic: inbox(1), interest: Interest::Live });
+        }
+        rig.run_ms(1);
+    }
+    rig.run_ms(200);
+    assert!(crowd.iter().all(|reader| rig.delivered(*reader) == written));
+    for reader in [crowd[0], latecomer] {
+        let (mut cursor, mut runs) = (Vec::new(), 0);
+        for message in &rig.clients[reader].got {
+            if let ToDevice::Heads { heads, .. } = message {
+                cursor.clone_from(heads);
+            } else if let ToDevice::Run { topic, run } = message {
+                assert_eq!(run.after, head_of(&cursor, run.log));
+                let digests = run.records.iter().map(|record| Record::digest(topic, record));
+                cursor.insert(0, (run.log, digests.fold(run.after, |head, digest| head.next(&digest))));
+                runs += 1;
+            }
+        }
+        assert!((40..130).contains(&runs), "{runs} runs");
     }
 }
 
