@@ -91,9 +91,10 @@ pub struct HostArguments {
     /// This machine, as `layout` was told of it.
     #[arg(long)]
     host: String,
-    /// When the first phase begins, in Unix seconds.
+    /// When the first phase begins, in Unix seconds. If not given, the host prints `ready` once its
+    /// nodes can vote and reads the time from standard input.
     #[arg(long)]
-    start_at: f64,
+    start_at: Option<f64>,
     /// Ends the nodes this long after the last phase. Twice the workload's `drain_s` if not given.
     #[arg(long)]
     linger_s: Option<u16>,
@@ -177,7 +178,10 @@ fn host(arguments: &HostArguments) -> Result<()> {
     let (timeline, clock, mut tally) = (workload.timeline(), RunClock::default(), Tally::new(&workload));
     ensure!(!Network::new(&workload.links, &timeline).cuts_trunks(), "only a local run can cut trunks");
     let mut host = Host::start(nodes, None)?;
-    ensure!(clock.start_at(arguments.start_at).is_zero(), "the start time has passed");
+    let start = arguments
+        .start_at
+        .map_or_else(|| host.wait_until_ready().and_then(|()| local::agree_on_start()), Ok)?;
+    ensure!(clock.start_at(start).is_zero(), "the start time has passed");
     host.play(&timeline, &clock, &mut tally)?;
     tally.write(&arguments.result)?;
     let lingered =

@@ -98,7 +98,7 @@ pub fn run(arguments: &WorkloadArguments, workload: &Workload, options: &LocalOp
     Ok(tally)
 }
 
-/// The worker's half of agreeing on a start.
+/// A worker's or host's half of agreeing on a start.
 pub fn agree_on_start() -> Result<f64> {
     println!("{READY}");
     Ok(std::io::stdin().lines().next().context("no start time was given")??.trim().parse()?)
