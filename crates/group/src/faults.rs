@@ -76,7 +76,7 @@ mod tests {
         assert!(relay.validate(&value.clone().signed_again(&committer)).is_ok());
         let seed = committer.key.seed();
         let commit_alone = |needs_path| {
-            let changes = TreeChanges { proposals: Vec::new(), needs_path };
+            let changes = TreeChanges { needs_path, ..TreeChanges::default() };
             Keyed::start(&committer, seed).unwrap().commit(&changes, &[], seed).unwrap().message
         };
         let honest = || decode::<Body>(&value.body).unwrap();
@@ -112,7 +112,9 @@ mod tests {
             Welcome { history: Default::default(), ..honest() },
         ] {
             let forged = EpochValue { welcome: Some(encode(&welcome).into()), ..value.clone() };
-            assert!(matches!(relay.validate(&forged.signed_again(&committer)), Err(Error::Invalid(_))));
+            let forged = forged.signed_again(&committer);
+            assert!(matches!(relay.validate(&forged), Err(Error::Invalid(_))));
+            assert!(matches!(relay.validate(&forged.in_outline().unwrap()), Err(Error::Invalid(_))));
         }
     }
 }

@@ -41,7 +41,8 @@ pub use roster::{Access, AccessChange, Invite, Progress, Roster, Seat, SeatKind,
 pub use value::{EpochHeader, EpochValue};
 
 /// The version of the rules. Every epoch names the one that it was made under.
-pub const RULES_VERSION: u16 = 1;
+/// Version 2 seals a path's secrets more compactly.
+pub const RULES_VERSION: u16 = 2;
 /// An intent can be decided until the group is this many epochs past the one that it names.
 pub const INTENT_WINDOW_EPOCHS: u64 = 256;
 pub const MAX_INTENTS_PER_EPOCH: usize = 4096;

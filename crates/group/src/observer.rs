@@ -1,10 +1,12 @@
 //! A group as a relay follows it: everything but the secrets.
 
 use bytes::Bytes;
+use tessellate_wire::{decode, encode};
 
 use crate::error::require;
 use crate::mls::Public;
 use crate::step::Step;
+use crate::value::Welcome;
 use crate::{EpochValue, Error, Roster, Transition, stored};
 
 /// Immutable, `Send` and `Sync`, so that values can be validated on any thread.
@@ -12,6 +14,7 @@ use crate::{EpochValue, Error, Roster, Transition, stored};
 pub struct Observer {
     roster: Roster,
     mls: Public,
+    welcome: Option<Bytes>,
 }
 
 impl Observer {
@@ -41,13 +44,18 @@ impl Observer {
         &self.roster
     }
 
+    /// The whole Welcome of the value just validated or applied, if that came with it or with its outline.
+    pub fn welcome(&self) -> Option<&Bytes> {
+        self.welcome.as_ref()
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         stored::write(&(&self.roster, Bytes::from(self.mls.to_bytes())))
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Observer, Error> {
         let (roster, mls): (Roster, Bytes) = stored::read(bytes)?;
-        Ok(Observer { roster, mls: Public::from_bytes(&mls)? })
+        Ok(Observer { roster, mls: Public::from_bytes(&mls)?, welcome: None })
     }
 }
 
@@ -64,15 +72,25 @@ fn advance(
     mls: Option<&Public>,
     value: &EpochValue,
 ) -> Result<(Observer, Transition), Error> {
-    let Step { decision, body, commit, fresh } = Step::check(roster, mls.map(Public::leaves), value)?;
+    let leaves = mls.map(Public::leaves);
+    let Step { decision, body, commit, fresh, encoded_roster } =
+        Step::check(roster, leaves.as_ref(), &value.without_welcome())?;
     let basis = fresh.as_ref().or(mls).expect("a step has a basis");
     let mls = basis.after(&commit, &decision.changes)?;
-    if value.welcome.is_some() {
-        let welcome = value.open_welcome()?;
-        let is_true = welcome.tree == mls.tree()?
+    let complete = |sent: &Bytes| {
+        let (mut welcome, tree): (Welcome, Bytes) = (decode(sent)?, mls.tree()?.into());
+        let is_outline = welcome.is_outline();
+        if is_outline {
+            (welcome.tree, welcome.roster) = (tree.clone(), encoded_roster.clone());
+        }
+        let whole = if is_outline { encode(&welcome).into() } else { sent.clone() };
+        value.check_welcome(&whole)?;
+        let is_true = welcome.tree == tree
+            && welcome.roster == encoded_roster
             && welcome.history.digest() == decision.roster.history
             && mls.is_described_by(&welcome.group_info, &body.commit, value.header.committer);
-        require(is_true, "the Welcome describes another group")?;
-    }
-    Ok((Observer { roster: decision.roster, mls }, decision.transition))
+        require(is_true, "the Welcome describes another group").map(|()| whole)
+    };
+    let welcome = value.welcome.as_ref().map(complete).transpose()?;
+    Ok((Observer { roster: decision.roster, mls, welcome }, decision.transition))
 }

@@ -1,11 +1,10 @@
 //! The checks on an epoch's value that members and relays share.
 
 use bytes::Bytes;
-use mls_rs::MlsMessage;
 use tessellate_wire::{DeviceId, Hash, decode, encode};
 
 use crate::error::require;
-use crate::mls::{Leaves, Public};
+use crate::mls::{Leaves, ParsedCommit, Public, in_batch_but_for_leaves};
 use crate::roster::{Decision, Draft};
 use crate::value::{Basis, Body, part_hash};
 use crate::{EpochValue, Error, Intent, KeyLink, Roster};
@@ -14,14 +13,27 @@ use crate::{EpochValue, Error, Intent, KeyLink, Roster};
 pub struct Step {
     pub decision: Decision,
     pub body: Body,
-    pub commit: MlsMessage,
+    pub commit: ParsedCommit,
     /// The MLS group that the commit is made in, unless that is the previous epoch's.
     pub fresh: Option<Public>,
+    /// The new roster, as the value covers it.
+    pub encoded_roster: Bytes,
 }
 
 impl Step {
+    /// Like [`Step::check`] and several times as fast, for a value that relays have certified.
+    pub fn check_certified(before: &Roster, leaves: &Leaves, value: &EpochValue) -> Result<Step, Error> {
+        let check = || Step::check(before, Some(leaves), value);
+        // A reset leaves out a bad package without a word, so its roster would not show a wrong guess.
+        if value.header.is_reset {
+            return check();
+        }
+        // The batch fails for a sound epoch too, if that refuses an intent for a bad signature in it.
+        in_batch_but_for_leaves(check).or_else(|_| check())
+    }
+
     /// `leaves` are those of the previous epoch, if there is one.
-    pub fn check(before: &Roster, leaves: Option<Leaves>, value: &EpochValue) -> Result<Step, Error> {
+    pub fn check(before: &Roster, leaves: Option<&Leaves>, value: &EpochValue) -> Result<Step, Error> {
         let header = &value.header;
         if header.epoch != before.next_epoch() {
             return Err(Error::WrongEpoch { expected: before.next_epoch(), got: header.epoch });
@@ -44,18 +56,20 @@ impl Step {
         };
         require(fresh.is_some() || !body.intents.is_empty(), "the epoch decides nothing")?;
         let (mut decision, commit) = {
-            let leaves = fresh.as_ref().map(Public::leaves).or(leaves);
-            let leaves = leaves.ok_or(Error::Invalid("epoch 0 must found a group"))?;
-            let decision = decide(before, &leaves, &body, header.committer, header.unix_s)?;
+            let fresh_leaves = fresh.as_ref().map(Public::leaves);
+            let leaves =
+                fresh_leaves.as_ref().or(leaves).ok_or(Error::Invalid("epoch 0 must found a group"))?;
+            let decision = decide(before, leaves, &body, header.committer, header.unix_s)?;
             let commit = leaves.parse_commit(&body.commit, user, header.committer, &decision.changes)?;
             (decision, commit)
         };
+        decision.changes.has_plain_path = header.rules == 1;
         require(header.welcome.is_some() == decision.has_newcomers, "a Welcome goes with newcomers")?;
         require(body.secrets.is_some() != decision.rekeyed.is_empty(), "secrets go with new leaves")?;
-        let roster = decision.record_key(header.key, header.link);
-        require(part_hash(&roster) == header.roster, "the committer reached another roster")?;
+        let encoded_roster = decision.record_key(header.key, header.link);
+        require(part_hash(&encoded_roster) == header.roster, "the committer reached another roster")?;
         decision.roster.settle(value);
-        Ok(Step { decision, body, commit, fresh })
+        Ok(Step { decision, body, commit, fresh, encoded_roster })
     }
 }
 

@@ -71,6 +71,12 @@ pub(crate) struct Welcome {
     pub history: History,
 }
 
+impl Welcome {
+    pub fn is_outline(&self) -> bool {
+        self.tree.is_empty() && self.roster.is_empty()
+    }
+}
+
 impl Signable for EpochHeader {
     const PURPOSE: &'static str = "tessellate epoch";
 }
@@ -93,14 +99,28 @@ impl EpochValue {
 
     pub(crate) fn check_but_for_body(&self) -> Result<(), Error> {
         let header = &self.header;
-        if header.rules != RULES_VERSION {
+        if !(1..=RULES_VERSION).contains(&header.rules) {
             return Err(Error::Version { found: header.rules, supported: RULES_VERSION });
         }
         require(header.committer.key().verifies(header, &self.signature), "the epoch's signature is wrong")?;
+        self.welcome.iter().try_for_each(|welcome| self.check_welcome(welcome))
+    }
 
-        let welcome_matches =
-            self.welcome.as_ref().is_none_or(|part| Some(part_hash(part)) == header.welcome);
-        require(welcome_matches, "the Welcome does not match the epoch's header")
+    pub(crate) fn check_welcome(&self, welcome: &[u8]) -> Result<(), Error> {
+        require(
+            Some(part_hash(welcome)) == self.header.welcome,
+            "the Welcome does not match the epoch's header",
+        )
+    }
+
+    /// What to propose: the Welcome lacks the tree and the roster, which are most of a large group's value.
+    /// Each relay works them out as it validates, and [`crate::Observer::welcome`] gives the whole.
+    pub fn in_outline(&self) -> Result<EpochValue, Error> {
+        let outline = |whole: &Bytes| {
+            let outline = Welcome { tree: Bytes::new(), roster: Bytes::new(), ..decode(whole)? };
+            Ok::<Bytes, Error>(encode(&outline).into())
+        };
+        Ok(EpochValue { welcome: self.welcome.as_ref().map(outline).transpose()?, ..self.clone() })
     }
 
     pub fn without_welcome(&self) -> EpochValue {

@@ -1,5 +1,7 @@
 //! Hashes (SHA-256) and signatures (Ed25519), each bound to a named purpose.
 
+pub mod deferred;
+
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -87,6 +89,7 @@ impl PublicKey {
     pub fn verifies(&self, statement: &impl Signable, signature: &Signature) -> bool {
         let hash = statement.signed_hash();
         signature_memo::was_made(&(*self, hash, *signature))
+            || deferred::defer(*self, &hash.0, *signature)
             || ed25519::verify(&self.0, &hash.0, &signature.0)
     }
 }

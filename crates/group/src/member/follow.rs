@@ -5,7 +5,7 @@ use tessellate_wire::decode;
 use super::{Member, Mls};
 use crate::error::require;
 use crate::history::Keys;
-use crate::mls::{Keyed, Public, commit_nonce};
+use crate::mls::{Keyed, Public, in_batch};
 use crate::roster::Decision;
 use crate::step::Step;
 use crate::{Access, EpochValue, Error, Identity, Keyring, Roster, Transition};
@@ -32,7 +32,10 @@ impl Member {
                 keyring.mark_used(&used);
                 (Mls::Keyed(Box::new(keyed)), Some(key))
             }
-            None => (Mls::Public(Box::new(Public::observe(&welcome.group_info, Some(&welcome.tree))?)), None),
+            None => {
+                let public = in_batch(|| Public::observe(&welcome.group_info, Some(&welcome.tree)))?;
+                (Mls::Public(Box::new(public)), None)
+            }
         };
         Ok(Member::new(identity, roster, mls, Keys::new(welcome.history, key)))
     }
@@ -61,22 +64,13 @@ impl Member {
             Mls::Public(public) => public.leaves(),
             Mls::Gone => return Err(Error::NotMember),
         };
-        self.take_step(keyring, Step::check(&self.roster, Some(leaves), value)?, value)
+        self.take_step(keyring, Step::check_certified(&self.roster, &leaves, value)?, value)
     }
 
     fn take_step(&mut self, keyring: &Keyring, step: Step, value: &EpochValue) -> Result<Transition, Error> {
-        let mls = if step.decision.roster.access(self.identity.device()) == Access::None {
-            Mls::Gone
-        } else if let Some(keyed) =
-            self.follow_with_keys(&step, value).filter(|keyed| has_key_of(keyed, value))
-        {
-            Mls::Keyed(Box::new(keyed))
-        } else {
-            let public = self.follow_in_public(&step)?;
-            match self.take_new_leaf(keyring, &step, &public).filter(|keyed| has_key_of(keyed, value)) {
-                Some(keyed) => Mls::Keyed(Box::new(keyed)),
-                None => Mls::Public(Box::new(public)),
-            }
+        let mls = match step.decision.roster.access(self.identity.device()) {
+            Access::None => Mls::Gone,
+            _ => self.follow(keyring, &step, value)?,
         };
         self.enter(value, step.decision, mls)
     }
@@ -97,27 +91,45 @@ impl Member {
         Ok(decision.transition)
     }
 
-    /// `None` if this device's present secrets do not lead into the epoch.
-    fn follow_with_keys(&self, step: &Step, value: &EpochValue) -> Option<Keyed> {
-        let (device, changes) = (self.identity.device(), &step.decision.changes);
-        if value.header.committer == device {
-            let nonce = commit_nonce(&step.commit);
-            let seeds = self.stored_seeds.commit(value.hash()).unwrap_or_else(|| self.commit_seeds(nonce));
-            let commit = match step.fresh {
-                Some(_) => {
-                    Keyed::start(&self.identity, seeds.basis).ok()?.commit(changes, nonce, seeds.commit)
-                }
-                None => self.keyed().ok()?.commit(changes, nonce, seeds.commit),
-            };
-            return Some(commit.ok()?.next);
+    fn follow(&mut self, keyring: &Keyring, step: &Step, value: &EpochValue) -> Result<Mls, Error> {
+        let is_own = value.header.committer == self.identity.device();
+        let opens_epoch = |keyed: &Keyed| has_key_of(keyed, value);
+        if is_own && let Some(keyed) = self.remake_commit(step, value).filter(opens_epoch) {
+            return Ok(Mls::Keyed(Box::new(keyed)));
         }
-        if step.fresh.is_some() || step.decision.rekeyed.contains(&device) {
-            return None;
-        }
+        let public = if is_own || !self.follow_with_keys(step) {
+            self.follow_in_public(step)?
+        } else if opens_epoch(self.keyed()?) {
+            return Ok(std::mem::replace(&mut self.mls, Mls::Gone));
+        } else {
+            self.keyed()?.to_public()?
+        };
+        Ok(match self.take_new_leaf(keyring, step, &public).filter(opens_epoch) {
+            Some(keyed) => Mls::Keyed(Box::new(keyed)),
+            None => Mls::Public(Box::new(public)),
+        })
+    }
+
+    fn remake_commit(&self, step: &Step, value: &EpochValue) -> Option<Keyed> {
+        let (nonce, changes) = (step.commit.nonce(), &step.decision.changes);
+        let seeds = self.stored_seeds.commit(value.hash()).unwrap_or_else(|| self.commit_seeds(nonce));
+        let commit = match step.fresh {
+            Some(_) => Keyed::start(&self.identity, seeds.basis).ok()?.commit(changes, nonce, seeds.commit),
+            None => self.keyed().ok()?.commit(changes, nonce, seeds.commit),
+        };
+        Some(commit.ok()?.next)
+    }
+
+    /// Whether this device's present secrets have led it through another's commit.
+    fn follow_with_keys(&mut self, step: &Step) -> bool {
+        let device = self.identity.device();
         let own_update = step.decision.updates.get(&device).and_then(|update| {
             self.stored_seeds.update(update).or_else(|| Some(self.update_seed(update.0.last_chunk()?)))
         });
-        self.keyed().ok()?.after(&step.commit, changes, own_update).ok()
+        let Mls::Keyed(keyed) = &mut self.mls else { return false };
+        step.fresh.is_none()
+            && !step.decision.rekeyed.contains(&device)
+            && keyed.follow(&step.commit, &step.decision.changes, own_update).is_ok()
     }
 
     /// An error here means that no honest relay would have voted for the value.

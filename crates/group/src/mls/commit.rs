@@ -2,14 +2,29 @@
 
 use mls_rs::group::proposal::Proposal;
 use mls_rs::group::{ContentType, LeafNode, Sender};
-use mls_rs::mls_rs_codec::{Error as CodecError, MlsDecode, byte_vec};
+use mls_rs::mls_rs_codec::{self, Error as CodecError, MlsDecode, byte_vec};
 use mls_rs::{MlsMessage, MlsMessageDescription};
+use mls_rs_core::crypto::{HpkeCiphertext, HpkePublicKey};
 use tessellate_wire::{DeviceId, UserId};
 
 use super::leaf::is_plain;
+use super::sealing::MASKED_BYTES;
 use super::{Leaves, MESSAGE_PREFIX_BYTES, TreeChanges};
 use crate::Error;
 use crate::error::require;
+
+pub struct ParsedCommit {
+    pub message: MlsMessage,
+    /// What the path's compact ciphertexts are sealed under. Empty if there are none.
+    pub(super) ephemeral_key: Vec<u8>,
+}
+
+#[derive(MlsDecode)]
+struct PathNode {
+    key: HpkePublicKey,
+    #[mls_codec(with = "byte_vec")]
+    ciphertexts: Vec<u8>,
+}
 
 impl Leaves<'_> {
     /// Decodes a commit that `device` should have made in this tree.
@@ -19,7 +34,7 @@ impl Leaves<'_> {
         user: UserId,
         device: DeviceId,
         changes: &TreeChanges,
-    ) -> Result<MlsMessage, Error> {
+    ) -> Result<ParsedCommit, Error> {
         let message = MlsMessage::from_bytes(commit)?;
         let MlsMessageDescription::PublicProtocolMessage {
             content_type: ContentType::Commit,
@@ -35,15 +50,16 @@ impl Leaves<'_> {
             path.is_some() == changes.needs_path,
             "a commit has a path exactly when it removes or updates",
         )?;
+        let mut nodes = Vec::new();
         if let Some(leaf) = path {
             require(is_plain(leaf, user, device), "the committer's new leaf is odd")?;
             // mls-rs lets a short path through, and then indexes past its end when decrypting.
-            let keys = path_keys(commit)?;
-            let is_whole =
-                keys.len() == self.path_length(index, changes) && keys.iter().all(|key| key.len() == 32);
+            nodes = path_nodes(commit)?;
+            let is_whole = nodes.len() == self.path_length(index, changes)
+                && nodes.iter().all(|node| node.key.len() == 32);
             require(is_whole, "the commit's path does not fit the tree")?;
         }
-        Ok(message)
+        Ok(ParsedCommit { message, ephemeral_key: ephemeral_key(&nodes).unwrap_or_default() })
     }
 
     /// A path has a node at each level where the other subtree has a leaf, once the changes are made.
@@ -69,16 +85,18 @@ impl Leaves<'_> {
     }
 }
 
-/// What the committer published for its copies to derive the commit's secrets from.
-pub fn commit_nonce(commit: &MlsMessage) -> &[u8] {
-    match commit.description() {
-        MlsMessageDescription::PublicProtocolMessage { authenticated_data, .. } => authenticated_data,
-        _ => &[],
+impl ParsedCommit {
+    /// What the committer published for its copies to derive the commit's secrets from.
+    pub fn nonce(&self) -> &[u8] {
+        match self.message.description() {
+            MlsMessageDescription::PublicProtocolMessage { authenticated_data, .. } => authenticated_data,
+            _ => &[],
+        }
     }
 }
 
-/// Reads the public keys of the path out of a PublicMessage (RFC 9420, sections 6 and 7.6).
-fn path_keys(commit: &[u8]) -> Result<Vec<Vec<u8>>, CodecError> {
+/// Reads the path out of a PublicMessage (RFC 9420, sections 6 and 7.6).
+fn path_nodes(commit: &[u8]) -> Result<Vec<PathNode>, CodecError> {
     let skip_vector = |reader: &mut &[u8]| byte_vec::mls_decode::<Vec<u8>>(reader).map(drop);
     let reader = &mut &commit[MESSAGE_PREFIX_BYTES..];
     skip_vector(reader)?; // Group id.
@@ -87,11 +105,13 @@ fn path_keys(commit: &[u8]) -> Result<Vec<Vec<u8>>, CodecError> {
     ContentType::mls_decode(reader)?;
     skip_vector(reader)?; // Proposals.
     Option::<LeafNode>::mls_decode(reader)?;
-    let nodes: Vec<u8> = byte_vec::mls_decode(reader)?;
-    let (reader, mut keys) = (&mut &nodes[..], Vec::new());
-    while !reader.is_empty() {
-        keys.push(byte_vec::mls_decode(reader)?);
-        skip_vector(reader)?; // Ciphertexts.
-    }
-    Ok(keys)
+    Vec::mls_decode(reader)
+}
+
+fn ephemeral_key(nodes: &[PathNode]) -> Option<Vec<u8>> {
+    let mut all = nodes.iter().flat_map(|node| {
+        let mut unread = &node.ciphertexts[..];
+        std::iter::from_fn(move || HpkeCiphertext::mls_decode(&mut unread).ok())
+    });
+    all.find(|sealed| sealed.ciphertext.len() == MASKED_BYTES).map(|first| first.kem_output)
 }

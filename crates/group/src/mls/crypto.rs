@@ -5,6 +5,7 @@
 //! which lets a simulation replay, and lets a device make again what it or a copy of it has offered.
 
 use std::cell::RefCell;
+use std::sync::{Arc, OnceLock};
 
 use mls_rs::{CipherSuite, CipherSuiteProvider, CryptoProvider};
 use mls_rs_core::crypto::{HpkeCiphertext, HpkePsk, HpkePublicKey, HpkeSecretKey};
@@ -21,11 +22,13 @@ use tessellate_wire::Rng;
 use tessellate_wire::crypto::Seed;
 use zeroize::Zeroizing;
 
+use super::sealing;
 use super::signatures::verifies;
 
 pub const CIPHER_SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
 
 type BackendSuite = <Backend as CryptoProvider>::CipherSuiteProvider;
+type KeyPair = (HpkeSecretKey, HpkePublicKey);
 type Result<T> = std::result::Result<T, CryptoError>;
 
 thread_local! {
@@ -46,8 +49,10 @@ pub struct Crypto;
 #[derive(Clone)]
 pub struct Suite {
     backend: BackendSuite,
-    hpke: Hpke<DhKem<SeededDh, Kdf>, Kdf, Aead>,
+    hpke: SeededHpke,
 }
+
+pub type SeededHpke = Hpke<DhKem<SeededDh, Kdf>, Kdf, Aead>;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -67,6 +72,17 @@ fn fill(bytes: &mut [u8]) {
     RANDOMNESS.with_borrow_mut(|rng| rng.as_mut().expect("called inside with_seed").fill_bytes(bytes));
 }
 
+/// HPKE that only exports secrets, and sends to everyone under the one ephemeral key that it first draws.
+pub fn exporting_hpke() -> SeededHpke {
+    hpke(Some(Arc::default()), None).expect("the suite is built in")
+}
+
+fn hpke(only_pair: Option<Arc<OnceLock<KeyPair>>>, aead: Option<Aead>) -> Option<SeededHpke> {
+    let (kem_id, kdf) = (KemId::new(CIPHER_SUITE)?, Kdf::new(CIPHER_SUITE)?);
+    let dh = SeededDh { ecdh: Ecdh::new(CIPHER_SUITE)?, only_pair };
+    Some(Hpke::new(DhKem::new(dh, kdf.clone(), kem_id as u16, kem_id.n_secret()), kdf, aead))
+}
+
 impl CryptoProvider for Crypto {
     type CipherSuiteProvider = Suite;
 
@@ -78,9 +94,7 @@ impl CryptoProvider for Crypto {
         if suite != CIPHER_SUITE {
             return None;
         }
-        let kem_id = KemId::new(suite)?;
-        let kem = DhKem::new(SeededDh(Ecdh::new(suite)?), Kdf::new(suite)?, kem_id as u16, kem_id.n_secret());
-        let hpke = Hpke::new(kem, Kdf::new(suite)?, Some(Aead::new(suite)?));
+        let hpke = hpke(None, Some(Aead::new(suite)?))?;
         Some(Suite { backend: Backend::new().cipher_suite_provider(suite)?, hpke })
     }
 }
@@ -106,9 +120,6 @@ impl CipherSuiteProvider for Suite {
         fn aead_open(key: &[u8], data: &[u8], aad: Option<&[u8]>, nonce: &[u8]) -> Zeroizing<Vec<u8>>;
         fn kdf_extract(salt: &[u8], ikm: &[u8]) -> Zeroizing<Vec<u8>>;
         fn kdf_expand(prk: &[u8], info: &[u8], len: usize) -> Zeroizing<Vec<u8>>;
-        fn hpke_open(
-            sealed: &HpkeCiphertext, secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8], aad: Option<&[u8]>
-        ) -> Zeroizing<Vec<u8>>;
         fn hpke_open_psk(
             sealed: &HpkeCiphertext, secret: &HpkeSecretKey, public: &HpkePublicKey, info: &[u8], aad: Option<&[u8]>,
             psk: HpkePsk<'_>
@@ -145,7 +156,19 @@ impl CipherSuiteProvider for Suite {
         data: &[u8],
     ) -> Result<HpkeCiphertext> {
         let seal = |to: &HpkePublicKey| self.hpke.seal(to, info, None, aad, data).map_err(failed);
-        seal(to).or_else(|_| seal(&self.kem_generate()?.1))
+        sealing::seal(to, info, data).map_or_else(|| seal(to).or_else(|_| seal(&self.kem_generate()?.1)), Ok)
+    }
+
+    fn hpke_open(
+        &self,
+        sealed: &HpkeCiphertext,
+        secret: &HpkeSecretKey,
+        public: &HpkePublicKey,
+        info: &[u8],
+        aad: Option<&[u8]>,
+    ) -> Result<Zeroizing<Vec<u8>>> {
+        let plain = || self.backend.hpke_open(sealed, secret, public, info, aad).map_err(failed);
+        sealing::open(sealed, secret, public, info).map_or_else(plain, Ok)
     }
 
     fn kem_generate(&self) -> Result<(HpkeSecretKey, HpkePublicKey)> {
@@ -187,40 +210,47 @@ impl CipherSuiteProvider for Suite {
 }
 
 #[derive(Clone)]
-struct SeededDh(Ecdh);
+pub struct SeededDh {
+    ecdh: Ecdh,
+    only_pair: Option<Arc<OnceLock<KeyPair>>>,
+}
 
 impl DhType for SeededDh {
     type Error = CryptoError;
 
-    fn generate(&self) -> Result<(HpkeSecretKey, HpkePublicKey)> {
+    fn generate(&self) -> Result<KeyPair> {
+        if let Some(pair) = self.only_pair.as_ref().and_then(|pair| pair.get()) {
+            return Ok(pair.clone());
+        }
         let mut secret = vec![0; self.secret_key_size()];
         fill(&mut secret);
         let secret = HpkeSecretKey::from(secret);
-        self.to_public(&secret).map(|public| (secret, public))
+        let pair = self.to_public(&secret).map(|public| (secret, public))?;
+        Ok(self.only_pair.as_ref().map_or(&pair, |only| only.get_or_init(|| pair.clone())).clone())
     }
 
     fn dh(&self, secret: &HpkeSecretKey, public: &HpkePublicKey) -> Result<Vec<u8>> {
-        self.0.dh(secret, public).map_err(failed)
+        self.ecdh.dh(secret, public).map_err(failed)
     }
 
     fn to_public(&self, secret: &HpkeSecretKey) -> Result<HpkePublicKey> {
-        self.0.to_public(secret).map_err(failed)
+        self.ecdh.to_public(secret).map_err(failed)
     }
 
     fn public_key_validate(&self, key: &HpkePublicKey) -> Result<()> {
-        self.0.public_key_validate(key).map_err(failed)
+        self.ecdh.public_key_validate(key).map_err(failed)
     }
 
     fn bitmask_for_rejection_sampling(&self) -> SamplingMethod {
-        self.0.bitmask_for_rejection_sampling()
+        self.ecdh.bitmask_for_rejection_sampling()
     }
 
     fn secret_key_size(&self) -> usize {
-        self.0.secret_key_size()
+        self.ecdh.secret_key_size()
     }
 
     fn public_key_size(&self) -> usize {
-        self.0.public_key_size()
+        self.ecdh.public_key_size()
     }
 }
 

@@ -1,5 +1,4 @@
-//! An MLS group with one leaf's secrets. Every step works on a copy, since mls-rs can damage a group
-//! while refusing a commit.
+//! An MLS group with one leaf's secrets.
 
 use std::time::Duration;
 
@@ -18,8 +17,9 @@ use tessellate_wire::{Hash, decode, encode};
 use super::crypto::{CIPHER_SUITE, Crypto, with_seed};
 use super::leaf::{Leaves, kind_extension, package_expiry};
 use super::policy::{Policy, TreeChanges, with_changes};
-use super::signatures::in_batch;
-use super::{Public, no_time, signing_identity};
+use super::sealing::{opening, sealing};
+use super::signatures::{in_batch, without_checks};
+use super::{ParsedCommit, Public, no_time, signing_identity};
 use crate::{ContentKey, Error, Identity, KeyPackage, PackageKind};
 
 type Config = WithMlsRules<Policy, WithIdentityProvider<Policy, WithCryptoProvider<Crypto, BaseConfig>>>;
@@ -135,9 +135,10 @@ impl Keyed {
     /// The commit shows `nonce` as its authenticated data.
     pub fn commit(&self, changes: &TreeChanges, nonce: &[u8], seed: Seed) -> Result<Commit, Error> {
         let mut next = self.clone();
-        let build =
+        let mut build =
             || next.group.commit_builder().authenticated_data(nonce.to_vec()).commit_time(no_time()).build();
-        let output = with_seed(seed, || with_changes(changes, build))?;
+        let seal = || if changes.has_plain_path { build() } else { sealing(build) };
+        let output = with_seed(seed, || with_changes(changes, seal))?;
         next.group.apply_pending_commit()?;
         let secrets = output.welcome_messages.first().map(MlsMessage::to_bytes).transpose()?;
         Ok(Commit {
@@ -147,19 +148,20 @@ impl Keyed {
         })
     }
 
-    /// `own_update` is the seed of this leaf's update, if the commit applies one.
-    pub fn after(
-        &self,
-        commit: &MlsMessage,
+    /// `own_update` is the seed of this leaf's update, if the commit applies one. After an error the tree is
+    /// as it was, but the secrets may be damaged.
+    pub fn follow(
+        &mut self,
+        commit: &ParsedCommit,
         changes: &TreeChanges,
         own_update: Option<Seed>,
-    ) -> Result<Keyed, Error> {
-        let mut next = self.clone();
+    ) -> Result<(), Error> {
         if let Some(seed) = own_update {
-            next.propose_update(seed)?;
+            self.propose_update(seed)?;
         }
-        with_changes(changes, || next.group.process_incoming_message_with_time(commit.clone(), no_time()))?;
-        Ok(next)
+        let process = || self.group.process_incoming_message_with_time(commit.message.clone(), no_time());
+        with_changes(changes, || opening(&commit.ephemeral_key, || without_checks(process)))?;
+        Ok(())
     }
 
     /// The new leaf, encoded.
@@ -197,7 +199,7 @@ impl Keyed {
     }
 
     pub fn to_public(&self) -> Result<Public, Error> {
-        Public::observe(&self.group_info(true)?, None)
+        without_checks(|| Public::observe(&self.group_info(true)?, None))
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

@@ -59,7 +59,7 @@ impl<'a> Leaves<'a> {
 
     pub fn index(&self, device: DeviceId) -> Option<u32> {
         let indexes =
-            self.indexes.get_or_init(|| self.iter().map(|(index, device, _)| (device, index)).collect());
+            self.indexes.get_or_init(|| self.table(self.iter().map(|(index, device, _)| (device, index))));
         indexes.get(&device).copied()
     }
 
@@ -69,7 +69,7 @@ impl<'a> Leaves<'a> {
 
     pub fn owner(&self, key: &[u8; 32]) -> Option<DeviceId> {
         let owners =
-            || self.iter().filter_map(|(_, device, leaf)| Some((encryption_key(leaf)?, device))).collect();
+            || self.table(self.iter().filter_map(|(_, device, leaf)| Some((encryption_key(leaf)?, device))));
         self.owners.get_or_init(owners).get(key).copied()
     }
 
@@ -108,6 +108,14 @@ impl<'a> Leaves<'a> {
     /// Whether the tree is just this device's leaf.
     pub fn is_only(&self, user: UserId, device: DeviceId) -> bool {
         matches!(self.tree.nodes(), [Some(Node::Leaf(leaf))] if is_plain(leaf, user, device))
+    }
+
+    /// Sized at once for an entry a leaf.
+    fn table<K: Eq + std::hash::Hash, V>(&self, entries: impl Iterator<Item = (K, V)>) -> Map<K, V> {
+        let mut table =
+            Map::with_capacity_and_hasher(self.tree.nodes().len().div_ceil(2), Default::default());
+        table.extend(entries);
+        table
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (u32, DeviceId, &LeafNode)> {

@@ -6,9 +6,10 @@ mod keyed;
 mod leaf;
 mod policy;
 mod public;
+mod sealing;
 mod signatures;
 
-pub use commit::commit_nonce;
+pub use commit::ParsedCommit;
 pub use keyed::{Keyed, PackageSecret};
 pub use leaf::{Leaves, NewLeaf};
 use mls_rs::identity::SigningIdentity;
@@ -16,6 +17,7 @@ use mls_rs::identity::basic::BasicCredential;
 use mls_rs::time::MlsTime;
 pub use policy::TreeChanges;
 pub use public::Public;
+pub use signatures::{in_batch, in_batch_but_for_leaves};
 use tessellate_wire::{DeviceId, UserId};
 
 /// The version and wire format in front of every MLS message.
@@ -24,6 +26,12 @@ const MESSAGE_PREFIX_BYTES: usize = 4;
 /// The only time that mls-rs is given. Expiry is the roster's rule.
 fn no_time() -> MlsTime {
     MlsTime::from(0)
+}
+
+/// Whether these are the bytes that MLS signs, or encrypts in the context of, under the label.
+fn has_label(labelled: &[u8], label: &str) -> bool {
+    let Some((&length, rest)) = labelled.split_first() else { return false };
+    rest.get(..length.into()).and_then(|found| found.strip_prefix(b"MLS 1.0 ")) == Some(label.as_bytes())
 }
 
 /// A leaf names its user, so nobody can pass off another's device as their own.

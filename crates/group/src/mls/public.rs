@@ -12,8 +12,7 @@ use tessellate_wire::{DeviceId, UserId};
 use super::crypto::Crypto;
 use super::leaf::{self, Leaves};
 use super::policy::{Policy, TreeChanges, with_changes};
-use super::signatures::in_batch;
-use super::{MESSAGE_PREFIX_BYTES, no_time};
+use super::{MESSAGE_PREFIX_BYTES, ParsedCommit, no_time};
 use crate::Error;
 use crate::error::require;
 
@@ -43,12 +42,12 @@ impl Public {
     /// For a tree that relays have validated.
     pub fn observe(group_info: &[u8], tree: Option<&[u8]>) -> Result<Public, Error> {
         let tree = tree.map(ExportedTree::from_bytes).transpose()?;
-        in_batch(|| Ok(Public(client().observe_group(MlsMessage::from_bytes(group_info)?, tree, None)?)))
+        Ok(Public(client().observe_group(MlsMessage::from_bytes(group_info)?, tree, None)?))
     }
 
-    pub fn after(&self, commit: &MlsMessage, changes: &TreeChanges) -> Result<Public, Error> {
+    pub fn after(&self, commit: &ParsedCommit, changes: &TreeChanges) -> Result<Public, Error> {
         let mut next = self.0.clone();
-        with_changes(changes, || next.process_incoming_message_with_time(commit.clone(), no_time()))?;
+        with_changes(changes, || next.process_incoming_message_with_time(commit.message.clone(), no_time()))?;
         Ok(Public(next))
     }
 

@@ -158,7 +158,7 @@ impl<'a> Draft<'a> {
         Ok(Decision {
             roster,
             transition,
-            changes: TreeChanges { proposals, needs_path },
+            changes: TreeChanges { proposals, needs_path, has_plain_path: false },
             links: self.links,
             updates,
             rekeyed,

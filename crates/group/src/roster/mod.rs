@@ -234,7 +234,11 @@ impl Roster {
 
     /// Whether committing the intent now would remove `device`, which therefore cannot commit it.
     pub fn would_unseat(&self, intent: &Intent, device: DeviceId) -> bool {
-        matches!(self.removal(intent.author(), intent.action()), Some(Ok(removal)) if removal.seats.contains(&device))
+        // Working out a removal reads every seat.
+        let is_of_another_user = matches!(intent.action(), Action::RemoveUser(user)
+            if self.seat(device).is_none_or(|seat| seat.user != *user));
+        !is_of_another_user
+            && matches!(self.removal(intent.author(), intent.action()), Some(Ok(removal)) if removal.seats.contains(&device))
     }
 
     /// What comes before epoch 0.

@@ -122,5 +122,5 @@ fn committing_ones_own_update_shrinks_the_commits_of_others() {
         sizes.push(world.chosen.last().unwrap().body.len());
     }
     assert_eq!(world.member(FOUNDER).path_recipients(), 5);
-    assert!(sizes[0] - sizes[31] >= (31 - 5) * 82, "{sizes:?}");
+    assert!(sizes[0] - sizes[31] >= (31 - 5) * 34, "{sizes:?}");
 }

@@ -8,4 +8,5 @@ mod faulty;
 mod invites;
 mod mailbox;
 mod random;
+mod signatures;
 mod world;

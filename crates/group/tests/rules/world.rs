@@ -166,7 +166,8 @@ impl World {
     /// Gives the value to the relay and every device, and checks that they reach one roster.
     pub fn choose(&mut self, value: &EpochValue) -> Transition {
         let value = EpochValue::from_wire(&value.to_wire()).unwrap();
-        let (relay, transition) = self.relay.validate(&value).unwrap();
+        let (relay, transition) = self.relay.validate(&value.in_outline().unwrap()).unwrap();
+        assert_eq!(relay.welcome(), value.welcome.as_ref());
         for Device { identity, keyring, member } in &mut self.devices {
             match member {
                 Some(member) if member.status() != Status::Removed => {

@@ -130,14 +130,15 @@ fn is_in(team: &Team, group: usize, device: usize) -> Option<bool> {
     }
 }
 
-/// Removes from the end of the members that are online and asks from their start, so that no change conflicts with another.
+/// Removes from the end of the writers that are online and asks from their start, so that no change conflicts with another.
 async fn burst(team: &Arc<Team>, at: Micros, within: Micros, each: usize, kill_committer: bool) {
     let (clock, plan) = (&team.run.clock, &team.plan);
     clock.sleep_until(at).await;
     let is_online =
         |device: usize| !team.devices[device].recorder.with_seat(team.groups[0].id, |seat| seat.is_away);
+    let writers = plan.writers.min(plan.founders);
     let members =
-        || (0..plan.founders).filter(|device| is_online(*device) && is_in(team, 0, *device) == Some(true));
+        || (0..writers).filter(|device| is_online(*device) && is_in(team, 0, *device) == Some(true));
     let guests = (plan.founders..plan.regions.len()).filter(|guest| is_in(team, 0, *guest) == Some(false));
     // The admins are the first members, so they add and remove while the next ones update their keys.
     let online: Vec<usize> = members().collect();

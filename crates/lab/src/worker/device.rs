@@ -9,7 +9,7 @@ use tessellate_sdk::{Board, Client, Dialer, Enrolment, MemoryStorage, Options, S
 use tessellate_wire::{GroupId, Map};
 
 use super::recorder::Recorder;
-use super::{Run, edits, lock};
+use super::{Run, background, edits, lock};
 use crate::history::Seat;
 use crate::network::access::Access;
 use crate::time::Micros;
@@ -34,7 +34,13 @@ pub struct Opening {
 
 impl Device {
     /// Ends once others can add the device's user.
-    pub async fn enrol(run: &Run, region: Region, seed: u64, enrolment: Enrolment) -> Result<Arc<Device>> {
+    pub async fn enrol(
+        run: &Run,
+        region: Region,
+        seed: u64,
+        enrolment: Enrolment,
+        is_in_background: bool,
+    ) -> Result<Arc<Device>> {
         let recorder =
             Arc::new(Recorder::new(Access::new(run.network.clone(), run.clock.clone(), region, seed)));
         lock(&run.recorders).push(recorder.clone());
@@ -47,7 +53,10 @@ impl Device {
         options.config = run.config.clone();
         options.config.preferred_relay = Some(region);
         let options = options.dialer(dialer).on_event(move |event| observer.observe(event));
-        let client = Client::create(MemoryStorage::default(), options, enrolment)?;
+        let client = {
+            let _runtime = is_in_background.then(background::enter);
+            Client::create(MemoryStorage::default(), options, enrolment)?
+        };
         recorder.record().client = Some(client.clone());
         let device = Arc::new(Device { client, recorder, boards: Mutex::default() });
         step("publishing key packages", device.client.sync()).await?;

@@ -1,5 +1,6 @@
 //! A load process: it runs its share of the teams, checks their histories and tallies them.
 
+mod background;
 mod changes;
 mod device;
 mod edits;

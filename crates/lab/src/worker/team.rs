@@ -112,7 +112,8 @@ impl Team {
     async fn enrol(&self, device: usize, region: RelayId, link: Option<Enrolment>) -> Result<Arc<Device>> {
         let enrolment = link.unwrap_or_else(|| Enrolment::NewUser(generate_recovery_key()));
         let seed = derive_seed(self.plan.seed, "link", device);
-        self.run.enrolling.pass(Device::enrol(&self.run, region, seed, enrolment)).await
+        let yields = self.class().readers_yield && (self.plan.writers..self.plan.founders).contains(&device);
+        self.run.enrolling.pass(Device::enrol(&self.run, region, seed, enrolment, yields)).await
     }
 
     async fn found(&self, index: usize) -> Result<Arc<TeamGroup>> {

@@ -44,6 +44,9 @@ pub struct TeamClass {
     /// Workers that run only these teams, so that their devices' work delays no other teams'.
     #[serde(default)]
     pub own_workers: usize,
+    /// The founders that do not write run at the lowest priority. They do all their work, but later.
+    #[serde(default)]
+    pub readers_yield: bool,
     /// The share of teams whose devices are in several regions.
     #[serde(default)]
     pub spanning: f64,

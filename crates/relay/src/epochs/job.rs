@@ -10,6 +10,7 @@ use tessellate_wire::epoch::{Epoch, Value};
 use tessellate_wire::{DeviceId, Federation, GroupId, NodeId, Time, encode};
 
 use super::Standing;
+use super::voting::MAX_VALUE_BYTES;
 
 pub struct Job {
     pub(super) group: GroupId,
@@ -52,6 +53,8 @@ pub struct Step {
     pub transition: Transition,
     pub standing: Standing,
     pub reset_by: Option<DeviceId>,
+    /// With its whole Welcome, of which a proposal has only the outline.
+    pub value: Value,
 }
 
 impl Job {
@@ -83,8 +86,8 @@ fn advance(group: GroupId, base: Base, work: &Work) -> Result<Advance, Error> {
         }
     };
     let mut steps = Vec::new();
-    for value in values {
-        let value = EpochValue::from_wire(value)?;
+    for sent in values {
+        let value = EpochValue::from_wire(sent)?;
         let (next, transition) = match (&observer, work) {
             (None, Work::Validate(_)) => Observer::genesis(&value)?,
             (None, Work::Apply { .. }) => Observer::start(&value)?,
@@ -92,7 +95,11 @@ fn advance(group: GroupId, base: Base, work: &Work) -> Result<Advance, Error> {
             (Some(observer), Work::Apply { .. }) => observer.apply(&value)?,
         };
         let reset_by = value.header.is_reset.then_some(value.header.committer);
-        steps.push(Step { transition, standing: standing(next.roster()), reset_by });
+        let value = Value { welcome: next.welcome().cloned().unwrap_or_default(), ..sent.clone() };
+        if value.size() > MAX_VALUE_BYTES {
+            return Err(Error::Invalid("the value is too large"));
+        }
+        steps.push(Step { transition, standing: standing(next.roster()), reset_by, value });
         observer = Some(Arc::new(next));
     }
     let observer = observer.expect("a job has at least one value");

@@ -41,6 +41,11 @@ impl Learner {
     pub fn validated(&self, hash: &Hash) -> Option<&Value> {
         self.validated.as_ref().filter(|(held, ..)| held == hash).map(|(_, value, _)| value)
     }
+
+    /// The validated value with its Welcome filled in.
+    pub fn whole_value(&self) -> Option<&Value> {
+        Some(&self.validated.as_ref()?.2.steps.last()?.value)
+    }
 }
 
 /// Needs no busy group, so that serving a peer's repair costs no memory.
@@ -254,11 +259,11 @@ impl<H: Host> Group<'_, H> {
         let (id, unix_s) = (self.id, self.host.clock().unix_s);
         let chosen_under = epochs.last().map_or(Ballot::ZERO, |epoch| epoch.certificate.choice.ballot);
         let mut acceptor = self.row.acceptor.clone();
-        for (epoch, Step { transition, standing, reset_by }) in epochs.into_iter().zip(advance.steps) {
+        for (epoch, Step { transition, standing, reset_by, value }) in epochs.into_iter().zip(advance.steps) {
             let store = self.host.store();
             let choice = epoch.certificate.choice;
             if !acceptor.state().voted.iter().any(|vote| vote.choice.value == choice.value) {
-                rows::put_value(store, id, &choice.value, &epoch.value);
+                rows::put_value(store, id, &choice.value, &value);
             }
             rows::CERTIFICATES.put(store, id, &choice.slot, &epoch.certificate);
             rows::STANDING.put(store, id, &(), &standing);

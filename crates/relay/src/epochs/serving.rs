@@ -23,6 +23,8 @@ const WITHHOLDING_POLL: Duration = Duration::from_millis(100);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// A large group's Welcome is megabytes, and thousands may be owed it at once.
 const WELCOME_BYTES_PER_MS: usize = 256 * 1024;
+/// With this many listeners, the committer is sent each epoch ahead of them, since the next one waits for it.
+const CROWD: usize = 32;
 
 pub struct Audience {
     /// Devices may be told of the epochs below this one.
@@ -295,16 +297,16 @@ impl<H: Host> Group<'_, H> {
         let subscribers = self.host.subscribers(self.id);
         let live = subscribers.iter().filter(|(_, interest)| *interest == Interest::Live);
         let live: Set<u64> = live.map(|(caller, _)| caller.session).collect();
+        for (session, (from, end)) in std::mem::take(&mut self.audience.followers) {
+            if !live.contains(&session) || live.len() >= CROWD && self.turns.session() == Some(session) {
+                self.follow(session, from, end);
+            }
+        }
         if !live.is_empty() {
             let epochs = rows::epochs(self.host.store(), self.id, first..released, Welcomes::Without);
             self.host.broadcast(self.id, Interest::Live, EpochReply::Epochs { epochs, newest });
         }
         self.host.broadcast(self.id, Interest::Hint, EpochReply::Newest(newest));
-        for (session, (from, end)) in std::mem::take(&mut self.audience.followers) {
-            if !live.contains(&session) {
-                self.follow(session, from, end);
-            }
-        }
 
         for caller in self.host.waiting(self.id).into_iter().filter(|caller| moved.contains(&caller.device)) {
             match rows::SEATS.get(self.host.store(), self.id, &caller.device) {

@@ -18,7 +18,7 @@ use super::turns::Phase;
 use super::{Caller, Host, rows};
 
 /// Leaves room in a frame for the promises or certificate that travel with a value.
-const MAX_VALUE_BYTES: usize = MAX_FRAME_BYTES - 64 * 1024;
+pub const MAX_VALUE_BYTES: usize = MAX_FRAME_BYTES - 64 * 1024;
 /// A reset re-keys every member, so each device may make only so many.
 const RESET_INTERVAL_S: u64 = 10;
 const FREE_BALLOTS: u32 = 3;
@@ -236,7 +236,7 @@ impl<H: Host> Group<'_, H> {
         if let Some((from, value)) = self.voter.creation.take().filter(|_| self.slot() == 0) {
             let choice = Choice { group: self.id, slot: 0, ballot: Ballot::ZERO, value: Hash(self.id.0) };
             if self.is_recovered() && self.is_valid(choice.value, &value) {
-                self.cast(choice, &value);
+                self.cast(choice);
             } else {
                 self.voter.creation = Some((from, value));
             }
@@ -341,7 +341,7 @@ impl<H: Host> Group<'_, H> {
             return false;
         }
         self.set_acceptor(acceptor);
-        self.cast(choice, value);
+        self.cast(choice);
         true
     }
 
@@ -374,8 +374,9 @@ impl<H: Host> Group<'_, H> {
         self.host.send_when_synced(to, EpochPeerMessage::Promise { promise, mark, values });
     }
 
-    fn cast(&mut self, choice: Choice, value: &Value) {
-        rows::put_value(self.host.store(), self.id, &choice.value, value);
+    fn cast(&mut self, choice: Choice) {
+        let whole = self.busy.learner.whole_value().expect("only a validated value gets a vote");
+        rows::put_value(self.host.store(), self.id, &choice.value, whole);
         let vote = self.host.signer().sign(Voted { choice, incarnations: self.memory.incarnations(self.id) });
         self.voter.verifier.trust(&vote);
         for to in self.peers().into_iter().chain([self.host.id()]) {

@@ -107,5 +107,5 @@ fn a_large_group_refills_its_tree_after_a_removal_and_then_rests() {
     world.run_for(seconds(120));
     assert_eq!(world.epoch(owner, group), filled);
     world.commit(owner, group, Change::Rotate);
-    assert!(commit_bytes.get() + 1_000 < blank_bytes, "commits have not shrunk by a dozen keys");
+    assert!(commit_bytes.get() + 12 * 34 < blank_bytes, "commits have not shrunk by a dozen keys");
 }

@@ -1,25 +1,49 @@
 //! Members that misuse the turn. None can stall the group or keep its own seat.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{self, Change, Identity};
-use tessellate_group::{EpochValue, Error, Intent};
+use tessellate_group::{EpochValue, Error, Intent, Observer};
 use tessellate_sim::{Dev, Fate, Message, Place, World, ms, relay};
-use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
+use tessellate_wire::{GroupId, Hash};
 
 use crate::support::{Membership, epoch_request, seconds};
 
 fn group_of_four(seed: u64) -> (World, GroupId, [Dev; 4]) {
-    let mut world = World::new(seed);
+    group_of_four_in(World::new(seed))
+}
+
+fn group_of_four_in(mut world: World) -> (World, GroupId, [Dev; 4]) {
     let [ann, bob, cat, eve] = world.add_users();
     let group = world.group_of(ann, &[bob, cat, eve]);
     world.save(ann, group, "before");
     world.run_for(seconds(3));
     (world, group, [ann, bob, cat, eve])
+}
+
+/// Fills in the Welcome of each proposal as a relay would, since a spoilt one must be signed whole.
+fn complete_welcomes(world: &mut World) {
+    let mut after = BTreeMap::<Hash, Observer>::new();
+    world.tamper(move |packet| {
+        if let Some(EpochRequest::Create(sent) | EpochRequest::Accept { value: Some(sent), .. }) =
+            epoch_request(packet)
+        {
+            let value = EpochValue::from_wire(sent).unwrap();
+            let before = after.get(&value.header.previous);
+            if let Ok((next, _)) =
+                before.map_or_else(|| Observer::genesis(&value), |before| before.validate(&value))
+            {
+                sent.welcome = next.welcome().cloned().unwrap_or_default();
+                after.insert(value.hash(), next);
+            }
+        }
+        Fate::Deliver
+    });
 }
 
 /// Has the device sign a spoilt value in place of each that it proposes, and counts them.
@@ -70,7 +94,9 @@ fn an_unusable_commit_is_reset_and_its_author_can_be_removed() {
 
 #[test]
 fn a_newcomer_whose_welcome_is_unusable_gets_another_leaf() {
-    let (mut world, group, [ann, bob, cat, eve]) = group_of_four(1);
+    let mut world = World::new(1);
+    complete_welcomes(&mut world);
+    let (mut world, group, [ann, bob, cat, eve]) = group_of_four_in(world);
     let [new] = world.add_users();
     let spoilt = spoil_commits(&mut world, ann, EpochValue::with_unusable_welcome);
     world.commit(ann, group, world.adding(&[new]));

@@ -254,6 +254,7 @@ fn build(
     };
     let group = member.roster().group();
     built
+        .and_then(|value| value.in_outline())
         .inspect_err(|error| tracing::warn!(?group, %error, "cannot build a commit"))
         .ok()
         .map(|value| value.to_wire())
