@@ -92,7 +92,9 @@ impl Cursor {
     /// Whether the device has read all that a witness holds, under whichever names its own relay uses.
     pub fn covers(&self, heads: &Heads) -> bool {
         heads.iter().all(|&(log, head)| {
-            self.relation(log, head).is_covered() || self.logs_with(head).next().is_some()
+            // A graft's start was skipped on the word of a snapshot, which spoke only of its family.
+            let stands_for = |own: LogId| !own.may_be_grafted() || log.is_branch() || own.is_family_of(log);
+            self.relation(log, head).is_covered() || self.logs_with(head).any(stands_for)
         })
     }
 

@@ -21,6 +21,8 @@ const ASK_EVERY: Duration = Duration::from_secs(16);
 const STRAGGLERS_WITHIN: Duration = Duration::from_millis(700);
 /// For answers, and for the own relay to deliver what they name. It starts again while pages arrive.
 const DELIVERY_WITHIN: Duration = Duration::from_millis(2500);
+/// For the own relay to learn an epoch that the device has told it of.
+const EPOCHS_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Witnesses {
@@ -31,11 +33,15 @@ pub(crate) struct Witnesses {
     /// Something waits for the next round, although the topic is synced.
     is_awaited: bool,
     failures: u32,
+    /// Rounds in a row in which the own relay lacked an epoch that the device had carried to it.
+    stale_rounds: u32,
 }
 
 struct Round {
     nonce: u64,
     asked: RelaySet,
+    /// The device's, when it asked.
+    epoch: Option<u64>,
     answers: Vec<Witness>,
     majority_at: Option<Time>,
     expiry: Time,
@@ -110,6 +116,7 @@ impl Witnesses {
     }
 
     fn ask<S: Store>(&mut self, core: &mut Core<S>, topic: Topic) {
+        let epoch = topic.group().and_then(|group| core.epoch(group));
         let context = &mut core.context;
         let Some(own) = context.relay() else { return };
         let mut others: Vec<RelayId> = own.others().collect();
@@ -126,8 +133,19 @@ impl Witnesses {
         let is_routine = self.is_synced && self.failures == 0 && !std::mem::take(&mut self.is_awaited);
         context.send(Request::AskWitnesses { topic, nonce, relays: asked, is_routine });
         context.agenda.wake(topic, expiry);
-        self.round = Some(Box::new(Round { nonce, asked, answers: Vec::new(), majority_at: None, expiry }));
+        self.round =
+            Some(Box::new(Round { nonce, asked, epoch, answers: Vec::new(), majority_at: None, expiry }));
         (self.next_round, self.is_in_use) = (None, false);
+    }
+
+    /// A relay that stays behind enforces no removal, and never prompts this device to commit.
+    fn press_stale_relay<S: Store>(&mut self, context: &mut Context<S>) {
+        if self.stale_rounds > 1 {
+            context.link.change_relay(context.clock.now);
+        }
+        if self.stale_rounds > 0 {
+            self.plan(context.now() + doubled(context.patience(EPOCHS_WITHIN), self.stale_rounds - 1));
+        }
     }
 
     fn conclude<S: Store>(
@@ -164,7 +182,13 @@ impl Witnesses {
             if (uncovered == 0 && has_waited) || (uncovered == 1 && is_expired) {
                 let heads: Vec<_> = covered.iter().map(|witness| &witness.statement.heads).collect();
                 feed.cursor.confirm(&heads, MAJORITY);
+                let is_stale = |witness: &Witness| {
+                    Some(witness.relay) == context.relay() && witness.statement.epoch < round.epoch
+                };
+                self.stale_rounds =
+                    if round.answers.iter().any(is_stale) { self.stale_rounds + 1 } else { 0 };
                 (self.round, self.failures, self.is_synced) = (None, 0, true);
+                self.press_stale_relay(context);
                 return true;
             }
         }

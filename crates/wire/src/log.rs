@@ -15,6 +15,9 @@ pub struct LogId {
 
 impl LogId {
     const BRANCH_BIT: u64 = 1 << 63;
+    /// All set in a branch that keeps the family of the log that it parted from. The first release's do not.
+    const KIN_BITS: u64 = 0xfff << 52;
+    const FAMILY_BITS: u64 = (1 << 24) - 1;
 
     pub fn fresh(relay: RelayId, rng: &mut Rng) -> LogId {
         LogId { relay, run: rand::Rng::next_u64(rng) & !Self::BRANCH_BIT }
@@ -24,7 +27,20 @@ impl LogId {
     pub fn branch(self, story: &Hash) -> LogId {
         let hash = Hash::of("tessellate branch", story);
         let run = u64::from_le_bytes(*hash.0.first_chunk().expect("32 bytes"));
-        LogId { relay: self.relay, run: run | Self::BRANCH_BIT }
+        LogId {
+            relay: self.relay,
+            run: Self::KIN_BITS | run & !Self::FAMILY_BITS | self.run & Self::FAMILY_BITS,
+        }
+    }
+
+    /// Whether both names are those of one log, or of its branches.
+    pub fn is_family_of(self, other: LogId) -> bool {
+        self.relay == other.relay && (self.run ^ other.run) & Self::FAMILY_BITS == 0
+    }
+
+    /// Whether this is a branch that may begin where its family was trimmed, and not at the start.
+    pub fn may_be_grafted(self) -> bool {
+        self.run & Self::KIN_BITS == Self::KIN_BITS
     }
 
     pub fn is_branch(self) -> bool {
@@ -57,6 +73,12 @@ pub type Heads = Vec<(LogId, Head)>;
 
 pub fn head_of(heads: &[(LogId, Head)], log: LogId) -> Head {
     heads.iter().find(|(id, _)| *id == log).map_or(Head::START, |(_, head)| *head)
+}
+
+/// Whether a snapshot of `covers` stands for the records before `base`, in a log that begins there.
+pub fn covers_base(covers: &[(LogId, Head)], log: LogId, base: Head) -> bool {
+    let is_parent = |name: LogId| name == log || (log.may_be_grafted() && name.is_family_of(log));
+    covers.iter().any(|(name, head)| is_parent(*name) && head.position >= base.position)
 }
 
 /// Consecutive records of one log.

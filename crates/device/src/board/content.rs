@@ -61,6 +61,7 @@ impl<D: Document> Content<D> {
             may_need_doubtful: true,
             borrowed: Set::default(),
         };
+        content.replica.recallable = content.kept.first_sequences();
         apply_all(&mut content.document, &updates.iter().map(|update| &update[..]).collect::<Vec<_>>());
         // Edits that were made while the board was closed are only in the outbox.
         for (edits, update, _) in outbox.own_edits(group) {
@@ -113,6 +114,7 @@ impl<D: Document> Content<D> {
 
     pub fn handle_confirmed<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, cursor: &Cursor) {
         self.kept.prune_confirmed(cursor);
+        self.replica.recallable = self.kept.first_sequences();
         self.checkpoint_at = Some(Time(0));
         if self.replica.admit_confirmed(cursor) {
             self.merge(core, outbox, cursor, false, false);
@@ -161,7 +163,7 @@ impl<D: Document> Content<D> {
         cursor: &Cursor,
         is_synced: bool,
     ) {
-        let give_up_at = self.kept.weigh(cursor, &self.replica.pending.evidence, core.context.now());
+        let give_up_at = self.kept.weigh(cursor, &self.replica, core.context.now());
         if give_up_at.is_some_and(|at| core.context.is_due(Topic::Board(self.group), at)) {
             match core.standing(self.group) {
                 Standing::Writer => self.republish(core, outbox),
@@ -251,6 +253,7 @@ impl<D: Document> Content<D> {
         self.kept.remove(&lost.iter().map(|(digest, ..)| *digest).collect());
         lost.iter().rev().for_each(|(digest, record, place)| self.replica.take_back(*digest, record, *place));
         self.publish(core, outbox, update);
+        core.context.agenda.touch(Topic::Board(self.group));
     }
 
     fn publish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) {

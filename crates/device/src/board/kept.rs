@@ -11,8 +11,7 @@ use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Map, Set, Time, Topic};
 
-use super::evidence::Evidence;
-use super::replica::StreamKey;
+use super::replica::{Replica, StreamKey};
 use crate::Store;
 use crate::context::Core;
 use crate::cursor::{Arrival, Cursor, Place};
@@ -45,6 +44,7 @@ pub(super) struct Kept {
 struct Merged {
     serial: u64,
     stream: Option<StreamKey>,
+    sequence: u64,
     record: Bytes,
     digest: Hash,
     /// Where it was last read. `None` if that log has turned out to tell another story.
@@ -88,6 +88,20 @@ impl Kept {
 
     pub fn has_stream(&self, stream: StreamKey) -> bool {
         self.records.iter().any(|merged| merged.stream == Some(stream))
+    }
+
+    /// The lowest sequence number that is kept of each stream.
+    pub fn first_sequences(&self) -> Map<StreamKey, u64> {
+        let mut firsts = Map::default();
+        for Merged { stream, sequence, .. } in &self.records {
+            if let Some(stream) = stream {
+                firsts
+                    .entry(*stream)
+                    .and_modify(|first: &mut u64| *first = *sequence.min(first))
+                    .or_insert(*sequence);
+            }
+        }
+        firsts
     }
 
     pub fn places(&self) -> impl Iterator<Item = Place> {
@@ -152,7 +166,8 @@ impl Kept {
 
     /// Drops the doubtful records that turn out to count. Returns when to give up on the rest.
     /// Only call it while the device has read all that its relay holds.
-    pub fn weigh(&mut self, cursor: &Cursor, evidence: &Evidence, now: Time) -> Option<Time> {
+    pub fn weigh(&mut self, cursor: &Cursor, replica: &Replica, now: Time) -> Option<Time> {
+        let evidence = &replica.pending.evidence;
         if self.doubted_at.is_some() {
             self.retain(|Merged { digest, place, lost_in, .. }, is_orphan| {
                 is_orphan
@@ -162,7 +177,9 @@ impl Kept {
         }
         self.missed_at = self.has_orphans().then(|| self.missed_at.unwrap_or(now));
         let copied_by = self.missed_at.map(|since| since + COPY_WITHIN);
-        self.doubted_at.map(|since| since + FENCES_WITHIN).into_iter().chain(copied_by).min()
+        // Evidence that has arrived needs a round of witnesses, which is slow when relays are busy.
+        let patience = if replica.hearsay.is_empty() { FENCES_WITHIN } else { COPY_WITHIN };
+        self.doubted_at.map(|since| since + patience).into_iter().chain(copied_by).min()
     }
 
     /// The records that other members may never merge.
@@ -216,10 +233,11 @@ impl Kept {
             self.orphans.insert(digest, self.next_serial);
         }
         self.bytes += record.len();
-        let stream = parse_authored(&record).map(|record| (record.header.author, record.header.stream));
+        let header = parse_authored(&record).map(|record| record.header);
         self.records.push_back(Merged {
             serial: self.next_serial,
-            stream,
+            stream: header.map(|header| (header.author, header.stream)),
+            sequence: header.map_or(0, |header| header.sequence),
             record,
             digest,
             place,

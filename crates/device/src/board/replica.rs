@@ -26,6 +26,9 @@ pub(super) struct Replica {
     pub streams: Map<StreamKey, u64>,
     pub pending: Pending,
     pub hearsay: Vec<Hearsay>,
+    /// For each stream, the first merged record that may yet be taken back. Repeats of those go on waiting,
+    /// since a repeat may count where the first copy does not.
+    pub recallable: Map<StreamKey, u64>,
     /// What has changed since the last checkpoint.
     pub changed_streams: Set<StreamKey>,
     pub has_pending_changed: bool,
@@ -86,6 +89,7 @@ impl Replica {
             streams,
             pending,
             hearsay: Vec::new(),
+            recallable: Map::default(),
             changed_streams,
             has_pending_changed,
             is_blocked,
@@ -192,8 +196,9 @@ impl Replica {
                     let (_, blob) = self.pending.unechoed.swap_remove(index);
                     self.spend(blob);
                 }
-                if edits.sequences().end <= next
-                    || !(is_signed || record.is_signed_for(&Topic::Board(self.group)))
+                let is_fresh = edits.sequences().end > next;
+                if self.is_final(&edits)
+                    || !((is_signed && is_fresh) || record.is_signed_for(&Topic::Board(self.group)))
                 {
                     return None;
                 }
@@ -203,7 +208,7 @@ impl Replica {
                         core.hear_of_epoch(self.group, record.header.epoch);
                         self.early = (core.epoch(self.group), self.early_bytes(core) + arrival.record.len());
                     }
-                    Authority::Holds if sequence <= next => {
+                    Authority::Holds if is_fresh && sequence <= next => {
                         if let Some(opened) = self.open(core, &record, edits) {
                             return Some(self.accept(core, opened, arrival));
                         }
@@ -233,11 +238,13 @@ impl Replica {
             }
             after = Bound::Excluded(key);
             let Waiting { record: bytes, places } = waiting.clone();
-            let Some((record, edits)) = parse_edit(&bytes).filter(|(_, edits)| edits.sequences().end > next)
-            else {
+            let Some((record, edits)) = parse_edit(&bytes).filter(|(_, edits)| !self.is_final(edits)) else {
                 self.release(&key);
                 continue;
             };
+            if edits.sequences().end <= next {
+                continue;
+            }
             let counts = match core.authority(self.group, &record.header) {
                 Authority::Holds => true,
                 Authority::LostIn(epoch) => {
@@ -312,6 +319,12 @@ impl Replica {
         last.is_some_and(|record| core.authority(self.group, &record.header) == Authority::Holds)
     }
 
+    /// Whether these edits are merged, and will stay so.
+    fn is_final(&self, edits: &Edits) -> bool {
+        let (stream, end) = (stream_of(edits), edits.sequences().end);
+        end <= self.next(&stream) && self.recallable.get(&stream).is_none_or(|first| end <= *first)
+    }
+
     fn payload(&self, record: &Authored, key: &ContentKey) -> Option<Payload> {
         decode(&unseal(&Topic::Board(self.group), record, key)?).ok()
     }
@@ -342,6 +355,7 @@ impl Replica {
 
     fn accept<S: Store>(&mut self, core: &mut Core<S>, opened: Opened, arrival: Arrival) -> Accepted {
         let Opened { edits, epoch, update, spends } = opened;
+        self.recallable.entry(stream_of(&edits)).or_insert(edits.first.sequence);
         let edits = edits.starting_at(self.next(&stream_of(&edits)));
         self.advance_stream(stream_of(&edits), edits.sequences().end);
         if let Some(blob) = spends {
@@ -358,7 +372,9 @@ impl Replica {
         opened: Opened,
     ) -> Option<Accepted> {
         let Waiting { record, places } = self.release(key)?;
-        Some(self.accept(core, opened, Arrival { record, digest: key.2, place: *places.last()? }))
+        let (&place, others) = places.split_last()?;
+        others.iter().for_each(|other| self.hold(*key, &record, *other));
+        Some(self.accept(core, opened, Arrival { record, digest: key.2, place }))
     }
 
     fn advance_stream(&mut self, stream: StreamKey, next: u64) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::log::{Heads, Records};
+use tessellate_wire::log::{Heads, Records, covers_base};
 use tessellate_wire::record::{Header, Kind, SnapshotNotice};
 use tessellate_wire::{BlobId, GroupId, Topic, decode, encode};
 
@@ -92,17 +92,25 @@ impl Snapshot {
         core: &mut Core<S>,
         content: &mut Content<D>,
         cursor: &mut Cursor,
+        trimmed: &Heads,
     ) {
         apply_all(&mut content.document, &[&self.state]);
         content.note_applied(self.state);
         content.replica.absorb(&self.streams, self.pending);
-        cursor.skip_to(&self.covers);
+        cursor.skip_to(&reach(&self.covers, trimmed));
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
         content.kept.handle_snapshot(cursor);
         let streams = (self.streams.into_iter())
             .map(|((author, stream), count)| Edits { first: EditId { author, stream, sequence: 0 }, count });
         core.context.emit(Event::SnapshotMerged { group: content.group, streams: streams.collect() });
     }
+}
+
+/// How far a snapshot takes a reader: to what it covers, and to the bases of branches grafted onto that.
+fn reach(covers: &Heads, trimmed: &Heads) -> Heads {
+    let grafts =
+        trimmed.iter().filter(|(log, base)| log.may_be_grafted() && covers_base(covers, *log, *base));
+    covers.iter().chain(grafts).copied().collect()
 }
 
 pub(super) fn post_notice<S: Store>(
@@ -160,7 +168,7 @@ impl Offers {
                 break;
             };
             match Snapshot::fetch(core, content.group, notice) {
-                Fetched::Ready(snapshot) => snapshot.merge_into(core, content, cursor),
+                Fetched::Ready(snapshot) => snapshot.merge_into(core, content, cursor, &self.trimmed),
                 Fetched::NotYet => return true,
                 Fetched::Unusable => {}
             }
@@ -178,7 +186,7 @@ impl Offers {
         let is_trimmed = cursor.distance_to(&self.trimmed) > 0;
         let notices = self.notices.iter().filter_map(|record| parse_notice(content.group, record));
         let usable = notices.filter(|(header, notice)| {
-            let saves = cursor.distance_to(&notice.covers);
+            let saves = cursor.distance_to(&reach(&notice.covers, &self.trimmed));
             let is_needed = (is_trimmed && saves > 0) || content.replica.lacks_blob;
             // A writer that has been removed could sign a notice in an old epoch, so its word is a last resort.
             !self.tried.contains(&notice.blob)

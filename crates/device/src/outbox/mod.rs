@@ -8,6 +8,7 @@ mod refusals;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::Record;
 use tessellate_wire::{BlobId, GroupId, Hash, Map, Set, StreamId, Topic};
@@ -192,6 +193,7 @@ impl Outbox {
             self.give_up_writing(core, topic, group);
         }
         let (window, barrier) = (self.window(topic), self.barrier(topic));
+        let can_save = core.context.link.reachable().len() >= SAVED_RELAYS;
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
         queue.drop_settled(&mut core.context, &mut self.awaited);
         if queue.report_local(&mut core.context) {
@@ -213,6 +215,8 @@ impl Outbox {
                 let is_held = key.is_none()
                     && matches!(topic, Topic::Board(group) if core.standing(group) == Standing::Writer);
                 if !is_held {
+                    let barrier =
+                        queue.next_stream().filter(|_| can_save).map_or(barrier, |row| row.min(barrier));
                     queue.send(core, Clearance { key, window, barrier, awaited: &mut self.awaited });
                 }
                 queue.check_receipts(&mut core.context);

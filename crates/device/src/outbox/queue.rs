@@ -94,6 +94,18 @@ impl Queue {
         self.entries.get(self.saved)
     }
 
+    /// The row at which a stream begins while an earlier one is unsaved. It builds on that one, and readers
+    /// cannot tell. So it waits, or a relay could swallow the earlier one and leave every board with a gap.
+    pub fn next_stream(&self) -> Option<u64> {
+        let stream = |entry: &Entry| entry.edits().map(|edits| edits.first.stream);
+        let unsaved = || self.entries.range(self.saved..);
+        let first =
+            unsaved().find_map(stream).filter(|first| unsaved().rev().find_map(stream) != Some(*first))?;
+        unsaved()
+            .find(|entry| stream(entry).is_some_and(|stream| stream != first))
+            .map(|entry| entry.rows.start)
+    }
+
     /// The epoch in which the entry with this row was last sealed.
     pub fn sealed_epoch(&self, row: u64) -> Option<u64> {
         let entry = &self.entries[self.entries.binary_search_by_key(&row, |entry| entry.rows.start).ok()?];

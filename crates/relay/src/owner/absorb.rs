@@ -2,15 +2,29 @@
 //!
 //! A second story is kept as a branch. Relays that met the stories in another order name them differently,
 //! so wherever a branch is involved, logs are matched by their hashes. A story that is already held is then
-//! never stored again, and the number of branches is bounded by the number of lies.
+//! never stored again, and a peer that keeps adding logs must wait longer for each.
+
+use std::time::Duration;
 
 use smallvec::SmallVec;
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::log::{Head, LogId, Run};
-use tessellate_wire::{Hash, Topic};
+use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
+use tessellate_wire::record::Record;
+use tessellate_wire::repair::TopicPage;
+use tessellate_wire::{Hash, Map, RelayId, Time, Topic};
 
 use super::Owner;
-use super::topics::hash_at;
+use super::topics::{TopicState, hash_at};
+
+/// A topic gains a log whenever a node that takes records for it has crashed, so few have this many.
+const FREE_LOGS: usize = 64;
+const PAUSE_PER_LOG: Duration = Duration::from_secs(1);
+/// It doubles with each further story that an origin tells of its own logs.
+const PAUSE_AFTER_LIE: Duration = Duration::from_secs(10);
+
+/// Until when each peer may add no log to a topic.
+#[derive(Default)]
+pub struct NewLogs(Map<(Topic, RelayId), Time>);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Absorbed {
@@ -18,13 +32,65 @@ pub enum Absorbed {
     Held,
     /// Earlier records of its story must come first.
     Gap,
-    /// It lies in a part that has been trimmed or erased.
+    /// It lies in a part that has been trimmed or erased, or its teller may start no log yet.
     Unverifiable,
 }
 
+impl NewLogs {
+    fn admit(&mut self, topic: Topic, teller: RelayId, pause: Duration, now: Time) -> bool {
+        if self.0.get(&(topic, teller)).is_some_and(|until| now < *until) {
+            return false;
+        }
+        if !pause.is_zero() {
+            if self.0.len() == self.0.capacity() {
+                self.0.retain(|_, until| now < *until);
+            }
+            self.0.insert((topic, teller), now + pause);
+        }
+        true
+    }
+}
+
 impl<S: Store> Owner<S> {
-    /// `digests` are those of the run's records.
+    /// Takes a run from its origin. `digests` are those of its records.
     pub(super) fn absorb(&mut self, topic: Topic, run: &Run, digests: &[Hash]) -> Absorbed {
+        self.absorb_from(topic, run.log.relay, run, digests)
+    }
+
+    /// Returns whether the rest of the run's log can be had from the teller. `had` is what was here on asking.
+    pub(super) fn absorb_pulled(
+        &mut self,
+        teller: RelayId,
+        page: &TopicPage,
+        run: &Run,
+        had: &Heads,
+    ) -> bool {
+        let topic = page.holding.topic;
+        let digests: Vec<Hash> = run.records.iter().map(|record| Record::digest(&topic, record)).collect();
+        let (claimed, end) = (head_of(&page.holding.heads, run.log), chain(run.after, &digests));
+        // Keeping a run that contradicts its own teller would let a liar add a branch with every answer.
+        if end.position >= claimed.position && end != claimed {
+            return false;
+        }
+        let copied = self.cx.counters.records_copied;
+        let mut absorbed = self.absorb_from(topic, teller, run, &digests);
+        // The teller went back as far as it could, and that brought nothing. So its story parts from those
+        // held here, after the page's end or where this node has trimmed.
+        let went_back = run.after == head_of(&page.trimmed, run.log)
+            && (run.log.is_branch() || head_of(had, run.log).position > run.after.position);
+        if went_back
+            && self.cx.counters.records_copied == copied
+            && !self.topic(&topic).is_gone()
+            && !self.peek(&topic, |state, store| state.holds(store, &topic, run.log, claimed))
+        {
+            absorbed = self.start_log(topic, teller, run, &digests);
+        }
+        absorbed == Absorbed::Held
+            || (run.after != Head::START
+                && self.topic(&topic).kin(run.log).all(|span| span.head.position < run.after.position))
+    }
+
+    fn absorb_from(&mut self, topic: Topic, teller: RelayId, run: &Run, digests: &[Hash]) -> Absorbed {
         let state = self.topic(&topic);
         if state.is_gone() {
             return Absorbed::Unverifiable;
@@ -50,24 +116,49 @@ impl<S: Store> Owner<S> {
         match extendable {
             Some((log, meeting)) => self.extend(topic, log, meeting, run, digests),
             None if is_trimmed => Absorbed::Unverifiable,
-            None if run.after == Head::START => self.start_log(topic, run, digests),
+            None if run.after == Head::START => self.start_log(topic, teller, run, digests),
             None => Absorbed::Gap,
         }
     }
 
-    /// Stores a run from the start as a new log, under a branch's name if its own is taken.
-    pub(super) fn start_log(&mut self, topic: Topic, run: &Run, digests: &[Hash]) -> Absorbed {
-        let is_own = run.log == self.origin.log;
+    /// Stores a run as a new log, under a branch's name if its own is taken. One that does not begin at the
+    /// start is grafted onto a snapshot.
+    pub(super) fn start_log(
+        &mut self,
+        topic: Topic,
+        teller: RelayId,
+        run: &Run,
+        digests: &[Hash],
+    ) -> Absorbed {
+        let (is_own, now) = (run.log == self.origin.log, self.cx.now());
         let state = self.topic(&topic);
-        let mut log = run.log;
-        if is_own || state.span(log).is_some() {
-            log = log.branch(&chain(Head::START, digests).hash);
-            tracing::warn!(?topic, log = ?run.log, "a relay has told two stories; keeping both");
-        }
-        if state.span(log).is_some() {
+        let is_taken = is_own || state.span(run.log).is_some();
+        let log = if is_taken { run.log.branch(&chain(run.after, digests).hash) } else { run.log };
+        let is_own_lie = log.is_branch() && teller == log.relay;
+        let lies = if is_own_lie { branches_of(state, teller) + 1 } else { 0 };
+        let (logs, is_graft) = (state.logs.len(), run.after != Head::START);
+        if state.span(log).is_some()
+            || (is_graft && !self.is_under_snapshot(topic, log, run.after))
+            || !self.repair.pulls.new_logs.admit(topic, teller, self.pause_after(logs, lies), now)
+        {
             return Absorbed::Unverifiable;
         }
-        self.extend(topic, log, Head::START, run, digests)
+        if is_taken {
+            tracing::warn!(?topic, log = ?run.log, ?teller, "a relay has told two stories; keeping both");
+        }
+        if is_graft {
+            self.trim(topic, log, run.after);
+            self.note_change(topic);
+        }
+        if digests.is_empty() { Absorbed::Held } else { self.extend(topic, log, run.after, run, digests) }
+    }
+
+    /// How long a teller must wait after adding a log to a topic with so many, and so many lies of its own.
+    fn pause_after(&self, logs: usize, lies: usize) -> Duration {
+        // A node that has lost its disk needs every log at once.
+        let surplus = if self.repair.repairing_since.is_some() { 0 } else { logs.saturating_sub(FREE_LOGS) };
+        let for_lies = if lies == 0 { Duration::ZERO } else { PAUSE_AFTER_LIE * (1 << (lies - 1).min(10)) };
+        for_lies.max(PAUSE_PER_LOG * surplus as u32)
     }
 
     /// Appends the part of the run after `meeting`, which is the head of `log`.
@@ -87,6 +178,10 @@ impl<S: Store> Owner<S> {
         }
         Absorbed::Held
     }
+}
+
+pub fn branches_of(state: &TopicState, origin: RelayId) -> usize {
+    state.logs.iter().filter(|span| span.log.relay == origin && span.log.is_branch()).count()
 }
 
 pub fn chain(after: Head, digests: &[Hash]) -> Head {

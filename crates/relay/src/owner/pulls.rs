@@ -4,14 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessellate_storage::Store;
-use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
+use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::record::Record;
 use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
 use tessellate_wire::{Hash, Map, NodeId, Set, Time, Topic};
 
 use super::Owner;
-use super::absorb::{Absorbed, chain};
+use super::absorb::NewLogs;
 use super::follower::Source;
 use super::topics::hash_at;
 
@@ -33,6 +32,7 @@ pub struct Pulls {
     /// Pulls may start without anything else arriving first.
     pub has_work: bool,
     rotation: usize,
+    pub new_logs: NewLogs,
 }
 
 struct Pull {
@@ -119,8 +119,10 @@ impl<S: Store> Owner<S> {
             let had = pull.had.get(&topic).cloned().unwrap_or_default();
             let runs =
                 page.runs.iter().filter(|run| run.records.is_well_formed() && !run.records.0.is_empty());
-            let out_of_reach: Vec<_> =
-                runs.filter(|run| !self.absorb_pulled(&page, run, &had)).map(|run| run.log).collect();
+            let out_of_reach: Vec<_> = runs
+                .filter(|run| !self.absorb_pulled(from.relay, &page, run, &had))
+                .map(|run| run.log)
+                .collect();
             self.cx.counters.records_repaired += self.cx.counters.records_copied - copied;
             // The peer's word on what it holds replaces the claim that led to the pull.
             *asked = page.holding;
@@ -265,29 +267,5 @@ impl<S: Store> Owner<S> {
             }
             cursor
         })
-    }
-
-    /// Returns whether the rest of the run's log can be had from the teller.
-    fn absorb_pulled(&mut self, page: &TopicPage, run: &Run, had: &Heads) -> bool {
-        let topic = page.holding.topic;
-        let digests: Vec<Hash> = run.records.iter().map(|record| Record::digest(&topic, record)).collect();
-        let (claimed, end) = (head_of(&page.holding.heads, run.log), chain(run.after, &digests));
-        // Keeping a run that contradicts its own teller would let a liar add a branch with every answer.
-        if end.position >= claimed.position && end != claimed {
-            return false;
-        }
-        let copied = self.cx.counters.records_copied;
-        let mut absorbed = self.absorb(topic, run, &digests);
-        // The teller went back to the start, and the page ended before its story parts from those held here.
-        if absorbed == Absorbed::Held
-            && self.cx.counters.records_copied == copied
-            && run.after == Head::START
-            && (run.log.is_branch() || head_of(had, run.log) != Head::START)
-            && !self.peek(&topic, |state, store| state.holds(store, &topic, run.log, claimed))
-        {
-            absorbed = self.start_log(topic, run, &digests);
-        }
-        absorbed == Absorbed::Held
-            || self.topic(&topic).kin(run.log).all(|span| span.head.position < run.after.position)
     }
 }

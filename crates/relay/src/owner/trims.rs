@@ -4,12 +4,13 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::log::{Head, LogId, head_of};
+use tessellate_wire::log::{Head, LogId, Records, Run, covers_base};
 use tessellate_wire::record::{Record, SnapshotNotice};
 use tessellate_wire::repair::TopicPage;
 use tessellate_wire::{BlobId, GroupId, RelayId, Time, Topic, decode};
 
 use super::Owner;
+use super::absorb::branches_of;
 use super::rows::Table;
 use super::snapshots::Snapshot;
 use super::topics::hash_at;
@@ -56,16 +57,27 @@ impl<S: Store> Owner<S> {
             self.note_voucher(group, teller, record);
         }
         for &(log, base) in &page.trimmed {
+            if self.peek(&topic, |state, store| state.holds(store, &topic, log, base)) {
+                continue;
+            }
             let state = self.topic(&topic);
-            if state.head(log).position < base.position && log != self.origin.log {
-                let covers =
-                    |snapshot: &Snapshot| head_of(&snapshot.notice.covers, log).position >= base.position;
-                if self.snapshots_of(group).standing().any(covers) {
-                    self.trim(topic, log, base);
-                    self.note_change(topic);
-                }
+            let is_behind = match state.span(log) {
+                // If the origin has lied, what is here may be another story and not the start of this one.
+                Some(span) => span.head.position < base.position && branches_of(state, log.relay) == 0,
+                None => true,
+            };
+            if is_behind && log != self.origin.log && self.is_under_snapshot(topic, log, base) {
+                self.trim(topic, log, base);
+                self.note_change(topic);
+            } else if !is_behind {
+                self.start_log(topic, teller, &Run { log, after: base, records: Records::default() }, &[]);
             }
         }
+    }
+
+    pub(super) fn is_under_snapshot(&self, topic: Topic, log: LogId, base: Head) -> bool {
+        let Topic::Board(group) = topic else { return false };
+        self.snapshots_of(group).standing().any(|snapshot| covers_base(&snapshot.notice.covers, log, base))
     }
 
     /// At most one relay lies, so a snapshot that two call confirmed is.
@@ -134,7 +146,7 @@ impl<S: Store> Owner<S> {
         self.save_snapshots(group, snapshots);
     }
 
-    fn trim(&mut self, topic: Topic, log: LogId, base: Head) {
+    pub(super) fn trim(&mut self, topic: Topic, log: LogId, base: Head) {
         self.store.trim(&topic, log, base);
         let logs = self.store.logs(&topic);
         self.topic(&topic).logs = logs.into();

@@ -6,10 +6,11 @@ use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{Head, LogId, Records, Run};
+use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
-use crate::{await_key, team};
+use crate::{await_key, move_to, pin, team};
 
 /// Relays 3 and 4 save Eve's edit while the others remove her. Then she is destroyed, and both lose power.
 fn save_in_a_minority(seed: u64) -> (World, Dev, GroupId) {
@@ -97,5 +98,44 @@ fn a_fence_that_a_liar_shows_to_one_device_counts_for_nothing() {
     });
     world.run_for(Duration::from_secs(30));
     assert!(world.board(bob, group).is_empty());
+    world.settle();
+}
+
+#[test]
+fn a_stream_goes_on_when_an_edit_counts_only_where_it_was_sent_again() {
+    let mut world = World::new(5);
+    let ([ann, _, bob, eve], group) = team(&mut world);
+    move_to(&mut world, eve, relay(2));
+    pin(&mut world, bob, relay(2));
+    // Bob merges the first copy, which no other relay gets until after the removal.
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_))
+            if packet.from.relay() == Some(relay(2)) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    let first = world.set(eve, group, "first", "eve");
+    await_key(&mut world, bob, group, "first");
+    move_to(&mut world, eve, relay(3));
+    world.run_until("it is saved", |world| world.is_saved(first));
+    world.run_for(ms(500));
+
+    // The next edit arrives long after Bob has given up on the first copy.
+    world.partition(&[relay(3).into(), relay(4).into(), eve.into()]);
+    world.stop_tampering();
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Repair(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    let second = world.set(eve, group, "second", "eve");
+    world.run_until("it is saved", |world| world.is_saved(second));
+    world.destroy(eve);
+    world.stop_tampering();
+    world.run_for(Duration::from_secs(30));
+    world.heal();
+    await_key(&mut world, bob, group, "second");
     world.settle();
 }

@@ -3,6 +3,7 @@
 mod blobs;
 mod connection;
 mod evidence;
+mod liars;
 mod outbox;
 mod reading;
 mod removal;

@@ -12,13 +12,13 @@ use tessellate_wire::{GroupId, RelayId, Topic, decode};
 use crate::{await_key, count_events, message_to, meter, request_from, team};
 
 /// Relays trim soon. They ask for a snapshot after this many records.
-fn world(seed: u64, snapshot_after_records: u64) -> World {
+pub fn world(seed: u64, snapshot_after_records: u64) -> World {
     let mut setup = Setup::new(seed);
     (setup.limits.snapshot_after_records, setup.limits.trim_grace_s) = (snapshot_after_records, 2);
     World::with(setup)
 }
 
-fn write(world: &mut World, device: Dev, group: GroupId, count: usize) {
+pub fn write(world: &mut World, device: Dev, group: GroupId, count: usize) {
     for key in 0..count {
         world.set(device, group, &format!("{device:?} {key}"), &world.now().0.to_string());
         world.run_for(ms(30));
@@ -34,7 +34,7 @@ fn trimmed(world: &mut World, group: GroupId) -> (u64, u64) {
     (counts.into_iter().min().unwrap(), counts.into_iter().max().unwrap())
 }
 
-fn await_trim(world: &mut World, group: GroupId) {
+pub fn await_trim(world: &mut World, group: GroupId) {
     world.run_until("every relay has trimmed", |world| trimmed(world, group).0 > 0);
 }
 

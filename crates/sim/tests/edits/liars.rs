@@ -1,0 +1,130 @@
+//! One relay tells two stories, swallows records or stays behind, and boards still come to rest.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessellate_device::membership::Change;
+use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
+use tessellate_wire::device::Request;
+use tessellate_wire::log::{Head, LogId, Records, Run};
+use tessellate_wire::merkle::Tree;
+use tessellate_wire::peer::{Batch, BatchEntry, PeerMessage};
+use tessellate_wire::receipt::Taken;
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, RelayId, Topic};
+
+use crate::snapshots::{await_trim, world, write};
+use crate::{await_key, move_to, relay_of, request_from, team};
+
+/// The log's origin sends the run to one peer alone.
+fn tell(world: &mut World, peer: RelayId, group: GroupId, run: Run) {
+    let (topic, liar) = (Topic::Board(group), run.log.relay);
+    let root = Tree::new(run.records.iter().map(|record| Record::digest(&topic, record)).collect()).root();
+    let taken = world.signer(liar).sign(Taken { root, except: Vec::new() });
+    let batch = Batch { entries: vec![BatchEntry { topic, run, builds_on: Default::default() }], taken };
+    let [from, to] = [liar, peer].map(|relay| world.federation().owner(relay, group.shard()).into());
+    world.inject(Packet { from, to, message: Message::Peer(PeerMessage::Batch(batch)) });
+}
+
+/// The author's relay keeps this edit to itself, and the author is never seen again.
+fn swallow_last_edit(world: &mut World, author: Dev, group: GroupId, key: &str) -> Records {
+    let swallowed = Rc::new(RefCell::new(Records::default()));
+    let stomach = swallowed.clone();
+    world.tamper(move |packet| match request_from(packet, author) {
+        Some(Request::Submit { records, .. }) => {
+            stomach.replace(records.clone());
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    world.set(author, group, key, "1");
+    world.run_for(ms(100));
+    world.destroy(author);
+    world.stop_tampering();
+    swallowed.take()
+}
+
+fn logs_at(world: &mut World, relay: RelayId, group: GroupId) -> Vec<(LogId, Head)> {
+    let owner = world.federation().owner(relay, group.shard());
+    world.store(owner).logs(&Topic::Board(group)).iter().map(|span| (span.log, span.head)).collect()
+}
+
+#[test]
+fn two_stories_that_part_after_a_trim_both_reach_every_member() {
+    let mut world = world(1, 20);
+    let ([ann, bob, cat, dan, eve], group) = team(&mut world);
+    write(&mut world, eve, group, 30);
+    await_trim(&mut world, group);
+    world.distrust(relay(4));
+    let (log, after) =
+        logs_at(&mut world, relay(4), group).into_iter().find(|(log, _)| log.relay == relay(4)).unwrap();
+    let stories =
+        [(dan, "dan"), (eve, "eve")].map(|(author, key)| swallow_last_edit(&mut world, author, group, key));
+    for (records, peers) in stories.into_iter().zip([[0, 1], [2, 3]]) {
+        peers.into_iter().for_each(|peer| {
+            tell(&mut world, relay(peer), group, Run { log, after, records: records.clone() })
+        });
+    }
+    for (device, key) in [(ann, "eve"), (bob, "eve"), (cat, "dan")] {
+        await_key(&mut world, device, group, key);
+        world.restart(device);
+        world.run_until("it is synced", |world| world.device(device).board_status(group).is_synced);
+    }
+}
+
+#[test]
+fn a_relay_that_invents_stories_or_logs_for_a_minute_gets_few_of_them_stored() {
+    for (names, most) in [(1, 12), (3_000, 100)] {
+        let mut world = World::new(2);
+        let ([ann, bob], group) = team(&mut world);
+        world.distrust(relay(4));
+        for lie in 0..3_000_u64 {
+            let (log, records) =
+                (LogId { relay: relay(4), run: lie % names }, Records::one(&lie.to_be_bytes()));
+            tell(&mut world, relay(0), group, Run { log, after: Head::START, records });
+            world.run_for(ms(20));
+        }
+        let logs = logs_at(&mut world, relay(0), group).len();
+        assert!(logs <= most, "{logs} logs were kept");
+        world.set(ann, group, "key", "1");
+        await_key(&mut world, bob, group, "key");
+    }
+}
+
+#[test]
+fn a_relay_that_swallows_edits_from_before_a_restart_leaves_no_gap() {
+    let mut world = World::new(3);
+    let ([_, eve], group) = team(&mut world);
+    world.distrust(relay(1));
+    let mut has_swallowed = false;
+    world.isolate(eve);
+    world.set(eve, group, "key", "before");
+    world.run_for(ms(100));
+    world.restart(eve);
+    world.tamper(move |packet| match request_from(packet, eve) {
+        Some(Request::Submit { topic: Topic::Board(_), .. })
+            if !std::mem::replace(&mut has_swallowed, true) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    world.heal();
+    world.run_until("it is synced", |world| world.device(eve).board_status(group).is_synced);
+    world.set(eve, group, "key", "after");
+    world.run_for(ms(100));
+    world.destroy(eve);
+    world.settle();
+}
+
+#[test]
+fn a_device_leaves_a_relay_that_will_not_learn_its_epoch() {
+    let mut world = World::new(4);
+    let ([ann, bob], group) = team(&mut world);
+    world.make_liar(relay(4), &[Lie::IgnoreRemovals], 1.0);
+    world.commit(ann, group, Change::Rotate);
+    world.run_for(Duration::from_secs(2));
+    move_to(&mut world, bob, relay(4));
+    world.run_until("it has left", |world| relay_of(world, bob).is_some_and(|at| at != relay(4)));
+}
