@@ -22,8 +22,8 @@ use crate::{Boot, Job, JobDone, NodeConfig, Status};
 const TICK: Duration = Duration::from_millis(200);
 /// Freeing what has gone idle.
 const SWEEP: Duration = Duration::from_secs(5);
-/// Long enough to learn how far behind the node is, and for its devices to start asking.
-const BUSY_AFTER_RESTART: Duration = Duration::from_secs(4);
+/// Long enough to reach the other relays, and to learn how far behind the boards in use are.
+const BUSY_AFTER_RESTART: Duration = Duration::from_millis(1500);
 
 pub struct Node<S> {
     gateway: Gateway,
@@ -179,6 +179,7 @@ impl<S: Store> Node<S> {
     /// Runs timers, seals batches, commits the store and fills the output queue.
     pub fn end_turn(&mut self) {
         let now = self.owner.cx.now();
+        self.gateway.start_sessions(&mut self.owner.cx);
         self.exchange_locally();
         let is_tick = now >= self.next_tick;
         if is_tick {
@@ -194,6 +195,8 @@ impl<S: Store> Node<S> {
         }
         self.owner.work();
         self.owner.audiences.release_due(now);
+        self.exchange_locally();
+        self.gateway.pass_on_pages(&mut self.owner.cx);
         let is_beat = is_tick || (now >= self.next_beat && self.needs_beat());
         if is_beat {
             self.next_beat = now + self.owner.cx.limits.batch_spacing();
@@ -211,8 +214,14 @@ impl<S: Store> Node<S> {
 
     pub fn deadline(&self) -> Time {
         let beat = self.needs_beat().then_some(self.next_beat);
-        let others =
-            [beat, self.owner.deadline(), self.owner.audiences.deadline(), self.gateway.sessions.deadline()];
+        let backlog = self.gateway.has_backlog().then_some(self.owner.cx.now());
+        let others = [
+            beat,
+            backlog,
+            self.owner.deadline(),
+            self.owner.audiences.deadline(),
+            self.gateway.sessions.deadline(),
+        ];
         others.into_iter().flatten().fold(self.next_tick, Time::min)
     }
 

@@ -105,7 +105,7 @@ pub enum ToDevice {
     /// `reachable` are the relays that this node hears from, its own included.
     Pong {
         reachable: RelaySet,
-        /// The node is catching up, or many devices are. One that is served elsewhere should stay there.
+        /// The node is catching up. One that is served elsewhere should stay there.
         is_busy: bool,
         /// To each relay, or zero if unknown. A device that must leave tries the nearest first.
         round_trips_ms: [u16; RELAYS],
@@ -169,6 +169,8 @@ pub enum ToDevice {
         operation: Operation,
         refusal: Refusal,
     },
+    /// Many devices are ahead of this one. Its requests are queued, and asking again or elsewhere only adds work.
+    Crowded,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,8 +17,19 @@ pub struct LinkFrame<T> {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Up {
-    Request { session: u64, device: DeviceId, user: UserId, request: Request },
-    Closed { session: u64 },
+    Request {
+        session: u64,
+        device: DeviceId,
+        user: UserId,
+        request: Request,
+    },
+    Closed {
+        session: u64,
+    },
+    /// Makes room for this much more of [`Down::Page`], counted once for each session.
+    PassedOn {
+        bytes: u64,
+    },
 }
 
 /// Each `message` is one or more encoded [`crate::device::ToDevice`], which the gateway passes on unread.
@@ -43,6 +54,11 @@ pub enum Down {
     Leave {
         session: u64,
         topic: Topic,
+    },
+    /// Backfill that all these sessions asked for. Other messages may overtake it.
+    Page {
+        sessions: Vec<u64>,
+        message: Bytes,
     },
 }
 

@@ -85,6 +85,7 @@ impl<S: Store, D: Document> Device<S, D> {
     fn begin_session(&mut self) {
         let context = &mut self.core.context;
         context.held.clear();
+        context.crowded_at = None;
         self.boards.values_mut().for_each(Board::resync);
         self.mailboxes.values_mut().for_each(Mailbox::resync);
         for (topic, download) in &mut self.downloads {
@@ -104,6 +105,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             ToDevice::Run { topic, run } => self.handle_run(topic, run),
             ToDevice::Page { topic, runs, .. } => self.handle_page(topic, &runs),
+            ToDevice::Crowded => core.context.crowded_at = Some(core.context.now()),
             ToDevice::Changed { topic } => self.handle_changed(topic),
             ToDevice::Saved(proof) => self.outbox.handle_saved(core, proof),
             ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),

@@ -44,6 +44,8 @@ pub(crate) struct Link {
     /// Until then a silent relay gets all the patience that strain calls for.
     doubts_from: Time,
     preferred: Option<RelayId>,
+    /// When the relay in use began to hear from the preferred or nearest one again.
+    home_back_at: Option<Time>,
     /// Spreads devices over a relay's gateways. A failure moves on to the next.
     gateway_choice: [usize; RELAYS],
     shunned_until: [Time; RELAYS],
@@ -76,6 +78,7 @@ impl Link {
             working: RelayId::ALL.into_iter().collect(),
             doubts_from: Time(0),
             preferred,
+            home_back_at: None,
             gateway_choice: [0; RELAYS],
             shunned_until: Default::default(),
             let_downs: Default::default(),

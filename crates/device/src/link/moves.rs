@@ -136,7 +136,15 @@ impl Link {
     fn note_reachable(&mut self, reachable: RelaySet, now: Time) {
         let earlier = self.session.as_mut().and_then(|session| session.reachable.replace(reachable));
         if reachable.len() < MAJORITY {
+            // It may be the one that is cut off.
+            self.working = RelayId::ALL.into_iter().collect();
             return;
+        }
+        if self
+            .home()
+            .is_some_and(|home| reachable.contains(home) && earlier.is_some_and(|was| !was.contains(home)))
+        {
+            (self.home_back_at, self.next_round[Goal::Home as usize]) = (Some(now), now);
         }
         // What is late now is late from the outage. A liar can use that excuse only so often.
         if earlier.is_some_and(|earlier| earlier.len() < MAJORITY) && self.excusable_from <= now {
@@ -154,7 +162,9 @@ impl Link {
             Some(Goal::Session) => true,
             // A relay that has just started lacks recent edits, and soon gives the present one its majority back.
             Some(Goal::Majority) => !is_busy || self.reachable().len() < SAVED_RELAYS,
-            Some(Goal::Home) => !is_busy,
+            Some(Goal::Home) => {
+                !is_busy && self.attempts.iter().any(|one| is_greeted(one) && one.goal == Goal::Home)
+            }
             Some(Goal::SecondOpinion) | None => false,
         };
         if is_wanted {

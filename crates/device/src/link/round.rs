@@ -117,7 +117,7 @@ impl Link {
         }
     }
 
-    fn home(&self) -> Option<RelayId> {
+    pub(super) fn home(&self) -> Option<RelayId> {
         let distance = |relay: RelayId| self.distances[relay.index()];
         self.preferred.or_else(|| {
             let (least, nearest) =
@@ -180,7 +180,11 @@ impl Link {
         let wait = match goal {
             Goal::Session | Goal::SecondOpinion => self.back_off(rng),
             Goal::Majority => jittered(SEEK_MAJORITY_EVERY, rng),
-            Goal::Home => jittered(SEEK_HOME_EVERY, rng),
+            // A relay that has just come back is usually busy for only a moment.
+            Goal::Home => {
+                let since_back = self.home_back_at.map_or(SEEK_HOME_EVERY, |back| now - back);
+                jittered(since_back.clamp(STAGGER, SEEK_HOME_EVERY), rng)
+            }
         };
         self.next_round[goal as usize] = now + wait;
     }

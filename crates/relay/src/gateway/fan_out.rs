@@ -37,6 +37,7 @@ impl Gateway {
                     self.leave(id, &topic);
                 }
             }
+            Down::Page { sessions, message } => self.pages.push(from, sessions, message),
             Down::FanOut { topic, pace, author, message } => {
                 let author = author.and_then(session_named).map(|(id, _)| id);
                 self.fan_out(cx, from, topic, pace, author, &message);

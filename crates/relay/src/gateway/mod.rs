@@ -2,7 +2,9 @@
 
 mod admission;
 mod fan_out;
+mod lobby;
 mod outlook;
+mod pages;
 mod requests;
 mod sessions;
 mod uplinks;
@@ -10,7 +12,9 @@ mod uplinks;
 use std::time::Duration;
 
 pub use admission::{Admission, Verdict};
+use lobby::Lobby;
 use outlook::Outlook;
+use pages::Pages;
 use sessions::{Sessions, Stage};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::{ToDevice, ToRelay};
@@ -40,6 +44,8 @@ pub struct Gateway {
     sessions_of: Map<DeviceId, usize>,
     last_session: u64,
     outlook: Outlook,
+    lobby: Lobby,
+    pages: Pages,
 }
 
 impl Gateway {
@@ -89,6 +95,10 @@ impl Gateway {
             return self.dismiss(cx, id, Refusal::Quota("connections of one device".into()));
         }
         self.share_charter(cx, id);
+        // A device that asks for nothing yet is moving here from a relay that serves it. It has no time to lose.
+        if waiting.iter().any(|message| matches!(message, ToRelay::Request(_))) {
+            self.enter_lobby(cx, id);
+        }
         for message in waiting {
             let bytes = codec::encode(&message).len();
             if let Err(refusal) = self.handle_message(cx, id, message, bytes) {
@@ -122,6 +132,11 @@ impl Gateway {
             self.leave_owners(cx, id);
             self.sessions.send(cx, id, &ToDevice::Restart);
         }
+    }
+
+    /// Whether sessions or pages are waiting for their turn.
+    pub fn has_backlog(&self) -> bool {
+        !self.lobby.is_empty() || !self.pages.is_empty()
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
@@ -199,6 +214,9 @@ impl Gateway {
             }
             (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => *is_restarting = false,
             (Stage::Ready { is_restarting: true, .. }, ToRelay::Request(_)) => {}
+            (Stage::Ready { .. }, ToRelay::Request(request)) if self.lobby.holds(id) => {
+                self.hold(cx, id, request, bytes);
+            }
             (&mut Stage::Ready { device, user, .. }, ToRelay::Request(request)) => {
                 self.handle_request(cx, id, (device, user), request, bytes);
             }

@@ -1,77 +1,75 @@
-//! Serving stored records to devices and peers with what live work leaves over.
+//! Serving stored records to devices with what live work leaves over.
+//!
+//! Pages share the ordered link to a gateway with live records. So only a few may be on their way, and the
+//! gateway says when it has passed them on.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::limits::MAX_PAGE_BYTES;
-use tessellate_wire::link::Pace;
+use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::{Heads, Run, head_of};
-use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::repair::{AskChanges, RepairMessage, TopicPage};
-use tessellate_wire::{Map, NodeId, Refusal, Time, Topic};
+use tessellate_wire::{Refusal, Time, Topic, encode};
 
 use super::Owner;
-use super::topics::hash_at;
+use super::downlinks::{LinkNumber, name_of};
+use super::fetches::{Fetch, Fetches};
+use crate::Limits;
 use crate::budget::Budget;
 use crate::epochs::Caller;
 
-/// What a request costs even if it returns nothing.
-const REQUEST_BYTES: usize = 2048;
-const BURST: Duration = Duration::from_millis(20);
+/// Finding a topic on the disk takes about as long as passing on this many bytes.
+pub const LOOKUP_BYTES: usize = 4096;
+pub const BURST: Duration = Duration::from_millis(20);
 /// A reader this close to the head is filling a gap in live records, and skips the queue.
-const NEARLY_CURRENT_RECORDS: u64 = 64;
-const MAX_QUEUED_FETCHES: usize = 65_536;
-const MAX_FETCHES_PER_SESSION: usize = 256;
-const MAX_QUEUED_PER_PEER: usize = 32;
-/// Each place that a peer offers to read on from costs a read.
-const MAX_OFFERS_PER_LOG: usize = 64;
-const PULL_BYTES: usize = 512 * 1024;
+const NEARLY_CURRENT_RECORDS: u64 = 256;
+/// A gateway may have this many turns' worth of pages still to pass on.
+const WINDOW_TURNS: usize = 4;
+/// Behind this many sessions, a device is told to expect a wait.
+const CROWD: usize = 64;
 
 #[derive(Default)]
 pub struct Backfill {
-    /// The urgent queue, then the other.
-    fetches: [VecDeque<Fetch>; 2],
-    fetches_of: Map<u64, usize>,
-    device_budget: Budget,
-    peers: [VecDeque<(NodeId, PeerRead)>; 2],
-    peer_budget: Budget,
+    urgent: Fetches,
+    gateways: BTreeMap<LinkNumber, Gateway>,
+    last_served: Option<LinkNumber>,
+    budget: Budget,
 }
 
-struct Fetch {
-    caller: Caller,
-    topic: Topic,
-    cursor: Heads,
-    max_bytes: usize,
-}
-
-pub enum PeerRead {
-    Changes(AskChanges),
-    Pull { id: u64, is_urgent: bool, cursors: Vec<(Topic, Heads)> },
+#[derive(Default)]
+struct Gateway {
+    fetches: Fetches,
+    /// Sent and not yet passed on, counted once for each reader.
+    owed_bytes: usize,
 }
 
 impl Backfill {
-    pub fn queued_fetches(&self) -> usize {
-        self.fetches.iter().map(VecDeque::len).sum()
+    pub fn deadline(&self, now: Time, limits: &Limits) -> Option<Time> {
+        let has_work = self.urgent.sessions() > 0 || self.next_gateway(limits).is_some();
+        has_work.then(|| now + self.budget.wait(now, BURST))
     }
 
-    pub fn deadline(&self, now: Time) -> Option<Time> {
-        let has_fetches = self.fetches.iter().any(|queue| !queue.is_empty());
-        let has_reads = self.peers.iter().any(|queue| !queue.is_empty());
-        let budgets = [(has_fetches, &self.device_budget), (has_reads, &self.peer_budget)];
-        budgets
-            .into_iter()
-            .filter(|(has_work, _)| *has_work)
-            .map(|(_, budget)| now + budget.wait(now, BURST))
-            .min()
-    }
-
-    pub fn queue_peer_read(&mut self, from: NodeId, read: PeerRead) {
-        let queue = &mut self.peers[usize::from(!matches!(read, PeerRead::Pull { is_urgent: true, .. }))];
-        if queue.iter().filter(|(peer, _)| *peer == from).count() < MAX_QUEUED_PER_PEER {
-            queue.push_back((from, read));
+    pub fn handle_passed_on(&mut self, link: LinkNumber, bytes: usize) {
+        if let Some(gateway) = self.gateways.get_mut(&link) {
+            gateway.owed_bytes = gateway.owed_bytes.saturating_sub(bytes);
         }
+    }
+
+    pub fn forget(&mut self, session: u64) {
+        self.urgent.forget(session);
+        if let Some(gateway) = self.gateways.get_mut(&LinkNumber::of(session)) {
+            gateway.fetches.forget(session);
+        }
+    }
+
+    fn next_gateway(&self, limits: &Limits) -> Option<LinkNumber> {
+        let window = limits.read_bytes_per_turn.saturating_mul(WINDOW_TURNS);
+        let ready =
+            self.gateways.iter().filter(|(_, to)| to.fetches.sessions() > 0 && to.owed_bytes < window);
+        ready.map(|(link, _)| *link).min_by_key(|link| (Some(*link) <= self.last_served, *link))
     }
 }
 
@@ -83,108 +81,85 @@ impl<S: Store> Owner<S> {
         cursor: Heads,
         max_bytes: u32,
     ) -> Result<(), Refusal> {
-        let behind = self
-            .topic(&topic)
-            .logs
-            .iter()
-            .map(|span| span.head.position.saturating_sub(head_of(&cursor, span.log).position));
-        let is_urgent = behind.sum::<u64>() <= NEARLY_CURRENT_RECORDS && !matches!(topic, Topic::Blob(..));
-        let queue = &mut self.backfill.fetches[usize::from(!is_urgent)];
-        let queued = self.backfill.fetches_of.get(&caller.session).copied().unwrap_or(0);
-        if queue.len() >= MAX_QUEUED_FETCHES || queued >= MAX_FETCHES_PER_SESSION {
-            return Err(Refusal::Later { retry_ms: 500 });
+        let unread = |span: &LogSpan| span.head.position.saturating_sub(head_of(&cursor, span.log).position);
+        let behind: u64 = self.topic(&topic).logs.iter().map(unread).sum();
+        let fetches = if behind <= NEARLY_CURRENT_RECORDS && !matches!(topic, Topic::Blob(..)) {
+            &mut self.backfill.urgent
+        } else {
+            &mut self.backfill.gateways.entry(LinkNumber::of(caller.session)).or_default().fetches
+        };
+        fetches.push(caller, Fetch { topic, cursor, max_bytes: max_bytes.min(MAX_PAGE_BYTES) as usize })?;
+        if fetches.sessions() > CROWD {
+            self.audiences.links.reply(caller.session, Pace::Lazy, &ToDevice::Crowded);
         }
-        self.backfill.fetches_of.insert(caller.session, queued + 1);
-        queue.push_back(Fetch { caller, topic, cursor, max_bytes: max_bytes.min(MAX_PAGE_BYTES) as usize });
         Ok(())
     }
 
-    /// Each queue gets a share of every turn, so that none can starve another.
-    pub(super) fn serve_reads(&mut self) {
-        let now = self.cx.now();
-        for class in 0..2 {
-            let mut bytes = 0;
-            while bytes < self.cx.limits.read_bytes_per_turn
-                && self.backfill.device_budget.wait(now, BURST).is_zero()
-                && let Some(fetch) = self.backfill.fetches[class].pop_front()
-            {
-                bytes += REQUEST_BYTES + self.serve_fetch(fetch);
-            }
-            let mut peer_bytes = 0;
-            while peer_bytes < self.cx.limits.read_bytes_per_turn
-                && self.backfill.peer_budget.wait(now, BURST).is_zero()
-                && let Some((peer, read)) = self.backfill.peers[class].pop_front()
-            {
-                peer_bytes += REQUEST_BYTES + self.serve_peer(peer, read);
-            }
-            self.backfill.device_budget.spend(now, bytes as u64, self.cx.limits.backfill_bytes_per_s);
-            self.backfill.peer_budget.spend(now, peer_bytes as u64, self.cx.limits.repair_bytes_per_s);
+    /// Both kinds of fetch get a share of every turn, so that neither can starve the other.
+    pub(super) fn serve_fetches(&mut self) {
+        let (now, allowed) = (self.cx.now(), self.cx.limits.read_bytes_per_turn);
+        if !self.backfill.budget.wait(now, BURST).is_zero() {
+            return;
         }
+        let mut urgent_bytes = 0;
+        while urgent_bytes < allowed
+            && let Some((fetch, callers)) = self.backfill.urgent.pop()
+        {
+            let (sessions, page) = self.read_for(&fetch, callers);
+            urgent_bytes += LOOKUP_BYTES + page.len() * sessions.len();
+            for session in sessions {
+                self.audiences.links.reply_encoded(session, Pace::Now, page.clone());
+            }
+        }
+        let mut bytes = 0;
+        while bytes < allowed
+            && let Some(link) = self.backfill.next_gateway(&self.cx.limits)
+        {
+            bytes += LOOKUP_BYTES + self.serve_gateway(link);
+        }
+        self.backfill.budget.spend(now, (urgent_bytes + bytes) as u64, self.cx.limits.backfill_bytes_per_s);
     }
 
-    fn serve_fetch(&mut self, Fetch { caller, topic, cursor, max_bytes }: Fetch) -> usize {
-        if let Some(queued) = self.backfill.fetches_of.remove(&caller.session).filter(|queued| *queued > 1) {
-            self.backfill.fetches_of.insert(caller.session, queued - 1);
-        }
-        // The device may have been removed while it waited.
-        let verdict = self.check_reader(caller, topic);
-        if let Err(refusal) = verdict.and_then(|()| self.audiences.links.check_room(caller.session)) {
-            self.refuse(caller.session, topic, Operation::Fetch, refusal);
-            return 0;
-        }
-        let page =
-            self.peek(&topic, |state, store| read_page(store, &topic, &state.logs, &cursor, max_bytes));
-        self.cx.counters.backfill_bytes += page.bytes as u64;
-        self.audiences.links.reply(
-            caller.session,
-            Pace::Now,
-            &ToDevice::Page { topic, runs: page.runs, more: page.more },
-        );
-        page.bytes
+    /// Forgets the gateways that have gone or are owed nothing.
+    pub(super) fn tidy_backfill(&mut self) {
+        self.backfill.gateways.retain(|link, gateway| {
+            self.audiences.links.is_open(*link) && gateway.fetches.sessions() + gateway.owed_bytes > 0
+        });
     }
 
-    fn serve_peer(&mut self, peer: NodeId, read: PeerRead) -> usize {
-        let (id, is_urgent, cursors) = match read {
-            PeerRead::Pull { id, is_urgent, cursors } => (id, is_urgent, cursors),
-            PeerRead::Changes(ask) => return REQUEST_BYTES / 4 * self.answer_changes(peer, ask),
-        };
-        let (mut pages, mut bytes) = (Vec::new(), 0);
-        for (topic, cursor) in cursors {
-            if bytes >= PULL_BYTES {
-                break;
-            }
-            let (holding, trimmed, page) = self.peek(&topic, |state, store| {
-                let cursor = on_own_stories(store, &topic, &state.logs, &cursor);
-                (
-                    state.holding(topic),
-                    state.trimmed(),
-                    read_page(store, &topic, &state.logs, &cursor, PULL_BYTES - bytes),
-                )
-            });
-            bytes += page.bytes + REQUEST_BYTES / 4;
-            pages.push(TopicPage {
-                holding,
-                trimmed,
-                snapshots: self.snapshot_notices(&topic),
-                runs: page.runs,
-            });
+    fn serve_gateway(&mut self, link: LinkNumber) -> usize {
+        self.backfill.last_served = Some(link);
+        let next = self.backfill.gateways.get_mut(&link).and_then(|gateway| gateway.fetches.pop());
+        let Some((fetch, callers)) = next else { return 0 };
+        let (sessions, page) = self.read_for(&fetch, callers);
+        let bytes = page.len() * sessions.len();
+        if bytes > 0 {
+            self.backfill.gateways.entry(link).or_default().owed_bytes += bytes;
+            let sessions = sessions.into_iter().map(name_of).collect();
+            self.audiences.links.send(link, Down::Page { sessions, message: page });
         }
-        let lane = if is_urgent && bytes < PULL_BYTES / 8 { Lane::Live } else { Lane::Bulk };
-        self.cx.send(peer, lane, &PeerMessage::Repair(RepairMessage::Pulled { id, pages }));
         bytes
     }
-}
 
-/// For each log, the furthest of a peer's heads of that name that is not on another story.
-fn on_own_stories(store: &impl Store, topic: &Topic, logs: &[LogSpan], offered: &Heads) -> Heads {
-    let furthest = |span: &LogSpan| {
-        let named = offered.iter().filter(|(log, _)| *log == span.log).take(MAX_OFFERS_PER_LOG);
-        let fitting = named.filter(|(_, head)| {
-            hash_at(store, topic, span, head.position).is_none_or(|hash| hash == head.hash)
-        });
-        fitting.max_by_key(|(_, head)| head.position).copied()
-    };
-    logs.iter().filter_map(furthest).collect()
+    /// The sessions that may have the page, and the page, encoded. The others are refused.
+    fn read_for(&mut self, fetch: &Fetch, callers: Vec<Caller>) -> (Vec<u64>, Bytes) {
+        let Fetch { topic, ref cursor, max_bytes } = *fetch;
+        let mut sessions = Vec::new();
+        for caller in callers {
+            // The device may have been removed while it waited.
+            let verdict = self.check_reader(caller, topic);
+            match verdict.and_then(|()| self.audiences.links.check_room(caller.session)) {
+                Ok(()) => sessions.push(caller.session),
+                Err(refusal) => self.refuse(caller.session, topic, Operation::Fetch, refusal),
+            }
+        }
+        if sessions.is_empty() {
+            return (sessions, Bytes::new());
+        }
+        let page = self.peek(&topic, |state, store| read_page(store, &topic, &state.logs, cursor, max_bytes));
+        self.cx.counters.backfill_bytes += (page.bytes * sessions.len()) as u64;
+        (sessions, encode(&ToDevice::Page { topic, runs: page.runs, more: page.more }).into())
+    }
 }
 
 pub struct Page {

@@ -75,7 +75,9 @@ impl Downlinks {
             self.local.push_back(message);
         } else if let Some((_, end)) = self.links.get_mut(&link) {
             let bytes = match &message {
-                Down::Reply { message, .. } | Down::FanOut { message, .. } => message.len(),
+                Down::Reply { message, .. } | Down::FanOut { message, .. } | Down::Page { message, .. } => {
+                    message.len()
+                }
                 Down::Join { .. } | Down::Leave { .. } => 0,
             };
             end.push(message, bytes);
@@ -88,6 +90,10 @@ impl Downlinks {
 
     pub fn reply_encoded(&mut self, session: u64, pace: Pace, message: Bytes) {
         self.send(LinkNumber::of(session), Down::Reply { session: name_of(session), pace, message });
+    }
+
+    pub fn is_open(&self, link: LinkNumber) -> bool {
+        link == LinkNumber::LOCAL || self.links.contains_key(&link)
     }
 
     /// Whether the session's link can take a large answer now.

@@ -4,6 +4,7 @@
 //! finished eras, so a later change in the same era cannot slip past them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -11,13 +12,20 @@ use tessellate_storage::Store;
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Mark, RepairMessage};
-use tessellate_wire::{NodeId, Time, Topic};
+use tessellate_wire::{NodeId, Set, Time, Topic};
 
 use super::Owner;
+use super::backfill::LOOKUP_BYTES;
 use super::rows::Table;
 
 const ERA: Duration = Duration::from_secs(10);
-const PAGE_TOPICS: usize = 512;
+const ROW_TOPICS: usize = 512;
+/// A page ends at this many bytes of heads, or when making it has cost as much as reading [`PAGE_COST`].
+const PAGE_BYTES: usize = 512 * 1024;
+const PAGE_COST: usize = 4096 * LOOKUP_BYTES;
+/// Of a topic in a row, even if it is not listed.
+const TOPIC_COST: usize = 64;
+const MAX_TOLD: usize = 200_000;
 /// A peer that is further behind than this lists every topic instead.
 const MAX_ROWS: u64 = 4_000_000;
 const PRUNED_PER_TICK: u64 = 256;
@@ -32,6 +40,28 @@ pub struct Feed {
     unwritten: Vec<Topic>,
     /// The sequence that each peer has stored.
     followers: BTreeMap<NodeId, u64>,
+    /// For peers that are in the middle of a long listing: where they will go on, for which shards.
+    told: BTreeMap<NodeId, (Mark, Range<u16>, Told)>,
+}
+
+/// A page of the feed, being put together.
+pub struct Listing {
+    changes: Changes,
+    shards: Range<u16>,
+    told: Told,
+    /// Topics that `changes.next` is already past.
+    todo: Vec<Topic>,
+    bytes: usize,
+    cost: usize,
+}
+
+/// A busy topic is in every era, but a peer that was long away needs to hear of it only once.
+struct Told {
+    /// These topics were looked at after every change in the rows before this one.
+    before: u64,
+    /// When the last era of those rows ended.
+    ended_at: Time,
+    topics: Set<Topic>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -54,12 +84,13 @@ impl Feed {
             rows,
             unwritten: Vec::new(),
             followers: BTreeMap::new(),
+            told: BTreeMap::new(),
         }
     }
 
     /// Must come before every commit, so that no change is durable without its listing.
     pub fn write(&mut self, store: &mut impl Store) {
-        for topics in std::mem::take(&mut self.unwritten).chunks(PAGE_TOPICS) {
+        for topics in std::mem::take(&mut self.unwritten).chunks(ROW_TOPICS) {
             Table::Changes.put(store, &self.rows.next.to_be_bytes(), &topics);
             self.rows.next += 1;
             Table::Feed.put(store, &[], &self.rows);
@@ -108,44 +139,77 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// Returns how many topics were listed.
-    pub(super) fn answer_changes(&mut self, from: NodeId, ask: AskChanges) -> usize {
+    pub(super) fn begin_listing(&mut self, from: NodeId, ask: AskChanges) -> Listing {
         let now = self.cx.now();
+        let feed = &mut self.feed;
         if ask.up_to_now {
-            self.feed.end_era(&mut self.store, now);
+            feed.end_era(&mut self.store, now);
         }
-        let stored = ask.stored.and_then(|mark| self.feed.sequence_of(&self.store, &mark));
-        self.feed.followers.insert(from, stored.unwrap_or(0));
+        let stored = ask.stored.and_then(|mark| feed.sequence_of(&self.store, &mark));
+        feed.followers.insert(from, stored.unwrap_or(0));
+        let told = feed.told.remove(&from).filter(|(mark, shards, told)| {
+            Some(mark) == ask.since.as_ref() && *shards == ask.shards && mark.sequence < told.before
+        });
         let known =
-            ask.since.and_then(|mark| Some((self.feed.sequence_of(&self.store, &mark)?, mark.listing_from)));
+            ask.since.and_then(|mark| Some((feed.sequence_of(&self.store, &mark)?, mark.listing_from)));
         let first_key = (ask.shards.start.min(SHARDS - 1) << 4).to_be_bytes().to_vec();
-        let (mut sequence, listing_from) = known.unwrap_or((self.feed.finished, Some(first_key)));
-
-        let (mut topics, listing_from) = match listing_from {
-            Some(from) => self.list_all(&from, ask.shards.end),
-            None => (Vec::new(), None),
-        };
-        while listing_from.is_none() && topics.len() < PAGE_TOPICS && sequence < self.feed.finished {
-            topics.extend(
-                Table::Changes.get::<Vec<Topic>>(&self.store, &sequence.to_be_bytes()).unwrap_or_default(),
-            );
-            sequence += 1;
-        }
-        topics.retain(|topic| ask.shards.contains(&topic.shard().0));
-        topics.sort_unstable();
-        topics.dedup();
-        let listed = topics.len();
-        let holdings =
-            topics.into_iter().map(|topic| self.peek(&topic, |state, _| state.holding(topic))).collect();
-        let is_complete = listing_from.is_none() && sequence == self.feed.finished;
+        let (sequence, listing_from) = known.unwrap_or((feed.finished, Some(first_key)));
+        let fresh = Told { before: feed.finished, ended_at: feed.era_began, topics: Set::default() };
+        let told = told.map_or(fresh, |(.., told)| told);
         let changes = Changes {
             id: ask.id,
-            holdings,
-            next: Mark { boot: self.feed.rows.boot, sequence, listing_from },
-            complete_age_us: is_complete.then_some((now - self.feed.era_began).as_micros() as u64),
+            holdings: Vec::new(),
+            next: Mark { boot: feed.rows.boot, sequence, listing_from },
+            complete_age_us: Some((now - told.ended_at).as_micros() as u64),
         };
-        self.cx.send(from, Lane::Bulk, &PeerMessage::Repair(RepairMessage::Changes(changes)));
-        listed
+        Listing { changes, shards: ask.shards, told, todo: Vec::new(), bytes: 0, cost: 0 }
+    }
+
+    /// Takes one small step, or sends the page.
+    pub(super) fn list_next(
+        &mut self,
+        to: NodeId,
+        mut listing: Box<Listing>,
+        spent: &mut usize,
+    ) -> Option<Box<Listing>> {
+        let Listing { changes: Changes { holdings, next, .. }, shards, told, todo, bytes, cost: so_far } =
+            &mut *listing;
+        let is_at_end = next.listing_from.is_none() && next.sequence >= told.before;
+        // Another question may have let the feed forget rows meanwhile. The next one then lists every topic.
+        let is_pruned = next.listing_from.is_none() && next.sequence < self.feed.rows.first;
+        let cost = if let Some(topic) = todo.pop() {
+            let holding = self.peek(&topic, |state, _| state.holding(topic));
+            *bytes += size_of_val(&holding.heads[..]);
+            holdings.push(holding);
+            LOOKUP_BYTES
+        } else if is_at_end || is_pruned || *bytes >= PAGE_BYTES || *so_far >= PAGE_COST {
+            self.send_listing(to, *listing, is_at_end);
+            return None;
+        } else if let Some(from) = next.listing_from.take() {
+            (*todo, next.listing_from) = self.list_all(&from, shards.end);
+            todo.retain(|topic| shards.contains(&topic.shard().0));
+            ROW_TOPICS * TOPIC_COST
+        } else {
+            *todo = Table::Changes.get(&self.store, &next.sequence.to_be_bytes()).unwrap_or_default();
+            next.sequence += 1;
+            let cost = LOOKUP_BYTES / 8 + todo.len() * TOPIC_COST;
+            todo.retain(|topic| shards.contains(&topic.shard().0) && told.topics.insert(*topic));
+            cost
+        };
+        *so_far += cost;
+        *spent += cost;
+        Some(listing)
+    }
+
+    fn send_listing(&mut self, to: NodeId, listing: Listing, is_at_end: bool) {
+        let Listing { mut changes, shards, told, .. } = listing;
+        if !is_at_end {
+            changes.complete_age_us = None;
+            if told.topics.len() < MAX_TOLD {
+                self.feed.told.insert(to, (changes.next.clone(), shards, told));
+            }
+        }
+        self.cx.send(to, Lane::Bulk, &PeerMessage::Repair(RepairMessage::Changes(changes)));
     }
 
     /// A page of every topic in key order, with the boards of groups that have epochs but no records yet.
@@ -153,14 +217,14 @@ impl<S: Store> Owner<S> {
         // A peer chose this key, and the disk panics on a very long one.
         let from = &from[..from.len().min(Topic::KEY_BYTES)];
         let group_from = &from[..from.len().min(32)];
-        let groups = self.with_epochs(|epochs, host| epochs.groups(host, group_from, PAGE_TOPICS + 2));
-        let mut topics = self.store.topics(from, PAGE_TOPICS + 1);
+        let groups = self.with_epochs(|epochs, host| epochs.groups(host, group_from, ROW_TOPICS + 2));
+        let mut topics = self.store.topics(from, ROW_TOPICS + 1);
         topics.extend(groups.into_iter().map(Topic::Board).filter(|board| &board.key()[..] >= from));
         topics.retain(|topic| topic.shard().0 < end_shard);
         topics.sort_unstable_by_key(Topic::key);
         topics.dedup();
-        let next = topics.get(PAGE_TOPICS).map(|topic| topic.key().to_vec());
-        topics.truncate(PAGE_TOPICS);
+        let next = topics.get(ROW_TOPICS).map(|topic| topic.key().to_vec());
+        topics.truncate(ROW_TOPICS);
         (topics, next)
     }
 }

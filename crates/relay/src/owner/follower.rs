@@ -17,7 +17,7 @@ use super::rows::Table;
 const POLL_EVERY: Duration = Duration::from_secs(2);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// No further page is asked for while this many topics wait to be copied.
-const MAX_BACKLOG: usize = 4096;
+const MAX_BACKLOG: usize = 8192;
 
 #[derive(Default)]
 pub struct Repair {
@@ -37,6 +37,8 @@ pub struct Source {
     pub backlog: VecDeque<Holding>,
     /// Listed by the feed, and held back until the group's epochs are here. With when they were last asked for.
     pub awaiting_epochs: Vec<(Holding, Time)>,
+    /// Listed by the feed, and held back until another pull of the same topic ends.
+    pub deferred: usize,
     stored: Option<Mark>,
     listed: Option<Mark>,
     /// What `caught_up_at` becomes once everything listed has been copied.
@@ -46,9 +48,15 @@ pub struct Source {
     is_routine: bool,
 }
 
+impl Source {
+    fn backlog(&self) -> usize {
+        self.backlog.len() + self.awaiting_epochs.len() + self.deferred
+    }
+}
+
 impl Repair {
     pub fn backlog(&self) -> usize {
-        self.sources.values().map(|source| source.backlog.len() + source.awaiting_epochs.len()).sum()
+        self.sources.values().map(Source::backlog).sum()
     }
 
     /// Whether three other relays had nothing at `time` that this node lacks.
@@ -106,7 +114,7 @@ impl<S: Store> Owner<S> {
     pub(super) fn follow_feeds(&mut self) {
         let now = self.cx.now();
         for (node, source) in &mut self.repair.sources {
-            let backlog = source.backlog.len() + source.awaiting_epochs.len();
+            let backlog = source.backlog();
             if backlog == 0 && !self.repair.pulls.has_backlog_in_flight(*node) {
                 source.caught_up_at = source.caught_up_at.max(source.listed_at);
                 if source.stored != source.listed {

@@ -3,15 +3,18 @@
 mod absorb;
 mod audiences;
 mod backfill;
+mod claims;
 mod copies;
 mod downlinks;
 mod durable;
 mod feed;
+mod fetches;
 mod follower;
 mod host;
 mod lookup;
 mod origin;
 mod pacing;
+mod peer_reads;
 mod pledges;
 mod presence;
 mod pulls;
@@ -26,7 +29,7 @@ mod witness;
 use std::time::Duration;
 
 use audiences::Audiences;
-use backfill::{Backfill, PeerRead};
+use backfill::Backfill;
 use copies::Copies;
 pub use downlinks::LinkNumber;
 use durable::WhenSynced;
@@ -37,6 +40,7 @@ use indexmap::IndexMap;
 use lookup::RunningLookups;
 pub use lookup::{Found, Lookup};
 use origin::Origin;
+use peer_reads::PeerReads;
 use pledges::Pledges;
 use presence::Presence;
 use rows::Table;
@@ -53,9 +57,9 @@ use crate::context::Context;
 use crate::epochs::Epochs;
 use crate::{Boot, PeerStatus, Status};
 
-/// With this many fetches or topics waiting, the node calls itself busy for a while.
+/// With this many topics in use waiting for repair, the node calls itself busy for a while.
 const BUSY_BACKLOG: usize = 256;
-const BUSY_FOR: Duration = Duration::from_secs(5);
+const BUSY_FOR: Duration = Duration::from_secs(1);
 
 pub struct Owner<S> {
     pub cx: Context,
@@ -73,6 +77,7 @@ pub struct Owner<S> {
     feed: Feed,
     repair: Repair,
     backfill: Backfill,
+    peer_reads: PeerReads,
     presence: Presence,
     trims: Trims,
     lookups: RunningLookups,
@@ -113,6 +118,7 @@ impl<S: Store> Owner<S> {
             copies: Copies::default(),
             repair: Repair { repairing_since, ..Repair::default() },
             backfill: Backfill::default(),
+            peer_reads: PeerReads::default(),
             presence: Presence::default(),
             lookups: RunningLookups::default(),
         };
@@ -175,7 +181,8 @@ impl<S: Store> Owner<S> {
         }
         self.expire_copies();
         self.start_pulls();
-        self.serve_reads();
+        self.serve_fetches();
+        self.serve_peers();
         self.spread_presence();
     }
 
@@ -212,8 +219,9 @@ impl<S: Store> Owner<S> {
         self.tend_pledges();
         self.expire_pulls();
         self.follow_feeds();
-        if self.backfill.queued_fetches().max(self.repair.backlog()) > BUSY_BACKLOG {
-            self.cx.busy_until = now + BUSY_FOR;
+        self.tidy_backfill();
+        if self.repair.pulls.urgent_backlog() > BUSY_BACKLOG {
+            self.cx.busy_until = self.cx.busy_until.max(now + BUSY_FOR);
         }
         self.prune_feed();
         self.trim_due();
@@ -233,7 +241,8 @@ impl<S: Store> Owner<S> {
         [
             self.epochs.deadline(),
             self.copies.deadline(),
-            self.backfill.deadline(now),
+            self.backfill.deadline(now, &self.cx.limits),
+            self.peer_reads.deadline(now),
             self.presence.deadline(),
             pulls,
         ]
@@ -281,9 +290,9 @@ impl<S: Store> Owner<S> {
 
     fn handle_repair(&mut self, from: NodeId, message: RepairMessage) {
         match message {
-            RepairMessage::AskChanges(ask) => self.backfill.queue_peer_read(from, PeerRead::Changes(ask)),
+            RepairMessage::AskChanges(ask) => self.peer_reads.queue_changes(from, ask),
             RepairMessage::Pull { id, is_urgent, cursors } => {
-                self.backfill.queue_peer_read(from, PeerRead::Pull { id, is_urgent, cursors });
+                self.peer_reads.queue_pull(from, id, is_urgent, cursors);
             }
             RepairMessage::Changes(changes) => self.handle_changes(from, changes),
             RepairMessage::Pulled { id, pages } => self.handle_pulled(from, id, pages),

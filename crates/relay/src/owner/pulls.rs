@@ -4,21 +4,25 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use tessellate_storage::Store;
-use tessellate_wire::log::{Head, Heads, LogId};
+use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
-use tessellate_wire::{Hash, Map, NodeId, Set, Time, Topic};
+use tessellate_wire::{Map, NodeId, Time, Topic};
 
 use super::Owner;
 use super::absorb::NewLogs;
-use super::follower::Source;
-use super::topics::hash_at;
+use super::claims::{cursor_for, lacks, likely_bytes, raise};
+use super::follower::{Repair, Source};
+use super::peer_reads::PULL_BYTES;
 
-const TOPICS_PER_PULL: usize = 256;
-const PULLS_PER_PEER: usize = 8;
+/// For each peer, and for urgent and other pulls apart: what may be asked for and not yet here.
+const PULLS_PER_PEER: usize = 28;
+const BYTES_PER_PEER: usize = 8 * PULL_BYTES;
 /// Listed topics compared with this node's in one turn, so that live work never waits long.
-const CHECKS_PER_TURN: usize = 128;
+const CHECKS_PER_TURN: usize = 64;
+/// Starts again whenever an earlier pull is answered, since on a slow link they queue.
 const PULL_TIMEOUT: Duration = Duration::from_secs(4);
+const LONGEST_PULL: Duration = Duration::from_secs(20);
 const ASK_EPOCHS_EVERY: Duration = Duration::from_secs(1);
 const MAX_URGENT: usize = 65_536;
 
@@ -27,8 +31,8 @@ pub struct Pulls {
     /// For each peer, the topics wanted from it at once, in order, with the most that it has claimed.
     urgent: BTreeMap<NodeId, (VecDeque<Topic>, Map<Topic, Holding>)>,
     in_flight: BTreeMap<u64, Pull>,
-    /// A topic is pulled from one peer at a time.
-    busy: Set<Topic>,
+    /// A topic is pulled from one peer at a time. Other claims wait here.
+    busy: Map<Topic, Vec<Claim>>,
     /// Pulls may start without anything else arriving first.
     pub has_work: bool,
     rotation: usize,
@@ -41,7 +45,16 @@ struct Pull {
     holdings: Vec<Holding>,
     /// This node's heads when it asked.
     had: Map<Topic, Heads>,
+    /// The likely size of the answer.
+    bytes: usize,
     sent_at: Time,
+    heard_at: Time,
+}
+
+struct Claim {
+    peer: NodeId,
+    is_urgent: bool,
+    holding: Holding,
 }
 
 impl Pulls {
@@ -49,9 +62,14 @@ impl Pulls {
         self.in_flight.values().any(|pull| pull.peer == peer && !pull.is_urgent)
     }
 
+    pub fn urgent_backlog(&self) -> usize {
+        self.urgent.values().map(|(order, _)| order.len()).sum()
+    }
+
     fn has_room(&self, peer: NodeId, is_urgent: bool) -> bool {
         let same = self.in_flight.values().filter(|pull| pull.peer == peer && pull.is_urgent == is_urgent);
-        same.count() < PULLS_PER_PEER
+        let (count, bytes) = same.fold((0, 0), |(count, bytes), pull| (count + 1, bytes + pull.bytes));
+        count < PULLS_PER_PEER && bytes < BYTES_PER_PEER
     }
 
     fn pop_urgent(&mut self, peer: NodeId) -> Option<Holding> {
@@ -62,13 +80,7 @@ impl Pulls {
     fn push_urgent(&mut self, peer: NodeId, holding: Holding) {
         let (order, holdings) = self.urgent.entry(peer).or_default();
         if let Some(known) = holdings.get_mut(&holding.topic) {
-            for (log, head) in holding.heads {
-                match known.heads.iter_mut().find(|(known, _)| *known == log) {
-                    Some((_, known)) if known.position < head.position => *known = head,
-                    Some(_) => {}
-                    None => known.heads.push((log, head)),
-                }
-            }
+            raise(&mut known.heads, holding.heads);
         } else if order.len() < MAX_URGENT {
             order.push_back(holding.topic);
             holdings.insert(holding.topic, holding);
@@ -77,7 +89,7 @@ impl Pulls {
 }
 
 impl<S: Store> Owner<S> {
-    /// A head whose hash is [`Hash::ZERO`] claims only its position.
+    /// A head whose hash is zero claims only its position.
     pub(super) fn want_now(&mut self, peer: NodeId, holding: Holding) {
         self.asks_for_epochs(peer, &holding);
         if self.lacks(&holding) {
@@ -97,9 +109,10 @@ impl<S: Store> Owner<S> {
         let first = self.repair.pulls.rotation % peers.len().max(1);
         peers.rotate_left(first);
         for is_urgent in [true, false] {
+            let mut checks_left = CHECKS_PER_TURN;
             for &peer in &peers {
                 if self.repair.pulls.has_room(peer, is_urgent) && (is_urgent || !self.is_disk_behind) {
-                    self.start_pull(peer, is_urgent);
+                    self.start_pull(peer, is_urgent, &mut checks_left);
                 }
             }
         }
@@ -110,6 +123,9 @@ impl<S: Store> Owner<S> {
             return;
         }
         let mut pull = self.repair.pulls.in_flight.remove(&id).expect("just found");
+        let is_behind_it = |other: &&mut Pull| other.peer == from && other.sent_at >= pull.sent_at;
+        let now = self.cx.now();
+        self.repair.pulls.in_flight.values_mut().filter(is_behind_it).for_each(|other| other.heard_at = now);
         let repaired = self.cx.counters.records_repaired;
         for page in pages {
             let topic = page.holding.topic;
@@ -138,7 +154,9 @@ impl<S: Store> Owner<S> {
     pub(super) fn expire_pulls(&mut self) {
         let (now, peers) = (self.cx.now(), &self.cx.peers);
         let is_lost = |_: &u64, pull: &mut Pull| {
-            now - pull.sent_at > PULL_TIMEOUT || peers.round_trip(pull.peer).is_none()
+            now - pull.heard_at > PULL_TIMEOUT
+                || now - pull.sent_at > LONGEST_PULL
+                || peers.round_trip(pull.peer).is_none()
         };
         let lost: Vec<Pull> =
             self.repair.pulls.in_flight.extract_if(.., is_lost).map(|(_, pull)| pull).collect();
@@ -149,34 +167,38 @@ impl<S: Store> Owner<S> {
         self.repair.pulls.has_work = true;
     }
 
-    fn start_pull(&mut self, peer: NodeId, is_urgent: bool) {
-        let mut pull =
-            Pull { peer, is_urgent, holdings: Vec::new(), had: Map::default(), sent_at: self.cx.now() };
-        let (mut cursors, mut deferred) = (Vec::new(), Vec::new());
-        let mut checks = 0;
-        while checks < CHECKS_PER_TURN && pull.holdings.len() < TOPICS_PER_PULL {
+    fn start_pull(&mut self, peer: NodeId, is_urgent: bool, checks_left: &mut usize) {
+        let now = self.cx.now();
+        let (holdings, had) = Default::default();
+        let mut pull = Pull { peer, is_urgent, holdings, had, bytes: 0, sent_at: now, heard_at: now };
+        let mut cursors = Vec::new();
+        while *checks_left > 0 && pull.bytes < PULL_BYTES {
             let next = if is_urgent {
                 self.repair.pulls.pop_urgent(peer)
             } else {
                 self.source(peer).backlog.pop_front()
             };
             let Some(holding) = next else { break };
-            checks += 1;
-            if self.repair.pulls.busy.contains(&holding.topic) {
-                deferred.push(holding);
-            } else if !is_urgent && self.asks_for_epochs(peer, &holding) {
+            *checks_left -= 1;
+            let topic = holding.topic;
+            let (epoch, plan) = self.peek(&topic, |state, store| {
+                let plan = || (cursor_for(state, store, &holding), state.heads());
+                (state.epoch(), lacks(state, store, &holding).then(plan))
+            });
+            if !is_urgent && epoch < holding.epoch && self.asks_for_epochs(peer, &holding) {
                 // Epochs come first, so that this relay's fences leave out what arrived after a removal.
-                let now = self.cx.now();
                 self.source(peer).awaiting_epochs.push((holding, now));
-            } else if self.lacks(&holding) {
-                self.repair.pulls.busy.insert(holding.topic);
-                cursors.push((holding.topic, self.cursor_for(&holding)));
-                pull.had.insert(holding.topic, self.peek(&holding.topic, |state, _| state.heads()));
+            } else if plan.is_some() && self.repair.pulls.busy.contains_key(&topic) {
+                self.defer(Claim { peer, is_urgent, holding });
+            } else if let Some((cursor, had)) = plan {
+                self.repair.pulls.busy.insert(topic, Vec::new());
+                pull.bytes = (pull.bytes + likely_bytes(&holding, &had)).min(PULL_BYTES);
+                cursors.push((topic, cursor));
+                pull.had.insert(topic, had);
                 pull.holdings.push(holding);
             }
         }
-        self.repair.pulls.has_work |= checks == CHECKS_PER_TURN && deferred.len() < checks;
-        deferred.into_iter().for_each(|holding| self.enqueue(peer, is_urgent, holding));
+        self.repair.pulls.has_work |= *checks_left == 0 || pull.bytes == PULL_BYTES;
         if !cursors.is_empty() {
             let id = self.cx.random();
             let lane = if is_urgent { Lane::Live } else { Lane::Bulk };
@@ -185,9 +207,33 @@ impl<S: Store> Owner<S> {
         }
     }
 
+    fn defer(&mut self, claim: Claim) {
+        let Repair { sources, pulls, .. } = &mut self.repair;
+        let claims = pulls.busy.entry(claim.holding.topic).or_default();
+        match claims.iter_mut().find(|known| (known.peer, known.is_urgent) == (claim.peer, claim.is_urgent)) {
+            Some(known) if claim.is_urgent => raise(&mut known.holding.heads, claim.holding.heads),
+            Some(known) if known.holding == claim.holding => {}
+            _ => {
+                if let Some(source) = sources.get_mut(&claim.peer) {
+                    source.deferred += usize::from(!claim.is_urgent);
+                }
+                claims.push(claim);
+            }
+        }
+    }
+
+    /// Other peers' claims go first, so that a slow or lying one cannot keep a topic to itself.
     fn requeue(&mut self, pull: Pull) {
         for holding in pull.holdings {
-            self.repair.pulls.busy.remove(&holding.topic);
+            let others = self.repair.pulls.busy.remove(&holding.topic).unwrap_or_default();
+            for Claim { peer, is_urgent, holding } in others {
+                if is_urgent {
+                    self.repair.pulls.push_urgent(peer, holding);
+                } else if let Some(source) = self.repair.sources.get_mut(&peer) {
+                    source.deferred = source.deferred.saturating_sub(1);
+                    source.backlog.push_front(holding);
+                }
+            }
             if self.lacks(&holding) {
                 self.enqueue(pull.peer, pull.is_urgent, holding);
             }
@@ -210,13 +256,13 @@ impl<S: Store> Owner<S> {
     fn recheck_epochs(&mut self, peer: NodeId) {
         let now = self.cx.now();
         for (holding, asked_at) in std::mem::take(&mut self.source(peer).awaiting_epochs) {
-            if self.peek(&holding.topic, |state, _| state.epoch()) >= holding.epoch {
+            // Learning an epoch puts the board in the cache, so most looks need no disk.
+            let has_come =
+                self.topics.get(&holding.topic).is_some_and(|state| state.epoch() >= holding.epoch);
+            if has_come || now - asked_at >= ASK_EPOCHS_EVERY {
                 self.source(peer).backlog.push_back(holding);
-            } else if now - asked_at < ASK_EPOCHS_EVERY {
-                self.source(peer).awaiting_epochs.push((holding, asked_at));
             } else {
-                self.asks_for_epochs(peer, &holding);
-                self.source(peer).awaiting_epochs.push((holding, now));
+                self.source(peer).awaiting_epochs.push((holding, asked_at));
             }
         }
     }
@@ -232,40 +278,6 @@ impl<S: Store> Owner<S> {
     }
 
     fn lacks(&mut self, holding: &Holding) -> bool {
-        let topic = holding.topic;
-        self.peek(&topic, |state, store| {
-            // Reading an older hash is slow. The relay with the shorter story finds the fork by itself,
-            // and its branch then tells this one to look.
-            let has_fork = state.has_branches() || holding.heads.iter().any(|(log, _)| log.is_branch());
-            let is_held = |&(log, head): &(LogId, Head)| {
-                (!has_fork && state.head(log).position > head.position)
-                    || state.holds(store, &topic, log, head)
-            };
-            !state.is_gone() && !holding.heads.iter().all(is_held)
-        })
-    }
-
-    /// For each of the teller's logs, every place from which this node could go on reading it.
-    fn cursor_for(&mut self, holding: &Holding) -> Heads {
-        self.peek(&holding.topic, |state, store| {
-            let mut cursor = state.heads();
-            for &(log, head) in &holding.heads {
-                if !state.holds(store, &holding.topic, log, head) {
-                    cursor.retain(|(named, _)| *named != log);
-                    let shorter = state.kin(log).filter(|span| span.head.position < head.position);
-                    cursor.extend(shorter.map(|span| (log, span.head)));
-                } else if state.has_branches() || log.is_branch() {
-                    let is_named = state.span(log).is_some_and(|span| {
-                        head.hash == Hash::ZERO
-                            || hash_at(store, &holding.topic, span, head.position) == Some(head.hash)
-                    });
-                    if !is_named {
-                        cursor.retain(|(named, _)| *named != log);
-                        cursor.push((log, head));
-                    }
-                }
-            }
-            cursor
-        })
+        self.peek(&holding.topic, |state, store| lacks(state, store, holding))
     }
 }

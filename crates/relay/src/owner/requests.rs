@@ -24,7 +24,11 @@ const MAX_BLOCKED_TOPICS: usize = 100_000;
 impl<S: Store> Owner<S> {
     pub fn handle_up(&mut self, link: LinkNumber, message: Up) {
         match message {
-            Up::Closed { session } => self.audiences.forget(link.session(session)),
+            Up::Closed { session } => {
+                self.audiences.forget(link.session(session));
+                self.backfill.forget(link.session(session));
+            }
+            Up::PassedOn { bytes } => self.backfill.handle_passed_on(link, bytes as usize),
             Up::Request { session, device, user, request } => {
                 let caller = Caller { session: link.session(session), device, user };
                 let (topic, operation) = (request.topic(), request.operation());

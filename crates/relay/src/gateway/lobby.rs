@@ -1,0 +1,90 @@
+//! Starting new sessions a few at a time.
+//!
+//! A session's first requests lead to subscriptions, witnesses and a dozen writes. Thousands of those in one
+//! turn would hold up every live edit for seconds.
+
+use std::collections::VecDeque;
+
+use tessellate_wire::Map;
+use tessellate_wire::codec::encode;
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::limits::MAX_FRAME_BYTES;
+
+use super::Gateway;
+use super::sessions::Stage;
+use crate::SessionId;
+use crate::context::Context;
+
+/// With all that follows from it, a first request takes about as long as passing on this many bytes.
+const REQUEST_COST: usize = 24 << 10;
+/// Behind this many sessions, a device is told to expect a wait.
+const CROWD: usize = 256;
+/// A session that sends more than this while it waits is started at once, so that nothing piles up.
+const MAX_HELD_BYTES: usize = MAX_FRAME_BYTES / 128;
+
+#[derive(Default)]
+pub struct Lobby {
+    order: VecDeque<SessionId>,
+    held: Map<SessionId, Held>,
+}
+
+#[derive(Default)]
+struct Held {
+    requests: Vec<Request>,
+    bytes: usize,
+}
+
+impl Lobby {
+    pub fn is_empty(&self) -> bool {
+        self.order.is_empty()
+    }
+
+    pub fn holds(&self, id: SessionId) -> bool {
+        !self.is_empty() && self.held.contains_key(&id)
+    }
+}
+
+impl Gateway {
+    /// Holds back the session's requests until its turn comes. Its pings are answered meanwhile.
+    pub(super) fn enter_lobby(&mut self, cx: &mut Context, id: SessionId) {
+        self.lobby.order.push_back(id);
+        self.lobby.held.insert(id, Held::default());
+        if self.lobby.order.len() > CROWD {
+            self.answer(cx, id, &ToDevice::Crowded);
+        }
+    }
+
+    pub(super) fn hold(&mut self, cx: &mut Context, id: SessionId, request: Request, bytes: usize) {
+        let Some(held) = self.lobby.held.get_mut(&id) else { return };
+        held.requests.push(request);
+        held.bytes += bytes + size_of::<Request>();
+        if held.bytes > MAX_HELD_BYTES {
+            self.start_session(cx, id);
+        }
+    }
+
+    pub fn start_sessions(&mut self, cx: &mut Context) {
+        let mut spent = 0;
+        while spent < cx.limits.read_bytes_per_turn
+            && let Some(id) = self.lobby.order.pop_front()
+        {
+            spent += REQUEST_COST * self.start_session(cx, id);
+        }
+    }
+
+    /// Returns how many requests were waiting.
+    fn start_session(&mut self, cx: &mut Context, id: SessionId) -> usize {
+        let requests = self.lobby.held.remove(&id).unwrap_or_default().requests;
+        let Some(&mut Stage::Ready { device, user, .. }) =
+            self.sessions.get_mut(id).map(|one| &mut one.stage)
+        else {
+            return 0;
+        };
+        let count = requests.len();
+        for request in requests {
+            let bytes = encode(&request).len();
+            self.handle_request(cx, id, (device, user), request, bytes);
+        }
+        count
+    }
+}

@@ -1,0 +1,64 @@
+//! Comparing what a peer says that it holds of a topic with what is here.
+
+use tessellate_storage::Store;
+use tessellate_wire::log::{Head, Heads, LogId, head_of};
+use tessellate_wire::repair::Holding;
+use tessellate_wire::{Hash, Topic};
+
+use super::topics::{TopicState, hash_at};
+
+const TYPICAL_RECORD_BYTES: u64 = 200;
+const TYPICAL_CHUNK_BYTES: u64 = 48 * 1024;
+
+pub fn lacks(state: &TopicState, store: &impl Store, holding: &Holding) -> bool {
+    let topic = holding.topic;
+    // Reading an older hash is slow. The relay with the shorter story finds the fork by itself,
+    // and its branch then tells this one to look.
+    let has_fork = state.has_branches() || holding.heads.iter().any(|(log, _)| log.is_branch());
+    let is_held = |&(log, head): &(LogId, Head)| {
+        (!has_fork && state.head(log).position > head.position) || state.holds(store, &topic, log, head)
+    };
+    !state.is_gone() && !holding.heads.iter().all(is_held)
+}
+
+/// For each of the teller's logs, every place from which this node could go on reading it.
+pub fn cursor_for(state: &TopicState, store: &impl Store, holding: &Holding) -> Heads {
+    let mut cursor = state.heads();
+    for &(log, head) in &holding.heads {
+        if !state.holds(store, &holding.topic, log, head) {
+            cursor.retain(|(named, _)| *named != log);
+            let shorter = state.kin(log).filter(|span| span.head.position < head.position);
+            cursor.extend(shorter.map(|span| (log, span.head)));
+        } else if state.has_branches() || log.is_branch() {
+            let is_named = state.span(log).is_some_and(|span| {
+                head.hash == Hash::ZERO
+                    || hash_at(store, &holding.topic, span, head.position) == Some(head.hash)
+            });
+            if !is_named {
+                cursor.retain(|(named, _)| *named != log);
+                cursor.push((log, head));
+            }
+        }
+    }
+    cursor
+}
+
+/// A guess at the size of the records between `had` and the claim.
+pub fn likely_bytes(holding: &Holding, had: &Heads) -> usize {
+    let behind =
+        holding.heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(had, *log).position));
+    let each =
+        if matches!(holding.topic, Topic::Blob(..)) { TYPICAL_CHUNK_BYTES } else { TYPICAL_RECORD_BYTES };
+    behind.fold(0, u64::saturating_add).saturating_mul(each).min(u32::MAX.into()) as usize
+}
+
+/// Keeps the further head of each log.
+pub fn raise(heads: &mut Heads, claimed: Heads) {
+    for (log, head) in claimed {
+        match heads.iter_mut().find(|(known, _)| *known == log) {
+            Some((_, known)) if known.position < head.position => *known = head,
+            Some(_) => {}
+            None => heads.push((log, head)),
+        }
+    }
+}

@@ -1,0 +1,117 @@
+//! Answering peers that repair. An answer is put together over several turns, so live work never waits long.
+
+use std::collections::VecDeque;
+
+use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::log::Heads;
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::repair::{AskChanges, RepairMessage, TopicPage};
+use tessellate_wire::{NodeId, Time, Topic};
+
+use super::Owner;
+use super::backfill::{BURST, LOOKUP_BYTES, read_page};
+use super::feed::Listing;
+use super::topics::hash_at;
+use crate::budget::Budget;
+
+pub const PULL_BYTES: usize = 512 * 1024;
+const MAX_QUEUED_PER_PEER: usize = 32;
+/// Each place that a peer offers to read on from costs a read.
+const MAX_OFFERS_PER_LOG: usize = 64;
+
+#[derive(Default)]
+pub struct PeerReads {
+    /// Urgent pulls, other pulls, and listings.
+    queues: [VecDeque<(NodeId, Read)>; 3],
+    budget: Budget,
+}
+
+enum Read {
+    Pull(Pull),
+    Changes(AskChanges),
+    Listing(Box<Listing>),
+}
+
+struct Pull {
+    id: u64,
+    is_urgent: bool,
+    cursors: std::vec::IntoIter<(Topic, Heads)>,
+    pages: Vec<TopicPage>,
+    bytes: usize,
+}
+
+impl PeerReads {
+    pub fn deadline(&self, now: Time) -> Option<Time> {
+        self.queues.iter().any(|queue| !queue.is_empty()).then(|| now + self.budget.wait(now, BURST))
+    }
+
+    pub fn queue_pull(&mut self, from: NodeId, id: u64, is_urgent: bool, cursors: Vec<(Topic, Heads)>) {
+        let queue = &mut self.queues[usize::from(!is_urgent)];
+        if queue.iter().filter(|(peer, _)| *peer == from).count() < MAX_QUEUED_PER_PEER {
+            let pull = Pull { id, is_urgent, cursors: cursors.into_iter(), pages: Vec::new(), bytes: 0 };
+            queue.push_back((from, Read::Pull(pull)));
+        }
+    }
+
+    /// A peer waits only for the answer to its last question.
+    pub fn queue_changes(&mut self, from: NodeId, ask: AskChanges) {
+        self.queues[2].retain(|(peer, _)| *peer != from);
+        self.queues[2].push_back((from, Read::Changes(ask)));
+    }
+}
+
+impl<S: Store> Owner<S> {
+    /// Each queue gets a share of every turn, so that none can starve another.
+    pub(super) fn serve_peers(&mut self) {
+        let (now, allowed) = (self.cx.now(), self.cx.limits.read_bytes_per_turn);
+        if !self.peer_reads.budget.wait(now, BURST).is_zero() {
+            return;
+        }
+        for class in 0..self.peer_reads.queues.len() {
+            let mut spent = 0;
+            while spent < allowed
+                && let Some((peer, read)) = self.peer_reads.queues[class].pop_front()
+            {
+                let rest = match read {
+                    Read::Pull(pull) => self.pull_next(peer, pull, &mut spent).map(Read::Pull),
+                    Read::Changes(ask) => Some(Read::Listing(Box::new(self.begin_listing(peer, ask)))),
+                    Read::Listing(listing) => self.list_next(peer, listing, &mut spent).map(Read::Listing),
+                };
+                rest.into_iter().for_each(|rest| self.peer_reads.queues[class].push_front((peer, rest)));
+            }
+            self.peer_reads.budget.spend(now, spent as u64, self.cx.limits.repair_bytes_per_s);
+        }
+    }
+
+    /// Reads one more topic, or sends the answer.
+    fn pull_next(&mut self, peer: NodeId, mut pull: Pull, spent: &mut usize) -> Option<Pull> {
+        let room = PULL_BYTES.saturating_sub(pull.bytes);
+        let Some((topic, cursor)) = pull.cursors.next().filter(|_| room > 0) else {
+            let lane = if pull.is_urgent && pull.bytes < PULL_BYTES / 8 { Lane::Live } else { Lane::Bulk };
+            let pulled = RepairMessage::Pulled { id: pull.id, pages: pull.pages };
+            self.cx.send(peer, lane, &PeerMessage::Repair(pulled));
+            return None;
+        };
+        let (holding, trimmed, page) = self.peek(&topic, |state, store| {
+            let cursor = on_own_stories(store, &topic, &state.logs, &cursor);
+            (state.holding(topic), state.trimmed(), read_page(store, &topic, &state.logs, &cursor, room))
+        });
+        let snapshots = self.snapshot_notices(&topic);
+        pull.bytes += page.bytes + snapshots.0.len() + size_of_val(&holding.heads[..]);
+        *spent += page.bytes + LOOKUP_BYTES;
+        pull.pages.push(TopicPage { holding, trimmed, snapshots, runs: page.runs });
+        Some(pull)
+    }
+}
+
+/// For each log, the furthest of a peer's heads of that name that is not on another story.
+fn on_own_stories(store: &impl Store, topic: &Topic, logs: &[LogSpan], offered: &Heads) -> Heads {
+    let furthest = |span: &LogSpan| {
+        let named = offered.iter().filter(|(log, _)| *log == span.log).take(MAX_OFFERS_PER_LOG);
+        let fitting = named.filter(|(_, head)| {
+            hash_at(store, topic, span, head.position).is_none_or(|hash| hash == head.hash)
+        });
+        fitting.max_by_key(|(_, head)| head.position).copied()
+    };
+    logs.iter().filter_map(furthest).collect()
+}
