@@ -15,6 +15,7 @@ mod link_end;
 mod node;
 mod owner;
 mod peers;
+mod rows;
 mod status;
 
 pub use config::{Boot, Limits, NodeConfig};

@@ -15,6 +15,7 @@ use super::learning::Learner;
 use super::load::Load;
 use super::memory::Memory;
 use super::merging::Merging;
+use super::pages::{PageBudgets, Pages};
 use super::pool::Pool;
 use super::rows::{self, AcceptorRow};
 use super::serving::Audience;
@@ -34,6 +35,7 @@ pub struct Busy {
     pub inquiry: Inquiry,
     pub learner: Learner,
     pub audience: Audience,
+    pub pages: Pages,
     pub pool: Pool,
     pub turns: Turns,
     pub merging: Merging,
@@ -49,6 +51,7 @@ pub struct Group<'a, H> {
     pub now: Time,
     pub memory: &'a Memory,
     pub load: &'a mut Load,
+    pub budgets: &'a mut PageBudgets,
     pub learned: &'a mut VecDeque<Learned>,
     pub busy: &'a mut Busy,
 }
@@ -68,6 +71,7 @@ impl Busy {
             learner: Learner::default(),
             audience: Audience::new(row.acceptor.slot()),
             turns: Turns::new(row.acceptor.state().promised.clone(), !pool.is_empty()),
+            pages: Pages::default(),
             pool,
             merging: Merging::default(),
             wake_at: None,
@@ -93,6 +97,7 @@ impl<H: Host> Group<'_, H> {
         self.tend_voting();
         self.tend_inquiry();
         self.tend_release();
+        self.tend_pages();
         self.tend_welcomes();
         self.tend_turns();
     }

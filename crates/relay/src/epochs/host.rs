@@ -9,6 +9,7 @@ use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::{Clock, DeviceId, Federation, GroupId, NodeId, RelaySigner, Rng, UserId};
 
 use super::Job;
+use crate::Limits;
 
 /// An authenticated device, at this node or at another gateway.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -24,8 +25,8 @@ pub trait Host {
     fn clock(&self) -> Clock;
     fn rng(&mut self) -> &mut Rng;
     fn federation(&self) -> &Arc<Federation>;
+    fn limits(&self) -> &Limits;
     fn signer(&self) -> &RelaySigner;
-    /// The acceptor's keys begin with an upper-case ASCII letter.
     fn store(&mut self) -> &mut dyn Store;
 
     /// `None` while the peer is silent.

@@ -7,13 +7,13 @@ use std::time::Duration;
 use tessellate_consensus::{Tally, is_certified, is_fork};
 use tessellate_group::{Access, Observer};
 use tessellate_wire::device::Interest;
-use tessellate_wire::epoch::{Ballot, Certificate, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
+use tessellate_wire::epoch::{Certificate, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
 use tessellate_wire::{GroupId, Hash, NodeId, RelayId, Time};
 
 use super::busy::Group;
 use super::inquiry::Inquiry;
 use super::job::{self, Advance, Base, Job, JobDone, Step, Work};
-use super::rows::{self, SeatRow, Welcomes};
+use super::rows::{self, SeatRow};
 use super::{Host, Learned};
 
 /// A peer that is one epoch ahead has usually just counted the same votes sooner.
@@ -48,18 +48,7 @@ impl Learner {
     }
 }
 
-/// Needs no busy group, so that serving a peer's repair costs no memory.
-pub fn answer_fetch(host: &mut impl Host, to: NodeId, group: GroupId, from: u64) {
-    let Some(standing) = rows::STANDING.get(host.store(), group, &()) else { return };
-    let newest = standing.epoch;
-    if from > newest {
-        return tell_holds(host, to, group, newest);
-    }
-    let epochs = rows::epochs(host.store(), group, from..newest + 1, Welcomes::With);
-    host.send(to, EpochPeerMessage::Epochs { group, epochs, newest });
-}
-
-fn tell_holds(host: &mut impl Host, to: NodeId, group: GroupId, epoch: u64) {
+pub fn tell_holds(host: &mut impl Host, to: NodeId, group: GroupId, epoch: u64) {
     if let Some(certificate) = rows::CERTIFICATES.get(host.store(), group, &epoch) {
         host.send_when_synced(to, EpochPeerMessage::Holds { group, epoch, value: certificate.choice.value });
     }
@@ -257,7 +246,7 @@ impl<H: Host> Group<'_, H> {
 
     fn install(&mut self, epochs: Vec<Epoch>, advance: Advance) {
         let (id, unix_s) = (self.id, self.host.clock().unix_s);
-        let chosen_under = epochs.last().map_or(Ballot::ZERO, |epoch| epoch.certificate.choice.ballot);
+        let newest = epochs.last().expect("a job has at least one value").certificate.choice;
         let mut acceptor = self.row.acceptor.clone();
         for (epoch, Step { transition, standing, reset_by, value }) in epochs.into_iter().zip(advance.steps) {
             let store = self.host.store();
@@ -279,7 +268,7 @@ impl<H: Host> Group<'_, H> {
                 }
             }
             acceptor.advance();
-            self.busy.audience.note_learned(&transition, self.now);
+            self.note_learned(&transition);
             self.learned.push_back(Learned { group: id, standing });
         }
         let store = self.host.store();
@@ -297,9 +286,12 @@ impl<H: Host> Group<'_, H> {
         learner.tally.forget_below(slot);
         self.voter.close_slot();
         self.inquiry = Inquiry::default();
-        self.peers().into_iter().for_each(|peer| self.tell_newest(peer));
+        for peer in self.peers() {
+            let holds = EpochPeerMessage::Holds { group: id, epoch: newest.slot, value: newest.value };
+            self.host.send_when_synced(peer, holds);
+        }
         self.review_pool();
-        self.note_epoch(chosen_under);
+        self.note_epoch(newest.ballot);
         self.touch();
     }
 

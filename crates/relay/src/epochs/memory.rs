@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 use tessellate_consensus::Ledger;
 use tessellate_wire::epoch::{Announcement, EpochPeerMessage, Findings, Incarnations, Report, Subject};
 use tessellate_wire::ids::SHARDS;
-use tessellate_wire::{GroupId, NodeId, RelayId, decode, encode};
+use tessellate_wire::{GroupId, NodeId, RelayId, encode};
 
 use super::{Host, rows};
 use crate::Boot;
+use crate::rows::{Table, parse};
 
 /// Of all the acceptor's rows.
 const FORMAT_VERSION: u16 = 1;
@@ -30,10 +31,9 @@ pub struct Memory {
 
 impl Memory {
     pub fn open(host: &mut impl Host, boot: Boot) -> Memory {
-        let stored = host.store().get(rows::MEMORY_KEY).map(|row| {
-            let (version, memory): (u16, &[u8]) = decode(&row).expect("the row begins with its version");
+        let stored = Table::Memory.get(host.store(), &[]).map(|(version, memory): (u16, Vec<u8>)| {
             assert_eq!(version, FORMAT_VERSION, "this release cannot read the disk's consensus format");
-            rows::parse::<Memory>(memory)
+            parse::<Memory>(&memory)
         });
         // A disk that has been used has no first boot, and one without this row has no past.
         let boot = match (boot, &stored) {
@@ -237,7 +237,7 @@ impl Memory {
     }
 
     fn save(&self, host: &mut impl Host) {
-        host.store().put(rows::MEMORY_KEY, encode(&(FORMAT_VERSION, encode(self))).into());
+        Table::Memory.put(host.store(), &[], &(FORMAT_VERSION, encode(self)));
     }
 }
 

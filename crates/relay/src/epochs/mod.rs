@@ -10,6 +10,7 @@ mod learning;
 mod load;
 mod memory;
 mod merging;
+mod pages;
 mod pool;
 mod rows;
 mod serving;
@@ -25,6 +26,7 @@ pub use inquiry::LONG_SILENCE;
 pub use job::{Job, JobDone};
 use load::Load;
 use memory::Memory;
+use pages::PageBudgets;
 use serde::{Deserialize, Serialize};
 use sweep::Sweep;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochRequest, Findings};
@@ -41,6 +43,7 @@ pub struct Epochs {
     memory: Memory,
     sweep: Sweep,
     load: Load,
+    budgets: PageBudgets,
     busy: Map<GroupId, Box<Busy>>,
     timers: BTreeSet<(Time, GroupId)>,
     learned: VecDeque<Learned>,
@@ -74,14 +77,19 @@ pub struct Learned {
 impl Epochs {
     pub fn new(host: &mut impl Host, boot: Boot) -> Epochs {
         let memory = Memory::open(host, boot);
-        Epochs {
+        let mut epochs = Epochs {
             sweep: Sweep::new(host, &memory),
             memory,
             load: Load::default(),
+            budgets: PageBudgets::default(),
             busy: Map::default(),
             timers: BTreeSet::new(),
             learned: VecDeque::new(),
+        };
+        for (group, first) in rows::WITHHELD.across_groups(host.store(), &[], usize::MAX) {
+            epochs.visit_lazily(host, group, |group| group.resume_withholding(first));
         }
+        epochs
     }
 
     /// `None` for a group that this node does not know. One small read; caches nothing.
@@ -161,7 +169,7 @@ impl Epochs {
                 self.visit(host, group, |group| group.handle_vacated(from, ballot))
             }
             Message::Wanted(group) => self.visit(host, group, |group| group.handle_wanted()),
-            Message::Fetch { group, from: first } => learning::answer_fetch(host, from, group, first),
+            Message::Fetch { group, from: first } => self.budgets.answer_peer(host, from, group, first),
             Message::Epochs { group, epochs, newest } => {
                 self.visit(host, group, |group| group.handle_epochs(from, epochs, newest));
             }
@@ -312,6 +320,7 @@ impl Epochs {
             now,
             memory: &self.memory,
             load: &mut self.load,
+            budgets: &mut self.budgets,
             learned: &mut self.learned,
             busy: &mut busy,
         };

@@ -1,4 +1,4 @@
-//! What the acceptor keeps on disk. A key is a table's letter, a group's id, and the table's own key.
+//! What the acceptor keeps on disk. A row's id is its group's, followed by the table's own key.
 
 use std::marker::PhantomData;
 
@@ -8,33 +8,35 @@ use serde::{Deserialize, Serialize};
 use tessellate_consensus::Acceptor;
 use tessellate_group::{Access, IntentId, Roster};
 use tessellate_storage::Store;
+use tessellate_wire::codec::encode_into;
 use tessellate_wire::epoch::{Certificate, Epoch, Value};
-use tessellate_wire::{DeviceId, GroupId, Hash, decode, encode};
+use tessellate_wire::{DeviceId, GroupId, Hash};
 
 use super::Standing;
+use crate::rows::{Table, parse};
 
-pub const ACCEPTORS: Table<(), AcceptorRow> = Table::new(b'A');
-pub const CERTIFICATES: Table<u64, Certificate> = Table::new(b'C');
-pub const STANDING: Table<(), Standing> = Table::new(b'E');
-pub const FORKS: Table<(), Box<[Certificate; 2]>> = Table::new(b'F');
+pub const ACCEPTORS: GroupTable<(), AcceptorRow> = GroupTable::new(Table::Acceptors);
+pub const CERTIFICATES: GroupTable<u64, Certificate> = GroupTable::new(Table::Certificates);
+pub const STANDING: GroupTable<(), Standing> = GroupTable::new(Table::Standing);
+pub const FORKS: GroupTable<(), Box<[Certificate; 2]>> = GroupTable::new(Table::Forks);
 /// Waiting intents: each one's place in the queue, and its record.
-pub const INTENTS: Table<IntentId, (u64, Bytes)> = Table::new(b'I');
+pub const INTENTS: GroupTable<IntentId, (u64, Bytes)> = GroupTable::new(Table::Intents);
 /// The last epoch in which each device lost the right to write.
-pub const LOSSES: Table<DeviceId, u64> = Table::new(b'L');
-pub const SEATS: Table<DeviceId, SeatRow> = Table::new(b'M');
-/// The node's own row, which belongs to no group.
-pub const MEMORY_KEY: &[u8] = b"N";
+pub const LOSSES: GroupTable<DeviceId, u64> = GroupTable::new(Table::Losses);
+pub const SEATS: GroupTable<DeviceId, SeatRow> = GroupTable::new(Table::Seats);
+/// The first epoch that devices may not be told of yet, while there is one that takes rights away.
+pub const WITHHELD: GroupTable<(), u64> = GroupTable::new(Table::Withheld);
 /// The public MLS state, which only jobs decode.
-pub const OBSERVERS: Table<(), Bytes> = Table::new(b'O');
+pub const OBSERVERS: GroupTable<(), Bytes> = GroupTable::new(Table::Observers);
 /// Present while intents wait or after a fork, so that a subscription to any other group costs one read.
-pub const ATTENTION: Table<(), ()> = Table::new(b'P');
-pub const ROSTERS: Table<(), Roster> = Table::new(b'R');
+pub const ATTENTION: GroupTable<(), ()> = GroupTable::new(Table::Attention);
+pub const ROSTERS: GroupTable<(), Roster> = GroupTable::new(Table::Rosters);
 /// When each device last reset the group, by this node's clock.
-pub const RESETS: Table<DeviceId, u64> = Table::new(b'S');
+pub const RESETS: GroupTable<DeviceId, u64> = GroupTable::new(Table::Resets);
 /// Chosen values, and those voted for in the open slot. A vote's row becomes the epoch's without a copy.
 /// Each with its header.
-const BODIES: Table<Hash, (Bytes, Bytes)> = Table::new(b'V');
-pub const WELCOMES: Table<Hash, Bytes> = Table::new(b'W');
+const BODIES: GroupTable<Hash, (Bytes, Bytes)> = GroupTable::new(Table::Bodies);
+pub const WELCOMES: GroupTable<Hash, Bytes> = GroupTable::new(Table::Welcomes);
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct AcceptorRow {
@@ -52,28 +54,28 @@ pub struct SeatRow {
     pub expires_unix_s: Option<u64>,
 }
 
-pub struct Table<K, V>(u8, PhantomData<(K, V)>);
+pub struct GroupTable<K, V>(Table, PhantomData<(K, V)>);
 
-impl<K: Serialize, V: Serialize + DeserializeOwned> Table<K, V> {
-    const fn new(letter: u8) -> Self {
-        Table(letter, PhantomData)
+impl<K: Serialize, V: Serialize + DeserializeOwned> GroupTable<K, V> {
+    const fn new(table: Table) -> Self {
+        GroupTable(table, PhantomData)
     }
 
     pub fn get(&self, store: &dyn Store, group: GroupId, key: &K) -> Option<V> {
-        store.get(&self.key(group, key)).map(|row| parse(&row))
+        self.0.get(store, &id(group, key))
     }
 
     pub fn put(&self, store: &mut dyn Store, group: GroupId, key: &K, value: &V) {
-        self.put_encoded(store, group, key, encode(value).into());
+        self.0.put(store, &id(group, key), value);
     }
 
     /// For large rows, which a job encodes.
     pub fn put_encoded(&self, store: &mut dyn Store, group: GroupId, key: &K, value: Bytes) {
-        store.put(&self.key(group, key), value);
+        store.put(&self.0.key(&id(group, key)), value);
     }
 
     pub fn delete(&self, store: &mut dyn Store, group: GroupId, key: &K) {
-        store.delete(&self.key(group, key));
+        self.0.delete(store, &id(group, key));
     }
 
     pub fn of_group(&self, store: &dyn Store, group: GroupId) -> Vec<V> {
@@ -85,25 +87,23 @@ impl<K: Serialize, V: Serialize + DeserializeOwned> Table<K, V> {
     }
 
     pub fn across_groups(&self, store: &dyn Store, from: &[u8], limit: usize) -> Vec<(GroupId, V)> {
-        let rows = store.scan(&[&[self.0], from].concat()[..]..&[self.0 + 1], limit);
         let group = |key: &[u8]| GroupId(*key[1..].first_chunk().expect("a key holds its group's id"));
-        rows.iter().map(|(key, row)| (group(key), parse(row))).collect()
+        self.0.scan_from(store, from, limit).iter().map(|(key, row)| (group(key), parse(row))).collect()
     }
 
     fn scan_group(&self, store: &dyn Store, group: GroupId) -> Vec<(Bytes, Bytes)> {
-        let start = [&[self.0], &group.0[..]].concat();
+        let start = self.0.key(&group.0);
         // Only tables keyed by byte strings are scanned, and those keys begin with a short length.
         let end = [&start[..], &[u8::MAX]].concat();
         store.scan(&start[..]..&end[..], usize::MAX)
     }
-
-    fn key(&self, group: GroupId, key: &K) -> Vec<u8> {
-        [&[self.0], &group.0[..], &encode(key)].concat()
-    }
 }
 
-pub fn parse<V: DeserializeOwned>(row: &[u8]) -> V {
-    decode(row).expect("the store returns the rows that were written, and checks its format's version")
+fn id(group: GroupId, key: &impl Serialize) -> Vec<u8> {
+    let mut id = Vec::with_capacity(2 * size_of::<GroupId>() + 1);
+    id.extend(group.0);
+    encode_into(key, &mut id);
+    id
 }
 
 pub fn value(store: &dyn Store, group: GroupId, hash: &Hash) -> Option<Value> {

@@ -18,7 +18,7 @@ use super::durable::WhenSynced;
 use crate::context::Context;
 use crate::epochs::{self, Access, Caller, Epochs, Host, Learned};
 use crate::job::Work;
-use crate::{Job, Output};
+use crate::{Job, Limits, Output};
 
 pub struct OwnerHost<'a, S> {
     pub cx: &'a mut Context,
@@ -102,6 +102,10 @@ impl<S: Store> Host for OwnerHost<'_, S> {
 
     fn federation(&self) -> &Arc<Federation> {
         &self.cx.federation
+    }
+
+    fn limits(&self) -> &Limits {
+        &self.cx.limits
     }
 
     fn signer(&self) -> &RelaySigner {

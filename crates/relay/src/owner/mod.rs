@@ -19,7 +19,6 @@ mod pledges;
 mod presence;
 mod pulls;
 mod requests;
-mod rows;
 mod snapshots;
 mod topics;
 mod trims;
@@ -43,7 +42,6 @@ use origin::Origin;
 use peer_reads::PeerReads;
 use pledges::Pledges;
 use presence::Presence;
-use rows::Table;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::log::LogId;
@@ -55,6 +53,7 @@ use trims::Trims;
 
 use crate::context::Context;
 use crate::epochs::Epochs;
+use crate::rows::{self, Table};
 use crate::{Boot, PeerStatus, Status};
 
 /// With this many topics in use waiting for repair, the node calls itself busy for a while.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tessellate_relay::Limits;
 use tessellate_relay::epochs::{Caller, Epochs, Host, Job};
 use tessellate_storage::{MemoryStore, Store};
 use tessellate_wire::device::Interest;
@@ -20,6 +21,7 @@ pub struct Surroundings {
     pub clock: Clock,
     pub rng: Rng,
     pub federation: Arc<Federation>,
+    pub limits: Limits,
     pub signer: RelaySigner,
     pub store: MemoryStore,
     pub answering: BTreeSet<NodeId>,
@@ -48,6 +50,10 @@ impl Host for Surroundings {
 
     fn federation(&self) -> &Arc<Federation> {
         &self.federation
+    }
+
+    fn limits(&self) -> &Limits {
+        &self.limits
     }
 
     fn signer(&self) -> &RelaySigner {

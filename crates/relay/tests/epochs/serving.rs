@@ -1,6 +1,10 @@
 //! What devices are told, and when.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tessellate_group::{Action, Status};
+use tessellate_relay::Boot;
 use tessellate_wire::epoch::{Certificate, Denial, Epoch, EpochPeerMessage, EpochReply, EpochRequest, Voted};
 use tessellate_wire::{Hash, RelaySigned, RelaySigner};
 
@@ -36,6 +40,60 @@ fn a_relay_that_never_takes_a_removal_delays_it_only_so_long() {
         Box::new(|from, _, message| from != node(4) || !matches!(message, EpochPeerMessage::Holds { .. }));
     let intent = world.remove(0, 5);
     assert!(world.await_outcome(0, &intent).unwrap() < ms(3000));
+}
+
+#[test]
+fn a_relay_that_restarts_goes_on_withholding_a_removal() {
+    let mut world = World::new(3, 6);
+    world.tap = Box::new(|_, to, _| to != node(4));
+    world.remove(0, 5);
+    while world.epoch_at(node(1)) != Some(1) {
+        world.run_for(ms(10));
+    }
+    let disk = world.stop(node(1));
+    world.start(node(1), disk, Boot::Current);
+    world.connect(1, node(1));
+    world.request(1, fetch(1));
+    world.run_for(ms(1500));
+    assert!(!world.chosen.contains_key(&1));
+    world.run_for(ms(1000));
+    assert_eq!(world.devices[1].epoch(), Some(1));
+
+    let disk = world.stop(node(1));
+    world.start(node(1), disk, Boot::Current);
+    assert_eq!(world.relays[&node(1)].epochs.busy_groups(), 0, "a released epoch is not withheld again");
+}
+
+#[test]
+fn fetches_of_large_epochs_keep_to_the_budgets_and_take_turns() {
+    const BYTES_PER_S: usize = 200_000;
+    let mut world = World::new(4, 40);
+    let limits = &mut world.relays.get_mut(&node(0)).unwrap().host.limits;
+    (limits.backfill_bytes_per_s, limits.repair_bytes_per_s) = (BYTES_PER_S as u64, BYTES_PER_S as u64);
+    let size = |epochs: &[Epoch]| epochs.iter().map(|epoch| epoch.value.size()).sum::<usize>();
+    let to_peer = Rc::new(Cell::new(0));
+    let counted = to_peer.clone();
+    world.tap = Box::new(move |_, _, message| {
+        if let EpochPeerMessage::Epochs { epochs, .. } = message {
+            counted.set(counted.get() + size(epochs));
+        }
+        true
+    });
+    [0, 5].into_iter().for_each(|who| world.devices[who].heard.clear());
+    for round in 0..400 {
+        world.request(if round == 200 { 5 } else { 0 }, fetch(0));
+        let fetch = EpochPeerMessage::Fetch { group: world.group, from: 0 };
+        world.at(node(0), |epochs, host| epochs.handle_peer(host, node(1), fetch));
+        world.run_for(ms(10));
+    }
+    let got = |who: usize| -> usize {
+        let pages = world.devices[who].heard.iter();
+        pages.map(|reply| if let EpochReply::Epochs { epochs, .. } = reply { size(epochs) } else { 0 }).sum()
+    };
+    assert!(got(5) > 0, "the greedy device shut out another");
+    for bytes in [got(0) + got(5), to_peer.get()] {
+        assert!((3 * BYTES_PER_S..6 * BYTES_PER_S).contains(&bytes), "{bytes} bytes in 4 s");
+    }
 }
 
 #[test]

@@ -122,6 +122,7 @@ impl World {
             clock: self.clock,
             rng: Rng::from_rng(&mut self.rng),
             federation: self.federation.clone(),
+            limits: Default::default(),
             signer,
             store,
             answering: Default::default(),

@@ -1,30 +1,21 @@
-//! What devices may ask, and when they are told of an epoch.
-//!
-//! An epoch that takes rights away is withheld until every relay that answers holds it. Whatever a device
-//! sends after hearing of a removal then meets only relays that enforce it.
+//! What devices may ask of a group.
+
+mod release;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use tessellate_group::{Access, Transition};
-use tessellate_wire::device::Interest;
+use tessellate_group::Access;
 use tessellate_wire::epoch::{Denial, Epoch, EpochPeerMessage, EpochReply, EpochRequest, LeafProof, Seating};
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::{DeviceId, RelayId, Set, Time};
+use tessellate_wire::{DeviceId, Time};
 
 use super::busy::Group;
 use super::rows::{self, SeatRow, Welcomes};
 use super::{Caller, Host};
 
-/// A relay that answers heartbeats but never takes the epoch delays it this long at most.
-const LONGEST_WITHHOLDING: Duration = Duration::from_millis(2000);
-const WITHHOLDING_POLL: Duration = Duration::from_millis(100);
-/// After this long, a peer's word that it holds the epoch may have been lost.
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// A large group's Welcome is megabytes, and thousands may be owed it at once.
 const WELCOME_BYTES_PER_MS: usize = 256 * 1024;
-/// With this many listeners, the committer is sent each epoch ahead of them, since the next one waits for it.
-const CROWD: usize = 32;
 
 pub struct Audience {
     /// Devices may be told of the epochs below this one.
@@ -48,6 +39,8 @@ struct Unreleased {
     revokes: bool,
     seated_or_removed: Vec<DeviceId>,
     learned_at: Time,
+    /// From before a restart. Which peers answer is not known yet, so all are awaited.
+    is_resumed: bool,
 }
 
 impl Audience {
@@ -65,16 +58,6 @@ impl Audience {
         }
     }
 
-    pub fn note_learned(&mut self, transition: &Transition, now: Time) {
-        let moves = transition.access.iter().filter(|change| change.before.min(change.after) == Access::None);
-        let seated_or_removed = moves.map(|change| change.device).collect();
-        self.unreleased.push_back(Unreleased {
-            revokes: transition.revokes(),
-            seated_or_removed,
-            learned_at: now,
-        });
-    }
-
     pub fn note_in_use(&mut self, epoch: u64) {
         self.in_use = self.in_use.max(Some(epoch));
     }
@@ -85,6 +68,10 @@ impl Audience {
 
     pub fn is_withholding(&self) -> bool {
         !self.unreleased.is_empty()
+    }
+
+    fn has_revocation_withheld(&self) -> bool {
+        self.unreleased.iter().any(|unreleased| unreleased.revokes)
     }
 
     pub fn lacks_welcome(&self, epoch: u64) -> bool {
@@ -199,8 +186,7 @@ impl<H: Host> Group<'_, H> {
     pub fn follow(&mut self, session: u64, from: u64, end: u64) {
         let released = self.audience.released.min(end);
         if from < released {
-            let epochs = rows::epochs(self.host.store(), self.id, from..released, Welcomes::Without);
-            self.reply(session, EpochReply::Epochs { epochs, newest: released - 1 });
+            self.pages.owe(session, from..released);
         } else if from < end {
             self.audience.followers.insert(session, (from, end));
         }
@@ -232,90 +218,6 @@ impl<H: Host> Group<'_, H> {
         self.audience.welcomes_resume_at = self.now + spent;
         for session in sessions {
             self.reply(session, EpochReply::Welcome { seating: seating.clone(), newest: released - 1 });
-        }
-    }
-
-    pub fn note_holder(&mut self, relay: RelayId, epoch: u64) {
-        let held = self.audience.holders[relay.index()];
-        self.audience.holders[relay.index()] = held.max(Some(epoch));
-        for (session, asked) in self.audience.askers.clone() {
-            if held < Some(asked) && asked <= epoch {
-                self.tell_enforced(session, asked);
-            }
-        }
-    }
-
-    fn tell_enforced(&mut self, session: u64, epoch: u64) {
-        let mut holders = self.audience.holders;
-        holders[self.host.id().relay.index()] = self.newest();
-        let by = RelayId::ALL.into_iter().filter(|relay| holders[relay.index()] >= Some(epoch)).collect();
-        self.reply(session, EpochReply::Enforced { epoch, by });
-    }
-
-    pub fn tend_release(&mut self) {
-        // The node evicts removed subscribers only once it has drained what was learned.
-        if self.learned.iter().rev().any(|learned| learned.group == self.id) {
-            return self.wake_by(self.now);
-        }
-        let first = self.audience.released;
-        let mut moved = Set::default();
-        while self.may_release_next() {
-            moved.extend(
-                self.audience.unreleased.pop_front().into_iter().flat_map(|next| next.seated_or_removed),
-            );
-            self.audience.released += 1;
-        }
-        if self.audience.released > first {
-            self.announce(first, &moved);
-            self.busy.turns.note_release(self.now);
-        }
-    }
-
-    fn may_release_next(&mut self) -> bool {
-        let Some(next) = self.audience.unreleased.front() else { return false };
-        let epoch = Some(self.audience.released);
-        let waited = self.now - next.learned_at;
-        let lags = |peer: &tessellate_wire::NodeId| {
-            self.audience.holders[peer.relay.index()] < epoch && self.host.round_trip(*peer).is_some()
-        };
-        let may_release = !next.revokes
-            || self.audience.in_use >= epoch
-            || waited >= LONGEST_WITHHOLDING
-            || !self.peers().iter().any(lags);
-        if !may_release {
-            self.wake_by(self.now + WITHHOLDING_POLL);
-            if waited >= ASK_AGAIN_AFTER {
-                self.probe();
-            }
-        }
-        may_release
-    }
-
-    fn announce(&mut self, first: u64, moved: &Set<DeviceId>) {
-        let released = self.audience.released;
-        let newest = released - 1;
-        let subscribers = self.host.subscribers(self.id);
-        let live = subscribers.iter().filter(|(_, interest)| *interest == Interest::Live);
-        let live: Set<u64> = live.map(|(caller, _)| caller.session).collect();
-        for (session, (from, end)) in std::mem::take(&mut self.audience.followers) {
-            if !live.contains(&session) || live.len() >= CROWD && self.turns.session() == Some(session) {
-                self.follow(session, from, end);
-            }
-        }
-        if !live.is_empty() {
-            let epochs = rows::epochs(self.host.store(), self.id, first..released, Welcomes::Without);
-            self.host.broadcast(self.id, Interest::Live, EpochReply::Epochs { epochs, newest });
-        }
-        self.host.broadcast(self.id, Interest::Hint, EpochReply::Newest(newest));
-
-        for caller in self.host.waiting(self.id).into_iter().filter(|caller| moved.contains(&caller.device)) {
-            match rows::SEATS.get(self.host.store(), self.id, &caller.device) {
-                Some(SeatRow { access: Access::None, since, .. }) => {
-                    self.follow(caller.session, first, since + 1)
-                }
-                Some(seat) => self.audience.joiners.extend([(seat.since, caller.session)]),
-                None => {}
-            }
         }
     }
 }

@@ -1,24 +1,16 @@
-//! Choosing the committer. This affects only progress: Paxos is safe whoever proposes.
-//!
-//! A relay passes on the proposals of one device at most, the one that it prompted. It prompts when an
-//! intent is submitted to it and no ballot is in use, or when intents have waited too long for the ballot's
-//! holder. Relays that prompt at once start the same round, the highest ballot wins it, and the others'
-//! devices are dismissed instead of trying again.
+//! Giving the turn to a device, and taking it away.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tessellate_group::Roster;
 use tessellate_wire::device::Interest;
-use tessellate_wire::epoch::{Ballot, Claim, EpochPeerMessage, EpochReply};
+use tessellate_wire::epoch::{Claim, EpochPeerMessage, EpochReply};
 use tessellate_wire::ids::{MAJORITY, RELAYS};
-use tessellate_wire::{DeviceId, NodeId, Set, Time};
+use tessellate_wire::{DeviceId, Time};
 
-use super::busy::Group;
-use super::{Caller, Host};
+use super::{Group, Host, Opening, Turn};
 
-/// After its last step, a ballot is in use this long: new intents are left to its holder.
-const IN_USE: Duration = Duration::from_millis(1000);
 /// The holder's relay keeps the turn a little longer, for intents that are on their way to it.
 const KEEP_IDLE_TURN: Duration = Duration::from_millis(1800);
 /// The least that a committer has for each step. It doubles with each committer that fails in a row.
@@ -28,217 +20,7 @@ const MOST_DOUBLINGS: u32 = 3;
 const MOST_PATIENCE: Duration = Duration::from_secs(15);
 /// How often to look for a committer that has left, or a majority that is back.
 const POLL: Duration = Duration::from_millis(100);
-const MAX_CANDIDATES: usize = 1024;
 
-pub struct Turns {
-    /// The highest ballot seen, which a node that cannot vote yet follows too.
-    seen: Claim,
-    seen_via: Option<NodeId>,
-    active_at: Option<Time>,
-    /// The steps taken in this slot. Each counts as activity once, so that repeating one holds nothing up.
-    steps: Set<(DeviceId, Phase)>,
-    turn: Option<Turn>,
-    opening: Option<Opening>,
-    failures: u32,
-    failed_at: Option<Time>,
-    /// How often each device has failed to commit. Any other is asked first.
-    strikes: BTreeMap<DeviceId, u32>,
-    /// How often each has said at once that it cannot commit. That is no fault, and may be why it asks for a reset.
-    declined: BTreeMap<DeviceId, u32>,
-    /// Sessions that submitted or volunteered, with the seat that each can commit as.
-    callers: BTreeMap<u64, DeviceId>,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub enum Phase {
-    One,
-    Two,
-}
-
-#[derive(Clone, Copy)]
-struct Turn {
-    session: u64,
-    seat: DeviceId,
-    since: Time,
-    /// A higher ballot than this, by another device, ends the turn.
-    began_after: Ballot,
-    has_own_commit: bool,
-}
-
-/// Why a committer is needed now.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum Opening {
-    /// Only this relay knows. If it has no device to ask, it tells the others.
-    Local,
-    Shared,
-}
-
-impl Turns {
-    pub fn new(promised: Claim, has_intents: bool) -> Turns {
-        Turns {
-            seen: promised,
-            seen_via: None,
-            active_at: None,
-            steps: Set::default(),
-            turn: None,
-            opening: has_intents.then_some(Opening::Shared),
-            failures: 0,
-            failed_at: None,
-            strikes: BTreeMap::new(),
-            declined: BTreeMap::new(),
-            callers: BTreeMap::new(),
-        }
-    }
-
-    pub fn session(&self) -> Option<u64> {
-        self.turn.map(|turn| turn.session)
-    }
-
-    /// The committer can only now start on the next epoch.
-    pub fn note_release(&mut self, now: Time) {
-        self.active_at = self.active_at.map(|_| now);
-    }
-
-    fn is_in_use(&self, now: Time) -> bool {
-        self.active_at.is_some_and(|at| now < at + IN_USE)
-    }
-
-    fn misses(&self, device: DeviceId) -> u32 {
-        [&self.strikes, &self.declined].into_iter().filter_map(|counts| counts.get(&device)).sum()
-    }
-
-    fn strike(&mut self, device: DeviceId) {
-        *self.strikes.entry(device).or_default() += 1;
-    }
-
-    fn remember(&mut self, session: u64, seat: DeviceId) {
-        if self.callers.len() >= MAX_CANDIDATES {
-            self.callers.pop_first();
-        }
-        self.callers.insert(session, seat);
-    }
-}
-
-/// What happens.
-impl<H: Host> Group<'_, H> {
-    pub fn note_submission(&mut self, caller: Caller) {
-        let turns = &mut self.busy.turns;
-        turns.remember(caller.session, caller.device);
-        if turns.turn.is_none() && !turns.is_in_use(self.now) && turns.failures == 0 {
-            turns.opening = Some(Opening::Local);
-        }
-    }
-
-    /// A member's genuine request under this ballot has arrived.
-    pub fn note_ballot(&mut self, via: NodeId, claim: &Claim, phase: Phase) {
-        let turns = &mut self.busy.turns;
-        if claim.ballot < turns.seen.ballot {
-            return;
-        }
-        if claim.ballot > turns.seen.ballot || phase == Phase::Two {
-            turns.seen = claim.clone();
-        }
-        turns.seen_via = Some(via);
-        if turns.steps.insert((claim.ballot.device, phase)) {
-            (turns.active_at, turns.opening) = (Some(self.now), None);
-        }
-        if turns.turn.is_some_and(|turn| claim.ballot > turn.began_after && via != self.host.id()) {
-            self.dismiss();
-        }
-    }
-
-    pub fn note_epoch(&mut self, chosen_under: Ballot) {
-        let slot = self.slot();
-        let Group { busy, now, .. } = self;
-        let turns = &mut busy.turns;
-        turns.active_at = turns.active_at.map(|_| *now);
-        (turns.failures, turns.failed_at) = (0, None);
-        turns.steps.clear();
-        turns.declined.clear();
-        if let Some(turn) = &mut turns.turn {
-            turn.has_own_commit = false;
-        }
-        if busy.pool.waiting(slot).next().is_none() {
-            turns.opening = None;
-        }
-        if busy.pool.take_overdue(*now) {
-            turns.strike(chosen_under.device);
-            if turns.turn.is_some_and(|turn| turn.seat == chosen_under.device) {
-                self.vacate();
-            } else if turns.seen.ballot == chosen_under {
-                (turns.active_at, turns.opening) = (None, Some(Opening::Shared));
-            }
-        }
-    }
-
-    pub fn handle_vacated(&mut self, from: NodeId, ballot: Ballot) {
-        if ballot == self.turns.seen.ballot && self.turns.seen_via == Some(from) {
-            self.turns.active_at = None;
-            if self.has_waiting() {
-                self.turns.opening = Some(Opening::Shared);
-            }
-        }
-    }
-
-    pub fn handle_wanted(&mut self) {
-        if !self.turns.is_in_use(self.now) && self.turns.turn.is_none() {
-            self.turns.opening.get_or_insert(Opening::Shared);
-        }
-    }
-
-    pub fn handle_volunteer(&mut self, caller: Caller, seat: DeviceId, has_own_commit: bool) {
-        let Some(roster) = self.roster() else { return };
-        self.turns.remember(caller.session, seat);
-        if has_own_commit {
-            self.turns.declined.remove(&seat);
-        }
-        let is_free = match self.turns.turn {
-            Some(turn) => (turn.session, turn.seat) == (caller.session, seat),
-            None => {
-                !self.turns.is_in_use(self.now) && (!self.has_waiting() || self.is_trusted(&roster, seat))
-            }
-        };
-        if is_free && (has_own_commit || self.has_waiting() || self.turns.turn.is_some()) {
-            // Asking again repeats the prompt, and buys no time.
-            let since = self.turns.turn.map_or(self.now, |turn| turn.since);
-            let has_own_commit = has_own_commit || self.turns.turn.is_some_and(|turn| turn.has_own_commit);
-            self.begin_turn(caller.session, seat, since, has_own_commit);
-        } else if self.turns.session() == Some(caller.session) {
-            // It now wants to commit as another seat.
-            self.vacate();
-        } else {
-            self.tell_dismissed(caller.session);
-        }
-    }
-
-    pub fn handle_decline(&mut self, caller: Caller) {
-        let Some(turn) = self.turns.turn.filter(|turn| turn.session == caller.session) else { return };
-        if self.turns.steps.contains(&(turn.seat, Phase::One)) {
-            return self.fail_turn();
-        }
-        *self.turns.declined.entry(turn.seat).or_default() += 1;
-        self.vacate();
-    }
-
-    /// Whether the caller may propose under this ballot. If not, it is told so.
-    pub fn has_turn(&mut self, caller: Caller, ballot: Ballot) -> bool {
-        let has_turn =
-            self.turns.turn.is_some_and(|turn| (turn.session, turn.seat) == (caller.session, ballot.device));
-        if !has_turn {
-            self.tell_dismissed(caller.session);
-        }
-        has_turn
-    }
-
-    pub fn fail_turn(&mut self) {
-        if let Some(turn) = self.turns.turn {
-            self.turns.strike(turn.seat);
-            self.vacate();
-        }
-    }
-}
-
-/// What to do about it.
 impl<H: Host> Group<'_, H> {
     pub fn tend_turns(&mut self) {
         if self.turns.turn.is_none() && !self.has_waiting() {
@@ -353,7 +135,7 @@ impl<H: Host> Group<'_, H> {
         unthreatened.or_else(|| ranked().find(|(_, device)| !unseats(*device).all(|unseats| unseats)))
     }
 
-    fn is_trusted(&self, roster: &Roster, device: DeviceId) -> bool {
+    pub(super) fn is_trusted(&self, roster: &Roster, device: DeviceId) -> bool {
         self.turns.misses(device) == 0
             && roster.seat(device).is_some_and(|seat| !seat.is_suspect)
             && !self.pool.waiting(self.slot()).any(|(intent, _)| roster.would_unseat(intent, device))
@@ -370,11 +152,11 @@ impl<H: Host> Group<'_, H> {
         (step * (1 << self.turns.failures.saturating_sub(1).min(MOST_DOUBLINGS))).min(MOST_PATIENCE)
     }
 
-    fn has_waiting(&self) -> bool {
+    pub(super) fn has_waiting(&self) -> bool {
         self.pool.waiting(self.slot()).next().is_some()
     }
 
-    fn begin_turn(&mut self, session: u64, seat: DeviceId, since: Time, has_own_commit: bool) {
+    pub(super) fn begin_turn(&mut self, session: u64, seat: DeviceId, since: Time, has_own_commit: bool) {
         let promised = &self.busy.row.acceptor.state().promised;
         let turns = &mut self.busy.turns;
         if promised.ballot > turns.seen.ballot {
@@ -399,7 +181,7 @@ impl<H: Host> Group<'_, H> {
     }
 
     /// Ends the turn early, and spares the other relays the wait for it.
-    fn vacate(&mut self) {
+    pub(super) fn vacate(&mut self) {
         self.dismiss();
         let holds_ballot =
             self.turns.seen_via == Some(self.host.id()) && self.turns.active_at.take().is_some();
@@ -411,13 +193,13 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    fn dismiss(&mut self) {
+    pub(super) fn dismiss(&mut self) {
         if let Some(turn) = self.turns.turn.take() {
             self.tell_dismissed(turn.session);
         }
     }
 
-    fn tell_dismissed(&mut self, session: u64) {
+    pub(super) fn tell_dismissed(&mut self, session: u64) {
         let intents_waiting = self.pool.waiting(self.slot()).count() as u32;
         self.reply(session, EpochReply::Dismissed { intents_waiting });
     }

@@ -1,5 +1,6 @@
-//! The owner's rows in the store. Their keys begin with a lower-case letter.
+//! The node's rows in the store. A key is a table's letter and an id.
 
+use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessellate_storage::Store;
@@ -8,6 +9,23 @@ use tessellate_wire::{decode, encode};
 #[derive(Debug, Clone, Copy)]
 #[repr(u8)]
 pub enum Table {
+    // The acceptor's, which `epochs::rows` describes.
+    Acceptors = b'A',
+    Certificates = b'C',
+    Standing = b'E',
+    Forks = b'F',
+    Intents = b'I',
+    Losses = b'L',
+    Seats = b'M',
+    Memory = b'N',
+    Observers = b'O',
+    Attention = b'P',
+    Rosters = b'R',
+    Resets = b'S',
+    Withheld = b'U',
+    Bodies = b'V',
+    Welcomes = b'W',
+
     /// A start of this node, to the feed's sequence when the next one began.
     Boots = b'b',
     /// A feed sequence, to the topics that changed.
@@ -39,24 +57,28 @@ impl Table {
         [&[self as u8], id].concat()
     }
 
-    pub fn get<T: DeserializeOwned>(self, store: &impl Store, id: &[u8]) -> Option<T> {
+    pub fn get<T: DeserializeOwned>(self, store: &(impl Store + ?Sized), id: &[u8]) -> Option<T> {
         store.get(&self.key(id)).map(|row| parse(&row))
     }
 
-    pub fn put(self, store: &mut impl Store, id: &[u8], value: &impl Serialize) {
+    pub fn put(self, store: &mut (impl Store + ?Sized), id: &[u8], value: &impl Serialize) {
         store.put(&self.key(id), encode(value).into());
     }
 
-    pub fn delete(self, store: &mut impl Store, id: &[u8]) {
+    pub fn delete(self, store: &mut (impl Store + ?Sized), id: &[u8]) {
         store.delete(&self.key(id));
     }
 
-    pub fn values<T: DeserializeOwned>(self, store: &impl Store) -> Vec<T> {
-        let rows = store.scan(&[self as u8][..]..&[self as u8 + 1][..], usize::MAX);
-        rows.iter().map(|(_, row)| parse(row)).collect()
+    pub fn values<T: DeserializeOwned>(self, store: &(impl Store + ?Sized)) -> Vec<T> {
+        self.scan_from(store, &[], usize::MAX).iter().map(|(_, row)| parse(row)).collect()
+    }
+
+    /// The first `limit` rows whose id is at least `from`, with their keys.
+    pub fn scan_from(self, store: &(impl Store + ?Sized), from: &[u8], limit: usize) -> Vec<(Bytes, Bytes)> {
+        store.scan(&self.key(from)[..]..&[self as u8 + 1][..], limit)
     }
 }
 
-fn parse<T: DeserializeOwned>(row: &[u8]) -> T {
+pub fn parse<T: DeserializeOwned>(row: &[u8]) -> T {
     decode(row).expect("the store returns rows as they were written")
 }

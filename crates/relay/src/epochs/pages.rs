@@ -1,0 +1,87 @@
+//! Serving past epochs to devices and peers, within the node's budgets for backfill and repair.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
+
+use tessellate_wire::epoch::{Epoch, EpochPeerMessage, EpochReply};
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::{GroupId, NodeId, Time};
+
+use super::Host;
+use super::busy::Group;
+use super::learning::tell_holds;
+use super::rows::{self, Welcomes};
+use crate::budget::Budget;
+
+const BURST: Duration = Duration::from_secs(1);
+/// A page this small is charged but holds nothing up, so routine changes never wait for a budget.
+const SMALL_PAGE_BYTES: u64 = 16 << 10;
+/// However busy the node is, each group gets a page this often.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// About what a certificate adds to a value.
+const CERTIFICATE_BYTES: usize = 400;
+
+/// Apart from the budgets for records, which a storm of backfill keeps empty.
+#[derive(Default)]
+pub struct PageBudgets {
+    devices: Budget,
+    /// One for each relay, so that a liar uses up only its own.
+    peers: [Budget; RELAYS],
+}
+
+/// The pages that a group owes: at most one to each session, served in rotation.
+#[derive(Default)]
+pub struct Pages {
+    owed: BTreeMap<u64, Range<u64>>,
+    next_session: u64,
+    resume_at: Time,
+}
+
+impl Pages {
+    pub fn owe(&mut self, session: u64, epochs: Range<u64>) {
+        self.owed.insert(session, epochs);
+    }
+
+    fn take_next(&mut self) -> Option<(u64, Range<u64>)> {
+        let session = *self.owed.range(self.next_session..).chain(&self.owed).next()?.0;
+        self.next_session = session.wrapping_add(1);
+        self.owed.remove_entry(&session)
+    }
+}
+
+impl PageBudgets {
+    /// Needs no busy group, so that serving a peer's repair costs no memory. A peer that is over its budget
+    /// hears only what this node holds, and asks again.
+    pub fn answer_peer(&mut self, host: &mut impl Host, to: NodeId, group: GroupId, from: u64) {
+        let Some(standing) = rows::STANDING.get(host.store(), group, &()) else { return };
+        let (newest, now, budget) = (standing.epoch, host.clock().now, &mut self.peers[to.relay.index()]);
+        if from > newest || !budget.wait(now, BURST).is_zero() {
+            return tell_holds(host, to, group, newest);
+        }
+        let epochs = rows::epochs(host.store(), group, from..newest + 1, Welcomes::With);
+        budget.spend(now, size(&epochs), host.limits().repair_bytes_per_s);
+        host.send(to, EpochPeerMessage::Epochs { group, epochs, newest });
+    }
+}
+
+impl<H: Host> Group<'_, H> {
+    /// The node's debt delays only the groups that have just added to it.
+    pub fn tend_pages(&mut self) {
+        while !self.pages.owed.is_empty() && self.is_due(self.pages.resume_at) {
+            let Some((session, numbers)) = self.pages.take_next() else { return };
+            let newest = numbers.end - 1;
+            let epochs = rows::epochs(self.host.store(), self.id, numbers, Welcomes::Without);
+            let (bytes, budget) = (size(&epochs), &mut self.budgets.devices);
+            budget.spend(self.now, bytes, self.host.limits().backfill_bytes_per_s);
+            if bytes > SMALL_PAGE_BYTES {
+                self.busy.pages.resume_at = self.now + budget.wait(self.now, BURST).min(LONGEST_PAUSE);
+            }
+            self.reply(session, EpochReply::Epochs { epochs, newest });
+        }
+    }
+}
+
+fn size(epochs: &[Epoch]) -> u64 {
+    epochs.iter().map(|epoch| epoch.value.size() + CERTIFICATE_BYTES).sum::<usize>() as u64
+}

@@ -1,0 +1,141 @@
+//! When devices are told of an epoch.
+//!
+//! An epoch that takes rights away is withheld until every relay that answers holds it. Whatever a device
+//! sends after hearing of a removal then meets only relays that enforce it.
+
+use std::time::Duration;
+
+use tessellate_group::{Access, Transition};
+use tessellate_wire::device::Interest;
+use tessellate_wire::epoch::EpochReply;
+use tessellate_wire::{DeviceId, RelayId, Set};
+
+use super::{Group, Host, Unreleased};
+use crate::epochs::rows::{self, SeatRow, Welcomes};
+
+/// A relay that answers heartbeats but never takes the epoch delays it this long at most.
+const LONGEST_WITHHOLDING: Duration = Duration::from_millis(2000);
+const WITHHOLDING_POLL: Duration = Duration::from_millis(100);
+/// After this long, a peer's word that it holds the epoch may have been lost.
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// With this many listeners, the committer is sent each epoch ahead of them, since the next one waits for it.
+const CROWD: usize = 32;
+
+impl<H: Host> Group<'_, H> {
+    pub fn note_holder(&mut self, relay: RelayId, epoch: u64) {
+        let held = self.audience.holders[relay.index()];
+        self.audience.holders[relay.index()] = held.max(Some(epoch));
+        for (session, asked) in self.audience.askers.clone() {
+            if held < Some(asked) && asked <= epoch {
+                self.tell_enforced(session, asked);
+            }
+        }
+    }
+
+    pub(super) fn tell_enforced(&mut self, session: u64, epoch: u64) {
+        let mut holders = self.audience.holders;
+        holders[self.host.id().relay.index()] = self.newest();
+        let by = RelayId::ALL.into_iter().filter(|relay| holders[relay.index()] >= Some(epoch)).collect();
+        self.reply(session, EpochReply::Enforced { epoch, by });
+    }
+
+    pub fn note_learned(&mut self, transition: &Transition) {
+        let moves = transition.access.iter().filter(|change| change.before.min(change.after) == Access::None);
+        let seated_or_removed = moves.map(|change| change.device).collect();
+        let (revokes, audience) = (transition.revokes(), &mut self.busy.audience);
+        audience.unreleased.push_back(Unreleased {
+            revokes,
+            seated_or_removed,
+            learned_at: self.now,
+            is_resumed: false,
+        });
+        if revokes {
+            rows::WITHHELD.put(self.host.store(), self.id, &(), &audience.released);
+        }
+    }
+
+    /// The node stopped while it was withholding the epochs from `first` on.
+    pub fn resume_withholding(&mut self, first: u64) {
+        let resumed = |_| Unreleased {
+            revokes: true,
+            seated_or_removed: Vec::new(),
+            learned_at: self.now,
+            is_resumed: true,
+        };
+        self.busy.audience.unreleased = (first..self.slot()).map(resumed).collect();
+        self.audience.released = first;
+    }
+
+    pub fn tend_release(&mut self) {
+        // The node evicts removed subscribers only once it has drained what was learned.
+        if self.learned.iter().rev().any(|learned| learned.group == self.id) {
+            return self.wake_by(self.now);
+        }
+        let first = self.audience.released;
+        let was_stored = self.audience.has_revocation_withheld();
+        let mut moved = Set::default();
+        while self.may_release_next() {
+            moved.extend(
+                self.audience.unreleased.pop_front().into_iter().flat_map(|next| next.seated_or_removed),
+            );
+            self.audience.released += 1;
+        }
+        if was_stored && !self.audience.has_revocation_withheld() {
+            rows::WITHHELD.delete(self.host.store(), self.id, &());
+        }
+        if self.audience.released > first {
+            self.announce(first, &moved);
+            self.busy.turns.note_release(self.now);
+        }
+    }
+
+    fn may_release_next(&mut self) -> bool {
+        let Some(next) = self.audience.unreleased.front() else { return false };
+        let epoch = Some(self.audience.released);
+        let waited = self.now - next.learned_at;
+        let lags = |peer: &tessellate_wire::NodeId| {
+            self.audience.holders[peer.relay.index()] < epoch
+                && (next.is_resumed || self.host.round_trip(*peer).is_some())
+        };
+        let may_release = !next.revokes
+            || self.audience.in_use >= epoch
+            || waited >= LONGEST_WITHHOLDING
+            || !self.peers().iter().any(lags);
+        if !may_release {
+            self.wake_by(self.now + WITHHOLDING_POLL);
+            if waited >= ASK_AGAIN_AFTER {
+                self.probe();
+            }
+        }
+        may_release
+    }
+
+    fn announce(&mut self, first: u64, moved: &Set<DeviceId>) {
+        let released = self.audience.released;
+        let newest = released - 1;
+        let subscribers = self.host.subscribers(self.id);
+        let live = subscribers.iter().filter(|(_, interest)| *interest == Interest::Live);
+        let live: Set<u64> = live.map(|(caller, _)| caller.session).collect();
+        for (session, (from, end)) in std::mem::take(&mut self.audience.followers) {
+            if !live.contains(&session) || live.len() >= CROWD && self.turns.session() == Some(session) {
+                self.follow(session, from, end);
+            }
+        }
+        self.tend_pages();
+        if !live.is_empty() {
+            let epochs = rows::epochs(self.host.store(), self.id, first..released, Welcomes::Without);
+            self.host.broadcast(self.id, Interest::Live, EpochReply::Epochs { epochs, newest });
+        }
+        self.host.broadcast(self.id, Interest::Hint, EpochReply::Newest(newest));
+
+        for caller in self.host.waiting(self.id).into_iter().filter(|caller| moved.contains(&caller.device)) {
+            match rows::SEATS.get(self.host.store(), self.id, &caller.device) {
+                Some(SeatRow { access: Access::None, since, .. }) => {
+                    self.follow(caller.session, first, since + 1)
+                }
+                Some(seat) => self.audience.joiners.extend([(seat.since, caller.session)]),
+                None => {}
+            }
+        }
+    }
+}
