@@ -40,6 +40,8 @@ pub(super) struct Entry {
     /// The numbers of its rows. Edits that were merged have several.
     pub rows: Range<u64>,
     pub cargo: Cargo,
+    /// Of a record that is sent as it is. Each of thousands may be looked for among the others.
+    pub verbatim_digest: Option<Hash>,
     pub ticket: Ticket,
     pub parcel: Option<Parcel>,
     pub sent_at: Time,
@@ -58,9 +60,13 @@ pub(super) struct Parcel {
 }
 
 impl Entry {
-    pub fn new(row: u64, cargo: Cargo, ticket: Ticket) -> Entry {
+    pub fn new(topic: &Topic, row: u64, cargo: Cargo, ticket: Ticket) -> Entry {
         Entry {
             rows: row..row + 1,
+            verbatim_digest: match &cargo {
+                Cargo::Record(record) => Some(Record::digest(topic, record)),
+                _ => None,
+            },
             cargo,
             ticket,
             parcel: None,

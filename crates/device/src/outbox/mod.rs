@@ -14,6 +14,7 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{BlobId, GroupId, Hash, Map, Set, StreamId, Topic};
 
 pub(crate) use self::entry::Cargo;
+use self::entry::Entry;
 use self::queue::{Awaited, Clearance, Queue};
 use crate::context::{Context, Core, Standing};
 use crate::membership::Host;
@@ -117,11 +118,10 @@ impl Outbox {
 
     pub fn withdraw<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, digest: Hash) {
         let Some(queue) = self.queues.get_mut(&topic) else { return };
-        queue.remove(
-            context,
-            &mut self.awaited,
-            |entry| matches!(&entry.cargo, Cargo::Record(record) if Record::digest(&topic, record) == digest),
-        );
+        let is_named = |entry: &Entry| entry.verbatim_digest == Some(digest);
+        if queue.entries.iter().any(is_named) {
+            queue.remove(context, &mut self.awaited, is_named);
+        }
         context.agenda.touch(topic);
     }
 

@@ -83,7 +83,7 @@ impl Queue {
 
     pub fn push(&mut self, row: u64, cargo: Cargo, ticket: Ticket) {
         self.next_row = row + 1;
-        self.entries.push_back(Entry::new(row, cargo, ticket));
+        self.entries.push_back(Entry::new(&self.topic, row, cargo, ticket));
     }
 
     pub fn has_unsent(&self) -> bool {
