@@ -23,6 +23,8 @@ pub const TRUNKS: Token = Token(usize::MAX - 2);
 
 const EVENTS_PER_TURN: usize = 2_048;
 const INPUTS_PER_TURN: usize = 1_024;
+/// This many turns in quick succession mean load, and not the steps of one request.
+const BUSY_STREAK: u64 = 8;
 const LONGEST_DRAIN: Duration = Duration::from_secs(5);
 /// Peers must fetch a node's new key over trunks made with the old one.
 const ANNOUNCEMENT: Duration = Duration::from_secs(2);
@@ -94,6 +96,7 @@ impl Driver {
     pub fn run(mut self) -> io::Result<Exit> {
         let spacing = Duration::from_micros(self.parts.home.config.tuning.turn_us.into());
         let (mut events, mut previous) = (Events::with_capacity(EVENTS_PER_TURN), self.started);
+        let mut streak = 0u64;
         loop {
             match self.parts.poll.poll(&mut events, Some(self.wait())) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
@@ -114,8 +117,11 @@ impl Driver {
             }
             // Asleep here the thread cannot be woken, so arrivals gather. A quiet node skips the nap,
             // which would only cost it another wake-up.
-            if now - previous < 2 * spacing {
-                std::thread::sleep(spacing.saturating_sub(worked));
+            streak = if now - previous < 2 * spacing { streak + 1 } else { 0 };
+            if streak > BUSY_STREAK {
+                // Catching up gets a share of each turn, so it needs more turns.
+                let has_backlog = self.core.deadline() <= clock(self.started, now).now;
+                std::thread::sleep(if has_backlog { spacing / 2 } else { spacing }.saturating_sub(worked));
             }
             previous = now;
         }

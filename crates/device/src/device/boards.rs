@@ -6,9 +6,12 @@ use tessellate_wire::{BlobId, GroupId, Topic};
 use super::Device;
 use crate::blob::{self, Availability, MAX_BLOB_BYTES};
 use crate::board::{Board, MAX_PRESENCE_STATE_BYTES};
-use crate::context::Standing;
+use crate::context::{Core, Standing};
 use crate::rows::Table;
 use crate::{BoardStatus, Document, EditId, EditState, Edits, Error, Store};
+
+/// A larger audience is better spread over all of a relay's gateways.
+const SMALL_GROUP_DEVICES: usize = 64;
 
 impl<S: Store, D: Document> Device<S, D> {
     /// Loads what the device has of the board into an empty `document`, and follows it live.
@@ -39,6 +42,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if let Some(mut board) = self.boards.remove(&group) {
             board.checkpoint(&mut self.core);
             self.subscriptions.set_live(&mut self.core.context, Topic::Board(group), false);
+            self.refocus();
         }
     }
 
@@ -179,6 +183,17 @@ impl<S: Store, D: Document> Device<S, D> {
     fn follow_live(&mut self, group: GroupId, board: Board<D>) {
         self.boards.insert(group, board);
         self.subscriptions.set_live(&mut self.core.context, Topic::Board(group), true);
+        self.refocus();
+    }
+
+    /// Call when the open boards change, or their members.
+    pub(super) fn refocus(&mut self) {
+        let Core { context, membership, .. } = &mut self.core;
+        let only = self.boards.keys().next().filter(|_| self.boards.len() == 1);
+        let mut seats =
+            |group| membership.members(context, group).iter().map(|member| member.devices.len()).sum();
+        let small = only.filter(|group| (1..=SMALL_GROUP_DEVICES).contains(&seats(**group)));
+        context.link.focus_on(small.map(|group| group.shard()), context.clock.now, &mut context.rng);
     }
 
     fn refused(&self, group: GroupId) -> Result<Vec<(Edits, Bytes)>, Error> {

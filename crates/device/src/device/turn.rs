@@ -131,7 +131,12 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.boards.get_mut(&group).into_iter().for_each(|board| board.handle_revocation(core));
             }
         }
+        let may_refocus =
+            matches!(event, Joined { .. }) || matches!(event, Epoch { .. }) && core.context.link.has_focus();
         core.context.emit(Event::Membership(event));
+        if may_refocus {
+            self.refocus();
+        }
     }
 
     fn run_errand(&mut self, errand: Errand) {

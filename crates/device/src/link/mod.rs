@@ -4,6 +4,7 @@
 //! a relay early costs a handshake and nothing else. Silence alone may be load, so a device under strain waits
 //! longer, unless the relay that it dials cannot hear the silent one either.
 
+mod gateways;
 mod moves;
 mod round;
 mod session;
@@ -14,8 +15,9 @@ use std::time::Duration;
 
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::{DeviceId, Federation, NodeId, Refusal, RelayId, RelaySet, Rng, Time};
+use tessellate_wire::{Federation, NodeId, Refusal, RelayId, RelaySet, Rng, Time};
 
+use self::gateways::Gateways;
 use self::round::{Attempt, Goal, Round};
 use self::session::Session;
 use self::strain::Strain;
@@ -46,8 +48,7 @@ pub(crate) struct Link {
     preferred: Option<RelayId>,
     /// When the relay in use began to hear from the preferred or nearest one again.
     home_back_at: Option<Time>,
-    /// Spreads devices over a relay's gateways. A failure moves on to the next.
-    gateway_choice: [usize; RELAYS],
+    gateways: Gateways,
     shunned_until: [Time; RELAYS],
     let_downs: [u8; RELAYS],
     full_until: [Time; RELAYS],
@@ -55,7 +56,7 @@ pub(crate) struct Link {
     round: Option<Round>,
     attempts: Vec<Attempt>,
     /// For each [`Goal`], when a round for it may start.
-    next_round: [Time; 4],
+    next_round: [Time; 5],
     /// Rounds and sessions in a row that came to nothing.
     failures: u32,
     /// The relay of the last session, if that was lost.
@@ -79,7 +80,7 @@ impl Link {
             doubts_from: Time(0),
             preferred,
             home_back_at: None,
-            gateway_choice: [0; RELAYS],
+            gateways: Gateways::default(),
             shunned_until: Default::default(),
             let_downs: Default::default(),
             full_until: Default::default(),
@@ -95,10 +96,6 @@ impl Link {
             is_cut_off: false,
             connections: 0,
         }
-    }
-
-    pub fn spread_by(&mut self, device: DeviceId) {
-        self.gateway_choice = [usize::from(u16::from_le_bytes([device.0[0], device.0[1]])); RELAYS];
     }
 
     /// Takes back what has not left yet, and closes everything.
@@ -235,6 +232,7 @@ impl Link {
         for connection in expired.collect::<Vec<_>>() {
             self.close(connection, now, rng);
         }
+        self.gateways.review(federation, self.session.as_ref().map(|session| session.node));
         self.advance_round(federation, now, rng);
     }
 

@@ -140,10 +140,11 @@ impl Link {
             self.working = RelayId::ALL.into_iter().collect();
             return;
         }
-        if self
-            .home()
-            .is_some_and(|home| reachable.contains(home) && earlier.is_some_and(|was| !was.contains(home)))
+        if let Some(home) = self.home()
+            && reachable.contains(home)
+            && earlier.is_some_and(|was| !was.contains(home))
         {
+            self.gateways.failures[home.index()] = 0;
             (self.home_back_at, self.next_round[Goal::Home as usize]) = (Some(now), now);
         }
         // What is late now is late from the outage. A liar can use that excuse only so often.
@@ -162,8 +163,8 @@ impl Link {
             Some(Goal::Session) => true,
             // A relay that has just started lacks recent edits, and soon gives the present one its majority back.
             Some(Goal::Majority) => !is_busy || self.reachable().len() < SAVED_RELAYS,
-            Some(Goal::Home) => {
-                !is_busy && self.attempts.iter().any(|one| is_greeted(one) && one.goal == Goal::Home)
+            Some(goal @ (Goal::Home | Goal::Gateway)) => {
+                !is_busy && self.attempts.iter().any(|one| is_greeted(one) && one.goal == goal)
             }
             Some(Goal::SecondOpinion) | None => false,
         };
@@ -212,8 +213,12 @@ impl Link {
         if self.lost.take().is_some_and(|lost| lost != node.relay) {
             self.settles_at = now + SETTLE_IN * self.strain.factor(now).min(2);
         }
-        self.round = None;
+        (self.round, self.gateways.better) = (None, None);
         self.next_round[Goal::Home as usize] = now + SEEK_HOME_EVERY;
+        // The best gateway may be the one that has just failed.
+        if self.gateways.failures[node.relay.index()] > 0 {
+            self.next_round[Goal::Gateway as usize] = now + SEEK_HOME_EVERY;
+        }
     }
 
     pub(super) fn drop_attempt(&mut self, connection: ConnectionId) {
@@ -222,8 +227,7 @@ impl Link {
     }
 
     pub(super) fn blame(&mut self, node: NodeId) {
-        let index = node.relay.index();
         self.working.remove(node.relay);
-        self.gateway_choice[index] = self.gateway_choice[index].wrapping_add(1);
+        self.gateways.failures[node.relay.index()] += 1;
     }
 }

@@ -29,6 +29,8 @@ pub(super) enum Goal {
     Majority,
     /// It is not at the preferred or the nearest relay.
     Home,
+    /// It is not at the gateway that suits its board.
+    Gateway,
 }
 
 pub(super) struct Round {
@@ -72,8 +74,10 @@ impl Link {
                     Some(Goal::SecondOpinion)
                 } else if self.reachable().len() < MAJORITY {
                     Some(Goal::Majority)
+                } else if self.home().is_some_and(|home| home != session.node.relay) {
+                    Some(Goal::Home)
                 } else {
-                    self.home().filter(|home| *home != session.node.relay).map(|_| Goal::Home)
+                    self.gateways.better.map(|_| Goal::Gateway)
                 }
             }
             _ => Some(Goal::Session),
@@ -130,7 +134,8 @@ impl Link {
         let is_useless = |relay: RelayId| self.shunned_until[relay.index()] > now;
         let is_shunned = |relay: RelayId| is_useless(relay) || !self.working.contains(relay);
         let mut relays: Vec<RelayId> = match goal {
-            Goal::Home if self.strain.factor(now) > 1 => Vec::new(),
+            Goal::Home | Goal::Gateway if self.strain.factor(now) > 1 => Vec::new(),
+            Goal::Gateway => self.relay().into_iter().collect(),
             Goal::Home => self.home().into_iter().filter(|home| !is_useless(*home)).collect(),
             _ => RelayId::ALL.into_iter().filter(|relay| Some(*relay) != self.relay()).collect(),
         };
@@ -161,12 +166,10 @@ impl Link {
     }
 
     fn dial(&mut self, federation: &Federation, relay: RelayId, goal: Goal, now: Time) {
-        let nodes = &federation.operator(relay).nodes;
-        let gateways: Vec<_> = nodes.iter().filter(|node| node.device_address.is_some()).collect();
-        let Some(choice) = self.gateway_choice[relay.index()].checked_rem(gateways.len()) else { return };
+        let better = self.gateways.better.filter(|_| goal == Goal::Gateway);
+        let Some(node) = better.or_else(|| self.gateways.next_to_try(federation, relay)) else { return };
         self.connections += 1;
         let connection = ConnectionId(self.connections);
-        let node = NodeId { relay, number: gateways[choice].number };
         let patience = doubled(HANDSHAKE_TIMEOUT, (self.failures / 4).min(2))
             .max(HANDSHAKE_TIMEOUT * self.strain.factor(now));
         self.attempts.push(Attempt { connection, node, goal, started: now, step: Step::Dialled, patience });
@@ -180,6 +183,10 @@ impl Link {
         let wait = match goal {
             Goal::Session | Goal::SecondOpinion => self.back_off(rng),
             Goal::Majority => jittered(SEEK_MAJORITY_EVERY, rng),
+            Goal::Gateway => {
+                self.gateways.misses = self.gateways.misses.saturating_add(1);
+                jittered(doubled(SEEK_HOME_EVERY, self.gateways.misses - 1), rng)
+            }
             // A relay that has just come back is usually busy for only a moment.
             Goal::Home => {
                 let since_back = self.home_back_at.map_or(SEEK_HOME_EVERY, |back| now - back);

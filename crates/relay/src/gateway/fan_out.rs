@@ -1,5 +1,6 @@
 //! Passing owners' messages on to devices, without letting a slow one build a queue.
 
+use bytes::Bytes;
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::link::{Down, Pace, Up};
 use tessellate_wire::{NodeId, Topic, encode};
@@ -46,7 +47,7 @@ impl Gateway {
     }
 
     pub(super) fn answer(&mut self, cx: &mut Context, id: SessionId, message: &ToDevice) {
-        self.reply(cx, id, Pace::Now, &encode(message));
+        self.reply(cx, id, Pace::Now, &encode(message).into());
     }
 
     pub(super) fn leave(&mut self, id: SessionId, topic: &Topic) {
@@ -57,7 +58,7 @@ impl Gateway {
         }
     }
 
-    fn reply(&mut self, cx: &mut Context, id: SessionId, pace: Pace, message: &[u8]) {
+    fn reply(&mut self, cx: &mut Context, id: SessionId, pace: Pace, message: &Bytes) {
         if !self.sessions.push(cx, id, pace, message, MAX_BACKLOG_BYTES) {
             self.close(cx, id);
         }
@@ -70,7 +71,7 @@ impl Gateway {
         topic: Topic,
         pace: Pace,
         author: Option<SessionId>,
-        message: &[u8],
+        message: &Bytes,
     ) {
         let mut slow = Vec::new();
         for &id in self.audiences.get(&topic).into_iter().flatten() {

@@ -170,7 +170,7 @@ impl Gateway {
         {
             session.edition = edition;
             let charter = ToDevice::Charter(Box::new(cx.charter.as_ref().clone()));
-            self.sessions.push(cx, id, Pace::Lazy, &codec::encode(&charter), usize::MAX);
+            self.sessions.push(cx, id, Pace::Lazy, &codec::encode(&charter).into(), usize::MAX);
         }
     }
 

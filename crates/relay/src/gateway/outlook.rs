@@ -39,7 +39,7 @@ impl Outlook {
             return;
         }
         let is_urgent = earlier.len().min(reachable.len()) < MAJORITY;
-        let message = encode(&ToDevice::Reachable(reachable));
+        let message = encode(&ToDevice::Reachable(reachable)).into();
         for id in sessions.matching(|session| now - session.written_at < ACTIVE_WITHIN) {
             // One that has asked for nothing yet is waiting for just this.
             let is_waiting = sessions.get_mut(id).is_some_and(|session| session.owners.is_empty());

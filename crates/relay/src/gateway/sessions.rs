@@ -3,9 +3,11 @@
 //! A socket write costs more than everything else that a delivery needs, so messages share writes.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
+use std::collections::{BinaryHeap, VecDeque};
 use std::time::Duration;
 
+use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
 use tessellate_wire::charter::Edition;
 use tessellate_wire::device::{ToDevice, ToRelay};
@@ -24,8 +26,12 @@ const RESTART_BITS: u32 = 8;
 #[derive(Default)]
 pub struct Sessions {
     open: Map<SessionId, Session>,
-    /// May hold stale entries; a session's own `due` decides.
-    writes: BinaryHeap<Reverse<(Time, SessionId)>>,
+    /// To be written to this turn. Like the next two it may hold stale entries; a session's own `due` decides.
+    ready: Vec<SessionId>,
+    spaced: BinaryHeap<Reverse<(Time, SessionId)>>,
+    lazy: VecDeque<(Time, SessionId)>,
+    /// Where messages that share a write are put together. It is used again once the driver has sent them.
+    joined: BytesMut,
 }
 
 pub struct Session {
@@ -43,7 +49,9 @@ pub struct Session {
     pub pings: Budget,
     /// Handed to the driver but not yet taken by the socket.
     pub unwritten: usize,
-    buffer: Vec<u8>,
+    /// Shared with every other session that gets them.
+    queue: SmallVec<[Bytes; 2]>,
+    queued_bytes: usize,
     due: Option<Time>,
     pub written_at: Time,
 }
@@ -61,7 +69,7 @@ pub enum Stage {
 
 impl Session {
     pub fn backlog(&self) -> usize {
-        self.unwritten + self.buffer.len()
+        self.unwritten + self.queued_bytes
     }
 
     pub fn name(&self, id: SessionId) -> u64 {
@@ -83,7 +91,8 @@ impl Sessions {
             bytes: Budget::default(),
             pings: Budget::default(),
             unwritten: 0,
-            buffer: Vec::new(),
+            queue: SmallVec::new(),
+            queued_bytes: 0,
             due: None,
             written_at: Time(0),
         };
@@ -111,12 +120,12 @@ impl Sessions {
     /// Writes out what is buffered, then forgets the session.
     pub fn remove(&mut self, cx: &mut Context, id: SessionId) -> Option<Session> {
         let mut session = self.open.remove(&id)?;
-        write(cx, id, &mut session);
+        write(cx, id, &mut session, &mut self.joined);
         Some(session)
     }
 
     pub fn send(&mut self, cx: &mut Context, id: SessionId, message: &ToDevice) {
-        self.push(cx, id, Pace::Now, &encode(message), usize::MAX);
+        self.push(cx, id, Pace::Now, &encode(message).into(), usize::MAX);
     }
 
     /// Queues an encoded message, unless the session's backlog is over `max_backlog`.
@@ -125,51 +134,73 @@ impl Sessions {
         cx: &mut Context,
         id: SessionId,
         pace: Pace,
-        message: &[u8],
+        message: &Bytes,
         max_backlog: usize,
     ) -> bool {
         let Some(session) = self.open.get_mut(&id).filter(|session| session.backlog() <= max_backlog) else {
             return false;
         };
-        session.buffer.extend_from_slice(message);
+        session.queue.push(message.clone());
+        session.queued_bytes += message.len();
         let now = cx.now();
         let due = match pace {
             Pace::Now => now,
             Pace::Soon | Pace::Droppable => now.max(session.written_at + cx.limits.write_spacing()),
             Pace::Lazy => now + LAZY_WAIT,
         };
-        if session.buffer.len() >= FULL_FRAME_BYTES {
-            write(cx, id, session);
+        if session.queued_bytes >= FULL_FRAME_BYTES {
+            write(cx, id, session, &mut self.joined);
         } else if session.due.is_none_or(|earlier| due < earlier) {
             session.due = Some(due);
-            self.writes.push(Reverse((due, id)));
+            match pace {
+                Pace::Lazy => self.lazy.push_back((due, id)),
+                _ if due == now => self.ready.push(id),
+                _ => self.spaced.push(Reverse((due, id))),
+            }
         }
         true
     }
 
     pub fn write_due(&mut self, cx: &mut Context) {
-        while let Some(&Reverse((due, id))) = self.writes.peek() {
-            let session = self.open.get_mut(&id).filter(|session| session.due == Some(due));
-            match session {
-                Some(_) if due > cx.now() => break,
-                Some(session) => write(cx, id, session),
-                None => {}
+        let now = cx.now();
+        while let Some(Reverse((_, id))) =
+            self.spaced.peek_mut().filter(|next| next.0.0 <= now).map(PeekMut::pop)
+        {
+            self.ready.push(id);
+        }
+        while let Some((_, id)) = self.lazy.pop_front_if(|(due, _)| *due <= now) {
+            self.ready.push(id);
+        }
+        for id in self.ready.drain(..) {
+            if let Some(session) =
+                self.open.get_mut(&id).filter(|session| session.due.is_some_and(|due| due <= now))
+            {
+                write(cx, id, session, &mut self.joined);
             }
-            self.writes.pop();
         }
     }
 
+    /// Lazy writes wait for a turn that something else causes, at most a tick.
     pub fn deadline(&self) -> Option<Time> {
-        self.writes.peek().map(|Reverse((due, _))| *due)
+        self.spaced.peek().map(|Reverse((due, _))| *due)
     }
 }
 
-fn write(cx: &mut Context, id: SessionId, session: &mut Session) {
+fn write(cx: &mut Context, id: SessionId, session: &mut Session, joined: &mut BytesMut) {
     session.due = None;
-    if !session.buffer.is_empty() {
-        session.written_at = cx.now();
-        session.unwritten += session.buffer.len();
-        cx.outputs
-            .push_back(Output::Device { session: id, frame: std::mem::take(&mut session.buffer).into() });
-    }
+    let mut queue = std::mem::take(&mut session.queue);
+    let frame = match queue.len() {
+        0 => return,
+        1 => queue.remove(0),
+        _ => {
+            if !joined.try_reclaim(session.queued_bytes) {
+                *joined = BytesMut::with_capacity(session.queued_bytes.max(FULL_FRAME_BYTES));
+            }
+            queue.iter().for_each(|message| joined.extend_from_slice(message));
+            joined.split().freeze()
+        }
+    };
+    session.written_at = cx.now();
+    session.unwritten += std::mem::take(&mut session.queued_bytes);
+    cx.outputs.push_back(Output::Device { session: id, frame });
 }

@@ -19,12 +19,12 @@ impl<S: Store> Owner<S> {
         relays: RelaySet,
         is_routine: bool,
     ) {
+        let asker = Asker { session, pace: if is_routine { Pace::Lazy } else { Pace::Soon } };
         for relay in relays.iter() {
             let owner = self.cx.federation.owner(relay, topic.shard());
             if owner == self.cx.id {
-                self.bear_witness(owner, Asker { session, pace: Pace::Soon }, topic, nonce);
+                self.bear_witness(owner, asker, topic, nonce);
             } else if self.cx.peers.round_trip(owner).is_some() {
-                let asker = Asker { session, pace: if is_routine { Pace::Lazy } else { Pace::Soon } };
                 self.cx.send(owner, Lane::Live, &PeerMessage::AskWitness { asker, topic, nonce });
             }
         }

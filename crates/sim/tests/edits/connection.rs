@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Connectivity, Event};
-use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Place, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Place, Setup, World, ms, relay};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
 use tessellate_wire::{GroupId, Refusal, RelayId};
 
@@ -89,6 +89,24 @@ fn a_watcher_leaves_a_relay_that_loses_its_peers_while_edits_go_on_there() {
         world.run_for(ms(200));
     }
     assert!(world.board(eve, group).contains_key("remote"));
+}
+
+#[test]
+fn a_small_team_meets_at_its_boards_owner_and_returns_there_after_a_failure() {
+    let mut world = World::with(Setup { owners: [4; 5], ..Setup::new(16) });
+    let (devices, group) = team::<5>(&mut world);
+    let owners = RelayId::ALL.map(|relay| world.federation().owner(relay, group.shard()));
+    let are_at_owners = |world: &mut World| {
+        devices.iter().zip(owners).all(|(device, owner)| {
+            matches!(world.device(*device).connectivity(), Connectivity::Online { node, .. } if node == owner)
+        })
+    };
+    assert!(world.run_within(Duration::from_secs(7), are_at_owners));
+    world.kill(owners[0]);
+    assert!(longest_save(&mut world, devices[0], group, 20) < Duration::from_secs(3));
+    world.run_for(Duration::from_secs(40));
+    world.start(owners[0]);
+    assert!(world.run_within(Duration::from_secs(120), are_at_owners));
 }
 
 #[test]
