@@ -138,7 +138,7 @@ impl Default for Disk {
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { turn_us: 2_000, max_packet_bytes: 1_452, worker_threads: 2.try_into().expect("not zero") }
+        Tuning { turn_us: 2_000, max_packet_bytes: 8_952, worker_threads: 2.try_into().expect("not zero") }
     }
 }
 

@@ -109,6 +109,18 @@ fn the_largest_frame_passes_and_control_overtakes_bulk() {
 }
 
 #[test]
+fn a_long_turn_sends_all_that_gathered_during_it() {
+    let wan = Wan::new(Conditions::clean(ROUND_TRIP));
+    let mut pair = Pair::new([wan.config(0), wan.config(1)]);
+    pair.reach(0, 0);
+    pair.run_for(10 * ROUND_TRIP);
+    std::thread::sleep(2 * ROUND_TRIP);
+    pair.send(0, Lane::Sessions, 1, 400_000);
+    pair.ends[0].trunks.flush(Instant::now());
+    assert!(pair.ends[0].trunks.report()[0].sent_bytes > 400_000);
+}
+
+#[test]
 fn a_backlog_of_session_frames_is_reported_before_any_is_dropped() {
     let wan = Wan::new(Conditions::clean(Duration::from_millis(2)));
     let mut pair = Pair::new([wan.config(0), wan.config(1)]);

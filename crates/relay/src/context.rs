@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tessellate_wire::charter::Charter;
 use tessellate_wire::codec::encode_into;
 use tessellate_wire::peer::{Lane, PeerMessage};
@@ -50,8 +51,12 @@ impl Context {
         self.send_with(to, lane, |frame| encode_into(message, frame));
     }
 
-    pub fn send_encoded(&mut self, to: NodeId, lane: Lane, message: &[u8]) {
-        self.send_with(to, lane, |frame| frame.extend_from_slice(message));
+    pub fn send_encoded(&mut self, to: NodeId, lane: Lane, message: &Bytes) {
+        if message.len() < FULL_FRAME_BYTES {
+            return self.send_with(to, lane, |frame| frame.extend_from_slice(message));
+        }
+        let frames = self.frames.remove(&(to, lane)).map(Bytes::from).into_iter().chain([message.clone()]);
+        self.outputs.extend(frames.map(|frame| Output::Peer { to, lane, frame }));
     }
 
     /// Hands the driver the frames of the lanes that pass `is_due`.

@@ -134,7 +134,7 @@ impl SimStore {
         while let Some(Work::Commit(ticket, bytes)) =
             work.pop_front_if(|item| matches!(item, Work::Commit(..)))
         {
-            wal.push(&bytes);
+            wal.push(bytes);
             *written = Some(ticket);
         }
         if written.is_some() {
@@ -187,8 +187,8 @@ impl LogFiles for SimFiles {
         Ok(std::mem::take(&mut cached.durable[file]))
     }
 
-    fn write(&mut self, file: usize, offset: usize, bytes: &[u8]) -> io::Result<()> {
-        self.unsynced.push((file, offset, bytes.to_vec()));
+    fn write(&mut self, file: usize, offset: usize, parts: &[Bytes]) -> io::Result<()> {
+        self.unsynced.push((file, offset, parts.concat()));
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! The one encoding. A frame is any number of encoded messages, back to back.
 
+use bytes::BufMut;
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -14,8 +15,35 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     bytes
 }
 
-pub fn encode_into<T: Serialize + ?Sized>(value: &T, frame: &mut Vec<u8>) {
-    postcard::to_io(value, frame).expect("writing to a vector cannot fail");
+pub fn encode_into<T: Serialize + ?Sized>(value: &T, frame: &mut impl BufMut) {
+    postcard::serialize_with_flavor(value, Appending(frame)).expect("writing to a vector cannot fail");
+}
+
+/// postcard's own flavours take the vector by value, or pass every byte through `io::Write`.
+struct Appending<'a, B>(&'a mut B);
+
+impl<B: BufMut> postcard::ser_flavors::Flavor for Appending<'_, B> {
+    type Output = ();
+
+    #[inline(always)]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.put_u8(byte);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        // Most numbers take one byte, which is not worth a call to `memcpy`.
+        match bytes {
+            [byte] => self.0.put_u8(*byte),
+            _ => self.0.put_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<()> {
+        Ok(())
+    }
 }
 
 /// Decodes exactly one value. Trailing bytes are an error.

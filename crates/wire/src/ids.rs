@@ -99,7 +99,7 @@ impl RelaySet {
     }
 
     pub fn len(self) -> usize {
-        self.iter().count()
+        (self.0 & ((1 << RELAYS) - 1)).count_ones() as usize
     }
 
     pub fn is_empty(self) -> bool {

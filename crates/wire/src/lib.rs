@@ -16,6 +16,7 @@ pub mod limits;
 pub mod link;
 pub mod log;
 pub mod merkle;
+mod packed;
 pub mod peer;
 pub mod receipt;
 pub mod record;

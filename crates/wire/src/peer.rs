@@ -85,11 +85,12 @@ pub struct Asker {
 /// Records that an origin took from devices. Their digests, in order, are the leaves of a receipt.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Batch {
+    #[serde(with = "crate::packed")]
     pub entries: Vec<BatchEntry>,
     pub taken: RelaySigned<Taken>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct BatchEntry {
     pub topic: Topic,
     pub run: Run,

@@ -15,6 +15,8 @@ use std::time::{Duration, Instant};
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{Connection, RttEstimator};
 
+use super::burst::Burst;
+
 /// Assumed of a path until it shows otherwise.
 const INITIAL_BYTES_PER_S: f64 = 6e6;
 const MIN_BYTES_PER_S: f64 = 4e5;
@@ -52,6 +54,7 @@ pub struct Factory;
 pub struct Path {
     /// How much it holds with no queue.
     pub bytes: f64,
+    pub window: u64,
     /// It has just shown a long queue or heavy loss, so any extra packet does harm.
     pub is_overloaded: bool,
 }
@@ -59,8 +62,11 @@ pub struct Path {
 impl Path {
     pub fn of(now: Instant, connection: &Connection) -> Path {
         let limits = connection.congestion_state().clone_box().into_any().downcast::<Limits>();
-        let path =
-            |limits: Box<Limits>| Path { bytes: limits.path, is_overloaded: now < limits.overloaded_until };
+        let path = |limits: Box<Limits>| Path {
+            bytes: limits.path,
+            window: limits.window as u64,
+            is_overloaded: now < limits.overloaded_until,
+        };
         limits.map(path).unwrap_or_default()
     }
 }
@@ -81,6 +87,7 @@ struct Limits {
     futile_cuts: u32,
     rtt_at_cut: Duration,
     round: Round,
+    burst: Burst,
 }
 
 #[derive(Clone)]
@@ -128,6 +135,7 @@ impl Limits {
             futile_cuts: 0,
             rtt_at_cut: Duration::MAX,
             round: Round::new(now),
+            burst: Burst::new(now),
         }
     }
 
@@ -196,11 +204,17 @@ impl Limits {
 }
 
 impl Controller for Limits {
-    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, _: &RttEstimator) {
+    fn on_sent(&mut self, now: Instant, bytes: u64, _: u64) {
+        self.burst.note_sent(now, bytes, self.window);
+    }
+
+    fn on_ack(&mut self, now: Instant, sent: Instant, bytes: u64, _: bool, rtt: &RttEstimator) {
+        self.burst.round_trip = rtt.get();
         self.note_ack(now, sent, bytes);
     }
 
     fn on_end_acks(&mut self, now: Instant, in_flight: u64, _: bool, _: Option<u64>) {
+        self.burst.in_flight = in_flight;
         self.round.most_in_flight = self.round.most_in_flight.max(in_flight);
         if self.round.is_over(now) {
             self.end_round(now);
@@ -216,7 +230,7 @@ impl Controller for Limits {
     fn on_mtu_update(&mut self, _: u16) {}
 
     fn window(&self) -> u64 {
-        self.window as u64
+        self.burst.window(self.window as u64)
     }
 
     fn clone_box(&self) -> Box<dyn Controller> {

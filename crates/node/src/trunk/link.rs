@@ -14,6 +14,7 @@ use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, NodeId, PublicKey, decode, encode};
 
+use super::congestion::Path;
 use super::live::Live;
 use super::ration::BulkRation;
 use super::socket::Socket;
@@ -199,7 +200,7 @@ impl Link {
             node,
             name,
             round_trip: stats.path.rtt,
-            window_bytes: stats.path.cwnd,
+            window_bytes: Path::of(Instant::now(), &self.connection).window,
             packet_bytes: stats.path.current_mtu,
             sent_bytes: stats.udp_tx.bytes,
             sent_packets: stats.path.sent_packets,

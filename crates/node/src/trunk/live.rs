@@ -67,9 +67,9 @@ impl Live {
         let datagram_bytes = connection.datagrams().max_size().unwrap_or(0).max(MIN_DATAGRAM_BYTES);
         let path = connection.stats().path;
         let backlog = DATAGRAM_BUFFER_BYTES - connection.datagrams().send_buffer_space();
-        let is_congested = Path::of(now, connection).is_overloaded
-            || backlog as u64 > path.cwnd / 4
-            || writer.held_bytes(CHANNEL) as u64 > path.cwnd;
+        let Path { window, is_overloaded, .. } = Path::of(now, connection);
+        let is_congested =
+            is_overloaded || backlog as u64 > window / 4 || writer.held_bytes(CHANNEL) as u64 > window;
         if is_congested {
             self.loss.skip(path.sent_packets, path.lost_packets);
         }

@@ -3,6 +3,7 @@
 //! Both ends prove their operator's key. Like the core, this is driven in turns: [`Trunks::receive`],
 //! any number of [`Trunks::send`], then [`Trunks::flush`].
 
+mod burst;
 mod congestion;
 mod dial;
 mod link;
@@ -92,9 +93,18 @@ impl Trunks {
     }
 
     pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Arrival<'_>)) {
+        // Each read is passed on before the next, so frames keep roughly the order in which they came, and
+        // are handled while the processor's cache still has them.
         for _ in 0..READS_PER_TURN {
             self.read_packets(now);
+            self.poll_links(now, &mut deliver);
+            if !self.socket.is_readable {
+                break;
+            }
         }
+    }
+
+    fn poll_links(&mut self, now: Instant, deliver: &mut impl FnMut(Arrival<'_>)) {
         let mut messages = Vec::new();
         for (handle, link) in &mut self.links {
             link.poll(now, &mut self.endpoint, &mut |heard| match heard {

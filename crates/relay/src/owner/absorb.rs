@@ -95,6 +95,11 @@ impl<S: Store> Owner<S> {
         if state.is_gone() {
             return Absorbed::Unverifiable;
         }
+        let is_next = !run.log.is_branch() && !state.has_branches() && state.head(run.log) == run.after;
+        if is_next && run.after.position > 0 && run.log != self.origin.log {
+            return self.extend(topic, run.log, run.after, run, digests);
+        }
+        let state = self.topic(&topic);
         let kin: SmallVec<[LogSpan; 1]> = state.kin(run.log).copied().collect();
         let (mut extendable, mut is_trimmed) = (None, false);
         for span in kin {

@@ -19,20 +19,20 @@ use tessellate_wire::{Hash, Map, NodeId, Time, Topic};
 
 use super::Owner;
 use super::absorb::{Absorbed, chain};
+use super::parked::{Need, Slot};
+use super::patience::Patience;
 use crate::epochs::Access;
 
-/// Long enough for mere reordering to sort itself out.
-const PULL_AFTER: Duration = Duration::from_millis(40);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 const MAX_PENDING_BYTES: usize = 128 << 20;
-const MAX_PARKED_PER_TOPIC: usize = 4096;
 
 #[derive(Default)]
 pub struct Copies {
-    pending: Map<Hash, Copy>,
+    pending: Map<Hash, Box<Copy>>,
     pending_bytes: usize,
-    /// Batches whose receipt would now cover more.
+    /// Batches to sign for at the next beat. No receipt could leave sooner, and by then it may cover more.
     improved: Vec<Hash>,
+    pub patience: Patience,
     to_pull: VecDeque<(Time, Hash)>,
     to_drop: VecDeque<(Time, Hash)>,
 }
@@ -40,9 +40,11 @@ pub struct Copies {
 struct Copy {
     from: NodeId,
     digests: Vec<Hash>,
-    waiting: Vec<Waiting>,
+    /// `None` once covered.
+    waiting: Vec<Option<Waiting>>,
     statement: Stored,
     bytes: usize,
+    is_improved: bool,
 }
 
 struct Waiting {
@@ -50,6 +52,7 @@ struct Waiting {
     leaves: Range<u16>,
     /// Stored, but not yet everything that it builds on.
     is_held: bool,
+    need: Need,
 }
 
 impl Copies {
@@ -58,17 +61,23 @@ impl Copies {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.to_pull.front().map(|(arrived, _)| *arrived + PULL_AFTER)
+        self.to_pull.front().map(|(arrived, _)| *arrived + self.patience.wait())
+    }
+}
+
+impl Copy {
+    fn waiting(&self) -> impl Iterator<Item = &Waiting> {
+        self.waiting.iter().flatten()
     }
 
-    fn remove(&mut self, root: &Hash) -> Option<Copy> {
-        self.pending.remove(root).inspect(|copy| self.pending_bytes -= copy.bytes)
+    fn digests(&self, leaves: &Range<u16>) -> &[Hash] {
+        &self.digests[leaves.start.into()..leaves.end.into()]
     }
 }
 
 impl<S: Store> Owner<S> {
     pub(super) fn handle_batch(&mut self, from: NodeId, batch: Batch) {
-        let mut digests = Vec::new();
+        let mut digests = Vec::with_capacity(batch.entries.len());
         let mut leaves = Vec::with_capacity(batch.entries.len());
         for entry in &batch.entries {
             let first = digests.len();
@@ -90,49 +99,49 @@ impl<S: Store> Owner<S> {
         self.open_pledge(&batch, &digests);
         // What the origin does not vouch for could be called saved and then not be shown to be.
         let statement = Stored { root, except: batch.taken.statement.except, stale: Vec::new() };
-        let mut copy = Copy { from, digests, waiting: Vec::new(), statement, bytes: 0 };
+        let mut copy = Copy { from, digests, waiting: Vec::new(), statement, bytes: 0, is_improved: true };
         // A resent batch starts afresh, since the same records may now sit at other positions.
-        self.copies.remove(&root);
-        for (entry, leaves) in batch.entries.into_iter().zip(leaves) {
-            let mut waiting = Waiting { entry, leaves, is_held: false };
-            let topic = waiting.entry.topic;
-            let is_covered = self.try_cover(&mut copy, &mut waiting);
-            if waiting.is_held {
-                self.retry_parked(topic);
+        self.drop_copy(&root);
+        for (entry, leaves) in batch.entries.iter().zip(leaves) {
+            let mut is_held = false;
+            let need = self.try_cover(&mut copy, entry, &leaves, &mut is_held);
+            if is_held {
+                self.retry_parked(entry.topic);
             }
-            if !is_covered {
-                let parked = &mut self.topic(&topic).parked;
-                if parked.len() < MAX_PARKED_PER_TOPIC {
-                    parked.push((root, waiting.leaves.start));
-                }
-                copy.bytes += waiting.entry.run.records.0.len();
-                copy.waiting.push(waiting);
+            if let Some(need) = need {
+                copy.waiting.push(Some(Waiting { entry: entry.clone(), leaves, is_held, need }));
             }
         }
-        self.sign_for(&copy);
         if copy.waiting.is_empty() {
-            return;
+            return self.sign_for(&copy);
         }
         if self.copies.pending_bytes > MAX_PENDING_BYTES {
+            self.sign_for(&copy);
             return self.pull_for(&copy);
         }
+        // The entries share one buffer, so any of them keeps it all.
+        let size = |entry: &BatchEntry| entry.run.records.0.len() + size_of_val(&entry.builds_on[..]);
+        copy.bytes = batch.entries.iter().map(|entry| size(entry) + size_of::<Waiting>()).sum();
+        let mut topics = Vec::new();
+        for (index, waiting) in copy.waiting().enumerate() {
+            self.topic(&waiting.entry.topic).parked.insert(Slot { need: waiting.need, root, index });
+            topics.push(waiting.entry.topic);
+        }
         self.copies.pending_bytes += copy.bytes;
-        self.copies.pending.insert(root, copy);
+        self.copies.pending.insert(root, Box::new(copy));
+        self.copies.improved.push(root);
         self.copies.to_pull.push_back((self.cx.now(), root));
         self.copies.to_drop.push_back((self.cx.now(), root));
+        // Its own later entries may have set free what its earlier ones wait for.
+        topics.into_iter().for_each(|topic| self.retry_parked(topic));
     }
 
     /// Call after the topic has grown.
     pub(super) fn retry_parked(&mut self, topic: Topic) {
-        loop {
-            let parked = std::mem::take(&mut self.topic(&topic).parked);
-            if parked.is_empty() {
-                return;
-            }
+        while !self.topic(&topic).parked.is_empty() {
             let appended = self.cx.counters.records_copied;
-            let still: Vec<_> =
-                parked.into_iter().filter(|(root, leaf)| self.stays_parked(root, *leaf)).collect();
-            self.topic(&topic).parked = still;
+            let state = self.topic(&topic);
+            state.parked.take_ready(&state.logs).into_iter().for_each(|slot| self.retry(slot));
             if self.cx.counters.records_copied == appended {
                 return;
             }
@@ -140,25 +149,22 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn sign_improved_copies(&mut self) {
-        let mut improved = std::mem::take(&mut self.copies.improved);
-        improved.sort_unstable();
-        improved.dedup();
-        for root in improved {
-            if let Some(copy) = self.copies.remove(&root) {
+        for root in std::mem::take(&mut self.copies.improved) {
+            let Some(mut copy) = self.copies.pending.remove(&root) else { continue };
+            if std::mem::take(&mut copy.is_improved) {
                 self.sign_for(&copy);
-                if !copy.waiting.is_empty() {
-                    self.copies.pending_bytes += copy.bytes;
-                    self.copies.pending.insert(root, copy);
-                }
+            }
+            if copy.waiting().next().is_some() {
+                self.copies.pending.insert(root, copy);
+            } else {
+                self.copies.pending_bytes -= copy.bytes;
             }
         }
     }
 
     pub(super) fn expire_copies(&mut self) {
-        let now = self.cx.now();
-        while let Some((_, root)) =
-            self.copies.to_pull.pop_front_if(|(arrived, _)| *arrived + PULL_AFTER <= now)
-        {
+        let (now, wait) = (self.cx.now(), self.copies.patience.wait());
+        while let Some((_, root)) = self.copies.to_pull.pop_front_if(|(arrived, _)| *arrived + wait <= now) {
             if let Some(copy) = self.copies.pending.remove(&root) {
                 self.pull_for(&copy);
                 self.copies.pending.insert(root, copy);
@@ -167,7 +173,7 @@ impl<S: Store> Owner<S> {
         while let Some((_, root)) =
             self.copies.to_drop.pop_front_if(|(arrived, _)| *arrived + GIVE_UP_AFTER <= now)
         {
-            self.copies.remove(&root);
+            self.drop_copy(&root);
         }
     }
 
@@ -201,52 +207,68 @@ impl<S: Store> Owner<S> {
         (except, stale)
     }
 
-    fn stays_parked(&mut self, root: &Hash, first_leaf: u16) -> bool {
-        let Some(mut copy) = self.copies.pending.remove(root) else { return false };
-        let mut stays = false;
-        if let Some(index) = copy.waiting.iter().position(|waiting| waiting.leaves.start == first_leaf) {
-            let mut waiting = copy.waiting.swap_remove(index);
-            stays = !self.try_cover(&mut copy, &mut waiting);
-            if stays {
-                copy.waiting.push(waiting);
-            } else {
-                self.copies.improved.push(*root);
+    fn drop_copy(&mut self, root: &Hash) {
+        let Some(copy) = self.copies.pending.remove(root) else { return };
+        self.copies.pending_bytes -= copy.bytes;
+        for (index, waiting) in copy.waiting.iter().enumerate() {
+            if let Some(Waiting { entry, need, .. }) = waiting {
+                self.topic(&entry.topic).parked.remove(&Slot { need: *need, root: *root, index });
             }
         }
-        self.copies.pending.insert(*root, copy);
-        stays
+    }
+
+    fn retry(&mut self, slot: Slot) {
+        let Some(mut copy) = self.copies.pending.remove(&slot.root) else { return };
+        if let Some(mut waiting) = copy.waiting.get_mut(slot.index).and_then(Option::take) {
+            if let Some(need) =
+                self.try_cover(&mut copy, &waiting.entry, &waiting.leaves, &mut waiting.is_held)
+            {
+                self.topic(&waiting.entry.topic).parked.insert(Slot { need, ..slot });
+                copy.waiting[slot.index] = Some(Waiting { need, ..waiting });
+            } else if !std::mem::replace(&mut copy.is_improved, true) {
+                self.copies.improved.push(slot.root);
+            }
+        }
+        self.copies.pending.insert(slot.root, copy);
     }
 
     /// Viewers get a run as soon as it continues its log. A receipt also needs all that the run builds on.
-    fn try_cover(&mut self, copy: &mut Copy, waiting: &mut Waiting) -> bool {
-        let BatchEntry { topic, run, builds_on } = &waiting.entry;
-        if !waiting.is_held {
-            let digests = &copy.digests[waiting.leaves.start.into()..waiting.leaves.end.into()];
-            match self.absorb(*topic, run, digests) {
-                Absorbed::Held => waiting.is_held = true,
-                Absorbed::Gap => return false,
+    /// Returns what the entry has to wait for.
+    fn try_cover(
+        &mut self,
+        copy: &mut Copy,
+        BatchEntry { topic, run, builds_on }: &BatchEntry,
+        leaves: &Range<u16>,
+        is_held: &mut bool,
+    ) -> Option<Need> {
+        if !*is_held {
+            let copied = self.cx.counters.records_copied;
+            match self.absorb(*topic, run, copy.digests(leaves)) {
+                Absorbed::Held => {
+                    self.copies.patience.has_repeats |= self.cx.counters.records_copied == copied;
+                    *is_held = true;
+                }
+                Absorbed::Gap => return Some(Need::of(run.log, run.after.position)),
                 Absorbed::Unverifiable => {
-                    copy.statement.except.extend(waiting.leaves.clone());
-                    return true;
+                    copy.statement.except.extend(leaves.clone());
+                    return None;
                 }
             }
         }
         let state = self.topic(topic);
-        if !builds_on
-            .iter()
-            .all(|(log, position)| state.kin(*log).any(|span| span.head.position >= *position))
-        {
-            return false;
+        let is_missing = |&&(log, position): &&_| state.kin(log).all(|span| span.head.position < position);
+        if let Some(&(log, position)) = builds_on.iter().find(is_missing) {
+            return Some(Need::of(log, position));
         }
-        let (except, stale) = self.doubts(*topic, &run.records, waiting.leaves.start);
+        let (except, stale) = self.doubts(*topic, &run.records, leaves.start);
         copy.statement.except.extend(except);
         copy.statement.stale.extend(stale);
-        true
+        None
     }
 
     fn sign_for(&mut self, copy: &Copy) {
         let mut statement = copy.statement.clone();
-        statement.except.extend(copy.waiting.iter().flat_map(|waiting| waiting.leaves.clone()));
+        statement.except.extend(copy.waiting().flat_map(|waiting| waiting.leaves.clone()));
         statement.except.sort_unstable();
         statement.except.dedup();
         if statement.except.is_empty() {
@@ -258,11 +280,12 @@ impl<S: Store> Owner<S> {
     }
 
     fn pull_for(&mut self, copy: &Copy) {
-        for Waiting { entry, leaves, .. } in &copy.waiting {
-            let end = chain(entry.run.after, &copy.digests[leaves.start.into()..leaves.end.into()]);
+        for Waiting { entry, leaves, .. } in copy.waiting() {
+            let end = chain(entry.run.after, copy.digests(leaves));
             let positions =
                 entry.builds_on.iter().map(|&(log, position)| (log, Head { position, hash: Hash::ZERO }));
             let heads = positions.chain([(entry.run.log, end)]).collect();
+            self.copies.patience.has_pulled = true;
             self.want_now(copy.from, Holding { topic: entry.topic, epoch: None, heads });
         }
     }

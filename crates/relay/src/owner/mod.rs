@@ -14,6 +14,8 @@ mod host;
 mod lookup;
 mod origin;
 mod pacing;
+mod parked;
+mod patience;
 mod peer_reads;
 mod pledges;
 mod presence;
@@ -215,6 +217,7 @@ impl<S: Store> Owner<S> {
         self.audiences.links.keep_alive(now);
         self.audiences.forget_ended_links();
         self.resend_batches();
+        self.copies.patience.tick();
         self.tend_pledges();
         self.expire_pulls();
         self.follow_feeds();

@@ -23,6 +23,8 @@ use super::downlinks::Downlinks;
 const FULL_BATCH_BYTES: usize = 128 * 1024;
 /// After this a batch is left to repair, and its authors resend.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+/// On top of two round trips.
+const RESEND_AFTER: Duration = Duration::from_millis(500);
 const MAX_SENT_BYTES: usize = 256 << 20;
 
 pub struct Origin {
@@ -32,6 +34,13 @@ pub struct Origin {
     sent: Map<Hash, SentBatch>,
     sent_order: VecDeque<(Time, Hash)>,
     sent_bytes: usize,
+    answers: Map<NodeId, Answer>,
+}
+
+/// A peer's latest first receipt for a batch.
+struct Answer {
+    at: Time,
+    batch_sent_at: Time,
 }
 
 #[derive(Default)]
@@ -51,6 +60,7 @@ struct SentBatch {
     authors: Vec<Author>,
     receipts: Vec<Receipt>,
     message: Bytes,
+    sent_at: Time,
     /// Peers that have yet to answer, and when to send to each again.
     unanswered: SmallVec<[(NodeId, Time); 4]>,
 }
@@ -65,7 +75,14 @@ struct Author {
 
 impl Origin {
     pub fn new(log: LogId) -> Origin {
-        Origin { log, open: Vec::new(), sent: Map::default(), sent_order: VecDeque::new(), sent_bytes: 0 }
+        Origin {
+            log,
+            open: Vec::new(),
+            sent: Map::default(),
+            sent_order: VecDeque::new(),
+            sent_bytes: 0,
+            answers: Map::default(),
+        }
     }
 
     pub fn has_open_batch(&self) -> bool {
@@ -131,7 +148,10 @@ impl<S: Store> Owner<S> {
             }
         }
         let Some(batch) = self.origin.sent.get_mut(&root) else { return };
-        batch.unanswered.retain(|(peer, _)| peer.relay != receipt.relay);
+        if let Some(index) = batch.unanswered.iter().position(|(peer, _)| peer.relay == receipt.relay) {
+            let answer = Answer { at: self.cx.now(), batch_sent_at: batch.sent_at };
+            self.origin.answers.insert(batch.unanswered.remove(index).0, answer);
+        }
         let earlier = batch.receipts.iter().position(|earlier| earlier.relay == receipt.relay);
         if earlier
             .is_none_or(|index| receipt.statement.except.len() < batch.receipts[index].statement.except.len())
@@ -153,11 +173,15 @@ impl<S: Store> Owner<S> {
         {
             self.origin.forget(&root);
         }
+        self.origin.answers.retain(|_, answer| now - answer.at < RESEND_AFTER);
         for batch in self.origin.sent.values_mut() {
             for (peer, resend_at) in &mut batch.unanswered {
+                // Sending a peer that is only behind each batch twice would keep it behind.
+                let is_queued =
+                    self.origin.answers.get(peer).is_some_and(|last| last.batch_sent_at <= batch.sent_at);
                 if self.cx.peers.round_trip(*peer).is_none() {
                     *resend_at = now;
-                } else if *resend_at <= now {
+                } else if *resend_at <= now && !is_queued {
                     *resend_at = Time(u64::MAX);
                     self.cx.send_encoded(*peer, Lane::Live, &batch.message);
                 }
@@ -198,8 +222,7 @@ impl<S: Store> Owner<S> {
                 self.cx.send_encoded(peer, Lane::Live, &message);
             }
             // A silent peer is sent the batch as soon as it answers.
-            unanswered
-                .push((peer, round_trip.map_or(now, |wait| now + wait * 2 + Duration::from_millis(500))));
+            unanswered.push((peer, round_trip.map_or(now, |wait| now + wait * 2 + RESEND_AFTER)));
         }
         let receipt = self.cx.signer.sign(Stored { root, except: batch.except, stale: batch.stale });
         self.when_synced.push(self.cx.id, Lane::Live, PeerMessage::Receipt(receipt));
@@ -216,7 +239,10 @@ impl<S: Store> Owner<S> {
         self.origin.sent_bytes += message.len();
         self.origin.sent_order.push_back((now, root));
         let authors = by_session.collect();
-        self.origin.sent.insert(root, SentBatch { tree, authors, receipts: Vec::new(), message, unanswered });
+        self.origin.sent.insert(
+            root,
+            SentBatch { tree, authors, receipts: Vec::new(), message, sent_at: now, unanswered },
+        );
     }
 }
 

@@ -8,6 +8,7 @@ use tessellate_wire::repair::Holding;
 use tessellate_wire::{DeviceId, GroupId, Hash, Map, Topic};
 
 use super::Owner;
+use super::parked::Parked;
 use super::snapshots::SnapshotWatch;
 use crate::budget::Budget;
 use crate::epochs::{Access, Standing};
@@ -22,8 +23,7 @@ pub struct TopicState {
     /// Members' rights, as far as they have been asked for since the last epoch.
     pub access: Map<DeviceId, Access>,
     pub records: Budget,
-    /// Batch entries that wait for more of this topic: the batch's root and the entry's first leaf.
-    pub parked: Vec<(Hash, u16)>,
+    pub parked: Parked,
     /// Stored bytes that the group's usage row does not count yet.
     pub uncounted_bytes: u64,
     pub is_over_quota: Option<bool>,

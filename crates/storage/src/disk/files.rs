@@ -1,9 +1,11 @@
 //! The write-ahead log's files.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSlice, Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+
+use bytes::Bytes;
 
 use crate::engine::backend::LogFiles;
 
@@ -32,10 +34,20 @@ impl LogFiles for Files {
         Ok(bytes)
     }
 
-    fn write(&mut self, file: usize, offset: usize, bytes: &[u8]) -> io::Result<()> {
+    fn write(&mut self, file: usize, offset: usize, parts: &[Bytes]) -> io::Result<()> {
         let (file, length) = &mut self.0[file];
-        file.write_all_at(bytes, offset as u64)?;
-        let end = offset + bytes.len();
+        let mut slices: Vec<IoSlice> = parts.iter().map(|part| IoSlice::new(part)).collect();
+        let (mut unwritten, mut end) = (&mut slices[..], offset);
+        file.seek(SeekFrom::Start(offset as u64))?;
+        while !unwritten.is_empty() {
+            let written = match file.write_vectored(unwritten) {
+                Ok(0) => Err(io::ErrorKind::WriteZero.into()),
+                Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
+                result => result,
+            }?;
+            IoSlice::advance_slices(&mut unwritten, written);
+            end += written;
+        }
         if end > *length {
             file.write_all_at(&GROWTH, end as u64)?;
             *length = end + GROWTH.len();

@@ -126,6 +126,13 @@ impl DiskStore {
     }
 }
 
+impl Options {
+    /// A tail of this size has waited too long for the flush before it.
+    fn backlog_bytes(&self) -> usize {
+        self.tail_bytes + self.tail_bytes / 2
+    }
+}
+
 impl Default for Options {
     fn default() -> Options {
         Options {

@@ -94,7 +94,7 @@ impl Threads {
     pub(super) fn is_backlogged(&self, tail_bytes: usize) -> bool {
         let options = &self.shared.options;
         self.shared.unsynced_bytes.load(Relaxed) > options.max_unsynced_bytes
-            || tail_bytes > options.tail_bytes + options.tail_bytes / 2
+            || tail_bytes > options.backlog_bytes()
     }
 
     pub(super) fn scrubs_finished(&self) -> u64 {
@@ -136,7 +136,7 @@ impl Backend for Threads {
 
     fn empty_tail(&mut self) -> Tail {
         let spare = self.shared.spare.try_lock().ok().and_then(|mut spare| spare.take());
-        spare.unwrap_or_else(|| Tail::with_capacity(self.shared.options.tail_bytes * 3 / 2))
+        spare.unwrap_or_else(|| Tail::with_capacity(self.shared.options.backlog_bytes()))
     }
 
     fn stop(&self, failure: Failure) -> ! {
@@ -183,8 +183,8 @@ impl Shared {
             for item in std::iter::once(first).chain(work.try_iter()) {
                 match item {
                     Work::Commit(ticket, commit) => {
-                        wal.push(&commit);
                         (last, bytes) = (Some(ticket), bytes + commit.len());
+                        wal.push(commit);
                     }
                     Work::Seal(tail) => {
                         sealed = Some(tail);
@@ -222,7 +222,7 @@ impl Shared {
                 FlushWork::Retire(tail) => {
                     // A quiet node gives the memory back instead.
                     let tail = Arc::into_inner(tail).filter(|tail| tail.bytes() >= self.options.tail_bytes);
-                    let spare = tail.map(Tail::emptied);
+                    let spare = tail.map(|tail| tail.emptied(self.options.backlog_bytes()));
                     if spare.is_none() {
                         recent = RecentSpans::default();
                     }

@@ -26,7 +26,7 @@ pub type Outcome<T> = Result<T, Failure>;
 pub trait LogFiles {
     fn read(&mut self, file: usize) -> io::Result<Vec<u8>>;
     /// Until the next sync, a crash may keep any of the write's sectors.
-    fn write(&mut self, file: usize, offset: usize, bytes: &[u8]) -> io::Result<()>;
+    fn write(&mut self, file: usize, offset: usize, parts: &[Bytes]) -> io::Result<()>;
     fn sync(&mut self, file: usize) -> io::Result<()>;
 }
 
@@ -45,7 +45,7 @@ pub trait Table {
 
 /// Work for the log's writer, to be done in order.
 pub enum Work {
-    Commit(Ticket, Vec<u8>),
+    Commit(Ticket, Bytes),
     /// Ends a generation: once its commits are synced, flush it into the table.
     Seal(Arc<Tail>),
 }

@@ -125,14 +125,14 @@ impl<T: Table> Flush<'_, T> {
 
 fn write_chunks(tail: &Tail, topic: &Topic, log: &LogTail, value: &mut Vec<u8>, sink: Sink) -> Outcome<()> {
     value.clear();
-    let mut appends = tail.chunks(log, log.base.position).peekable();
+    let mut appends = log.pieces_after(log.base.position).iter().peekable();
     while let Some(append) = appends.next() {
         if value.is_empty() {
-            start_chunk(&append, log.base, value);
+            start_chunk(&tail.chunk(append), log.base, value);
         } else {
-            value.extend_from_slice(append.records);
+            value.extend_from_slice(tail.records(append));
         }
-        if appends.peek().is_none_or(|next| value.len() + next.records.len() > CHUNK_BYTES) {
+        if appends.peek().is_none_or(|next| value.len() + next.record_bytes as usize > CHUNK_BYTES) {
             sink(&layout::chunk_key(topic, log.id, append.end), Some(value))?;
             value.clear();
         }

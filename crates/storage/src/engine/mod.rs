@@ -28,15 +28,13 @@ pub struct Engine<B> {
     pub(crate) backend: B,
     pub(crate) active: Tail,
     sealed: Option<Arc<Tail>>,
-    /// How much of the active tail's changes has gone to the log.
-    committed: usize,
     ticket: Ticket,
 }
 
 impl<B: Backend> Engine<B> {
     /// The backend must already be flushing `sealed`.
     pub(crate) fn new(backend: B, sealed: Option<Arc<Tail>>, active: Tail) -> Engine<B> {
-        Engine { backend, committed: active.changes.len(), active, sealed, ticket: Ticket::default() }
+        Engine { backend, active, sealed, ticket: Ticket::default() }
     }
 
     fn view<R>(&self, read: impl FnOnce(View<B::Table>) -> Outcome<R>) -> R {
@@ -48,10 +46,11 @@ impl<B: Backend> Engine<B> {
         if let Some(flushed) = self.sealed.take_if(|_| self.backend.is_flushed()) {
             self.backend.retire(flushed);
         }
-        if self.sealed.is_none() && self.committed > 0 && self.backend.is_flush_due(self.active.bytes()) {
+        if self.sealed.is_none() && self.active.bytes() > 0 && self.backend.is_flush_due(self.active.bytes())
+        {
             let sealed = Arc::new(std::mem::replace(&mut self.active, self.backend.empty_tail()));
             self.backend.submit(Work::Seal(sealed.clone()));
-            (self.sealed, self.committed) = (Some(sealed), 0);
+            self.sealed = Some(sealed);
         }
     }
 }
@@ -99,11 +98,9 @@ impl<B: Backend> Store for Engine<B> {
     }
 
     fn commit(&mut self) -> Ticket {
-        let changes = &self.active.changes[self.committed..];
-        if !changes.is_empty() {
+        if let Some(changes) = self.active.commit() {
             self.ticket.0 += 1;
-            self.committed += changes.len();
-            self.backend.submit(Work::Commit(self.ticket, changes.to_vec()));
+            self.backend.submit(Work::Commit(self.ticket, changes));
         }
         self.seal_if_due();
         self.ticket

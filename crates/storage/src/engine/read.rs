@@ -76,7 +76,10 @@ impl<'a, T: Table> View<'a, T> {
         if recent.iter().any(|(_, log)| position < log.base.position) {
             return Ok(None);
         }
-        let mut appends = recent.iter().flat_map(|(tail, log)| tail.chunks(log, position)).peekable();
+        let appends = recent
+            .iter()
+            .flat_map(|(tail, log)| log.pieces_after(position).iter().map(|piece| tail.chunk(piece)));
+        let mut appends = appends.peekable();
         let mut page = Page { topic, position, room: max_bytes, after: None, records: Vec::new() };
         if !is_table_void && appends.peek().is_none_or(|first| first.after.position > position) {
             for entry in self.table.range(layout::chunks_after(topic, log, position)) {

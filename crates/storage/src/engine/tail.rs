@@ -4,8 +4,9 @@
 //! has it changes nothing, so readers need not know how far a flush has got.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use tessellate_wire::log::{Head, LogId};
@@ -33,11 +34,13 @@ pub enum Change<'a> {
 
 #[derive(Default)]
 pub struct Tail {
-    /// Every change, encoded. The rest is an index into it.
-    pub changes: Vec<u8>,
+    /// Every change, encoded. The log's writer shares these, and the maps are an index into them.
+    commits: Vec<Bytes>,
+    uncommitted: BytesMut,
     pub rows: BTreeMap<Bytes, Option<Bytes>>,
     pub topics: Map<Topic, TopicTail>,
-    index_bytes: usize,
+    /// Of the commits and, roughly, the maps.
+    bytes: usize,
 }
 
 #[derive(Default)]
@@ -57,11 +60,16 @@ pub struct LogTail {
     pieces: SmallVec<[Piece; 2]>,
 }
 
-/// One append: the position after it, and where its change starts.
+/// One append. A flush copies its records without having to decode it.
 #[derive(Clone, Copy)]
-struct Piece {
-    end: u64,
-    offset: usize,
+pub struct Piece {
+    /// The log's position after it.
+    pub end: u64,
+    commit: u32,
+    /// Where its change starts in the commit, and where it ends, with the records.
+    start: u32,
+    stop: u32,
+    pub record_bytes: u32,
 }
 
 /// Roughly what an entry of either map costs, with its allocations.
@@ -69,53 +77,82 @@ const ENTRY_BYTES: usize = 256;
 
 impl Tail {
     pub fn with_capacity(bytes: usize) -> Tail {
-        Tail { changes: Vec::with_capacity(bytes), ..Tail::default() }
+        Tail { uncommitted: BytesMut::with_capacity(bytes), ..Tail::default() }
     }
 
     pub fn record(&mut self, change: Change) {
-        let offset = self.changes.len();
-        codec::encode_into(&change, &mut self.changes);
-        self.index(change, offset);
+        let start = self.uncommitted.len();
+        codec::encode_into(&change, &mut self.uncommitted);
+        self.index(change, start..self.uncommitted.len());
+    }
+
+    /// The changes since the last call, if there are any.
+    pub fn commit(&mut self) -> Option<Bytes> {
+        let commit = (!self.uncommitted.is_empty()).then(|| self.uncommitted.split().freeze())?;
+        self.bytes += commit.len();
+        self.commits.push(commit.clone());
+        Some(commit)
     }
 
     /// Takes the changes of a frame of the log.
-    pub fn replay(&mut self, frame: &[u8]) -> Result<(), Malformed> {
-        codec::messages(frame).try_for_each(|change| change.map(|change| self.record(change)))
+    pub fn replay(&mut self, frame: Bytes) -> Result<(), Malformed> {
+        let mut start = 0;
+        while start < frame.len() {
+            let (change, rest) = codec::decode_first(&frame[start..])?;
+            let stop = frame.len() - rest.len();
+            self.index(change, start..stop);
+            start = stop;
+        }
+        self.bytes += frame.len();
+        self.commits.push(frame);
+        Ok(())
     }
 
     pub fn bytes(&self) -> usize {
-        self.changes.len() + self.index_bytes
+        self.bytes + self.uncommitted.len()
     }
 
-    /// Empties the tail and keeps its memory.
-    pub fn emptied(mut self) -> Tail {
-        self.changes.clear();
+    /// Empties the tail and keeps its memory, which is at least `capacity`.
+    pub fn emptied(mut self, capacity: usize) -> Tail {
+        self.commits.clear();
+        self.uncommitted.reserve(capacity);
         self.rows.clear();
         self.topics.clear();
-        Tail { index_bytes: 0, ..self }
+        Tail { bytes: 0, ..self }
     }
 
-    /// The appends to `log` that end after `position`.
-    pub fn chunks<'a>(&'a self, log: &'a LogTail, position: u64) -> impl Iterator<Item = Chunk<'a>> {
-        let pieces = &log.pieces[log.pieces.partition_point(|piece| piece.end <= position)..];
-        pieces.iter().map(|piece| match codec::decode_first(&self.changes[piece.offset..]) {
-            Ok((Change::Append { after, records, .. }, _)) => Chunk { after, end: piece.end, records },
+    pub fn chunk(&self, piece: &Piece) -> Chunk<'_> {
+        match codec::decode(self.change(piece)) {
+            Ok(Change::Append { after, records, .. }) => Chunk { after, end: piece.end, records },
             _ => unreachable!("a piece points at an append"),
-        })
+        }
     }
 
-    fn index(&mut self, change: Change, offset: usize) {
+    pub fn records(&self, piece: &Piece) -> &[u8] {
+        let change = self.change(piece);
+        &change[change.len() - piece.record_bytes as usize..]
+    }
+
+    fn change(&self, piece: &Piece) -> &[u8] {
+        let commit = self.commits.get(piece.commit as usize).map_or(&self.uncommitted[..], |commit| commit);
+        &commit[piece.start as usize..piece.stop as usize]
+    }
+
+    fn index(&mut self, change: Change, place: Range<usize>) {
         match change {
             Change::Put(key, value) => self.set_row(key, Some(value)),
             Change::Delete(key) => self.set_row(key, None),
-            Change::Append { topic, log, after, head, .. } => {
-                self.index_bytes += size_of::<Piece>();
+            Change::Append { topic, log, after, head, records } => {
+                let [commit, start, stop, record_bytes] =
+                    [self.commits.len(), place.start, place.end, records.len()]
+                        .map(|number| u32::try_from(number).expect("a commit is far smaller than 4 GiB"));
+                self.bytes += size_of::<Piece>();
                 let log = self.log_mut(topic, log);
                 let is_first = log.head == Head::START || log.base.position > log.head.position;
                 assert!(is_first || log.head == after, "a run must continue its log");
                 log.head = head;
                 if head.position > after.position {
-                    log.pieces.push(Piece { end: head.position, offset });
+                    log.pieces.push(Piece { end: head.position, commit, start, stop, record_bytes });
                 }
             }
             Change::Trim(topic, log, base) => {
@@ -123,26 +160,32 @@ impl Tail {
                 log.base = further(log.base, base);
             }
             Change::Remove(topic) => {
-                self.index_bytes += ENTRY_BYTES;
+                self.bytes += ENTRY_BYTES;
                 self.topics.insert(topic, TopicTail { is_removed: true, logs: Vec::new() });
             }
         }
     }
 
     fn set_row(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.index_bytes += ENTRY_BYTES + value.map_or(0, <[u8]>::len);
+        self.bytes += ENTRY_BYTES + value.map_or(0, <[u8]>::len);
         self.rows.insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
     }
 
     fn log_mut(&mut self, topic: Topic, id: LogId) -> &mut LogTail {
         let logs = &mut self.topics.entry(topic).or_default().logs;
         let index = logs.binary_search_by_key(&id, |log| log.id).unwrap_or_else(|index| {
-            self.index_bytes += ENTRY_BYTES;
+            self.bytes += ENTRY_BYTES;
             logs.reserve_exact(1);
             logs.insert(index, LogTail { id, base: Head::START, head: Head::START, pieces: SmallVec::new() });
             index
         });
         &mut logs[index]
+    }
+}
+
+impl LogTail {
+    pub fn pieces_after(&self, position: u64) -> &[Piece] {
+        &self.pieces[self.pieces.partition_point(|piece| piece.end <= position)..]
     }
 }
 

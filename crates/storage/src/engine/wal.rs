@@ -5,6 +5,8 @@
 
 use std::io;
 
+use bytes::Bytes;
+
 use super::backend::{Failure, LogFiles, Outcome};
 use super::layout::Checkpoint;
 use super::tail::Tail;
@@ -14,8 +16,8 @@ pub struct Wal<F> {
     /// Names the generation being written, and the last frame.
     at: Checkpoint,
     offset: usize,
-    /// Room for a header, then the commits of the next frame.
-    frame: Vec<u8>,
+    /// Of the next frame.
+    commits: Vec<Bytes>,
 }
 
 /// What the log holds beyond the table.
@@ -38,7 +40,7 @@ struct Header {
 
 impl<F: LogFiles> Wal<F> {
     pub fn recover(files: F, flushed: Checkpoint) -> Outcome<Recovered<F>> {
-        let mut wal = Wal { files, at: flushed, offset: 0, frame: vec![0; HEADER_BYTES] };
+        let mut wal = Wal { files, at: flushed, offset: 0, commits: Vec::new() };
         let (older, offset, newest_in_older) = wal.replay()?;
         let older_end = wal.at.frame;
         wal.at.generation += 1;
@@ -65,23 +67,26 @@ impl<F: LogFiles> Wal<F> {
         self.at.frame
     }
 
-    pub fn push(&mut self, commit: &[u8]) {
-        self.frame.extend_from_slice(commit);
+    pub fn push(&mut self, commit: Bytes) {
+        self.commits.push(commit);
     }
 
     /// Writes the commits pushed so far as one frame. Call [`Wal::sync`] before writing again.
     pub fn write(&mut self) -> io::Result<()> {
         self.at.frame += 1;
-        let (header, body) = self.frame.split_at_mut(HEADER_BYTES);
+        let (mut header, mut body) = (vec![0; HEADER_BYTES], crc32fast::Hasher::new());
+        self.commits.iter().for_each(|commit| body.update(commit));
+        let length: usize = self.commits.iter().map(Bytes::len).sum();
         header[..8].copy_from_slice(&self.at.disk_id.to_le_bytes());
         header[8..16].copy_from_slice(&self.at.frame.to_le_bytes());
-        header[16..24].copy_from_slice(&(body.len() as u64).to_le_bytes());
-        header[24..28].copy_from_slice(&crc32fast::hash(body).to_le_bytes());
+        header[16..24].copy_from_slice(&(length as u64).to_le_bytes());
+        header[24..28].copy_from_slice(&body.finalize().to_le_bytes());
         let checksum = crc32fast::hash(&header[..28]);
         header[28..].copy_from_slice(&checksum.to_le_bytes());
-        self.files.write(self.file(), self.offset, &self.frame)?;
-        self.offset += self.frame.len();
-        self.frame.truncate(HEADER_BYTES);
+        self.commits.insert(0, header.into());
+        self.files.write(self.file(), self.offset, &self.commits)?;
+        self.offset += HEADER_BYTES + length;
+        self.commits.clear();
         Ok(())
     }
 
@@ -105,10 +110,10 @@ impl<F: LogFiles> Wal<F> {
     fn replay(&mut self) -> Outcome<(Tail, usize, u64)> {
         // A killed process may have left a whole frame that only the page cache holds.
         self.sync()?;
-        let bytes = self.files.read(self.file())?;
+        let bytes = Bytes::from(self.files.read(self.file())?);
         let (mut tail, mut offset) = (Tail::default(), 0);
         while let Some(body) = self.next_body(&bytes[offset..]) {
-            tail.replay(body)?;
+            tail.replay(bytes.slice_ref(body))?;
             offset += HEADER_BYTES + body.len();
             self.at.frame += 1;
         }

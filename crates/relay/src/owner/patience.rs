@@ -1,0 +1,51 @@
+//! How long a batch waits for what it builds on before the node pulls that.
+//!
+//! On a node that is merely behind, the missing records are queued and not lost. Pulling them makes it
+//! handle them twice, the second time against the disk, and it never catches up.
+
+use std::time::Duration;
+
+/// Long enough for mere reordering to sort itself out.
+const SHORTEST: Duration = Duration::from_millis(40);
+const LONGEST: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Patience {
+    extra: Duration,
+    /// Since the last tick.
+    pub has_pulled: bool,
+    /// Whether, since the last tick, a batch has brought records that were here already.
+    pub has_repeats: bool,
+}
+
+impl Patience {
+    pub fn wait(&self) -> Duration {
+        SHORTEST + self.extra
+    }
+
+    pub fn tick(&mut self) {
+        let was_hasty = self.has_pulled && self.has_repeats;
+        let wait = if was_hasty { LONGEST.min(self.wait() * 3) } else { self.wait() * 15 / 16 };
+        *self = Patience { extra: wait.saturating_sub(SHORTEST), ..Patience::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_needless_pulls_lengthen_the_wait() {
+        let mut patience = Patience::default();
+        let mut wait_after = |has_pulled, has_repeats| {
+            for _ in 0..100 {
+                (patience.has_pulled, patience.has_repeats) = (has_pulled, has_repeats);
+                patience.tick();
+            }
+            patience.wait()
+        };
+        assert_eq!(wait_after(true, false), SHORTEST);
+        assert_eq!(wait_after(true, true), LONGEST);
+        assert_eq!(wait_after(false, true), SHORTEST);
+    }
+}
