@@ -134,6 +134,12 @@ impl<D: Document> Board<D> {
 
     pub fn handle_run<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, run: Run) {
         core.context.link.note_delivery(core.context.clock.now);
+        #[cfg(feature = "light")]
+        if self.may_skim() && self.tally.skim(core, self.group, &mut self.feed, &run) {
+            return self.witnesses.note_use(&mut core.context);
+        } else {
+            self.tally.finish_skimming(&mut self.feed);
+        }
         self.audit().into_iter().for_each(|audit| audit.handle_run(core, &run));
         let arrivals = self.feed.handle_run(run);
         self.take(core, outbox, arrivals);
@@ -179,6 +185,10 @@ impl<D: Document> Board<D> {
 
     /// Returns whether to subscribe again.
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) -> bool {
+        #[cfg(feature = "light")]
+        if !self.may_skim() {
+            self.tally.finish_skimming(&mut self.feed);
+        }
         let (feed, witnesses) = (&mut self.feed, &mut self.witnesses);
         let is_loading = self.full.as_mut().is_some_and(|full| full.advance(core, outbox, feed, witnesses));
         let is_complete = !is_loading && self.full.as_ref().is_none_or(|full| full.content.is_complete());
@@ -241,6 +251,15 @@ impl<D: Document> Board<D> {
         } else if let Some(cursor) = audit.and_then(|audit| audit.lagging_cursor(&self.feed.cursor)) {
             self.feed.fetch(&mut core.context, Some(cursor));
         }
+    }
+
+    /// Whether nothing is about to look at the cursor of a light board.
+    #[cfg(feature = "light")]
+    fn may_skim(&self) -> bool {
+        self.full.is_none()
+            && self.witnesses.is_synced
+            && !self.witnesses.is_asking()
+            && self.feed.is_caught_up()
     }
 
     fn audit(&mut self) -> Option<&mut Audit> {

@@ -106,7 +106,7 @@ impl Writer {
         let (plan, rng) = (&self.team.plan, &mut self.rng);
         let gesture = Gesture::pick(&self.team.class().mix, rng);
         if plan.is_full(group, self.device) {
-            return Ok((board.edit(|transaction| gesture.apply(transaction, rng))?, gesture.bytes()));
+            return Ok((board.edit(|transaction| gesture.apply(transaction, rng, None))?, gesture.bytes()));
         }
         if !plan.groups[group].is_full {
             return Ok((Some(board.apply_update(vec![0; gesture.bytes()])?), gesture.bytes()));
@@ -114,7 +114,7 @@ impl Writer {
         // A draft must hold nothing that was not sent, or later updates would build on a gap.
         let draft = self.drafts.remove(&group).unwrap_or_default();
         let mut transaction = draft.transact_mut();
-        gesture.apply(&mut transaction, rng);
+        gesture.apply(&mut transaction, rng, Some(self.device));
         let edit = board.apply_update(transaction.encode_update_v1())?;
         drop(transaction);
         self.drafts.insert(group, draft);
@@ -140,7 +140,9 @@ impl Gesture {
     }
 
     /// Everyone types in the same few places and drags the same few shapes, so edits conflict.
-    fn apply(self, transaction: &mut TransactionMut, rng: &mut SmallRng) {
+    /// A `drafter` never sees the others' edits. Its own would conflict with the board's whole history, and not
+    /// with the last moments', so it keeps to the end of its own text and to its own shapes.
+    fn apply(self, transaction: &mut TransactionMut, rng: &mut SmallRng, drafter: Option<usize>) {
         let letters = match self {
             Gesture::Type => 1,
             Gesture::Paste(bytes) => bytes,
@@ -148,14 +150,15 @@ impl Gesture {
                 let (shape, place) = (rng.random_range(0..16), rng.random::<u128>());
                 transaction.get_or_insert_map(SHAPES).insert(
                     transaction,
-                    format!("s{shape}"),
+                    format!("s{}", drafter.map_or(shape, |device| 16 + device)),
                     format!("{place:032x}"),
                 );
                 return;
             }
         };
         let notes = transaction.get_or_insert_text(NOTES);
-        let at = rng.random_range(0..=notes.len(transaction).min(8));
+        let length = notes.len(transaction);
+        let at = if drafter.is_some() { length } else { rng.random_range(0..=length.min(8)) };
         notes.insert(transaction, at, &rng.random_range('a'..='z').to_string().repeat(letters));
     }
 }
