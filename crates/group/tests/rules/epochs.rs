@@ -124,3 +124,20 @@ fn committing_ones_own_update_shrinks_the_commits_of_others() {
     assert_eq!(world.member(FOUNDER).path_recipients(), 5);
     assert!(sizes[0] - sizes[31] >= (31 - 5) * 34, "{sizes:?}");
 }
+
+/// Version 0.1.0 stored these while a removal and a key update were in flight: the committer, the updater,
+/// a third member, and a relay.
+#[test]
+fn a_commit_made_under_the_first_rules_is_followed_by_its_author_and_by_others() {
+    type Stored = (Vec<(Identity, Vec<u8>, Vec<u8>)>, Vec<u8>, tessellate_wire::epoch::Value);
+    let (devices, relay, value): Stored =
+        tessellate_wire::decode(include_bytes!("../fixtures/pending-0.1.0.bin")).unwrap();
+    let value = EpochValue::from_wire(&value).unwrap();
+    let (relay, transition) = Observer::from_bytes(&relay).unwrap().validate(&value).unwrap();
+    assert!(value.header.rules == 1 && transition.revokes());
+    for (identity, keyring, member) in devices {
+        let mut member = Member::from_bytes(&identity, &member).unwrap();
+        member.process(&Keyring::from_bytes(&keyring).unwrap(), &value).unwrap();
+        assert_eq!((member.status(), member.roster()), (Status::Active, relay.roster()));
+    }
+}
