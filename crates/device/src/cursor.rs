@@ -64,6 +64,11 @@ impl Cursor {
         self.logs.iter().map(|log| (log.id, log.confirmed)).filter(|(_, head)| head.position > 0).collect()
     }
 
+    /// The first record of each log that is read and not confirmed.
+    pub fn unconfirmed(&self) -> impl Iterator<Item = Place> {
+        self.logs.iter().filter(|log| !log.trail.is_empty()).map(|log| (log.id, log.confirmed.position + 1))
+    }
+
     pub fn position(&self, log: LogId) -> u64 {
         self.log(log).map_or(0, |log| log.head().position)
     }

@@ -12,6 +12,7 @@ use tessellate_wire::{RelayId, RelaySet, Time, Topic};
 use crate::Store;
 use crate::agenda::{doubled, jittered};
 use crate::context::{Context, Core};
+use crate::cursor::Place;
 use crate::feed::Feed;
 use crate::membership::Host;
 
@@ -21,8 +22,8 @@ const ASK_EVERY: Duration = Duration::from_secs(16);
 const STRAGGLERS_WITHIN: Duration = Duration::from_millis(700);
 /// For answers, and for the own relay to deliver what they name. It starts again while pages arrive.
 const DELIVERY_WITHIN: Duration = Duration::from_millis(2500);
-/// For the own relay to learn an epoch that the device has told it of.
-const EPOCHS_WITHIN: Duration = Duration::from_secs(5);
+/// For the own relay to learn an epoch that the device has told it of, or to pass on its records.
+const IN_STEP_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Witnesses {
@@ -33,8 +34,10 @@ pub(crate) struct Witnesses {
     /// Something waits for the next round, although the topic is synced.
     is_awaited: bool,
     failures: u32,
-    /// Rounds in a row in which the own relay lacked an epoch that the device had carried to it.
-    stale_rounds: u32,
+    /// Rounds in a row that found the own relay out of step with the others.
+    suspicions: u32,
+    /// In each log, the first record that the last round left unconfirmed.
+    unconfirmed: Vec<Place>,
 }
 
 struct Round {
@@ -123,7 +126,7 @@ impl Witnesses {
         let reachable = context.link.reachable();
         // Mail is in its sender's outbox until three relays have it, so any three will do for that.
         let will_any_do = self.is_synced || topic.group().is_none();
-        if will_any_do && self.failures == 0 && reachable.len() >= MAJORITY {
+        if will_any_do && self.failures == 0 && self.suspicions == 0 && reachable.len() >= MAJORITY {
             others.retain(|relay| reachable.contains(*relay));
             others.shuffle(&mut context.rng);
             others.truncate(MAJORITY - 1);
@@ -138,13 +141,14 @@ impl Witnesses {
         (self.next_round, self.is_in_use) = (None, false);
     }
 
-    /// A relay that stays behind enforces no removal, and never prompts this device to commit.
-    fn press_stale_relay<S: Store>(&mut self, context: &mut Context<S>) {
-        if self.stale_rounds > 1 {
+    /// A relay that stays behind in epochs enforces no removal, and never prompts this device to commit.
+    /// One that keeps records from its peers gives this device a board that no other member has.
+    fn press_suspect_relay<S: Store>(&mut self, context: &mut Context<S>) {
+        if self.suspicions > 1 {
             context.link.change_relay(context.clock.now);
         }
-        if self.stale_rounds > 0 {
-            self.plan(context.now() + doubled(context.patience(EPOCHS_WITHIN), self.stale_rounds - 1));
+        if self.suspicions > 0 {
+            self.plan(context.now() + doubled(context.patience(IN_STEP_WITHIN), self.suspicions - 1));
         }
     }
 
@@ -185,10 +189,12 @@ impl Witnesses {
                 let is_stale = |witness: &Witness| {
                     Some(witness.relay) == context.relay() && witness.statement.epoch < round.epoch
                 };
-                self.stale_rounds =
-                    if round.answers.iter().any(is_stale) { self.stale_rounds + 1 } else { 0 };
+                let earlier = std::mem::replace(&mut self.unconfirmed, feed.cursor.unconfirmed().collect());
+                let is_suspect = round.answers.iter().any(is_stale)
+                    || earlier.iter().any(|place| self.unconfirmed.contains(place));
+                self.suspicions = if is_suspect { self.suspicions + 1 } else { 0 };
                 (self.round, self.failures, self.is_synced) = (None, 0, true);
-                self.press_stale_relay(context);
+                self.press_suspect_relay(context);
                 return true;
             }
         }

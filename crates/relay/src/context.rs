@@ -1,6 +1,7 @@
 //! What the gateway and the owner share: who this node is, the time, and the way out.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,6 +21,8 @@ pub struct Context {
     pub charter: Arc<Charter>,
     /// The charter's, on its own for sharing with jobs.
     pub federation: Arc<Federation>,
+    /// The federation's for this node, less any that a peer has shown to have moved.
+    pub shards: Range<u16>,
     pub signer: RelaySigner,
     pub limits: Limits,
     pub clock: Clock,
@@ -44,7 +47,7 @@ impl Context {
     }
 
     pub fn owns(&self, shard: Shard) -> bool {
-        self.federation.node(self.id).is_some_and(|node| node.shards.contains(&shard.0))
+        self.shards.contains(&shard.0)
     }
 
     pub fn send(&mut self, to: NodeId, lane: Lane, message: &PeerMessage) {

@@ -58,6 +58,7 @@ impl<S: Store> Node<S> {
         let cx = Context {
             id: config.id,
             charter: config.charter,
+            shards: federation.node(config.id).map_or(0..0, |node| node.shards.clone()),
             federation,
             signer: config.signer,
             limits: config.limits,

@@ -1,9 +1,12 @@
 //! Messages between nodes.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::charter::Charter;
 use crate::epoch::EpochPeerMessage;
 use crate::link::{Down, LinkFrame, Pace, Up};
 use crate::log::{LogId, Run};
@@ -28,7 +31,12 @@ pub enum Lane {
 pub enum PeerMessage {
     Ping {
         sent_us: u64,
+        /// The sender's shards, and the version of its operator's map that gives it them.
+        shards: Range<u16>,
+        map_version: u64,
     },
+    /// Shows that shards which the receiver takes for its own have moved.
+    Moved(Box<Charter>),
     Pong {
         sent_us: u64,
         can_vote: bool,

@@ -2,29 +2,17 @@
 //!
 //! A second story is kept as a branch. Relays that met the stories in another order name them differently,
 //! so wherever a branch is involved, logs are matched by their hashes. A story that is already held is then
-//! never stored again, and a peer that keeps adding logs must wait longer for each.
-
-use std::time::Duration;
+//! never stored again, and the number of branches is bounded by the number of lies.
 
 use smallvec::SmallVec;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
 use tessellate_wire::record::Record;
 use tessellate_wire::repair::TopicPage;
-use tessellate_wire::{Hash, Map, RelayId, Time, Topic};
+use tessellate_wire::{Hash, RelayId, Topic};
 
 use super::Owner;
 use super::topics::{TopicState, hash_at};
-
-/// A topic gains a log whenever a node that takes records for it has crashed, so few have this many.
-const FREE_LOGS: usize = 64;
-const PAUSE_PER_LOG: Duration = Duration::from_secs(1);
-/// It doubles with each further story that an origin tells of its own logs.
-const PAUSE_AFTER_LIE: Duration = Duration::from_secs(10);
-
-/// Until when each peer may add no log to a topic.
-#[derive(Default)]
-pub struct NewLogs(Map<(Topic, RelayId), Time>);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Absorbed {
@@ -34,21 +22,6 @@ pub enum Absorbed {
     Gap,
     /// It lies in a part that has been trimmed or erased, or its teller may start no log yet.
     Unverifiable,
-}
-
-impl NewLogs {
-    fn admit(&mut self, topic: Topic, teller: RelayId, pause: Duration, now: Time) -> bool {
-        if self.0.get(&(topic, teller)).is_some_and(|until| now < *until) {
-            return false;
-        }
-        if !pause.is_zero() {
-            if self.0.len() == self.0.capacity() {
-                self.0.retain(|_, until| now < *until);
-            }
-            self.0.insert((topic, teller), now + pause);
-        }
-        true
-    }
 }
 
 impl<S: Store> Owner<S> {
@@ -139,12 +112,16 @@ impl<S: Store> Owner<S> {
         let state = self.topic(&topic);
         let is_taken = is_own || state.span(run.log).is_some();
         let log = if is_taken { run.log.branch(&chain(run.after, digests).hash) } else { run.log };
-        let is_own_lie = log.is_branch() && teller == log.relay;
-        let lies = if is_own_lie { branches_of(state, teller) + 1 } else { 0 };
-        let (logs, is_graft) = (state.logs.len(), run.after != Head::START);
-        if state.span(log).is_some()
-            || (is_graft && !self.is_under_snapshot(topic, log, run.after))
-            || !self.repair.pulls.new_logs.admit(topic, teller, self.pause_after(logs, lies), now)
+        let (logs, branches) = (state.logs.len(), branches_of(state, teller));
+        let is_graft = run.after != Head::START;
+        if state.span(log).is_some() || (is_graft && !self.is_under_snapshot(topic, log, run.after)) {
+            return Absorbed::Unverifiable;
+        }
+        // A node that has lost its disk needs every log at once.
+        let logs = if self.repair.repairing_since.is_some() { 0 } else { logs };
+        let new_logs = &mut self.repair.pulls.new_logs;
+        if (log.is_branch() && teller == log.relay && !new_logs.admit_own_story(topic, teller, branches, now))
+            || !new_logs.admit(topic, teller, logs, now)
         {
             return Absorbed::Unverifiable;
         }
@@ -156,14 +133,6 @@ impl<S: Store> Owner<S> {
             self.note_change(topic);
         }
         if digests.is_empty() { Absorbed::Held } else { self.extend(topic, log, run.after, run, digests) }
-    }
-
-    /// How long a teller must wait after adding a log to a topic with so many, and so many lies of its own.
-    fn pause_after(&self, logs: usize, lies: usize) -> Duration {
-        // A node that has lost its disk needs every log at once.
-        let surplus = if self.repair.repairing_since.is_some() { 0 } else { logs.saturating_sub(FREE_LOGS) };
-        let for_lies = if lies == 0 { Duration::ZERO } else { PAUSE_AFTER_LIE * (1 << (lies - 1).min(10)) };
-        for_lies.max(PAUSE_PER_LOG * surplus as u32)
     }
 
     /// Appends the part of the run after `meeting`, which is the head of `log`.

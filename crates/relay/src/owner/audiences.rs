@@ -63,6 +63,10 @@ impl Audiences {
         self.by_topic.get(topic).map_or(&[], |audience| &audience.listeners)
     }
 
+    pub fn topics(&self) -> impl Iterator<Item = Topic> {
+        self.by_topic.keys().copied()
+    }
+
     /// Whether the session has subscribed to anything here and has not ended.
     pub fn is_known(&self, session: u64) -> bool {
         self.by_session.contains_key(&session)

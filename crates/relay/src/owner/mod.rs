@@ -12,6 +12,8 @@ mod fetches;
 mod follower;
 mod host;
 mod lookup;
+mod moves;
+mod new_logs;
 mod origin;
 mod pacing;
 mod parked;
@@ -134,7 +136,11 @@ impl<S: Store> Owner<S> {
     pub fn handle_peer(&mut self, from: NodeId, message: PeerMessage) {
         let shares_shards = from == self.cx.id || self.cx.peers.get(from).is_some();
         match message {
-            PeerMessage::Ping { sent_us } => {
+            PeerMessage::Moved(charter) => self.handle_moved(&charter),
+            PeerMessage::Ping { sent_us, shards, map_version } => {
+                if map_version < self.cx.federation.operator(from.relay).map_version {
+                    self.tell_if_moved(from, &shards);
+                }
                 let pong = PeerMessage::Pong {
                     sent_us,
                     can_vote: self.epochs.can_vote(),
@@ -207,9 +213,9 @@ impl<S: Store> Owner<S> {
     pub fn tick(&mut self) {
         let now = self.cx.now();
         let peers: Vec<NodeId> = self.cx.peers.iter().map(|(node, _)| node).collect();
-        peers
-            .into_iter()
-            .for_each(|peer| self.cx.send(peer, Lane::Control, &PeerMessage::Ping { sent_us: now.0 }));
+        let map_version = self.cx.federation.operator(self.cx.id.relay).map_version;
+        let ping = PeerMessage::Ping { sent_us: now.0, shards: self.cx.shards.clone(), map_version };
+        peers.into_iter().for_each(|peer| self.cx.send(peer, Lane::Control, &ping));
         if self.cx.peers.expire(now) {
             // It may have died with a batch half sent.
             self.repair.ask_up_to_now();
@@ -254,6 +260,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub fn handle_federation_changed(&mut self) {
+        self.tell_former_owners();
         self.cx.peers.update(&self.cx.federation, self.cx.id);
         self.update_sources();
         self.run_epochs(|epochs, host| epochs.set_federation(host));

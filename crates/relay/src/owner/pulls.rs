@@ -10,7 +10,7 @@ use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
 use tessellate_wire::{Map, NodeId, Time, Topic};
 
 use super::Owner;
-use super::absorb::NewLogs;
+use super::new_logs::NewLogs;
 use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::follower::{Repair, Source};
 use super::peer_reads::PULL_BYTES;

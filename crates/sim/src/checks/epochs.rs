@@ -16,7 +16,7 @@ use crate::{Dev, Place};
 
 pub struct Epochs {
     pub are_forks_allowed: bool,
-    federation: Arc<Federation>,
+    pub federation: Arc<Federation>,
     tallies: Map<GroupId, Tally>,
     chosen: BTreeMap<(GroupId, u64), Hash>,
     fingerprints: Map<(GroupId, u64), Hash>,

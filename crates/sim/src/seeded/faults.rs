@@ -45,6 +45,7 @@ pub enum Fault {
     RollBack,
     FlipBit,
     MoveShards,
+    ChangeKey,
     CrashDevice,
     CutDevice,
     FailDeviceStore,
@@ -181,6 +182,11 @@ impl Faults {
                 let wall_s = pick(rng, &[-86_400, -30, 0, 30, 86_400]);
                 world.jump_clock(anything, wall_s, ms(pick(rng, &[0, 1_000, 60_000])));
             }
+            Fault::ChangeKey => {
+                world.change_key(node.relay);
+                self.spread_charter(world, rng);
+                return Vec::new();
+            }
             Fault::ResetConnections => world.reset_connections(anything),
             Fault::CopyDevice if world.devices().len() < 7 => _ = world.copy_device(device),
             Fault::DestroyDevice if !self.spared.contains(&world.user(device)) => {
@@ -198,11 +204,15 @@ impl Faults {
     fn move_shards(&mut self, relay: RelayId, world: &mut World, rng: &mut Rng) -> Vec<Repair> {
         world.move_shards(relay, pick(rng, &[&[0][..], &[1], &[0, 1], &[1, 0], &[2, 0, 1]]));
         self.backups.clear();
+        self.spread_charter(world, rng);
+        Vec::new()
+    }
+
+    fn spread_charter(&mut self, world: &World, rng: &mut Rng) {
         for node in world.nodes() {
             self.repairs
                 .push((world.now() + ms(pick(rng, &[0, 200, 200, 1_000, 3_000])), Repair::TellMap(node)));
         }
-        Vec::new()
     }
 
     fn lose_data(&mut self, fault: Fault, node: NodeId, world: &mut World, rng: &mut Rng) -> Vec<Repair> {

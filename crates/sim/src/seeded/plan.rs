@@ -77,7 +77,7 @@ fn draw_faults(rng: &mut Rng) -> (Vec<Fault>, Vec<Lie>) {
             lies.clear();
             faults.extend(some(rng, &of_relays, 0.5));
             faults.extend(some(rng, &[PowerOffAll, FullDisk, Wipe, RollBack, FlipBit], 0.4));
-            faults.extend(some(rng, &[MoveShards], 0.2));
+            faults.extend(some(rng, &[MoveShards, ChangeKey], 0.2));
         }
     }
     (faults, lies)
@@ -89,5 +89,9 @@ fn draw_tasks(rng: &mut Rng) -> Vec<Task> {
         some(rng, &[Add, Add, Remove, Remove, SetRole, Rotate, Rotate, ChangeRelay, ChangeRelay], 0.6);
     tasks.extend(some(rng, &[Leave, CreateGroup, LinkDevice, RevokeDevice, Reopen, Attach], 0.3));
     tasks.extend(some(rng, &[PasteLargeEdit], 0.05));
+    if rng.random_ratio(1, 4) {
+        tasks.extend([Invite, AcceptInvite, AcceptInvite]);
+        tasks.extend(some(rng, &[RevokeInvite], 0.5));
+    }
     tasks
 }

@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tessellate_device::Event;
-use tessellate_device::membership::{Change, Role};
+use tessellate_device::membership::{Change, Host, InviteLink, Role};
 use tessellate_wire::{GroupId, RelayId, Rng, UserId};
 
 use super::{Plan, pick};
@@ -17,6 +17,7 @@ pub struct Work {
     /// Stays out until the end, and must then be able to read everything.
     latecomer: Dev,
     groups: Vec<GroupId>,
+    links: Vec<(GroupId, InviteLink)>,
     tasks: Vec<Task>,
 }
 
@@ -34,6 +35,9 @@ pub enum Task {
     Reopen,
     PasteLargeEdit,
     Attach,
+    Invite,
+    AcceptInvite,
+    RevokeInvite,
 }
 
 const MAX_DEVICES: usize = 7;
@@ -50,6 +54,7 @@ impl Work {
             users: vec![second, third, outsider],
             latecomer,
             groups: vec![group],
+            links: Vec::new(),
             tasks: plan.tasks.clone(),
         }
     }
@@ -74,6 +79,11 @@ impl Work {
 
     /// Every group must still take a newcomer and edits.
     pub fn finish(&self, world: &mut World) {
+        // The founder knows nothing of a group if it crashed before storing it.
+        world.run_until("every group is created", |world| {
+            let is_created = |group: &GroupId| world.is_member(self.founder, *group);
+            self.groups.iter().filter(|group| world.group(self.founder, **group).is_some()).all(is_created)
+        });
         let groups: Vec<_> =
             self.groups.iter().filter(|group| world.is_member(self.founder, **group)).collect();
         assert_eq!(groups.first(), self.groups.first().as_ref(), "the founder is out of the first group");
@@ -144,7 +154,29 @@ impl Work {
             Task::Attach => _ = world.act(device, |core| core.add_attachment(group, PLAINTEXT.as_bytes())),
             Task::Reopen => world.close(device, group),
             Task::PasteLargeEdit => edit(world, device, group, rng, 8_000),
-            Task::Leave | Task::CreateGroup | Task::LinkDevice => {}
+            Task::Invite => {
+                world.note(format_args!("{admin:?} INVITES to {group:?}"));
+                let lasts_s = pick(rng, &[3, 1_000_000]);
+                let made = world.act(admin, |core| {
+                    core.with_membership(|groups, host| {
+                        let expiry = Host::clock(host).unix_s + lasts_s;
+                        groups.create_invite(host, group, role, expiry)
+                    })
+                });
+                self.links.extend(made.map(|(link, _)| (group, link)));
+            }
+            Task::AcceptInvite if world.user(device) != world.user(self.latecomer) => {
+                if let Some((group, link)) = self.links.choose(rng) {
+                    world.note(format_args!("{device:?} ACCEPTS a link to {group:?}"));
+                    _ = world.act(device, |core| core.with_membership(|groups, host| groups.accept_invite(host, link)));
+                }
+            }
+            Task::RevokeInvite => {
+                if let Some((group, link)) = self.links.choose(rng) {
+                    _ = world.try_change(admin, *group, Change::RevokeInvite { invite: link.id() });
+                }
+            }
+            Task::Leave | Task::CreateGroup | Task::LinkDevice | Task::AcceptInvite => {}
         }
     }
 }

@@ -1,10 +1,11 @@
-//! Operators' shard maps, and changing one while everything runs.
+//! Operators' shard maps and keys, and changing one while everything runs.
 
 use std::sync::Arc;
 
 use tessellate_relay::Boot;
+use tessellate_wire::charter::{Amendment, Endorsed};
 use tessellate_wire::federation::NodeInfo;
-use tessellate_wire::{Federation, NodeId, RelayId};
+use tessellate_wire::{Federation, NodeId, RelayId, RelaySigner, SecretKey};
 
 use super::nodes::Machine;
 use super::{Place, World};
@@ -48,13 +49,35 @@ impl World {
         }
     }
 
-    /// Gives the node the newest maps. As in production, it restarts if its own shards have changed.
+    /// Gives the relay a new key, which three others endorse. No running node knows until [`World::tell_map`].
+    pub fn change_key(&mut self, seat: RelayId) {
+        self.note(format_args!("FAULT {:?} changes its key", Place::from(seat)));
+        let (secret, charter) = (SecretKey::generate(&mut self.rng), Arc::make_mut(&mut self.charter));
+        let amendment = Amendment { follows: charter.federation.keys_hash(), seat, key: secret.public() };
+        let endorse = |relay: RelayId| (relay, self.signers[relay.index()].secret.sign(&amendment));
+        let endorsements = seat.others().take(3).map(endorse).collect();
+        charter.amend(Endorsed { amendment, endorsements }).expect("a majority endorses it");
+        charter.sign_map(seat, &secret);
+        let signer = RelaySigner::find(&charter.federation, secret).expect("the seat has the key");
+        self.retired_signers.push(std::mem::replace(&mut self.signers[seat.index()], signer));
+        self.checks.epochs.federation = Arc::new(charter.federation.clone());
+    }
+
+    /// The key that the node's own charter gives its relay.
+    pub(super) fn signer_of(&self, node: NodeId) -> RelaySigner {
+        let key = self.machines[&node].charter.federation.operator(node.relay).current_key();
+        let mut signers = self.signers.iter().chain(&self.retired_signers);
+        signers.find(|signer| signer.secret.public() == key).expect("every key is kept").clone()
+    }
+
+    /// Gives the node the newest charter. As in production, it restarts if its own shards or key have changed.
     pub fn tell_map(&mut self, node: NodeId) {
         let charter = self.charter.clone();
         let earlier = std::mem::replace(&mut self.machine(node).charter, charter.clone());
         let [before, after] =
             [&earlier, &charter].map(|charter| charter.federation.node(node).expect("nodes stay listed"));
-        if before == after {
+        let [old_key, new_key] = [&earlier, &charter].map(|charter| charter.federation.operator(node.relay).current_key());
+        if before == after && old_key == new_key {
             if !Arc::ptr_eq(&earlier, &charter) {
                 self.feed_node(node, |core| core.set_charter(charter));
             }

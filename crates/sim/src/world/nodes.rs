@@ -88,7 +88,7 @@ impl World {
         machine.is_log_busy = false;
         self.note(format_args!("FAULT {:?} starts as {boot:?}", super::Place::from(node)));
         self.checks.see_start(node, boot, store.contents());
-        let (charter, signer) = (self.machines[&node].charter.clone(), self.signer(node.relay).clone());
+        let (charter, signer) = (self.machines[&node].charter.clone(), self.signer_of(node));
         let config = NodeConfig {
             id: node,
             charter,

@@ -8,6 +8,7 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Fence, Record};
+use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
 use crate::{await_key, move_to, pin, team};
@@ -23,6 +24,14 @@ fn save_in_a_minority(seed: u64) -> (World, Dev, GroupId) {
     world.destroy(eve);
     [3, 4].into_iter().for_each(|signer| world.power_off(relay(signer)));
     (world, bob, group)
+}
+
+/// Relays still learn epochs, and copy nothing that they have missed.
+fn stop_repair(world: &mut World) {
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. })) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
 }
 
 fn pledge_rows(world: &mut World) -> usize {
@@ -107,6 +116,8 @@ fn a_stream_goes_on_when_an_edit_counts_only_where_it_was_sent_again() {
     let ([ann, _, bob, eve], group) = team(&mut world);
     move_to(&mut world, eve, relay(2));
     pin(&mut world, bob, relay(2));
+    world.set(bob, group, "earlier", "bob");
+    world.run_for(Duration::from_secs(1));
     // Bob merges the first copy, which no other relay gets until after the removal.
     world.tamper(|packet| match packet.message {
         Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_))
@@ -120,22 +131,22 @@ fn a_stream_goes_on_when_an_edit_counts_only_where_it_was_sent_again() {
     await_key(&mut world, bob, group, "first");
     move_to(&mut world, eve, relay(3));
     world.run_until("it is saved", |world| world.is_saved(first));
-    world.run_for(ms(500));
+    world.run_for(Duration::from_secs(2));
 
     // The next edit arrives long after Bob has given up on the first copy.
     world.partition(&[relay(3).into(), relay(4).into(), eve.into()]);
     world.stop_tampering();
-    world.tamper(|packet| match packet.message {
-        Message::Peer(PeerMessage::Repair(_)) => Fate::Drop,
-        _ => Fate::Deliver,
-    });
+    stop_repair(&mut world);
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
     let second = world.set(eve, group, "second", "eve");
     world.run_until("it is saved", |world| world.is_saved(second));
     world.destroy(eve);
     world.stop_tampering();
     world.run_for(Duration::from_secs(30));
+    stop_repair(&mut world);
     world.heal();
+    world.run_for(Duration::from_secs(20));
+    world.stop_tampering();
     await_key(&mut world, bob, group, "second");
     world.settle();
 }

@@ -12,6 +12,7 @@ use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, PeerMessage};
 use tessellate_wire::receipt::Taken;
 use tessellate_wire::record::Record;
+use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic};
 
 use crate::snapshots::{await_trim, world, write};
@@ -97,21 +98,14 @@ fn a_relay_that_swallows_edits_from_before_a_restart_leaves_no_gap() {
     let mut world = World::new(3);
     let ([_, eve], group) = team(&mut world);
     world.distrust(relay(1));
-    let mut has_swallowed = false;
-    world.isolate(eve);
+    world.tamper(move |packet| match request_from(packet, eve) {
+        Some(Request::Submit { resend: true, .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
     world.set(eve, group, "key", "before");
     world.run_for(ms(100));
     world.restart(eve);
-    world.tamper(move |packet| match request_from(packet, eve) {
-        Some(Request::Submit { topic: Topic::Board(_), .. })
-            if !std::mem::replace(&mut has_swallowed, true) =>
-        {
-            Fate::Drop
-        }
-        _ => Fate::Deliver,
-    });
-    world.heal();
-    world.run_until("it is synced", |world| world.device(eve).board_status(group).is_synced);
+    world.run_for(ms(500));
     world.set(eve, group, "key", "after");
     world.run_for(ms(100));
     world.destroy(eve);
@@ -127,4 +121,25 @@ fn a_device_leaves_a_relay_that_will_not_learn_its_epoch() {
     world.run_for(Duration::from_secs(2));
     move_to(&mut world, bob, relay(4));
     world.run_until("it has left", |world| relay_of(world, bob).is_some_and(|at| at != relay(4)));
+}
+
+#[test]
+fn an_edit_that_a_relay_shows_only_to_its_own_devices_reaches_every_member() {
+    let mut world = World::new(5);
+    let ([ann, bob, eve], group) = team(&mut world);
+    move_to(&mut world, eve, relay(1));
+    world.distrust(relay(1));
+    world.tamper(move |packet| {
+        let board = Topic::Board(group);
+        let is_of_board = match &packet.message {
+            Message::Peer(PeerMessage::Batch(batch)) => batch.entries.iter().any(|entry| entry.topic == board),
+            Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. })) => true,
+            _ => false,
+        };
+        if is_of_board && packet.from.relay() == Some(relay(1)) { Fate::Drop } else { Fate::Deliver }
+    });
+    world.set(eve, group, "key", "eve");
+    await_key(&mut world, bob, group, "key");
+    world.destroy(eve);
+    await_key(&mut world, ann, group, "key");
 }

@@ -154,3 +154,19 @@ fn a_doubtful_edit_that_no_relay_holds_is_handed_in_before_one_that_builds_on_it
     assert_eq!(world.board(ann, group)["late"], "bob");
     world.settle();
 }
+
+#[test]
+fn an_owner_that_has_not_been_told_that_its_shards_moved_serves_no_removed_device() {
+    let mut world = World::new(8);
+    let ([ann, bob, eve], group) = team(&mut world);
+    [bob, eve].into_iter().for_each(|device| move_to(&mut world, device, relay(4)));
+    world.run_for(Duration::from_secs(1));
+    let old_owner = world.federation().owner(relay(4), group.shard());
+    world.move_shards(relay(4), &[1]);
+    world.nodes().into_iter().filter(|node| *node != old_owner).for_each(|node| world.tell_map(node));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.set(bob, group, "secret", "bob");
+    world.run_for(Duration::from_secs(1));
+    assert!(world.board(eve, group).is_empty());
+    world.settle();
+}

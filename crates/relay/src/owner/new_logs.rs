@@ -1,0 +1,49 @@
+//! How fast a peer may add logs to a topic, each of which every relay and reader must then carry.
+//!
+//! These are waits and not bans, since a liar can make an honest relay's story look like a second one.
+
+use std::time::Duration;
+
+use tessellate_wire::{Map, RelayId, Time, Topic};
+
+/// A topic gains a log whenever a node that takes records for it has crashed, so few have this many.
+const FREE_LOGS: usize = 64;
+const PAUSE_PER_LOG: Duration = Duration::from_secs(1);
+/// It doubles with each branch that the topic has of that origin.
+const OWN_STORY_WAITS: Duration = Duration::from_secs(120);
+const MOST_DOUBLINGS: usize = 10;
+const FORGET_AFTER: Duration = Duration::from_secs(3600);
+
+/// From when each peer may go on.
+#[derive(Default)]
+pub struct NewLogs {
+    next_log: Map<(Topic, RelayId), Time>,
+    next_own_story: Map<(Topic, RelayId), Time>,
+}
+
+impl NewLogs {
+    /// Whether the teller may add a log to a topic that has so many.
+    pub fn admit(&mut self, topic: Topic, teller: RelayId, logs: usize, now: Time) -> bool {
+        let is_admitted = self.next_log.get(&(topic, teller)).is_none_or(|from| *from <= now);
+        if is_admitted && logs > FREE_LOGS {
+            make_room(&mut self.next_log, now);
+            self.next_log.insert((topic, teller), now + PAUSE_PER_LOG * (logs - FREE_LOGS) as u32);
+        }
+        is_admitted
+    }
+
+    /// Whether an origin may tell another story of its own logs. Nothing is lost by the wait: no receipt is
+    /// given meanwhile, and a story that another relay has signed for is copied from that one.
+    pub fn admit_own_story(&mut self, topic: Topic, origin: RelayId, branches: usize, now: Time) -> bool {
+        make_room(&mut self.next_own_story, now);
+        let wait = OWN_STORY_WAITS * (1 << branches.min(MOST_DOUBLINGS));
+        let from = *self.next_own_story.entry((topic, origin)).or_insert(now + wait);
+        from <= now && self.next_own_story.remove(&(topic, origin)).is_some()
+    }
+}
+
+fn make_room(waits: &mut Map<(Topic, RelayId), Time>, now: Time) {
+    if waits.len() == waits.capacity() {
+        waits.retain(|_, from| now < *from + FORGET_AFTER);
+    }
+}
