@@ -10,9 +10,9 @@ use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
 use tessellate_wire::{Map, NodeId, Time, Topic};
 
 use super::Owner;
-use super::new_logs::NewLogs;
 use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::follower::{Repair, Source};
+use super::new_logs::NewLogs;
 use super::peer_reads::PULL_BYTES;
 
 /// For each peer, and for urgent and other pulls apart: what may be asked for and not yet here.

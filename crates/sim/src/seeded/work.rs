@@ -168,7 +168,9 @@ impl Work {
             Task::AcceptInvite if world.user(device) != world.user(self.latecomer) => {
                 if let Some((group, link)) = self.links.choose(rng) {
                     world.note(format_args!("{device:?} ACCEPTS a link to {group:?}"));
-                    _ = world.act(device, |core| core.with_membership(|groups, host| groups.accept_invite(host, link)));
+                    _ = world.act(device, |core| {
+                        core.with_membership(|groups, host| groups.accept_invite(host, link))
+                    });
                 }
             }
             Task::RevokeInvite => {

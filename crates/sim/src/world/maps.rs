@@ -76,7 +76,8 @@ impl World {
         let earlier = std::mem::replace(&mut self.machine(node).charter, charter.clone());
         let [before, after] =
             [&earlier, &charter].map(|charter| charter.federation.node(node).expect("nodes stay listed"));
-        let [old_key, new_key] = [&earlier, &charter].map(|charter| charter.federation.operator(node.relay).current_key());
+        let [old_key, new_key] =
+            [&earlier, &charter].map(|charter| charter.federation.operator(node.relay).current_key());
         if before == after && old_key == new_key {
             if !Arc::ptr_eq(&earlier, &charter) {
                 self.feed_node(node, |core| core.set_charter(charter));

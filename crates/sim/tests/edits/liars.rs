@@ -132,7 +132,9 @@ fn an_edit_that_a_relay_shows_only_to_its_own_devices_reaches_every_member() {
     world.tamper(move |packet| {
         let board = Topic::Board(group);
         let is_of_board = match &packet.message {
-            Message::Peer(PeerMessage::Batch(batch)) => batch.entries.iter().any(|entry| entry.topic == board),
+            Message::Peer(PeerMessage::Batch(batch)) => {
+                batch.entries.iter().any(|entry| entry.topic == board)
+            }
             Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. })) => true,
             _ => false,
         };
