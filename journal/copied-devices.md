@@ -13,36 +13,42 @@ any group that had no other member.
 
 ## What cannot be had
 
-A backup must read what the original saved later, with nobody else online. A stolen store is the same bytes. So
-"saved is kept" for restored devices and "rotation shuts out a thief" exclude each other, whatever the mechanism.
+A backup should read what the original saved later, with nobody else online. A stolen store is the same bytes. So
+"a backup needs no help" and "rotation shuts out a thief" exclude each other, whatever the mechanism. The choice is where to draw the line.
 
 ## Options
 
-Only the first was built. The others fail the case above by construction.
+The first two were built. `copied-devices/derive-everything.patch` turns the second into the first.
 
 | Option | Copies at once | A backup, with the original lost | A thief who only listens |
 |---|---|---|---|
-| **Derive every secret from the device's key and a published nonce** | Work, with no extra epoch | Reads everything | Reads on until the device is revoked |
-| Draw at random, and derive only once a copy has shown itself | One rejoin or reset, then work | Lacks the epochs before it showed itself | Shut out by the next rotation |
-| Derive from a root that the weekly rotation draws afresh | A rejoin or reset every week | Lacks edits if it is over a week old | Shut out within a week |
-| A copy that notices its twin links itself as a new device | Needs a member to seat it, and a rule for which copy moves | Lacks the same epochs | Shut out by the next rotation |
+| Derive every secret from the device's key and a published nonce | Work, with no extra epoch | Reads everything | Reads on until the device is revoked |
+| **Derive, but a key update draws a new root if the group has another device** | At most one rejoin for each rotation, or a reset if nobody else is online | Reads everything once any member has been online | Shut out by the next rotation |
+| Draw at random, and derive only once a copy has shown itself | One rejoin or reset, then work | Loses a lone device's edits | Shut out by the next rotation |
+| A copy that notices its twin links itself as a new device | Needs a member to seat it, and a rule for which copy moves | Loses the same edits | Shut out by the next rotation |
 
 ## Decision
 
-Derive. What it gives up was narrow. The store also holds the device's signing key and its last-resort package, so a
-thief could always ask to rejoin. Any member commits that unasked, the real device follows it without noticing, and the
-new key opens all history. Any reset let the thief back in too. Rotation stopped only a thief who never sent that one
-message, and the guarantees already named revocation as the remedy. What it cost was lost notes for anyone who restores a phone.
+Deriving everything was tried first. The argument was that rotation had protected little: a store also holds the signing key
+and the last-resort package, so a thief can always ask to rejoin. But it made key updates pointless for every user in order to
+help the few who restore a backup, and a thief who has to ask leaves a signed intent behind.
 
-Still, it is a real loss against MLS as specified, and one-time packages lose their forward secrecy in the same way.
-Rotation now heals only a leak of one group's MLS state. It would regain its worth if the device's key lived in a
-hardware keystore that derives on request, since such a key is neither stolen nor copied with the store.
+The hybrid keeps what matters of both. Only a rotation locks a copy out, and the way back in (a last-resort leaf, or a reset with
+derived seeds) is one that its twin follows. So there is no duel. Where nobody could hand a backup the missed keys, rotation stays derived.
+
+The root is the update's own seed, which was already stored while the update was undecided. Mixing in the epoch's
+group secret instead would need no stored root, but then a thief with any member's help for one epoch would learn the victim's next leaf.
+
+What is still worse than in 0.1.0: one-time packages and new groups derive from the device's key, so a stolen store opens groups
+that are joined after the theft, until the first rotation there, within a week. A lone device's rotation heals nothing.
+What is still worse than deriving everything: a backup older than a rotation loses later edits if every other member is gone too.
 
 ## How it fits old data
 
-No stored format or rule changed. A commit's nonce is its MLS authenticated data, and an update's follows the leaf,
+No rule changed. A commit's nonce is its MLS authenticated data, and an update's follows the leaf,
 where checkers already ignored it. A one-time package needs no nonce: its expiry is in the leaf that the Welcome's tree
 shows, and a device gives each package another second. Random seeds that 0.1.0 stored for undecided offers are still read.
+The root is written after the old fields. A 0.1.0 state gets one made from its own bytes, or the upgrade would let an old thief back in.
 
 A seed made from the commit's inputs would need no nonce. But it must then cover everything that decides who gets the
 path, or a losing proposal would hand the winner's secret to a device that the winner removes. A nonce needs no such argument.
@@ -51,6 +57,5 @@ No Welcome seats a founder, so its copy fetches epoch 0 whole and builds it agai
 
 ## Result
 
-Of seeds 0 to 30,000, 4,507 can copy a device. Two of those failed after this change, both with a relay that tells two stories, and
-neither with a locked-out device. The simulator's excuse for groups made only of copies is gone, as are the three limits. A
-committer also no longer writes its state, a megabyte at 2,000 members, before it proposes.
+Of seeds 0 to 30,000, about 4,500 can copy a device. With either design, none failed through a locked-out device. The
+simulator's excuse for groups made only of copies is gone, as are the three limits.

@@ -47,7 +47,7 @@ static SCENE: LazyLock<Scene> = LazyLock::new(|| {
     };
     let (mut anns, genesis) =
         Member::create(&ann.0, vec![add(&bob)], NOW_UNIX_S, rng).expect("a valid group");
-    let bobs = Member::join(&bob.0, &mut bob.1, &genesis).expect("a valid Welcome");
+    let mut bobs = Member::join(&bob.0, &mut bob.1, &genesis).expect("a valid Welcome");
     let group = genesis.group();
     let (link, create_link) = InviteLink::create(group, Role::Editor, Some(NOW_UNIX_S + 1), rng);
     let package = cy.1.last_resort().clone();

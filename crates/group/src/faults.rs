@@ -30,13 +30,13 @@ impl EpochValue {
 }
 
 impl KeyUpdate {
-    /// The same leaf with another nonce, so that committing it locks out its own device.
+    /// The same leaf in other bytes, so that its own device does not know it and is locked out.
     pub fn with_lost_secret(&self) -> KeyUpdate {
-        KeyUpdate(with_last_bit_flipped(&self.0).into())
+        KeyUpdate([&self.0[..], &[0]].concat().into())
     }
 }
 
-/// Each message ends in a tag or nonce that relays cannot check.
+/// Both messages end in a tag that only members can check.
 fn with_last_bit_flipped(message: &[u8]) -> Vec<u8> {
     let mut flipped = message.to_vec();
     flipped.last_mut().into_iter().for_each(|byte| *byte ^= 1);

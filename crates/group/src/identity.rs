@@ -29,8 +29,7 @@ impl Identity {
         self.credential.user
     }
 
-    /// Every secret that a seat brings into a group comes from its key and from a `label` that is published
-    /// with it. So a copy or a backup of the device can follow whatever the original does.
+    /// A secret that every copy of the device can derive, given the label.
     pub(crate) fn secret(&self, purpose: &str, label: &impl Serialize) -> Seed {
         Seed(Hash::of(purpose, &(self.key.seed(), label)).0)
     }

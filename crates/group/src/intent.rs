@@ -55,7 +55,7 @@ pub enum Action {
 }
 
 /// A new MLS leaf. Unlike an MLS Update proposal, it is good in any later epoch.
-/// The nonce that its key derives from follows the leaf.
+/// If its key is derived, the nonce follows the leaf.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyUpdate(pub(crate) Bytes);
 

@@ -13,8 +13,20 @@ pub fn write<T: Serialize>(value: &T) -> Vec<u8> {
 }
 
 pub fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {
+    Ok(decode(contents(bytes)?)?)
+}
+
+/// For a `T` that was written with a `Tail` after it, or by an earlier release without.
+pub fn read_with_tail<T: DeserializeOwned, Tail: DeserializeOwned>(
+    bytes: &[u8],
+) -> Result<(T, Option<Tail>), Error> {
+    let (value, rest) = decode_first(contents(bytes)?)?;
+    Ok((value, (!rest.is_empty()).then(|| decode(rest)).transpose()?))
+}
+
+fn contents(bytes: &[u8]) -> Result<&[u8], Error> {
     match decode_first(bytes)? {
-        (FORMAT_VERSION, rest) => Ok(decode(rest)?),
+        (FORMAT_VERSION, rest) => Ok(rest),
         (found, _) => Err(Error::Version { found, supported: FORMAT_VERSION }),
     }
 }

@@ -2,7 +2,7 @@
 
 use tessellate_wire::decode;
 
-use super::{Member, Mls};
+use super::{Member, Mls, Root};
 use crate::error::require;
 use crate::history::Keys;
 use crate::mls::{Keyed, Public, in_batch};
@@ -57,7 +57,7 @@ impl Member {
     pub fn process(&mut self, keyring: &Keyring, value: &EpochValue) -> Result<Transition, Error> {
         let hash = value.hash();
         if let Some(prepared) = self.prepared.take_if(|prepared| prepared.value == hash) {
-            return self.enter(value, prepared.decision, Mls::Keyed(Box::new(prepared.mls)));
+            return self.enter(value, prepared.decision, Mls::Keyed(Box::new(prepared.mls)), prepared.root);
         }
         let leaves = match &self.mls {
             Mls::Keyed(keyed) => keyed.leaves(),
@@ -68,11 +68,11 @@ impl Member {
     }
 
     fn take_step(&mut self, keyring: &Keyring, step: Step, value: &EpochValue) -> Result<Transition, Error> {
-        let mls = match step.decision.roster.access(self.identity.device()) {
-            Access::None => Mls::Gone,
+        let (mls, root) = match step.decision.roster.access(self.identity.device()) {
+            Access::None => (Mls::Gone, None),
             _ => self.follow(keyring, &step, value)?,
         };
-        self.enter(value, step.decision, mls)
+        self.enter(value, step.decision, mls, root)
     }
 
     pub(super) fn enter(
@@ -80,6 +80,7 @@ impl Member {
         value: &EpochValue,
         decision: Decision,
         mls: Mls,
+        root: Root,
     ) -> Result<Transition, Error> {
         let mls = if decision.roster.is_deleted() { Mls::Gone } else { mls };
         let key = if let Mls::Keyed(keyed) = &mls { Some(keyed.content_key()?) } else { None };
@@ -87,45 +88,52 @@ impl Member {
         self.roster = decision.roster;
         self.mls = mls;
         self.prepared = None;
-        self.stored_seeds.handle_epoch(decision.updates.get(&self.identity.device()));
+        self.root = root;
+        self.pending.handle_epoch(root);
         Ok(decision.transition)
     }
 
-    fn follow(&mut self, keyring: &Keyring, step: &Step, value: &EpochValue) -> Result<Mls, Error> {
+    fn follow(&mut self, keyring: &Keyring, step: &Step, value: &EpochValue) -> Result<(Mls, Root), Error> {
         let is_own = value.header.committer == self.identity.device();
         let opens_epoch = |keyed: &Keyed| has_key_of(keyed, value);
-        if is_own && let Some(keyed) = self.remake_commit(step, value).filter(opens_epoch) {
-            return Ok(Mls::Keyed(Box::new(keyed)));
+        if is_own && let Some((keyed, root)) = self.remake_commit(step, value) {
+            return Ok((Mls::Keyed(Box::new(keyed)), root));
         }
         let public = if is_own || !self.follow_with_keys(step) {
             self.follow_in_public(step)?
         } else if opens_epoch(self.keyed()?) {
-            return Ok(std::mem::replace(&mut self.mls, Mls::Gone));
+            let update = step.decision.updates.get(&self.identity.device());
+            let root = update.and_then(|update| self.pending.update(update)).or(self.root);
+            return Ok((std::mem::replace(&mut self.mls, Mls::Gone), root));
         } else {
             self.keyed()?.to_public()?
         };
         Ok(match self.take_new_leaf(keyring, step, &public).filter(opens_epoch) {
-            Some(keyed) => Mls::Keyed(Box::new(keyed)),
-            None => Mls::Public(Box::new(public)),
+            Some(keyed) => (Mls::Keyed(Box::new(keyed)), None),
+            None => (Mls::Public(Box::new(public)), None),
         })
     }
 
-    fn remake_commit(&self, step: &Step, value: &EpochValue) -> Option<Keyed> {
+    /// Nothing public says which root the commit was made with, so each that is held is tried.
+    fn remake_commit(&self, step: &Step, value: &EpochValue) -> Option<(Keyed, Root)> {
         let (nonce, changes) = (step.commit.nonce(), &step.decision.changes);
-        let seeds = self.stored_seeds.commit(value.hash()).unwrap_or_else(|| self.commit_seeds(nonce));
-        let commit = match step.fresh {
-            Some(_) => Keyed::start(&self.identity, seeds.basis).ok()?.commit(changes, nonce, seeds.commit),
-            None => self.keyed().ok()?.commit(changes, nonce, seeds.commit),
-        };
-        Some(commit.ok()?.next)
+        let kept = self.root.filter(|_| step.fresh.is_none());
+        std::iter::once(kept).chain(self.pending.roots()).find_map(|root| {
+            let seeds = self.pending.commit(value.hash()).unwrap_or_else(|| self.commit_seeds(root, nonce));
+            let commit = match step.fresh {
+                Some(_) => {
+                    Keyed::start(&self.identity, seeds.basis).ok()?.commit(changes, nonce, seeds.commit)
+                }
+                None => self.keyed().ok()?.commit(changes, nonce, seeds.commit),
+            };
+            Some((commit.ok()?.next, root)).filter(|(keyed, _)| has_key_of(keyed, value))
+        })
     }
 
     /// Whether this device's present secrets have led it through another's commit.
     fn follow_with_keys(&mut self, step: &Step) -> bool {
         let device = self.identity.device();
-        let own_update = step.decision.updates.get(&device).and_then(|update| {
-            self.stored_seeds.update(update).or_else(|| Some(self.update_seed(update.0.last_chunk()?)))
-        });
+        let own_update = step.decision.updates.get(&device).and_then(|update| self.update_seed(update));
         let Mls::Keyed(keyed) = &mut self.mls else { return false };
         step.fresh.is_none()
             && !step.decision.rekeyed.contains(&device)

@@ -5,16 +5,15 @@ mod propose;
 mod seeds;
 
 use bytes::Bytes;
-use seeds::{Nonce, StoredSeeds};
+use seeds::{Nonce, Pending, Root};
 use serde::{Deserialize, Serialize};
-use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::{Hash, Rng};
 
 use crate::error::require;
 use crate::history::Keys;
 use crate::mls::{Keyed, Public};
 use crate::roster::Decision;
-use crate::{Action, ContentKey, Error, Identity, KeyUpdate, MAX_TITLE_BYTES, Roster, stored};
+use crate::{Action, ContentKey, Error, Identity, MAX_TITLE_BYTES, Roster, stored};
 
 const TITLE_CONTEXT: &[u8] = b"tessellate title";
 
@@ -24,7 +23,8 @@ pub struct Member {
     roster: Roster,
     mls: Mls,
     keys: Keys,
-    stored_seeds: StoredSeeds,
+    root: Root,
+    pending: Pending,
     /// Saves making the latest proposal's commit again when it is chosen.
     prepared: Option<Box<Prepared>>,
 }
@@ -51,17 +51,10 @@ struct Prepared {
     value: Hash,
     decision: Decision,
     mls: Keyed,
+    root: Root,
 }
 
 impl Member {
-    /// It stays good while epochs pass.
-    pub fn update_key(&self, rng: &mut Rng) -> Result<Action, Error> {
-        let nonce: Nonce = random_bytes(rng);
-        let mut update = self.keyed()?.update(self.update_seed(&nonce))?;
-        update.extend(nonce);
-        Ok(Action::UpdateKey(KeyUpdate(update.into())))
-    }
-
     /// How many ciphertexts, of 34 bytes each, this device's next commit with a path would carry.
     /// A device with many shrinks everyone's commits by committing a key update of its own.
     pub fn path_recipients(&self) -> usize {
@@ -114,17 +107,18 @@ impl Member {
             Mls::Public(public) => StoredMls::Public(public.to_bytes().into()),
             Mls::Gone => StoredMls::Gone,
         };
-        stored::write(&(&self.roster, mls, &self.keys, &self.stored_seeds))
+        stored::write(&(&self.roster, mls, &self.keys, &self.pending, self.root))
     }
 
     pub fn from_bytes(identity: &Identity, bytes: &[u8]) -> Result<Member, Error> {
-        let (roster, mls, keys, stored_seeds) = stored::read(bytes)?;
+        let ((roster, mls, keys, pending), root) = stored::read_with_tail(bytes)?;
         let mls = match mls {
             StoredMls::Keyed(bytes) => Mls::Keyed(Box::new(Keyed::from_bytes(identity, &bytes)?)),
             StoredMls::Public(bytes) => Mls::Public(Box::new(Public::from_bytes(&bytes)?)),
             StoredMls::Gone => Mls::Gone,
         };
-        Ok(Member { stored_seeds, ..Member::new(identity, roster, mls, keys) })
+        let member = Member { pending, ..Member::new(identity, roster, mls, keys) };
+        Ok(Member { root: root.unwrap_or_else(|| member.root_without_record(bytes)), ..member })
     }
 
     fn new(identity: &Identity, roster: Roster, mls: Mls, keys: Keys) -> Member {
@@ -133,7 +127,8 @@ impl Member {
             roster,
             mls,
             keys,
-            stored_seeds: StoredSeeds::default(),
+            root: None,
+            pending: Pending::default(),
             prepared: None,
         }
     }

@@ -22,14 +22,14 @@ impl Member {
     ) -> Result<(Member, EpochValue), Error> {
         let mut member = Member::new(identity, Roster::empty(), Mls::Gone, Keys::default());
         let nonce: Nonce = random_bytes(rng);
-        let mls = Keyed::start(identity, member.commit_seeds(&nonce).basis)?;
+        let mls = Keyed::start(identity, member.commit_seeds(None, &nonce).basis)?;
         let basis = Basis::Founding {
             group_info: mls.group_info(true)?,
             founder: identity.credential.clone(),
             actions,
         };
         let (value, prepared) = member.build(&mls, basis, &[], unix_s, nonce)?;
-        member.enter(&value, prepared.decision, Mls::Keyed(Box::new(prepared.mls)))?;
+        member.enter(&value, prepared.decision, Mls::Keyed(Box::new(prepared.mls)), prepared.root)?;
         Ok((member, value))
     }
 
@@ -54,7 +54,7 @@ impl Member {
             return Err(Error::NotMember);
         }
         let nonce: Nonce = random_bytes(rng);
-        let mls = Keyed::start(&self.identity, self.commit_seeds(&nonce).basis)?;
+        let mls = Keyed::start(&self.identity, self.commit_seeds(None, &nonce).basis)?;
         let seated = packages.iter().filter_map(|package| {
             package
                 .device()
@@ -83,14 +83,20 @@ impl Member {
         let committer = self.identity.device();
         let leaves = mls.leaves();
         let mut draft = Draft::new(&self.roster, &leaves, &basis, committer, unix_s)?;
-        let decided = intents.iter().filter(|intent| draft.decide(intent).is_ok());
-        let intents: Vec<_> = decided.map(|intent| intent.record().clone()).collect();
+        let decided: Vec<_> = intents.iter().filter(|intent| draft.decide(intent).is_ok()).collect();
+        let fresh_root = decided.iter().rev().find_map(|intent| match intent.action() {
+            Action::UpdateKey(update) if intent.author() == committer => self.pending.update(update),
+            _ => None,
+        });
+        // Whoever resets may be a copy that was left behind, and the others must be able to follow.
+        let root = fresh_root.or(self.root.filter(|_| matches!(basis, Basis::Previous)));
+        let intents: Vec<_> = decided.iter().map(|intent| intent.record().clone()).collect();
         if intents.is_empty() && matches!(basis, Basis::Previous) {
             return Err(Error::NothingToCommit);
         }
         let mut decision = draft.finish()?;
 
-        let commit = mls.commit(&decision.changes, &nonce, self.commit_seeds(&nonce).commit)?;
+        let commit = mls.commit(&decision.changes, &nonce, self.commit_seeds(root, &nonce).commit)?;
         let key = commit.next.content_key()?;
         let link = self.keys.link_from(&key);
         let roster = decision.record_key(key.hash(), link);
@@ -124,7 +130,7 @@ impl Member {
         };
         let value = EpochValue { signature: self.identity.key.sign(&header), header, body, welcome };
         decision.roster.settle(&value);
-        let prepared = Prepared { value: value.hash(), decision, mls: commit.next };
+        let prepared = Prepared { value: value.hash(), decision, mls: commit.next, root };
         Ok((value, prepared))
     }
 }

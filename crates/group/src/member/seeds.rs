@@ -1,16 +1,22 @@
 //! Where the secrets in a member's commits and key updates come from.
 //!
-//! Each derives from the device's key and a random nonce that travels with it. Nothing need be stored
-//! before it is offered, and every copy of the device enters the same epochs.
+//! They derive from the device's key, its *root* in the group, and a random nonce that travels with them.
+//! So copies of a store follow each other. Only a key update draws a new root, which leaves every older
+//! copy behind, a stolen one included. That copy has to ask for a new leaf, and then no copy has a root.
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::Hash;
-use tessellate_wire::crypto::Seed;
+use tessellate_wire::crypto::{Seed, random_bytes};
+use tessellate_wire::{Hash, Rng};
 
 use super::Member;
-use crate::KeyUpdate;
+use crate::{Action, Error, KeyUpdate, SeatKind};
+
+/// If a forgotten one is committed after all, the device is locked out and rejoins.
+const MAX_PENDING_UPDATES: usize = 64;
 
 pub type Nonce = [u8; 16];
+/// The seed of the last fresh key update since the device got its leaf from a key package.
+pub type Root = Option<Seed>;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct CommitSeeds {
@@ -19,15 +25,15 @@ pub struct CommitSeeds {
     pub commit: Seed,
 }
 
-/// Random seeds that a store from release 0.1.0 may hold, for offers that were then undecided.
+/// Random seeds behind offers that the group has yet to decide on.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct StoredSeeds {
-    /// By the hash of the value. All are for the next epoch.
+pub struct Pending {
+    /// Only in a store from release 0.1.0. By the hash of the value, and all for the next epoch.
     commits: Vec<(Hash, CommitSeeds)>,
     updates: Vec<(KeyUpdate, Seed)>,
 }
 
-impl StoredSeeds {
+impl Pending {
     pub fn commit(&self, value: Hash) -> Option<CommitSeeds> {
         self.commits.iter().find(|(offered, _)| *offered == value).map(|(_, seeds)| *seeds)
     }
@@ -36,23 +42,66 @@ impl StoredSeeds {
         self.updates.iter().find(|(offered, _)| offered == update).map(|(_, seed)| *seed)
     }
 
-    pub fn handle_epoch(&mut self, applied: Option<&KeyUpdate>) {
+    /// Newest first.
+    pub fn roots(&self) -> impl Iterator<Item = Root> {
+        self.updates.iter().rev().map(|(_, seed)| Some(*seed))
+    }
+
+    pub fn handle_epoch(&mut self, root: Root) {
         self.commits.clear();
-        self.updates.retain(|(update, _)| Some(update) != applied);
+        self.updates.retain(|(_, seed)| root.is_none_or(|root| root.0 != seed.0));
     }
 }
 
 impl Member {
+    /// Store the member before sending the intent. It stays good while epochs pass.
+    ///
+    /// With no other device in the group, nobody could give a restored backup the keys that it missed.
+    /// The update is then one that a backup can follow.
+    pub fn update_key(&mut self, rng: &mut Rng) -> Result<Action, Error> {
+        if self.is_only_device() {
+            let nonce: Nonce = random_bytes(rng);
+            let mut update = self.keyed()?.update(self.derived_update_seed(&nonce))?;
+            update.extend(nonce);
+            return Ok(Action::UpdateKey(KeyUpdate(update.into())));
+        }
+        let seed = Seed(random_bytes(rng));
+        let update = KeyUpdate(self.keyed()?.update(seed)?.into());
+        let updates = &mut self.pending.updates;
+        updates.push((update.clone(), seed));
+        updates.drain(..updates.len().saturating_sub(MAX_PENDING_UPDATES));
+        Ok(Action::UpdateKey(update))
+    }
+
+    /// What a thief who holds `older` and has come by this epoch's group secrets could act as.
+    #[cfg(feature = "faults")]
+    pub fn with_root_of(&self, older: &Member) -> Member {
+        Member { root: older.root, ..self.clone() }
+    }
+
+    pub(super) fn update_seed(&self, update: &KeyUpdate) -> Option<Seed> {
+        self.pending.update(update).or_else(|| Some(self.derived_update_seed(update.0.last_chunk()?)))
+    }
+
     /// For a commit that starts the next epoch.
-    pub(super) fn commit_seeds(&self, nonce: &[u8]) -> CommitSeeds {
+    pub(super) fn commit_seeds(&self, root: Root, nonce: &[u8]) -> CommitSeeds {
         let label = (self.roster.fingerprint(), nonce);
         CommitSeeds {
             basis: self.identity.secret("tessellate new MLS group", &label),
-            commit: self.identity.secret("tessellate commit", &label),
+            commit: self.identity.secret("tessellate commit", &(root, label)),
         }
     }
 
-    pub(super) fn update_seed(&self, nonce: &Nonce) -> Seed {
-        self.identity.secret("tessellate key update", &(self.roster.group(), nonce))
+    /// Release 0.1.0 drew every secret afresh, so copies that its key updates shut out must stay out.
+    pub(super) fn root_without_record(&self, stored: &[u8]) -> Root {
+        (!self.is_only_device()).then(|| self.identity.secret("tessellate first root", &stored))
+    }
+
+    fn derived_update_seed(&self, nonce: &Nonce) -> Seed {
+        self.identity.secret("tessellate key update", &(self.root, self.roster.group(), nonce))
+    }
+
+    fn is_only_device(&self) -> bool {
+        self.roster.seats().filter(|(_, seat)| seat.kind == SeatKind::Device).nth(1).is_none()
     }
 }

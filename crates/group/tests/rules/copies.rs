@@ -11,17 +11,59 @@ fn copy(world: &mut World, who: Who) -> Who {
 }
 
 #[test]
-fn a_copy_follows_its_twins_updates_commits_and_resets() {
+fn a_copy_follows_its_twins_commits_and_resets() {
     let mut world = World::with(&[Editor, Editor]);
+    let update = world.update(1);
+    world.commit(FOUNDER, &[update]);
     let twin = copy(&mut world, 1);
-    for (updater, committer) in [(1, FOUNDER), (twin, 1), (2, twin)] {
-        let update = world.update(updater);
+    for committer in [1, twin] {
+        let update = world.update(2);
         assert_eq!(world.commit(committer, &[update]), [COMMITTED]);
     }
     let packages = [FOUNDER, 2].map(|who| world.package(who));
     let reset = world.with_member(twin, |member, rng| member.propose_reset(&packages, &[], 0, rng));
     world.choose(&reset.unwrap());
     world.assert_keys_follow_seats();
+}
+
+#[test]
+fn a_copy_follows_the_key_updates_of_a_groups_only_device() {
+    let mut world = World::new(1);
+    let twin = copy(&mut world, FOUNDER);
+    let update = world.update(FOUNDER);
+    world.commit(FOUNDER, &[update]);
+    let (slow, newcomer) = (world.update(twin), world.new_user());
+    let add = world.add(newcomer, Editor);
+    world.commit(FOUNDER, &[add]);
+    assert_eq!(world.commit(newcomer, &[slow]), [COMMITTED]);
+}
+
+#[test]
+fn a_stolen_store_opens_nothing_after_a_key_update_until_it_asks_to_rejoin() {
+    for committer in [FOUNDER, 1] {
+        let mut world = World::with(&[Editor, Editor]);
+        let (thief, stolen) = (copy(&mut world, 1), world.member(1).clone());
+        let update = world.update(1);
+        let value = world.propose(committer, &[update]).unwrap();
+        world.restart(1);
+        let rotated_in = world.choose(&value).epoch;
+        world.restart(1);
+
+        // Even with a member's help in the epoch before, it cannot make the victim's next commit again.
+        let (intents, before) = ([world.remove(FOUNDER, 2)], world.member(1).clone());
+        let removal = world.propose(1, &intents).unwrap();
+        let commit_of =
+            |member: &Member| member.clone().propose(&intents, 0, &mut world.rng.clone()).unwrap();
+        assert_eq!(commit_of(&before), commit_of(&before));
+        assert_ne!(commit_of(&before), commit_of(&before.with_root_of(&stolen)));
+        world.choose(&removal);
+        assert_eq!(world.member(1).status(), Status::Active);
+        assert_eq!([0, 1].map(|later| world.member(thief).key(rotated_in + later)), [None; 2]);
+
+        assert_eq!(world.decide(thief, Action::Rejoin(world.package(thief))), COMMITTED);
+        let update = world.update(FOUNDER);
+        world.commit(1, &[update]);
+    }
 }
 
 #[test]
@@ -40,7 +82,7 @@ fn only_a_copy_of_the_founder_enters_epoch_zero_without_a_welcome() {
 fn a_copy_of_a_removed_device_gets_no_later_key() {
     let mut world = World::with(&[Editor, Editor]);
     let twin = copy(&mut world, 1);
-    let update = world.update(1);
+    let update = world.update(2);
     world.commit(1, &[update]);
     let removal = world.remove(FOUNDER, 1);
     world.commit(2, &[removal]);

@@ -1,12 +1,32 @@
-//! Copies of one device's store, with no other member to help them.
+//! Copies of one device's store: backups, twins that run at once, and stolen ones.
 
 use tessellate_device::membership::Change;
-use tessellate_sim::World;
+use tessellate_sim::{Fate, Message, World};
+use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::epoch::EpochRequest;
 
 use crate::support::{Membership, seconds};
 
 #[test]
 fn running_copies_follow_each_others_commits_without_an_extra_epoch() {
+    let mut world = World::new(1);
+    let [ann, cat, dan] = world.add_users();
+    let group = world.group_of(ann, &[cat, dan]);
+    [cat, dan].into_iter().for_each(|device| world.destroy(device));
+    let copies = [ann, world.copy_device(ann)];
+    let before = world.epoch(ann, group);
+    for (device, removed) in copies.into_iter().zip([cat, dan]) {
+        world.commit(device, group, world.removing(removed));
+        world.save(device, group, &format!("{removed:?}"));
+        copies.into_iter().for_each(|reader| world.await_key(reader, group, &format!("{removed:?}")));
+    }
+    world.run_for(seconds(60));
+    assert_eq!(copies.map(|device| world.epoch(device, group)), [before + 2; 2]);
+    world.settle();
+}
+
+#[test]
+fn a_rotation_costs_the_copy_that_it_leaves_behind_at_most_one_rejoin() {
     let mut world = World::new(1);
     let [ann, bob] = world.add_users();
     let group = world.group_of(ann, &[bob]);
@@ -18,8 +38,53 @@ fn running_copies_follow_each_others_commits_without_an_extra_epoch() {
         devices.into_iter().for_each(|reader| world.await_key(reader, group, &format!("key {turn}")));
     }
     world.run_for(seconds(60));
-    assert_eq!(devices.map(|device| world.epoch(device, group)), [before + 4; 4]);
+    assert!(devices.iter().all(|device| world.epoch(*device, group) <= before + 8));
     world.settle();
+}
+
+#[test]
+fn with_nobody_else_online_a_copy_that_was_left_behind_gets_back_in_through_its_twin() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.destroy(bob);
+    let copies = [ann, world.copy_device(ann)];
+    for (turn, device) in copies.into_iter().enumerate() {
+        world.commit(device, group, Change::Rotate);
+        world.save(device, group, &format!("key {turn}"));
+        copies.into_iter().for_each(|reader| world.await_key(reader, group, &format!("key {turn}")));
+    }
+    world.run_for(seconds(10));
+    let epoch = world.epoch(ann, group);
+    world.run_for(seconds(60));
+    assert_eq!(copies.map(|device| world.epoch(device, group)), [epoch; 2]);
+    world.settle();
+}
+
+#[test]
+fn a_stolen_store_that_only_listens_reads_nothing_after_a_rotation() {
+    let mut world = World::new(1);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let thief = world.copy_device(ann);
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(
+            Request::Submit { .. } | Request::Epoch { request: EpochRequest::Accept { .. }, .. },
+        )) if packet.from == thief.into() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.save(bob, group, "before");
+    world.await_key(thief, group, "before");
+
+    world.commit(ann, group, Change::Rotate);
+    world.save(ann, group, "rotated");
+    world.commit(ann, group, world.adding(&[cat]));
+    world.commit(ann, group, world.removing(bob));
+    world.save(ann, group, "later");
+    world.await_key(cat, group, "later");
+    world.run_for(seconds(30));
+    assert_eq!(world.epoch(thief, group), world.epoch(ann, group));
+    assert_eq!(world.board(thief, group).into_keys().collect::<Vec<_>>(), ["before"]);
 }
 
 #[test]

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use tessellate_consensus::{Proposer, Step};
-use tessellate_group::{Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress};
+use tessellate_group::{Action, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Accept, Choice, Claim, EpochRequest, Promise, RoundMark, Value};
@@ -48,6 +48,8 @@ struct Turn {
     epoch: u64,
     intents: Vec<Intent>,
     known: Set<IntentId>,
+    /// An intent was left for another member.
+    has_skipped: bool,
 }
 
 impl Committer {
@@ -111,6 +113,7 @@ impl Committer {
         intents: &Records,
         own: Vec<&Intent>,
     ) {
+        let seat = self.seat();
         if let Some(claim) = claim {
             // A stream of its own keeps this proposer's ballots apart from those of any copy of the device.
             let stream = StreamId(random_bytes(host.rng()));
@@ -123,7 +126,13 @@ impl Committer {
         turn.epoch = turn.epoch.max(epoch);
         let room = MAX_PROMPTED_INTENTS.saturating_sub(turn.intents.len());
         for intent in intents.iter().take(room).filter_map(|record| Intent::parse(self.group, record).ok()) {
-            if turn.known.insert(intent.id()) {
+            // A copy of this device is locked out. Committed here, its request would change no leaf.
+            if intent.author() == seat
+                && matches!(intent.action(), Action::Rejoin(_))
+                && !own.contains(&&intent)
+            {
+                turn.has_skipped = true;
+            } else if turn.known.insert(intent.id()) {
                 turn.intents.push(intent);
             }
         }
@@ -152,7 +161,7 @@ impl Committer {
         }
     }
 
-    /// Call once the group's rows are written.
+    /// Call once the group's rows are written. The commit may rest on the seed of a key update among them.
     pub fn send_accept(&mut self, host: &mut dyn Host) {
         let Some(accept) = self.unsent.take() else { return };
         let own = self.offered.as_ref().map(|(_, value)| value);
@@ -183,7 +192,9 @@ impl Replica {
         });
         let mut waiting = turn.intents.iter().filter(|intent| intent.epoch() <= roster.epoch()).peekable();
         if reset.is_none() {
-            waiting.peek()?;
+            if waiting.peek().is_none() && !turn.has_skipped {
+                return None;
+            }
             // Declining any sooner would leave two admins who remove each other with no committer.
             let is_powerless = waiting.all(|intent| roster.would_unseat(intent, seat));
             if is_powerless || self.member.key(roster.epoch()).is_none() {

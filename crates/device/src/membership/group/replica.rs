@@ -79,9 +79,14 @@ impl Replica {
         // The state before holds keys that this epoch may have been made to retire.
         let own_seat = self.member.roster().seat(self.committer.seat());
         if own_seat.is_none_or(|seat| seat.keyed_unix_s == value.header.unix_s) {
-            self.checkpoint = None;
+            self.note_new_secrets();
         }
         Ok((value.header.committer, transition))
+    }
+
+    /// The state must be written in this turn.
+    pub fn note_new_secrets(&mut self) {
+        self.checkpoint = None;
     }
 
     pub fn store(&mut self, host: &mut dyn Host) {

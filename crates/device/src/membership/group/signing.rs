@@ -84,7 +84,10 @@ impl Group {
         let Some(replica) = self.load(context.host, context.account) else { return Ok(None) };
         let action = match title {
             Some(title) => replica.member.set_title(&title, context.host.rng()),
-            None => replica.member.update_key(context.host.rng()),
+            None => {
+                replica.note_new_secrets();
+                replica.member.update_key(context.host.rng())
+            }
         };
         action.map(Some).map_err(|error| Refused(error.to_string()))
     }
