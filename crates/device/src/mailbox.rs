@@ -43,6 +43,10 @@ impl Mailbox {
 
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>) {
         let topic = self.feed.topic;
+        // Relays refuse a revoked device its user's invitations.
+        if matches!(topic, Topic::Inbox(_)) && core.membership.is_revoked() {
+            return core.membership.handle_mail_read(topic);
+        }
         if self.witnesses.advance(core, &mut self.feed, true) {
             core.context.rows.put(Table::Cursor.of_topic(topic), &self.feed.cursor.confirmed());
         }

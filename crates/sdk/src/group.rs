@@ -107,12 +107,14 @@ impl Group {
     }
 
     /// Replaces this device's keys in the group. That also happens on a schedule.
-    /// It does not shut out a stolen copy of the store. Revoking the device does.
+    /// After a theft, revoke the device instead: a copy of its store can ask to be let back in.
     pub fn rotate(&self) -> Result<Pending> {
         self.change(Change::Rotate)
     }
 
     /// Commits once another member is online, since a device cannot make the keys that shut it out.
+    /// An app need not wait for that: [`GroupInfo::is_leaving`] is set at once, and after [`Group::sync`]
+    /// relays hold the request, so that it takes effect even if this device never returns.
     pub fn leave(&self) -> Result<Pending> {
         self.change(Change::Leave)
     }
@@ -124,7 +126,8 @@ impl Group {
 
     /// Whoever holds the link can [join](Client::join), from when the change commits until it expires.
     pub fn create_invite(&self, role: Role, valid_for: Duration) -> Result<(InviteLink, Pending)> {
-        let expires_unix_s = clock().unix_s.saturating_add(valid_for.as_secs());
+        // The clock counts whole seconds, and the present one is partly over.
+        let expires_unix_s = (clock().unix_s + 1).saturating_add(valid_for.as_secs());
         self.client.request(|membership, host| membership.create_invite(host, self.id, role, expires_unix_s))
     }
 
@@ -153,7 +156,7 @@ impl Group {
         let info = device.membership().group(self.id);
         match info.map(|info| info.status) {
             Some(Status::Forked) => Err(membership::Error::Forked.into()),
-            _ if !device.membership().is_settled(self.id) => Ok(None),
+            _ if !device.membership().is_in_step(self.id) => Ok(None),
             Some(Status::Member) => Ok(info.cloned()),
             Some(Status::Creating) => Ok(None),
             Some(Status::Joining | Status::Removed | Status::Deleted) | None => Err(Error::NotMember),

@@ -70,7 +70,8 @@ export function Home({ session: { client, name } }: { session: Session }) {
   );
 }
 
-function standingOf({ access, role }: BoardInfo): string {
+function standingOf({ access, role, leaving }: BoardInfo): string {
+  if (leaving) return 'Leaving once another member is online';
   if (access === 'creating') return 'Only on this device so far';
   return access === 'member' ? ROLES[role ?? 'viewer'] : STANDING[access];
 }

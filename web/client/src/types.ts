@@ -40,6 +40,8 @@ export interface BoardInfo {
   /** Written by other users: show it as text. */
   title: string;
   access: Access;
+  /** The user has asked to leave, which takes effect once another member is online. */
+  leaving: boolean;
   /** This user's role, while it is a member. */
   role?: Role;
   /** Rises with every change to the members or their keys. */

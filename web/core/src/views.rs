@@ -81,6 +81,7 @@ pub struct Group {
     id: GroupId,
     title: String,
     access: &'static str,
+    leaving: bool,
     role: Option<Role>,
     epoch: u64,
     fingerprint: Hash,
@@ -216,8 +217,8 @@ impl From<&GroupInfo> for Group {
             Status::Deleted => "deleted",
             Status::Forked => "forked",
         };
-        let &GroupInfo { group: id, role, epoch, fingerprint, .. } = info;
-        Group { id, title: info.title.clone(), access, role: role.map(Role::from), epoch, fingerprint }
+        let &GroupInfo { group: id, role, epoch, fingerprint, is_leaving: leaving, .. } = info;
+        Group { id, title: info.title.clone(), access, leaving, role: role.map(Role::from), epoch, fingerprint }
     }
 }
 

@@ -123,6 +123,9 @@ pub struct GroupInfo {
     pub title: String,
     /// This user's role. `None` unless it is a member.
     pub role: Option<Role>,
+    /// This device has asked for its user to leave, and no epoch has decided that yet.
+    #[serde(skip)]
+    pub is_leaving: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -124,8 +124,8 @@ impl Changes {
         self.posts.values().any(|(posted, _)| *posted == topic)
     }
 
-    pub fn any_in(&self, group: GroupId) -> bool {
-        self.open.values().any(|progress| progress.group == Some(group))
+    pub fn count_in(&self, group: GroupId) -> usize {
+        self.open.values().filter(|progress| progress.group == Some(group)).count()
     }
 }
 

@@ -80,7 +80,18 @@ impl Membership {
 
     /// Whether nothing is waiting: no Welcome, no epoch, no change of this device's, no known intent.
     pub fn is_settled(&self, group: GroupId) -> bool {
-        self.groups.get(group).is_none_or(Group::is_settled) && !self.shared.changes.any_in(group)
+        self.is_in_step(group) && self.shared.changes.count_in(group) == 0
+    }
+
+    /// Like [`Self::is_settled`], but a request to leave counts as done once relays hold it.
+    pub fn is_in_step(&self, group: GroupId) -> bool {
+        let (held, changes) = (self.groups.get(group), self.shared.changes.count_in(group));
+        held.is_none_or(Group::is_in_step) && changes <= held.map_or(0, Group::lodged_wishes)
+    }
+
+    /// Whether one of its user's revocations disowns this device.
+    pub fn is_revoked(&self) -> bool {
+        !self.shared.account.directory.trusts(&self.identity().credential)
     }
 
     /// Whether the device has read its user's mail from a majority of relays, and its key packages and revocations are saved.

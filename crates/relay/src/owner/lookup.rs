@@ -1,4 +1,5 @@
-//! Answering a lookup of a user's devices. Folding checks signatures, so it runs as a job.
+//! Answering a lookup of a user's devices, and keeping revoked ones out of its inbox.
+//! Folding checks signatures, so it runs as a job.
 
 use tessellate_group::{Directory, Mail, Revocation};
 use tessellate_storage::Store;
@@ -11,6 +12,7 @@ use tessellate_wire::{Refusal, Topic, UserId, decode};
 
 use super::Owner;
 use super::backfill::{Page, read_page};
+use crate::epochs::Caller;
 use crate::job::Work;
 use crate::{Job, Output};
 
@@ -29,33 +31,68 @@ pub struct RunningLookups {
 
 #[derive(Debug)]
 pub struct Lookup {
-    session: u64,
-    user: UserId,
+    asked: Asked,
     runs: Vec<Run>,
-    read_bytes: usize,
 }
 
 #[derive(Debug)]
 pub struct Found {
-    session: u64,
+    asked: Asked,
+    /// The directory's records, if they were asked for.
+    answer: Result<Records, Refusal>,
+}
+
+#[derive(Debug)]
+struct Asked {
+    caller: Caller,
     user: UserId,
-    records: Records,
+    purpose: Purpose,
     read_bytes: usize,
+}
+
+#[derive(Debug)]
+enum Purpose {
+    Directory,
+    InboxFetch { cursor: Heads, max_bytes: u32 },
 }
 
 impl Lookup {
     pub fn run(self) -> Found {
-        let mut directory = Directory::new(self.user);
-        for record in self.runs.iter().flat_map(|run| run.records.iter()) {
-            directory.insert(record);
-        }
-        let Lookup { session, user, read_bytes, .. } = self;
-        Found { session, user, records: directory.records().into_iter().collect(), read_bytes }
+        let records = || self.runs.iter().flat_map(|run| run.records.iter());
+        let fold = || {
+            let mut directory = Directory::new(self.asked.user);
+            records().for_each(|record| _ = directory.insert(record));
+            directory
+        };
+        // Only a device's own list shows who linked it. A new one publishes that first, and asks again.
+        let is_trusted = || {
+            records().all(|record| revocation_in(record).is_none())
+                || fold().devices().contains(&self.asked.caller.device)
+        };
+        let answer = match self.asked.purpose {
+            Purpose::Directory => Ok(fold().records().into_iter().collect()),
+            Purpose::InboxFetch { .. } => is_trusted().then(Records::default).ok_or(Refusal::BadCredential),
+        };
+        Found { asked: self.asked, answer }
     }
 }
 
 impl<S: Store> Owner<S> {
-    pub(super) fn look_up(&mut self, session: u64, user: UserId) -> Result<(), Refusal> {
+    pub(super) fn look_up(&mut self, caller: Caller, user: UserId) -> Result<(), Refusal> {
+        self.start_lookup(caller, user, Purpose::Directory)
+    }
+
+    /// Queues the fetch unless the caller turns out to be revoked.
+    pub(super) fn vet_inbox_fetch(
+        &mut self,
+        caller: Caller,
+        cursor: Heads,
+        max_bytes: u32,
+    ) -> Result<(), Refusal> {
+        self.start_lookup(caller, caller.user, Purpose::InboxFetch { cursor, max_bytes })
+    }
+
+    fn start_lookup(&mut self, caller: Caller, user: UserId, purpose: Purpose) -> Result<(), Refusal> {
         const LATER: Refusal = Refusal::Later { retry_ms: 500 };
         // A node that is still catching up may lack a revocation.
         if self.lookups.count >= MAX_RUNNING || self.repair.repairing_since.is_some() {
@@ -68,23 +105,45 @@ impl<S: Store> Owner<S> {
         }
         self.lookups.count += 1;
         self.lookups.bytes += page.bytes;
-        let lookup = Lookup { session, user, runs: page.runs, read_bytes: page.bytes };
+        let lookup =
+            Lookup { asked: Asked { caller, user, purpose, read_bytes: page.bytes }, runs: page.runs };
         self.cx.outputs.push_back(Output::Job(Job(Work::Lookup(lookup))));
         Ok(())
     }
 
-    pub fn handle_found(&mut self, Found { session, user, records, read_bytes }: Found) {
+    pub fn handle_found(&mut self, Found { asked, answer }: Found) {
+        let Asked { caller, user, purpose, read_bytes } = asked;
         self.lookups.count -= 1;
         self.lookups.bytes -= read_bytes;
-        let verdict = if records.0.len() > MAX_DIRECTORY_BYTES {
-            Err(Refusal::TooLarge { what: "a user's directory".into(), limit: MAX_DIRECTORY_BYTES as u64 })
-        } else {
-            self.audiences.links.check_room(session)
+        let (topic, operation, served) = match purpose {
+            Purpose::Directory => {
+                let sent = answer.and_then(|records| self.send_directory(caller.session, user, records));
+                (Topic::Keys(user), Operation::Lookup, sent)
+            }
+            Purpose::InboxFetch { cursor, max_bytes } => {
+                let topic = Topic::Inbox(user);
+                (
+                    topic,
+                    Operation::Fetch,
+                    answer.and_then(|_| self.queue_fetch(caller, topic, cursor, max_bytes)),
+                )
+            }
         };
-        match verdict {
-            Ok(()) => self.audiences.links.reply(session, Pace::Now, &ToDevice::Directory { user, records }),
-            Err(refusal) => self.refuse(session, Topic::Keys(user), Operation::Lookup, refusal),
+        if let Err(refusal) = served {
+            self.refuse(caller.session, topic, operation, refusal);
         }
+    }
+
+    fn send_directory(&mut self, session: u64, user: UserId, records: Records) -> Result<(), Refusal> {
+        if records.0.len() > MAX_DIRECTORY_BYTES {
+            return Err(Refusal::TooLarge {
+                what: "a user's directory".into(),
+                limit: MAX_DIRECTORY_BYTES as u64,
+            });
+        }
+        self.audiences.links.check_room(session)?;
+        self.audiences.links.reply(session, Pace::Now, &ToDevice::Directory { user, records });
+        Ok(())
     }
 
     /// Records have no order, so a lost device must not get to revoke the one that revoked it.

@@ -74,7 +74,10 @@ impl<S: Store> Owner<S> {
             Request::Unsubscribe { topic } => self.audiences.unsubscribe(topic, caller.session),
             Request::Fetch { topic, cursor, max_bytes } => {
                 self.check_reader(caller, topic)?;
-                self.queue_fetch(caller, topic, cursor, max_bytes)?;
+                match topic {
+                    Topic::Inbox(_) => self.vet_inbox_fetch(caller, cursor, max_bytes)?,
+                    _ => self.queue_fetch(caller, topic, cursor, max_bytes)?,
+                }
             }
             Request::AskWitnesses { topic, nonce, relays, is_routine } => {
                 self.check_reader(caller, topic)?;
@@ -84,7 +87,7 @@ impl<S: Store> Owner<S> {
                 self.check_access(caller, group, Access::Read)?;
                 self.take_presence(caller.session, group, record)?;
             }
-            Request::Lookup { user } => self.look_up(caller.session, user)?,
+            Request::Lookup { user } => self.look_up(caller, user)?,
             Request::Epoch { group, request } => {
                 self.run_epochs(|epochs, host| epochs.handle_request(host, caller, group, request));
             }
@@ -94,8 +97,8 @@ impl<S: Store> Owner<S> {
 
     fn subscribe(&mut self, caller: Caller, topic: Topic, interest: Interest) -> Result<(), Refusal> {
         let verdict = self.check_reader(caller, topic);
-        // Only a board's listeners are evicted on a removal, so a group's other topics give no more than hints.
-        let is_live = interest == Interest::Live && !matches!(topic, Topic::Intents(_) | Topic::Blob(..));
+        // Only a board's listeners are evicted on a removal, so the other private topics give no more than hints.
+        let is_live = interest == Interest::Live && matches!(topic, Topic::Board(_) | Topic::Keys(_));
         let is_member = verdict.is_ok();
         if is_member {
             self.audiences.seat(

@@ -1,6 +1,7 @@
 //! Creating groups and changing their members.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use anyhow::bail;
 use clap::{Subcommand, ValueEnum};
@@ -8,7 +9,7 @@ use serde_json::json;
 use tessellate_sdk::{Group, GroupId, Role, Status, UserId};
 
 use super::output::{self, Format};
-use super::session::{NotConfirmed, Session, print_unless_failed};
+use super::session::{Session, print_unless_failed};
 
 #[derive(Subcommand)]
 pub enum Command {
@@ -72,13 +73,7 @@ impl Command {
             }
             Command::Rename { group, title } => session.commit(group, |group| group.set_title(&title)).await,
             Command::Rotate { group } => session.commit(group, Group::rotate).await,
-            Command::Leave { group } => {
-                let left = session.commit(group, Group::leave).await;
-                if left.as_ref().is_err_and(|error| error.is::<NotConfirmed>()) {
-                    eprintln!("Leaving takes effect once another member is online.");
-                }
-                left
-            }
+            Command::Leave { group } => leave(session, group).await,
             Command::Delete { group } => session.commit(group, Group::delete).await,
             Command::Status { group, format } => {
                 session.report(group, |board| print_status(board.group(), format)).await
@@ -124,6 +119,23 @@ async fn remove(session: &Session, group: GroupId, user: UserId) -> anyhow::Resu
     Ok(())
 }
 
+async fn leave(session: &Session, group: GroupId) -> anyhow::Result<()> {
+    /// A member that is online commits well within this.
+    const USUAL_WAIT: Duration = Duration::from_secs(1);
+    let group = session.prepare(group).await?;
+    let left = group.leave()?;
+    let reassure = async {
+        if group.sync().await.is_ok() {
+            tokio::time::sleep(USUAL_WAIT).await;
+            eprintln!(
+                "The relays have the request. It takes effect once another member is online, even if you stop now."
+            );
+        }
+        std::future::pending().await
+    };
+    tokio::select! { biased; left = session.confirm(left) => left.map(drop), never = reassure => never }
+}
+
 /// Prepares the group, and also returns the roles that changed meanwhile, with `None` for a user who went.
 /// A command that is run again after exit 3 commits its first attempt here, and should not then be refused.
 async fn prepare_for_retry(
@@ -167,7 +179,7 @@ fn print_status(group: &Group, format: Format) -> anyhow::Result<()> {
 fn print_list(session: &Session, format: Format) -> anyhow::Result<()> {
     let groups = session.client.groups()?.into_iter();
     let rows = groups
-        .filter(|info| matches!(info.status, Status::Creating | Status::Member))
+        .filter(|info| matches!(info.status, Status::Creating | Status::Member) && !info.is_leaving)
         .map(|info| json!({ "group": info.group, "role": info.role.map(output::name), "title": info.title }));
     format.table(&["group", "role", "title"], rows)
 }

@@ -141,6 +141,13 @@ impl Session {
 
     async fn run(self, work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>) -> anyhow::Result<()> {
         let result = work(&self).await;
+        if self
+            .client
+            .devices()
+            .is_ok_and(|all| all.iter().any(|info| info.is_this_device && info.is_revoked))
+        {
+            eprintln!("note: this device has been revoked; `recover` or `device join` can set up another");
+        }
         // "Kept on the device" is only true once this has succeeded.
         self.client.close().await?;
         self.notices.borrow().report_earlier_refusals(result.as_ref().err());
@@ -179,7 +186,8 @@ impl Session {
     }
 
     fn reason_for_delay(&self) -> Result<String, Error> {
-        let is_joining = self.client.groups()?.iter().any(|info| info.status == Status::Joining);
+        let groups = self.client.groups()?;
+        let is_joining = groups.iter().any(|info| info.status == Status::Joining);
         Ok(match (&self.notices.borrow().latest_refusal, self.client.connectivity()?) {
             (Some(refusal), _) => refusal.to_string(),
             (None, Connectivity::Offline) => "no relay can be reached".into(),
@@ -188,6 +196,9 @@ impl Session {
             }
             (None, Connectivity::Online { .. }) if is_joining => {
                 "a group may be waiting for one of its members to come online and let this device in".into()
+            }
+            (None, Connectivity::Online { .. }) if groups.iter().any(|info| info.is_leaving) => {
+                "leaving a group waits for another of its members to come online".into()
             }
             (None, Connectivity::Online { .. }) => "the relays did not finish in time".into(),
         })

@@ -2,7 +2,6 @@
 
 use futures_util::{SinkExt, StreamExt};
 use serde_json::json;
-use tessellate_trust::tls;
 use tessellate_wire::crypto::Seed;
 use tessellate_wire::device::{Hello, Interest, Request, ToDevice, ToRelay};
 use tessellate_wire::identity::{Credential, SessionProof};
@@ -11,14 +10,13 @@ use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{DeviceId, Refusal, SecretKey, StreamId, Topic, UserId, codec, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_tungstenite::WebSocketStream;
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::harness::{Home, Outcome, Relays, noise, soon, tessellate};
+use crate::harness::{Home, Outcome, Relays, Socket, dial, noise, soon, tessellate};
 
 /// A hand-driven connection to the first relay.
 struct RawDevice {
-    socket: WebSocketStream<tokio_rustls::client::TlsStream<TcpStream>>,
+    socket: Socket,
     key: SecretKey,
     hello: Hello,
 }
@@ -26,12 +24,7 @@ struct RawDevice {
 impl RawDevice {
     async fn connect(relays: &Relays) -> RawDevice {
         let (node, file) = (relays.node(0), &relays.cluster.federation);
-        let address = node.config.listen.devices.unwrap();
-        let config = tls::client_config(file.charter.federation.operator(node.id.relay).current_key());
-        let tcp = TcpStream::connect(address).await.unwrap();
-        let tls = tokio_rustls::TlsConnector::from(config).connect(tls::SERVER_NAME.try_into().unwrap(), tcp);
-        let url = format!("wss://{address}/");
-        let (mut socket, _) = tokio_tungstenite::client_async(url, tls.await.unwrap()).await.unwrap();
+        let mut socket = dial(&file.charter.federation, node.id).await.unwrap();
         let first = socket.next().await.unwrap().unwrap().into_data();
         let Ok((ToDevice::Challenge { challenge, .. }, _)) = codec::decode_first(&first) else {
             panic!("no challenge")

@@ -189,3 +189,65 @@ async fn thirty_members_propose_at_once_and_share_commits() {
     assert!(views.iter().all(|view| *view == views[0]), "{views:?}");
     assert!(views[0].0 - first_epoch < 30, "each change took an epoch of its own");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_same_add_by_two_admins_commits_once() {
+    let relays = Relays::start();
+    let [(_, a), (_, b)] = team([0, 3].map(|relay| relays.options(relay))).await;
+    let newcomer = new_user(relays.options(4)).await;
+    let adds = [&a, &b].map(|board| board.group().add(&[newcomer.user()], Role::Editor).unwrap());
+    let refusals: Vec<_> = soon(join_all(adds)).await.into_iter().filter_map(Result::err).collect();
+    assert_eq!(refusals, [Error::Refused("already a member".into())]);
+    soon(newcomer.group(a.group().id()).joined()).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_update_does_not_save_a_device_that_is_being_removed() {
+    let relays = Relays::start();
+    let [(alice, a), (bob, b)] = team([0, 3].map(|relay| relays.options(relay))).await;
+    let (update, removal) = (b.group().rotate().unwrap(), a.group().remove(bob.user()).unwrap());
+    let removed_in = soon(removal).await.unwrap().epoch;
+    match soon(update).await {
+        Ok(updated) => assert!(updated.epoch <= removed_in),
+        Err(refusal) => assert!(refusal.to_string().contains("not a member"), "{refusal}"),
+    }
+    assert_eq!(soon(b.sync()).await, Err(Error::NotMember));
+    assert_eq!(
+        a.group().members().unwrap().iter().map(|member| member.user).collect::<Vec<_>>(),
+        [alice.user()]
+    );
+}
+
+#[test]
+fn leaving_with_nobody_online_holds_up_nothing_and_takes_effect_without_the_leaver() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let (left, kept) = (alice.group_with(&[&bob]), alice.group_with(&[&bob]));
+    alice.refused(&["group", "leave", &left], "without an admin");
+    eventually(|| {
+        let leaving = bob.run(&["group", "leave", &left, "--timeout", "4"]);
+        assert_eq!(leaving.code, Some(3), "{leaving:?}");
+        leaving.stderr.contains("The relays have the request")
+    });
+    assert_eq!(bob.json(&["group", "list"]), json!([{ "group": kept, "role": "editor", "title": "" }]));
+    alice.assert_members(&left, &[&alice]);
+    let synced = bob.run(&["sync"]);
+    assert_eq!((synced.code, &synced.stderr[..]), (Some(0), ""));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_app_sees_at_once_that_it_is_leaving() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), new_user(relays.options(1)).await);
+    let id = alice.group_with(&[]);
+    alice.ok(&["group", "add", &id, &bob.user().to_string()]);
+    let group = bob.group(id.parse().unwrap());
+    assert!(!soon(group.joined()).await.unwrap().is_leaving);
+
+    let left = group.leave().unwrap();
+    assert!(group.info().unwrap().unwrap().is_leaving);
+    assert!(soon(group.sync()).await.unwrap().is_leaving);
+    alice.assert_members(&id, &[&alice]);
+    soon(left).await.unwrap();
+    assert!(!group.info().unwrap().unwrap().is_leaving);
+}

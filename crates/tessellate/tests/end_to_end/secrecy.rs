@@ -1,8 +1,10 @@
 //! Who cannot read or write.
 
+use rand::SeedableRng;
 use serde_json::json;
+use tessellate_sdk::{GroupId, InviteLink, Role};
 use tessellate_wire::identity::{AdmissionToken, Grant};
-use tessellate_wire::{SecretKey, crypto::Seed};
+use tessellate_wire::{Rng, SecretKey, crypto::Seed};
 
 use crate::harness::{Home, Relays, copy_folder, files_under};
 
@@ -20,14 +22,10 @@ fn relays_store_and_log_no_plaintext() {
     assert_eq!(bob.board(&group), json!({ SECRET: SECRET }));
     relays.kill(0..5);
 
-    let holds = |folder, needle: &[u8]| {
-        let mut files = files_under(folder).into_iter().map(|path| std::fs::read(path).unwrap());
-        files.any(|bytes| memchr::memmem::find(&bytes, needle).is_some())
-    };
     assert!(!holds(&relays.cluster.dir, SECRET.as_bytes()));
     // The search does find what is there.
     assert!(holds(&alice.path, SECRET.as_bytes()));
-    assert!(holds(&relays.cluster.dir, &group.parse::<tessellate_sdk::GroupId>().unwrap().0));
+    assert!(holds(&relays.cluster.dir, &group.parse::<GroupId>().unwrap().0));
 }
 
 #[test]
@@ -119,4 +117,27 @@ fn a_token_that_the_maker_did_not_sign_admits_nobody() {
     let arguments =
         ["init", "--federation", &relays.federation(), "--token", &tessellate_trust::token_text(&forged)];
     Home::empty(relays.path("mallory")).refused(&arguments, "admission token");
+}
+
+#[test]
+fn relays_never_hold_a_links_secret_and_a_link_with_another_admits_nobody() {
+    let mut relays = Relays::start();
+    let [alice, bob, mallory] = ["alice", "bob", "mallory"].map(|name| relays.user(name));
+    let group = alice.group_with(&[]);
+    let link = alice.ok(&["invite", "create", &group]);
+    bob.ok(&["invite", "join", &link]);
+    let (forged, _) =
+        InviteLink::create(group.parse().unwrap(), Role::Admin, None, &mut Rng::seed_from_u64(1));
+    mallory.refused(&["invite", "join", &forged.to_string()], "unknown");
+    alice.assert_members(&group, &[&alice, &bob]);
+
+    relays.kill(0..5);
+    let (name, secret) = link.split_once('.').unwrap();
+    assert!(holds(&relays.cluster.dir, &name.parse::<GroupId>().unwrap().0));
+    assert!(!holds(&relays.cluster.dir, &secret.parse::<Seed>().unwrap().0));
+}
+
+fn holds(folder: &std::path::Path, needle: &[u8]) -> bool {
+    let mut files = files_under(folder).into_iter().map(|path| std::fs::read(path).unwrap());
+    files.any(|bytes| memchr::memmem::find(&bytes, needle).is_some())
 }

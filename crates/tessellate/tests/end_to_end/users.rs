@@ -1,8 +1,11 @@
 //! Users with several devices: linking, revoking and recovering.
 
 use serde_json::json;
+use tessellate_sdk::{Enrolment, GroupId};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::{Refusal, Topic, encode};
 
-use crate::harness::{Home, Relays, copy_folder};
+use crate::harness::{Home, Puppet, Relays, copy_folder, eventually};
 
 fn link(relays: &Relays, old: &Home, name: &str) -> Home {
     let (code, mut new) = (old.ok(&["device", "link"]), Home::empty(relays.path(name)));
@@ -64,6 +67,7 @@ fn a_revoked_device_is_out_of_every_group() {
         phone.refused(&["board", "show", group], "device");
         assert_eq!(phone.ok(&["board", "export", group]), r#"{"before":"1"}"#);
     }
+    assert!(phone.run(&["sync"]).stderr.contains("this device has been revoked"));
     assert_eq!(bob.status(&groups[1])["devices"], 2);
     assert_eq!(bob.status(&bob.group_with(&[&alice]))["devices"], 2);
     alice.refused(&["device", "revoke", &"5a".repeat(32)], "no such device");
@@ -133,4 +137,53 @@ fn a_backup_reads_all_that_its_device_did_later_until_the_device_is_revoked() {
     phone.ok(&["device", "revoke", &devices(&alice, "this")[0]]);
     phone.set(&new, "c", "3");
     backup.refused(&["board", "show", &new], "device");
+}
+
+#[test]
+fn a_backup_from_before_a_rotation_catches_up_once_any_member_has_been_online() {
+    let relays = Relays::start();
+    let (alice, bob, backup) = (relays.user("alice"), relays.user("bob"), Home::empty(relays.path("backup")));
+    let group = alice.group_with(&[&bob]);
+    copy_folder(&alice.path, &backup.path);
+    alice.ok(&["group", "rotate", &group]);
+    alice.set(&group, "a", "1");
+
+    backup.ok(&["group", "rename", &group, "Restored"]);
+    assert_eq!(backup.unconfirmed(&["board", "show", &group, "--json"]), "{}");
+    for home in [&bob, &backup, &alice] {
+        assert_eq!(home.board(&group), json!({ "a": "1" }));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_revoked_device_and_one_that_it_links_hear_of_no_new_group() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let lost = Puppet::start(&relays, 0, Enrolment::Link(alice.ok(&["device", "link"]).parse().unwrap()));
+    eventually(|| devices(&alice, "other").len() == 1);
+    // A thief's device ignores its revocation, and stays subscribed.
+    let deafen = |puppet: &Puppet| {
+        puppet.lock().incoming = Box::new(
+            |message| !matches!(message, ToDevice::Run { topic, .. } | ToDevice::Page { topic, .. } if matches!(topic, Topic::Keys(_))),
+        );
+    };
+    deafen(&lost);
+    alice.ok(&["device", "revoke", &devices(&alice, "other")[0], "--relay", "washington"]);
+    let code = lost.lock().core.with_membership(|membership, host| membership.link_device(host)).unwrap();
+    let planted = Puppet::start(&relays, 0, Enrolment::Link(code));
+    deafen(&planted);
+
+    let group = bob.group_with(&[&alice]);
+    assert_eq!(alice.json(&["group", "list"])[0]["group"], group);
+    let (group, inbox): (GroupId, _) = (group.parse().unwrap(), Topic::Inbox(lost.user()));
+    for thief in [lost, planted] {
+        let is_refusal = |message: &ToDevice| matches!(message, ToDevice::Refused { topic, refusal: Refusal::BadCredential, .. } if *topic == inbox);
+        let names_group = |message: &ToDevice| memchr::memmem::find(&encode(message), &group.0).is_some();
+        eventually(|| thief.lock().heard.iter().any(|message| is_refusal(message) || names_group(message)));
+        assert!(!thief.lock().heard.iter().any(names_group));
+    }
+    // A device that is linked afterwards still reads them.
+    let phone = link(&relays, &alice, "phone");
+    assert_eq!(phone.board(&bob.group_with(&[&alice])), json!({}));
+    assert_eq!(phone.json(&["group", "list"]).as_array().unwrap().len(), 2);
 }

@@ -6,6 +6,7 @@ mod epochs;
 mod founding;
 mod guest;
 mod joining;
+mod leaving;
 mod lockout;
 mod nudge;
 mod replica;
@@ -44,6 +45,8 @@ pub(super) struct Group {
     /// While the device has no seat and may be given one.
     seeking: Option<Box<Seeking>>,
     wishes: BTreeMap<u64, Wish>,
+    /// Relays hold the user's request to leave, and the device can do no more for it.
+    is_leave_lodged: bool,
     nudge: Option<Nudge>,
     /// Answers to lookups, kept only until the adds or the reset that wanted them have been made.
     directories: BTreeMap<UserId, Directory>,
@@ -85,6 +88,7 @@ impl Group {
             catch_up: CatchUp::default(),
             seeking: None,
             wishes: BTreeMap::new(),
+            is_leave_lodged: false,
             nudge: None,
             directories: BTreeMap::new(),
             upkeep: Upkeep::default(),
@@ -103,6 +107,7 @@ impl Group {
             committer: None,
             title,
             role: None,
+            is_leaving: false,
         };
         let summary =
             Summary { info, key: None, keyed_unix_s: 0, invited_unix_s: None, removed_unix_s: None };
@@ -129,11 +134,14 @@ impl Group {
         self.summary.key.is_some() && !self.catch_up.is_behind()
     }
 
-    pub fn is_settled(&self) -> bool {
+    pub fn is_in_step(&self) -> bool {
         match self.info().status {
             Status::Creating => false,
             Status::Member => {
-                self.is_current() && self.wishes.is_empty() && self.nudge.is_none() && !self.is_committing()
+                self.is_current()
+                    && !self.has_urgent_wishes()
+                    && self.nudge.is_none()
+                    && !self.is_committing()
             }
             Status::Joining | Status::Removed => {
                 self.seeking.as_ref().is_none_or(|seeking| seeking.is_settled())
@@ -231,9 +239,7 @@ impl Group {
         if let Some(seeking) = &mut self.seeking {
             seeking.handle_posted(digest, result.is_ok());
         }
-        if let Err(refusal) = result {
-            self.handle_intent_refused(context, digest, refusal);
-        }
+        self.handle_intent_posted(context, digest, result);
     }
 
     /// Does whatever can be done now, and returns when to be called again without further input.

@@ -60,7 +60,7 @@ impl Nudge {
 impl Group {
     pub(super) fn advance_nudge(&mut self, context: &mut Context) -> Option<Time> {
         let (group, from, is_committing) = (self.id(), self.info().epoch + 1, self.is_committing());
-        if self.wishes.is_empty() {
+        if !self.has_urgent_wishes() {
             self.nudge.take_if(|nudge| !nudge.awaits_epochs && nudge.pool_answers_left == 0);
         } else if self.wishes.values().any(|wish| wish.intent.is_some()) {
             self.nudge.get_or_insert_default();

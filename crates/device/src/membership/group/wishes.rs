@@ -46,6 +46,8 @@ pub(in crate::membership) struct Wish {
     /// Whether the relay has been asked since the store was opened, and has not refused.
     #[serde(skip)]
     pub(super) is_posted: bool,
+    #[serde(skip)]
+    pub(super) is_saved: bool,
 }
 
 impl Goal {
@@ -61,9 +63,11 @@ impl Group {
     pub fn wish(&mut self, context: &mut Context, goal: Goal, change: Option<ChangeId>) {
         let id = context.changes.next_id(context.host);
         change.into_iter().for_each(|change| context.changes.add_part(context.host, change));
-        let wish = Wish { goal, change, record: None, remakes: 0, intent: None, is_posted: false };
+        let wish =
+            Wish { goal, change, record: None, remakes: 0, intent: None, is_posted: false, is_saved: false };
         context.host.rows_mut().put(Table::Wishes.of(&(self.id(), id)), &wish);
         self.wishes.insert(id, wish);
+        self.note_leaving();
         // Wishes are read back through their group's row.
         self.is_summary_stored = false;
     }
@@ -71,6 +75,7 @@ impl Group {
     pub fn restore_wish(&mut self, id: u64, mut wish: Wish) {
         wish.intent = wish.record.as_ref().and_then(|record| Intent::parse(self.id(), record).ok());
         self.wishes.insert(id, wish);
+        self.note_leaving();
     }
 
     pub(super) fn advance_wishes(&mut self, context: &mut Context) -> Option<Time> {
@@ -79,6 +84,7 @@ impl Group {
         if self.lockout.is_none() && self.wishes.values().all(|wish| wish.intent.is_some()) {
             self.directories.clear();
         }
+        self.review_leaving(context);
         self.advance_nudge(context)
     }
 
@@ -165,6 +171,7 @@ impl Group {
             let part = match (&self.wishes[&id].goal, status) {
                 (goal, Status::Forked) => goal.refused(Refused(Error::Forked.to_string())),
                 (Goal::Act(Action::Revoke(_)), _) if is_user_gone || status == Status::Deleted => Part::Done,
+                (Goal::Act(Action::Leave), _) if is_user_gone => Part::Committed { epoch: self.info().epoch },
                 (goal, Status::Deleted) => goal.refused(Reason::Deleted.into()),
                 (goal, _) => goal.refused(Reason::NotMember.into()),
             };
@@ -175,7 +182,12 @@ impl Group {
         self.replica.iter_mut().for_each(|replica| replica.committer.stop());
     }
 
-    pub(super) fn handle_intent_refused(&mut self, context: &mut Context, digest: Hash, refusal: Refusal) {
+    pub(super) fn handle_intent_posted(
+        &mut self,
+        context: &mut Context,
+        digest: Hash,
+        result: Result<(), Refusal>,
+    ) {
         let topic = Topic::Intents(self.id());
         let names = |record: &Bytes| Record::digest(&topic, record) == digest;
         let Some((&id, wish)) =
@@ -183,14 +195,15 @@ impl Group {
         else {
             return;
         };
-        match refusal {
+        match result {
+            Ok(()) => wish.is_saved = true,
             // No relay would take this record, so none can hold it.
-            Refusal::TooLarge { .. } | Refusal::Malformed(_) => {
+            Err(refusal @ (Refusal::TooLarge { .. } | Refusal::Malformed(_))) => {
                 let part = wish.goal.refused(Refused(refusal.to_string()));
                 self.end_wish(context, id, part);
             }
             // Only an epoch can end the wish. The next nudge fetches it, and sends the record again.
-            _ => wish.is_posted = false,
+            Err(_) => wish.is_posted = false,
         }
     }
 
@@ -204,6 +217,7 @@ impl Group {
 
     pub(super) fn end_wish(&mut self, context: &mut Context, id: u64, part: Part) {
         let Some(wish) = self.wishes.remove(&id) else { return };
+        self.note_leaving();
         wish.withdraw(context.host, self.id());
         context.host.rows_mut().delete(Table::Wishes.of(&(self.id(), id)));
         context
@@ -235,7 +249,7 @@ impl Wish {
 
     fn unsign(&mut self, host: &mut dyn Host, group: GroupId, id: u64) {
         self.withdraw(host, group);
-        (self.record, self.intent) = (None, None);
+        (self.record, self.intent, self.is_saved) = (None, None, false);
         host.rows_mut().put(Table::Wishes.of(&(group, id)), self);
     }
 }

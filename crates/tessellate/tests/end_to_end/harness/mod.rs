@@ -2,6 +2,7 @@
 
 mod home;
 mod operator;
+mod puppet;
 mod relays;
 mod sdk;
 
@@ -10,6 +11,7 @@ use std::time::{Duration, Instant};
 
 pub use home::{Home, Outcome, tessellate};
 pub use operator::{operator, status_once_safe};
+pub use puppet::{Puppet, Socket, dial};
 pub use relays::Relays;
 pub use sdk::{contents, new_user, set, team};
 
