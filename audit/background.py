@@ -13,13 +13,15 @@ COUNTDOWN = 1
 
 
 class Background:
-    def __init__(self, lab: Path, federation: Path, out: Path, seconds: int) -> None:
+    def __init__(self, lab: Path, folder: Path, out: Path, seconds: int) -> None:
         """Returns once the load is about to begin."""
         self.out, self.report, self.seconds = out, out / "lab-report.json", seconds
+        self.histories, federation = folder / "lab", folder / "formed/devices.toml"
         teams = Path(__file__).with_name("load.toml").read_text().split("[[phases]]")[0]
         workload = out / "lab-workload.toml"
         workload.write_text(teams + "".join(f'[[phases]]\nname = "{n}"\nseconds = 1\n' for n in range(seconds)))
         command: list[str | Path] = [lab, "run", workload, "--federation", federation, "--report", self.report]
+        command += ["--dir", self.histories, "--history"]
         self.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
         assert self.process.stderr
         for line in self.process.stderr:
@@ -46,7 +48,15 @@ class Background:
                 for key in ("violations", "violation_count", "void", "edits_per_s", "changes_committed")
             }
         )
+        self.keep_evidence({violation["group"] for violation in report["violations"]})
         for second, phase in report["phases"].items():
             waits = {key: phase[f"{key}_ms"]["max"] / 1000 for key in ("saved", "seen", "commit")}
             waits["stall"] = phase["longest_stall_ms"] / 1000
             journal.write({"op": "waits", "start": self.start + int(second), "longest": waits})
+
+    def keep_evidence(self, groups: set[str]) -> None:
+        """All the histories come to hundreds of megabytes. Each line is one group's."""
+        with (self.out / "lab-histories.txt").open("w") as kept:
+            for path in self.histories.glob("history-*.jsonl"):
+                with path.open() as lines:
+                    kept.writelines(line for line in lines if any(group and group in line for group in groups))

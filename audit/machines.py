@@ -20,7 +20,7 @@ def load(args: argparse.Namespace, operators: Operators) -> None:
         crew.meet()
         Faults(operators, Journal(args.dir / "faults.jsonl"), args.hold, args.seed).play_all(args.faults)
         return
-    background = Background(args.lab, operators.formed / "devices.toml", args.out, args.seconds)
+    background = Background(args.lab, args.dir, args.out, args.seconds)
     try:
         with recording(args.program, args.dir, args.out, args.teams):
             crew.meet()
