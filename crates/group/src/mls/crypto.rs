@@ -78,9 +78,9 @@ pub fn exporting_hpke() -> SeededHpke {
 }
 
 fn hpke(only_pair: Option<Arc<OnceLock<KeyPair>>>, aead: Option<Aead>) -> Option<SeededHpke> {
-    let (kem_id, kdf) = (KemId::new(CIPHER_SUITE)?, Kdf::new(CIPHER_SUITE)?);
+    let (kem_id, kdf) = (KemId::new(CIPHER_SUITE)?, || Kdf::new(CIPHER_SUITE));
     let dh = SeededDh { ecdh: Ecdh::new(CIPHER_SUITE)?, only_pair };
-    Some(Hpke::new(DhKem::new(dh, kdf.clone(), kem_id as u16, kem_id.n_secret()), kdf, aead))
+    Some(Hpke::new(DhKem::new(dh, kdf()?, kem_id as u16, kem_id.n_secret()), kdf()?, aead))
 }
 
 impl CryptoProvider for Crypto {
