@@ -40,6 +40,15 @@ pub struct Context<S> {
     pub(crate) stream: StreamId,
     /// When the relay last said, in this session, that it has a queue.
     pub(crate) crowded_at: Option<Time>,
+    pub(crate) backstage: Option<Backstage>,
+}
+
+/// A board that the device has opened by itself, to check a snapshot. The app sees nothing of it.
+pub(crate) struct Backstage {
+    pub group: GroupId,
+    /// The signed notice, until the check begins.
+    pub notice: Option<Bytes>,
+    pub until: Time,
 }
 
 /// Work for a part of the device that the asker cannot reach. It is done in the same turn.
@@ -61,7 +70,19 @@ impl<S: Store> Context<S> {
     }
 
     pub(crate) fn emit(&mut self, event: Event) {
-        self.events.push_back(event);
+        match event {
+            Event::Merged { group, .. }
+            | Event::SnapshotMerged { group, .. }
+            | Event::Rebuilt { group }
+            | Event::Synced { group }
+            | Event::Presence { group, .. }
+                if self.is_backstage(group) => {}
+            event => self.events.push_back(event),
+        }
+    }
+
+    pub(crate) fn is_backstage(&self, group: GroupId) -> bool {
+        self.backstage.as_ref().is_some_and(|backstage| backstage.group == group)
     }
 
     /// Whether `at` has come. If not, the topic is attended to then.

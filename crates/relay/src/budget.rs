@@ -5,7 +5,7 @@ use std::time::Duration;
 use tessellate_wire::{Refusal, Time};
 
 /// Starts full. Holds only the time at which it will be full again, so an idle one needs no upkeep.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub struct Budget {
     full_at_ns: u64,
 }
@@ -18,7 +18,11 @@ impl Budget {
 
     /// May overdraw, which delays the next spending.
     pub fn spend(&mut self, now: Time, amount: u64, per_s: u64) {
-        let cost_ns = amount.saturating_mul(1_000_000_000) / per_s.max(1);
+        self.spend_time(now, amount.saturating_mul(1_000_000_000) / per_s.max(1));
+    }
+
+    /// Spends what the bucket gains in this time.
+    pub fn spend_time(&mut self, now: Time, cost_ns: u64) {
         self.full_at_ns = self.full_at_ns.max(now.0 * 1000).saturating_add(cost_ns);
     }
 

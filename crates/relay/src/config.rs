@@ -41,6 +41,11 @@ pub struct Limits {
     pub device_bytes_per_s: u32,
     pub group_records_per_s: u32,
     pub group_stored_bytes: u64,
+    /// What one user may add at this node.
+    pub user_bytes_per_month: u64,
+    pub user_groups_per_month: u64,
+    /// From one user to another.
+    pub invitations_per_month: u64,
     pub backfill_bytes_per_s: u64,
     pub repair_bytes_per_s: u64,
     /// Read for each class of catching up before live work gets its next turn.
@@ -75,6 +80,9 @@ impl Default for Limits {
             device_bytes_per_s: 16 << 20,
             group_records_per_s: 10_000,
             group_stored_bytes: 10 << 30,
+            user_bytes_per_month: 50 << 30,
+            user_groups_per_month: 50_000,
+            invitations_per_month: 20_000,
             backfill_bytes_per_s: 400 << 20,
             repair_bytes_per_s: 200 << 20,
             read_bytes_per_turn: 256 << 10,

@@ -26,6 +26,8 @@ pub enum Table {
     Bodies = b'V',
     Welcomes = b'W',
 
+    /// A user and a kind of use, to when its monthly allowance will be full again.
+    Allowances = b'a',
     /// A start of this node, to the feed's sequence when the next one began.
     Boots = b'b',
     /// A feed sequence, to the topics that changed.

@@ -10,6 +10,8 @@ pub const MAX_FRAME_BYTES: usize = 8 * 1024 * 1024;
 pub const MAX_BATCH_RECORDS: usize = 256;
 /// One page of backfill, unless a single record is larger.
 pub const MAX_PAGE_BYTES: u32 = 256 * 1024;
+/// Begins the stream id of a snapshot's chunks, which relays take even from a group that is over its quota.
+pub const SNAPSHOT_MARK: &[u8] = b"sn";
 pub const MAX_PRESENCE_BYTES: usize = 4 * 1024;
 /// Certificates between a user's key and one of its devices.
 pub const MAX_CREDENTIAL_LINKS: usize = 16;

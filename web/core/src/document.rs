@@ -9,6 +9,9 @@ extern "C" {
     #[wasm_bindgen(js_name = Replica)]
     pub type YjsDocument;
 
+    #[wasm_bindgen(constructor, js_class = Replica)]
+    fn js_new() -> YjsDocument;
+
     #[wasm_bindgen(method, catch, js_class = Replica, js_name = apply)]
     fn js_apply(this: &YjsDocument, update: Uint8Array) -> Result<(), js_sys::Error>;
 
@@ -33,6 +36,10 @@ extern "C" {
 
 // Updates are copied out, since Yjs keeps views of its input and this module's memory is reused.
 impl Document for YjsDocument {
+    fn empty(_: u32) -> YjsDocument {
+        YjsDocument::js_new()
+    }
+
     fn apply(&mut self, update: &[u8]) -> Result<(), BadUpdate> {
         self.js_apply(update.into()).map_err(bad_update)
     }

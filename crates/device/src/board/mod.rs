@@ -69,6 +69,10 @@ impl<D: Document> Board<D> {
         self.witnesses.is_synced
     }
 
+    pub fn is_auditing(&self) -> bool {
+        self.full.as_ref().is_some_and(|full| full.audit.is_some())
+    }
+
     pub fn is_caught_up(&self) -> bool {
         self.is_caught_up
     }

@@ -63,7 +63,8 @@ impl Snapshot {
         let streams = content.replica.streams.clone().into_iter().collect();
         let snapshot = Snapshot { covers, streams, pending, state: content.document.encode_state().into() };
         let bytes = Bytes::from(encode(&(VERSION, &snapshot)));
-        let blob = (bytes.len() <= MAX_BLOB_BYTES).then(|| outbox.push_blob(core, content.group, &bytes))?;
+        let blob =
+            (bytes.len() <= MAX_BLOB_BYTES).then(|| outbox.push_snapshot(core, content.group, &bytes))?;
         Some(SnapshotNotice { blob, bytes: bytes.len() as u64, covers: snapshot.covers, releases })
     }
 

@@ -17,6 +17,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Loads what the device has of the board into an empty `document`, and follows it live.
     /// A board may be opened before the device has joined its group.
     pub fn open_board(&mut self, group: GroupId, document: D) -> Result<(), Error> {
+        self.core.context.backstage.take_if(|backstage| backstage.group == group);
         self.boards.get_mut(&group).into_iter().for_each(|board| board.checkpoint(&mut self.core));
         let board = Board::open(&mut self.core, &self.outbox, group, document);
         self.core.context.rows.check()?;
@@ -39,6 +40,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Edits in the outbox still go out.
     pub fn close_board(&mut self, group: GroupId) {
+        self.core.context.backstage.take_if(|backstage| backstage.group == group);
         if let Some(mut board) = self.boards.remove(&group) {
             board.checkpoint(&mut self.core);
             self.subscriptions.set_live(&mut self.core.context, Topic::Board(group), false);
@@ -52,7 +54,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub fn document(&self, group: GroupId) -> Option<&D> {
-        self.boards.get(&group)?.document()
+        self.shown_board(group)?.document()
     }
 
     /// Asks the relays afresh what they hold of an open board. [`Event::Synced`](crate::Event::Synced) follows.
@@ -64,7 +66,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     pub fn board_status(&self, group: GroupId) -> BoardStatus {
-        let board = self.boards.get(&group);
+        let board = self.shown_board(group);
         let mut status = BoardStatus {
             is_open: board.is_some(),
             is_caught_up: board.is_some_and(Board::is_caught_up),
@@ -92,6 +94,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Takes an update that is already in the board's document, if the board is open. It leaves this turn.
     /// After an error the board is rebuilt without it.
     pub fn submit_edit(&mut self, group: GroupId, update: Vec<u8>) -> Result<EditId, Error> {
+        self.leave_backstage(group);
         if let Err(error) = self.check_writable(group).and(check_size("an edit", &update, MAX_BLOB_BYTES)) {
             if let Some(board) = self.boards.get_mut(&group) {
                 board.taint();
@@ -134,6 +137,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Tells an open board's viewers this device's cursor or selection. Only the newest state is sent.
     pub fn set_presence(&mut self, group: GroupId, state: Vec<u8>) -> Result<(), Error> {
         check_size("a presence state", &state, MAX_PRESENCE_STATE_BYTES)?;
+        self.leave_backstage(group);
         if let Some(board) = self.boards.get_mut(&group) {
             board.set_presence(state);
             self.core.context.agenda.touch(Topic::Board(group));
@@ -180,7 +184,7 @@ impl<S: Store, D: Document> Device<S, D> {
         Ok(edits.first)
     }
 
-    fn follow_live(&mut self, group: GroupId, board: Board<D>) {
+    pub(super) fn follow_live(&mut self, group: GroupId, board: Board<D>) {
         self.boards.insert(group, board);
         self.subscriptions.set_live(&mut self.core.context, Topic::Board(group), true);
         self.refocus();

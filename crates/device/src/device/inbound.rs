@@ -127,14 +127,7 @@ impl<S: Store, D: Document> Device<S, D> {
                     .into_iter()
                     .for_each(|board| board.handle_presence(core, &record));
             }
-            ToDevice::SnapshotWanted { group, confirm } => {
-                if let Some(board) =
-                    self.boards.get_mut(&group).filter(|_| core.context.config.takes_snapshots)
-                {
-                    board.handle_snapshot_wanted(&self.outbox, confirm.as_deref());
-                    core.context.agenda.touch(Topic::Board(group));
-                }
-            }
+            ToDevice::SnapshotWanted { group, confirm } => self.handle_snapshot_wanted(group, confirm),
             ToDevice::Directory { user, records } => {
                 core.membership.handle_directory(&mut core.context, user, records)
             }
@@ -252,6 +245,10 @@ impl<S: Store, D: Document> Device<S, D> {
                 } else if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
                     mailbox.feed.end_fetch(&mut core.context, false, Some(&refusal));
                 }
+            }
+            (Operation::Epoch, _) if matches!(refusal, Refusal::Quota(_)) => {
+                let throttled = |group| Event::Throttled { group, refusal: refusal.clone() };
+                core.context.events.extend(topic.group().map(throttled));
             }
             (Operation::AskWitnesses, Some(board)) => {
                 board.handle_witnesses_refused(&mut core.context, &refusal)

@@ -1,5 +1,6 @@
 //! One device: its connection, groups and boards.
 
+mod backstage;
 mod boards;
 mod inbound;
 mod turn;
@@ -127,6 +128,7 @@ impl<S: Store, D: Document> Device<S, D> {
             held: Default::default(),
             absent_blobs: Default::default(),
             crowded_at: None,
+            backstage: None,
             config,
             clock,
             rng,

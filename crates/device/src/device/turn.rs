@@ -191,6 +191,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.subscriptions.renew(&mut self.core.context, Topic::Board(group));
         }
         self.rebuild_if_tainted(group);
+        self.advance_backstage(group);
     }
 
     /// Must follow anything that taints a board or lets the device write again, before the app can edit:

@@ -7,6 +7,9 @@ mod native;
 pub use native::YrsDocument;
 
 pub trait Document {
+    /// A document of the device's own, which the app never sees.
+    fn empty(client_id: u32) -> Self;
+
     /// Merges an update. Doing so twice changes nothing, and parts whose dependencies are missing wait.
     fn apply(&mut self, update: &[u8]) -> Result<(), BadUpdate>;
 

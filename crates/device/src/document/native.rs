@@ -35,6 +35,10 @@ impl YrsDocument {
 }
 
 impl Document for YrsDocument {
+    fn empty(client_id: u32) -> YrsDocument {
+        YrsDocument::new(client_id.into())
+    }
+
     fn apply(&mut self, update: &[u8]) -> Result<(), BadUpdate> {
         let update = decode(update)?;
         guarded(|| {

@@ -1,21 +1,25 @@
 //! All of a device's groups. An idle one is a summary in memory; its MLS state is loaded when needed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tessellate_wire::{GroupId, Time};
 
 use super::group::{Context, Group};
-use super::{Error, Host};
+use super::{Error, Host, Status};
 use crate::rows::Table;
 
 /// Loaded groups may weigh this much in all. See [`Group::weight`].
 const MAX_LOADED_WEIGHT: usize = 40_000;
+/// Anyone can send invitations, so only the newest are waited on. A genuine one is honoured long before it is old.
+const MAX_INVITATIONS: usize = 12_000;
 
 #[derive(Default)]
 pub(super) struct Groups {
     all: BTreeMap<GroupId, Entry>,
     /// Those that have had input in this turn.
     touched: BTreeSet<GroupId>,
+    /// Groups that were first heard of from an invitation, oldest first.
+    invited: VecDeque<GroupId>,
     alarms: BTreeSet<(Time, GroupId)>,
     loaded_weight: usize,
     turn: u64,
@@ -32,7 +36,9 @@ impl Groups {
     pub fn open(host: &mut dyn Host) -> Result<Groups, Error> {
         let mut groups = Groups::default();
         for (_, summary) in host.rows().all::<GroupId, _>(Table::Groups) {
-            groups.insert(Group::new(summary));
+            let group = Group::new(summary);
+            groups.invited.extend(Some(group.id()).filter(|_| group.info().status == Status::Joining));
+            groups.insert(group);
         }
         for ((group, id), wish) in host.rows().all(Table::Wishes) {
             let owner = groups.touch(group).ok_or_else(|| Error::damaged("a wish has no group"))?;
@@ -43,10 +49,6 @@ impl Groups {
 
     pub fn get(&self, group: GroupId) -> Option<&Group> {
         self.all.get(&group).map(|entry| &entry.group)
-    }
-
-    pub fn len(&self) -> usize {
-        self.all.len()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Group> {
@@ -65,6 +67,16 @@ impl Groups {
             self.insert(Group::unknown(group));
         }
         self.touch(group).expect("just inserted")
+    }
+
+    pub fn invite(&mut self, group: GroupId, unix_s: u64) {
+        self.invited.extend(Some(group).filter(|group| !self.all.contains_key(group)));
+        self.touch_or_add(group).handle_invitation(unix_s);
+        if self.invited.len() > MAX_INVITATIONS
+            && let Some(oldest) = self.invited.pop_front().and_then(|oldest| self.touch(oldest))
+        {
+            oldest.forget_invitation();
+        }
     }
 
     pub fn touch_where(&mut self, wanted: impl Fn(&Group) -> bool) -> impl Iterator<Item = &mut Group> {

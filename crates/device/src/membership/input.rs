@@ -9,10 +9,7 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Refusal, Topic, UserId, decode};
 
 use super::group::Group;
-use super::{Event, Host, Membership, Status};
-
-/// Anyone can send an invitation, so the ones that have led nowhere yet are limited.
-const MAX_GROUPS_JOINING: usize = 20_000;
+use super::{Event, Host, Membership};
 
 impl Membership {
     /// A session has started or restarted, and the host has sent its subscriptions.
@@ -49,9 +46,8 @@ impl Membership {
         } else if let Ok(Record::Authored(authored)) = Record::parse(record)
             // An invitation only says where to look, so it does not matter who wrote it.
             && let Ok(Mail::Invitation(group)) = decode(authored.body)
-            && (self.groups.get(group).is_some() || self.has_room_to_join())
         {
-            self.groups.touch_or_add(group).handle_invitation(host.clock().unix_s);
+            self.groups.invite(group, host.clock().unix_s);
         }
     }
 
@@ -121,10 +117,5 @@ impl Membership {
         if has_revoked {
             self.groups.touch_where(Group::is_seated).for_each(Group::review);
         }
-    }
-
-    fn has_room_to_join(&self) -> bool {
-        self.groups.len() < MAX_GROUPS_JOINING
-            || self.groups().filter(|info| info.status == Status::Joining).count() < MAX_GROUPS_JOINING
     }
 }

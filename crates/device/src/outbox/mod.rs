@@ -4,11 +4,13 @@ mod entry;
 mod queue;
 mod receipts;
 mod refusals;
+mod upload_window;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tessellate_wire::limits::SAVED_RELAYS;
+use tessellate_wire::limits::SNAPSHOT_MARK;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::Record;
 use tessellate_wire::{BlobId, GroupId, Hash, Map, Set, StreamId, Topic};
@@ -16,6 +18,7 @@ use tessellate_wire::{BlobId, GroupId, Hash, Map, Set, StreamId, Topic};
 pub(crate) use self::entry::Cargo;
 use self::entry::Entry;
 use self::queue::{Awaited, Clearance, Queue};
+use self::upload_window::UploadWindow;
 use crate::context::{Context, Core, Standing};
 use crate::membership::Host;
 use crate::rows::Table;
@@ -24,8 +27,6 @@ use crate::{Document, EditId, Edits, Event, Store, blob};
 
 /// Unsaved bytes in flight for one topic.
 const WINDOW_BYTES: usize = 1 << 20;
-/// The same for all blobs together. It bounds what a small edit can find ahead of it in the socket.
-const UPLOAD_WINDOW_BYTES: usize = 256 * 1024;
 
 #[derive(Default)]
 pub(crate) struct Outbox {
@@ -37,6 +38,7 @@ pub(crate) struct Outbox {
     proofs: Map<Hash, Vec<SavedProof>>,
     /// Blobs with unsettled chunks, and whether all of those are saved.
     uploads: BTreeMap<Topic, bool>,
+    upload_window: UploadWindow,
     awaiting_disk: Set<Topic>,
 }
 
@@ -105,6 +107,22 @@ impl Outbox {
 
     pub fn push_blob<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
         let stream = core.context.new_stream();
+        self.push_chunks(core, group, stream, content)
+    }
+
+    pub fn push_snapshot<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
+        let mut stream = core.context.new_stream();
+        stream.0[..SNAPSHOT_MARK.len()].copy_from_slice(SNAPSHOT_MARK);
+        self.push_chunks(core, group, stream, content)
+    }
+
+    fn push_chunks<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        group: GroupId,
+        stream: StreamId,
+        content: &Bytes,
+    ) -> BlobId {
         let blob = blob::id(core.id, stream);
         for (index, count, data) in blob::chunks(content) {
             self.push(
@@ -165,6 +183,7 @@ impl Outbox {
 
     /// A session has begun, and knows nothing of what was sent before.
     pub fn restart<S: Store>(&mut self, context: &mut Context<S>) {
+        self.upload_window = UploadWindow::default();
         for queue in self.queues.values_mut() {
             queue.rewind();
             (queue.paused_until, queue.failures) = (context.now(), 0);
@@ -244,7 +263,8 @@ impl Outbox {
             return WINDOW_BYTES;
         }
         let others = self.uploads.keys().filter(|other| **other != topic);
-        UPLOAD_WINDOW_BYTES
+        self.upload_window
+            .bytes
             .saturating_sub(others.filter_map(|other| Some(self.queues.get(other)?.in_flight)).sum())
     }
 
@@ -286,6 +306,10 @@ impl Outbox {
             if queue.stream.is_none() && !matches!(topic, Topic::Board(_)) {
                 self.queues.remove(&topic);
                 self.uploads.remove(&topic);
+            }
+            // The next upload may meet another network.
+            if self.uploads.is_empty() {
+                self.upload_window = UploadWindow::default();
             }
             if self.awaited.is_empty() {
                 (self.awaited, self.proofs) = Default::default();

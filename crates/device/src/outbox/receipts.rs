@@ -102,6 +102,9 @@ impl Outbox {
             let Some(entry) = queue.credit(row, signers) else { continue };
             let now = core.context.now();
             core.context.link.strain.note_answer(now - entry.sent_at, now);
+            if matches!(topic, Topic::Blob(..)) {
+                self.upload_window.note_saved(entry.record_bytes(), now - entry.sent_at);
+            }
             if entry.edits().is_some() && !is_light {
                 entry.proof = Some(shared.get_or_insert_with(|| Arc::new(proof.clone())).clone());
                 proved.entry(topic).or_default().push(entry.rows.clone());

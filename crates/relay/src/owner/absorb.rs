@@ -14,6 +14,10 @@ use tessellate_wire::{Hash, RelayId, Topic};
 use super::Owner;
 use super::topics::{TopicState, hash_at};
 
+/// The store finds a hash inside an append by hashing from its start. After a pull, every live entry that was
+/// waiting for it asks for one.
+const PIECE_RECORDS: usize = 32;
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum Absorbed {
     /// Every record of the run is now in a log here.
@@ -138,17 +142,16 @@ impl<S: Store> Owner<S> {
     /// Appends the part of the run after `meeting`, which is the head of `log`.
     fn extend(&mut self, topic: Topic, log: LogId, meeting: Head, run: &Run, digests: &[Hash]) -> Absorbed {
         let known = (meeting.position - run.after.position) as usize;
-        let head = chain(meeting, &digests[known..]);
-        self.cx.counters.records_copied += head.position - meeting.position;
-        if known == 0 && log == run.log {
-            self.append(topic, run, head, None);
-        } else {
-            self.append(
-                topic,
-                &Run { log, after: meeting, records: run.records.split_at(known).1 },
-                head,
-                None,
-            );
+        self.cx.counters.records_copied += (digests.len() - known) as u64;
+        if known == 0 && log == run.log && digests.len() <= PIECE_RECORDS {
+            self.append(topic, run, chain(meeting, digests), None);
+            return Absorbed::Held;
+        }
+        let (mut after, mut rest) = (meeting, run.records.split_at(known).1);
+        for digests in digests[known..].chunks(PIECE_RECORDS) {
+            let (head, (records, later)) = (chain(after, digests), rest.split_at(digests.len()));
+            self.append(topic, &Run { log, after, records }, head, None);
+            (after, rest) = (head, later);
         }
         Absorbed::Held
     }

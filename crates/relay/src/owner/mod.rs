@@ -1,6 +1,7 @@
 //! The side of a node that holds shards: their logs, their epochs and their listeners.
 
 mod absorb;
+mod allowances;
 mod audiences;
 mod backfill;
 mod claims;
@@ -31,6 +32,7 @@ mod witness;
 
 use std::time::Duration;
 
+use allowances::Allowances;
 use audiences::Audiences;
 use backfill::Backfill;
 use copies::Copies;
@@ -46,6 +48,7 @@ use origin::Origin;
 use peer_reads::PeerReads;
 use pledges::Pledges;
 use presence::Presence;
+use snapshots::Unconfirmed;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::log::LogId;
@@ -83,6 +86,8 @@ pub struct Owner<S> {
     peer_reads: PeerReads,
     presence: Presence,
     trims: Trims,
+    unconfirmed: Unconfirmed,
+    allowances: Allowances,
     lookups: RunningLookups,
 }
 
@@ -123,6 +128,8 @@ impl<S: Store> Owner<S> {
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
             presence: Presence::default(),
+            unconfirmed: Unconfirmed::default(),
+            allowances: Allowances::default(),
             lookups: RunningLookups::default(),
         };
         owner.update_sources();
@@ -233,6 +240,7 @@ impl<S: Store> Owner<S> {
         }
         self.prune_feed();
         self.trim_due();
+        self.ask_absent_writers();
         if self.feed.is_era_over(now) {
             self.feed.end_era(&mut self.store, now);
         }
@@ -240,6 +248,7 @@ impl<S: Store> Owner<S> {
 
     pub fn sweep(&mut self) {
         self.evict_topics();
+        self.settle_allowances();
         self.audiences.shrink();
     }
 

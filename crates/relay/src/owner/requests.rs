@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use tessellate_storage::Store;
 use tessellate_wire::device::{Interest, Operation, Request, ToDevice};
+use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::{MAX_BATCH_RECORDS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
@@ -89,6 +90,11 @@ impl<S: Store> Owner<S> {
             }
             Request::Lookup { user } => self.look_up(caller, user)?,
             Request::Epoch { group, request } => {
+                if matches!(request, EpochRequest::Create(_))
+                    && self.topic(&Topic::Board(group)).epoch().is_none()
+                {
+                    self.charge_group(caller.user)?;
+                }
                 self.run_epochs(|epochs, host| epochs.handle_request(host, caller, group, request));
             }
         }
@@ -123,7 +129,7 @@ impl<S: Store> Owner<S> {
                 self.refuse(caller.session, topic, Operation::Subscribe, refusal);
             }
             self.run_epochs(|epochs, host| epochs.handle_subscribed(host, caller, group));
-            if is_member && is_live {
+            if is_member {
                 self.consider_snapshot(group);
             }
             return Ok(());
@@ -166,7 +172,8 @@ impl<S: Store> Owner<S> {
             self.check_record(caller, topic, bytes)?;
             count += 1;
         }
-        self.check_quota(topic)?;
+        self.check_quota(topic, records)?;
+        self.charge_records(caller.user, topic, count, records.0.len())?;
         self.topic(&topic).records.spend(now, count, per_s);
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! Asking writers for snapshots of long boards, and for a second writer's confirmation.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,12 +19,20 @@ use super::audiences::Seat;
 use super::rows::Table;
 use crate::epochs::Access;
 
-const MAX_UNCONFIRMED: usize = 8;
+const MAX_UNCONFIRMED: usize = 16;
 const MAX_RECORDS_OF_NOTICE: usize = 8;
 /// A new snapshot must replace at least about its own size in records.
 const TYPICAL_RECORD_BYTES: u64 = 256;
 /// Writers that were asked for one snapshot and have not answered are replaced after this.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
+/// Time for a writer that has the board open, at any relay, to confirm a small snapshot.
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(4);
+/// A proposal and its confirmation.
+const NOTICES: u64 = 2;
+
+/// Boards whose snapshot no live writer here can confirm, by when to look at them again.
+#[derive(Default)]
+pub struct Unconfirmed(BTreeSet<(Time, GroupId)>);
 
 /// When a cached board next needs looking at.
 #[derive(Default)]
@@ -31,6 +40,8 @@ pub struct SnapshotWatch {
     /// Edits to let pass first.
     patience: u64,
     asked_at: Option<Time>,
+    /// Whether it is in [`Unconfirmed`].
+    is_waiting: bool,
 }
 
 /// A board's snapshots, oldest first.
@@ -47,6 +58,12 @@ pub struct Snapshot {
     pub is_confirmed: bool,
     /// Peers that call it confirmed. Two will do when its signers have left the group since.
     pub vouchers: RelaySet,
+}
+
+impl SnapshotWatch {
+    pub fn look_again(&mut self) {
+        self.patience = 0;
+    }
 }
 
 impl Snapshots {
@@ -160,7 +177,8 @@ impl<S: Store> Owner<S> {
             return self.consider_snapshot(group);
         }
         let now = self.cx.now();
-        self.topic(&board).snapshots = SnapshotWatch { patience: 0, asked_at: Some(now) };
+        let watch = &mut self.topic(&board).snapshots;
+        (watch.patience, watch.asked_at) = (0, Some(now));
     }
 
     pub(super) fn save_snapshots(&mut self, group: GroupId, mut snapshots: Snapshots) {
@@ -173,52 +191,99 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn consider_snapshot(&mut self, group: GroupId) {
         let (board, now) = (Topic::Board(group), self.cx.now());
-        // Relays wait for different lengths, so that usually only one of them asks.
-        let rank = (self.cx.id.relay.index() as u64 + u64::from(group.0[31])) % RELAYS as u64;
-        let threshold = |records: u64| records + records * rank / 8;
-        let least = self.cx.limits.snapshot_after_records;
-        let heads = self.topic(&board).heads();
-        let since = |covers: &Heads| -> u64 {
-            heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position)).sum()
-        };
-        let total = since(&Heads::new());
-        let snapshots = if total < least { Snapshots::default() } else { self.snapshots_of(group) };
-        let remaining = |notice: &SnapshotNotice| {
-            threshold(least.max(notice.bytes / TYPICAL_RECORD_BYTES)).saturating_sub(since(&notice.covers))
-        };
-        let credible =
-            snapshots.0.iter().filter(|snapshot| snapshot.is_confirmed || !snapshot.signers.is_empty());
-        let newest =
-            credible.map(|snapshot| (remaining(&snapshot.notice), snapshot)).max_by_key(|(left, _)| *left);
-        let left = newest.map_or(threshold(least).saturating_sub(total), |(left, _)| left);
-        let unconfirmed = newest
-            .filter(|(left, snapshot)| *left > 0 && !snapshot.is_confirmed)
-            .map(|(_, snapshot)| snapshot);
+        let (left, unconfirmed) = self.weigh_snapshots(group);
+        let is_due = left == 0 || unconfirmed.is_some();
+        let patience = if is_due { self.cx.limits.snapshot_after_records / 16 } else { left };
+        let is_over_quota = self.is_over_quota(group);
         let watch = &mut self.topic(&board).snapshots;
-        watch.patience = if left == 0 || unconfirmed.is_some() { least / 16 } else { left };
-        if (left == 0 || unconfirmed.is_some())
-            && watch.asked_at.is_none_or(|asked| now - asked >= ASK_AGAIN_AFTER)
-        {
-            self.ask_for_snapshot(group, unconfirmed);
+        watch.patience = if is_over_quota { 0 } else { patience };
+        if is_due && watch.asked_at.is_none_or(|asked| now - asked >= ASK_AGAIN_AFTER) {
+            self.ask_for_snapshot(group, unconfirmed.as_ref());
         }
     }
 
+    /// Turns to writers that are connected with the board closed, where nobody else has confirmed a snapshot.
+    pub(super) fn ask_absent_writers(&mut self) {
+        let now = self.cx.now();
+        while let Some(&(_, group)) = self.unconfirmed.0.first().filter(|(at, _)| *at <= now) {
+            self.unconfirmed.0.pop_first();
+            let watch = &mut self.topic(&Topic::Board(group)).snapshots;
+            (watch.is_waiting, watch.asked_at) = (false, None);
+            if let (_, Some(snapshot)) = self.weigh_snapshots(group) {
+                self.ask_a_writer(group, Some(&snapshot), |seat| seat != Seat::Waiting);
+            }
+        }
+    }
+
+    /// How many more records call for a new snapshot, and until then the one that awaits confirmation.
+    fn weigh_snapshots(&mut self, group: GroupId) -> (u64, Option<Snapshot>) {
+        let (least, rank) = (self.cx.limits.snapshot_after_records, self.rank(group));
+        let threshold = |records: u64| records + records * rank / 8;
+        let heads = self.topic(&Topic::Board(group)).heads();
+        let since = |covers: &Heads| -> u64 {
+            heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position)).sum()
+        };
+        let (total, is_over_quota) = (since(&Heads::new()), self.is_over_quota(group));
+        let snapshots =
+            if total < least && !is_over_quota { Snapshots::default() } else { self.snapshots_of(group) };
+        let uncovered =
+            snapshots.standing().map(|snapshot| since(&snapshot.notice.covers)).min().unwrap_or(total);
+        let remaining = |Snapshot { notice, is_confirmed, .. }: &Snapshot| {
+            let later = since(&notice.covers);
+            let usual = least.max(notice.bytes / TYPICAL_RECORD_BYTES);
+            let wanted = match is_confirmed {
+                // Only a snapshot frees what was deleted. One is under way at a time, and its notices are no news.
+                true if is_over_quota && !self.awaits_trim(group, notice.blob) => NOTICES + 1,
+                true => threshold(usual),
+                // Each that nobody confirms doubles the wait, so that they do not pile up.
+                false => threshold(usual).max(uncovered.saturating_sub(later)),
+            };
+            wanted.saturating_sub(later)
+        };
+        let first = if is_over_quota { 0 } else { threshold(least).saturating_sub(total) };
+        let credible = snapshots.0.into_iter().filter(|one| one.is_confirmed || !one.signers.is_empty());
+        match credible.map(|snapshot| (remaining(&snapshot), snapshot)).max_by_key(|(left, _)| *left) {
+            Some((left, snapshot)) => (left, Some(snapshot).filter(|one| left > 0 && !one.is_confirmed)),
+            None => (first, None),
+        }
+    }
+
+    /// Relays wait for different lengths, so that usually only one of them asks.
+    fn rank(&self, group: GroupId) -> u64 {
+        (self.cx.id.relay.index() as u64 + u64::from(group.0[31])) % RELAYS as u64
+    }
+
     fn ask_for_snapshot(&mut self, group: GroupId, unconfirmed: Option<&Snapshot>) {
+        if !self.ask_a_writer(group, unconfirmed, |seat| seat == Seat::Live)
+            && let Some(snapshot) = unconfirmed
+            && !std::mem::replace(&mut self.topic(&Topic::Board(group)).snapshots.is_waiting, true)
+        {
+            // A writer at another relay may be checking it, at about a megabyte a second.
+            let extra_s = self.rank(group) + (snapshot.notice.bytes >> 20).min(ASK_AGAIN_AFTER.as_secs());
+            self.unconfirmed
+                .0
+                .insert((self.cx.now() + CONFIRMED_WITHIN + Duration::from_secs(extra_s), group));
+        }
+    }
+
+    /// Returns whether there was one to ask.
+    fn ask_a_writer(
+        &mut self,
+        group: GroupId,
+        unconfirmed: Option<&Snapshot>,
+        is_fit: fn(Seat) -> bool,
+    ) -> bool {
         let board = Topic::Board(group);
         let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.writers == 1);
         let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
-        let live = self.audiences.listeners(&board).iter().filter(|(_, seat)| *seat == Seat::Live);
-        let mut callers: Vec<_> = live.map(|(caller, _)| *caller).collect();
+        let fit = self.audiences.listeners(&board).iter().filter(|(_, seat)| is_fit(*seat));
+        let mut callers: Vec<_> = fit.map(|(caller, _)| *caller).collect();
         callers.retain(|caller| is_alone || author.is_none_or(|(author, _)| *author != caller.device));
         callers.retain(|caller| self.access(group, caller.device) == Access::Write);
-        if let Some(caller) = callers.choose(&mut self.cx.rng) {
-            let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
-            self.audiences.links.reply(
-                caller.session,
-                Pace::Soon,
-                &ToDevice::SnapshotWanted { group, confirm },
-            );
-            self.topic(&board).snapshots.asked_at = Some(self.cx.now());
-        }
+        let Some(caller) = callers.choose(&mut self.cx.rng) else { return false };
+        let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
+        self.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { group, confirm });
+        self.topic(&board).snapshots.asked_at = Some(self.cx.now());
+        true
     }
 }

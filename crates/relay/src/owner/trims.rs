@@ -35,6 +35,10 @@ impl<S: Store> Owner<S> {
         self.trims.0.push_back((self.cx.now(), group, blob));
     }
 
+    pub(super) fn awaits_trim(&self, group: GroupId, blob: BlobId) -> bool {
+        Table::Trims.get::<(GroupId, BlobId)>(&self.store, &Topic::Blob(group, blob).key()).is_some()
+    }
+
     /// Three relays had the blob before its notice was written. So once this node has caught up with three
     /// others, it has the blob too.
     pub(super) fn trim_due(&mut self) {
@@ -46,6 +50,7 @@ impl<S: Store> Owner<S> {
             let Some((_, group, blob)) = self.trims.0.pop_front_if(is_due) else { break };
             Table::Trims.delete(&mut self.store, &Topic::Blob(group, blob).key());
             self.apply_snapshot(group, blob);
+            self.consider_snapshot(group);
         }
     }
 
@@ -128,6 +133,7 @@ impl<S: Store> Owner<S> {
         let before: u64 = logs.iter().map(|span| span.head.position - span.base.position).sum();
         let dropped: u64 = cuts.iter().map(|(span, head)| head.position - span.base.position).sum();
         cuts.into_iter().for_each(|(span, head)| self.trim(board, span.log, head));
+        self.cx.counters.records_trimmed += dropped;
         self.change_usage(board, |bytes| bytes - bytes / before.max(1) * dropped.min(before));
 
         let replaced: Vec<Snapshot> = snapshots.0.extract_if(.., |other| applied.replaces(other)).collect();

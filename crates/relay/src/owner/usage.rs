@@ -1,16 +1,19 @@
 //! How much disk each group takes, and giving it back.
 
 use tessellate_storage::Store;
+use tessellate_wire::limits::SNAPSHOT_MARK;
+use tessellate_wire::log::Records;
+use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{BlobId, GroupId, Refusal, Topic};
 
 use super::Owner;
 use super::rows::Table;
 
 /// A busy board's usage row is rewritten this seldom. A quota needs no more precision.
-const COUNTING_STEP_BYTES: u64 = 256 * 1024;
+pub const COUNTING_STEP_BYTES: u64 = 256 * 1024;
 /// Less than this is not worth a write when a topic leaves the cache.
-const NEGLIGIBLE_BYTES: u64 = 16 * 1024;
-const MAX_MAILBOX_RECORDS: u64 = 200_000;
+pub const NEGLIGIBLE_BYTES: u64 = 16 * 1024;
+const MAX_KEYS_RECORDS: u64 = 200_000;
 
 impl<S: Store> Owner<S> {
     pub(super) fn count_usage(&mut self, topic: Topic, bytes: usize) {
@@ -28,30 +31,48 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// Intents are always welcome, so that a full group can still change its members or be deleted.
-    pub(super) fn check_quota(&mut self, topic: Topic) -> Result<(), Refusal> {
-        let Some(group) = topic.group() else {
-            let records: u64 = self.topic(&topic).logs.iter().map(|span| span.head.position).sum();
-            return (records < MAX_MAILBOX_RECORDS)
-                .then_some(())
-                .ok_or_else(|| Refusal::Quota("a user's mailbox".into()));
+    /// A full group must still be able to change its members, delete things and take the snapshot that frees them.
+    pub(super) fn check_quota(&mut self, topic: Topic, records: &Records) -> Result<(), Refusal> {
+        let group = match topic {
+            Topic::Keys(_) if self.record_count(topic) >= MAX_KEYS_RECORDS => {
+                return Err(Refusal::Quota("a user's key packages".into()));
+            }
+            Topic::Board(group) | Topic::Blob(group, _) if self.is_over_quota(group) => group,
+            _ => return Ok(()),
         };
-        let board = Topic::Board(group);
-        let is_over = self.topic(&board).is_over_quota.unwrap_or_else(|| {
-            Table::Usage.get(&self.store, &group.0).unwrap_or(0_u64) > self.cx.limits.group_stored_bytes
-        });
-        self.topic(&board).is_over_quota = Some(is_over);
-        if is_over && !matches!(topic, Topic::Intents(_)) {
+        let quota = self.cx.limits.group_stored_bytes;
+        let limit = match topic {
+            _ if records.iter().all(is_of_snapshot) => quota.saturating_mul(2),
+            Topic::Board(_) => quota.saturating_add(quota / 8),
+            _ => quota,
+        };
+        if self.group_usage(group) > limit {
+            self.consider_snapshot(group);
             return Err(Refusal::Quota("a group's storage".into()));
         }
         Ok(())
+    }
+
+    pub(super) fn is_over_quota(&mut self, group: GroupId) -> bool {
+        let board = Topic::Board(group);
+        let known = self.topic(&board).is_over_quota;
+        let is_over = known.unwrap_or_else(|| self.group_usage(group) > self.cx.limits.group_stored_bytes);
+        *self.topic(&board).is_over_quota.insert(is_over)
+    }
+
+    pub(super) fn record_count(&mut self, topic: Topic) -> u64 {
+        self.topic(&topic).logs.iter().map(|span| span.head.position).fold(0, u64::saturating_add)
+    }
+
+    fn group_usage(&self, group: GroupId) -> u64 {
+        Table::Usage.get(&self.store, &group.0).unwrap_or(0)
     }
 
     pub(super) fn change_usage(&mut self, topic: Topic, change: impl FnOnce(u64) -> u64) {
         let Some(group) = topic.group() else { return };
         let before: u64 = Table::Usage.get(&self.store, &topic.key()).unwrap_or(0);
         let after = change(before);
-        let total: u64 = Table::Usage.get(&self.store, &group.0).unwrap_or(0);
+        let total = self.group_usage(group);
         for (id, bytes) in [(&topic.key()[..], after), (&group.0[..], (total + after).saturating_sub(before))]
         {
             if bytes == 0 {
@@ -62,6 +83,7 @@ impl<S: Store> Owner<S> {
         }
         if let Some(board) = self.topics.get_mut(&Topic::Board(group)) {
             board.is_over_quota = None;
+            board.snapshots.look_again();
         }
     }
 
@@ -89,4 +111,10 @@ impl<S: Store> Owner<S> {
         self.topics.swap_remove(&topic);
         self.change_usage(topic, |_| 0);
     }
+}
+
+fn is_of_snapshot(record: &[u8]) -> bool {
+    let Ok(Record::Authored(Authored { header, .. })) = Record::parse(record) else { return false };
+    header.kind == Kind::Snapshot
+        || (header.kind == Kind::Chunk && header.stream.0.starts_with(SNAPSHOT_MARK))
 }

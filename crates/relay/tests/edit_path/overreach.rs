@@ -1,5 +1,6 @@
 //! A device or a peer that asks for too much costs nobody else their service.
 
+use rand::RngExt;
 use tessellate_group::{Mail, Revocation};
 use tessellate_relay::{Boot, Limits, Node, NodeConfig, Output};
 use tessellate_storage::{DiskStore, Options};
@@ -9,7 +10,9 @@ use tessellate_wire::log::Records;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::repair::{AskChanges, Mark, RepairMessage};
-use tessellate_wire::{Clock, DeviceId, Refusal, RelaySigner, StreamId, Topic, UserId, codec, encode};
+use tessellate_wire::{
+    Clock, DeviceId, Refusal, RelaySigner, StreamId, Topic, UserId, codec, decode, encode,
+};
 
 use crate::rig;
 use crate::rig::{Rig, inbox, node, user_key};
@@ -54,6 +57,57 @@ fn a_peer_may_ask_for_a_listing_from_a_key_longer_than_the_disk_allows() {
     assert!(std::iter::from_fn(|| owner.poll_output()).any(|output| {
         matches!(output, Output::Peer { frame, .. } if codec::messages(&frame).any(is_answer))
     }));
+}
+
+#[test]
+fn a_sender_that_floods_an_inbox_is_refused_and_others_are_not() {
+    let mut rig = Rig::new(1, [1; 5], Limits { invitations_per_month: 100, ..Limits::default() });
+    let (flooder, friend) = (rig.connect(node(0, 0), 1), rig.connect(node(0, 0), 2));
+    (0..1_500).for_each(|_| _ = rig.submit(flooder, inbox(3), 33, false));
+    rig.run_ms(500);
+    assert_eq!(rig.saved(flooder, 2).len(), 1_100);
+    assert!(matches!(refusals(&rig, flooder, Operation::Submit)[..], [Refusal::Quota(_)]));
+    let invitation = rig.submit(friend, inbox(3), 33, false);
+    rig.run_ms(500);
+    assert!(rig.saved(friend, 2).contains(&invitation));
+}
+
+#[test]
+fn a_peer_that_was_long_away_hears_of_each_topic_once() {
+    let mut rig = rig([1; 5]);
+    let (id, away) = (node(0, 0), node(1, 0));
+    (1..5).for_each(|relay| drop(rig.kill(node(relay, 0))));
+    let topics: Vec<Topic> = (0..5_000).map(|_| Topic::Inbox(UserId(rig.rng.random()))).collect();
+    let list = |rig: &mut Rig, since: Option<Mark>| {
+        let ask = AskChanges { id: 7, shards: 0..SHARDS, since, stored: None, up_to_now: true };
+        let owner = rig.nodes.get_mut(&id).unwrap();
+        owner.handle_peer_frame(away, &encode(&PeerMessage::Repair(RepairMessage::AskChanges(ask))));
+        loop {
+            rig.now.0 += 1000;
+            owner.set_clock(Clock { now: rig.now, unix_s: 0 });
+            owner.end_turn();
+            while let Some(output) = owner.poll_output() {
+                if let Output::Peer { frame, .. } = output
+                    && let Ok(PeerMessage::Repair(RepairMessage::Changes(changes))) = decode(&frame)
+                {
+                    return changes;
+                }
+            }
+        }
+    };
+    let mut page = list(&mut rig, None);
+    let client = rig.connect(id, 1);
+    rig.run_ms(5);
+    for _era in 0..3 {
+        topics.iter().for_each(|topic| _ = rig.submit(client, *topic, 33, false));
+        rig.run_ms(11_000);
+    }
+    let (mut listed, mut pages) = (Vec::new(), 0);
+    while pages == 0 || page.complete_age_us.is_none() {
+        (page, pages) = (list(&mut rig, Some(page.next)), pages + 1);
+        listed.extend(page.holdings.iter().map(|holding| holding.heads[0].1.position));
+    }
+    assert!(pages > 1 && listed == [3; 5_000], "{} topics on {pages} pages", listed.len());
 }
 
 #[test]

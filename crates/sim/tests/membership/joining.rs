@@ -1,13 +1,14 @@
 //! Being added while offline, with key packages that are old, spent or broken.
 
-use tessellate_device::membership::{Change, Role};
+use rand::{RngExt, SeedableRng};
+use tessellate_device::membership::{Change, Role, Status};
 use tessellate_group::{Mail, Reason};
 use tessellate_sim::{Dev, Fate, Message, Place, World, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::log::Records;
-use tessellate_wire::record::Record;
-use tessellate_wire::{Topic, UserId, decode, encode};
+use tessellate_wire::record::{Header, Kind, Record};
+use tessellate_wire::{DeviceId, GroupId, Rng, SecretKey, StreamId, Topic, UserId, decode, encode};
 
 use crate::support::{DAY_S, Membership, seconds};
 
@@ -257,4 +258,25 @@ fn a_minority_that_is_behind_cannot_say_that_a_user_or_a_seat_does_not_exist() {
     world.end_faults();
     assert_eq!(world.await_outcome(ann, change).unwrap().left_out, []);
     world.assert_members(early, &[ann, bob]);
+}
+
+#[test]
+fn a_flood_of_false_invitations_hides_no_later_one() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let inbox = Topic::Inbox(world.user(bob));
+    let mut rng = Rng::seed_from_u64(1);
+    let key = SecretKey::generate(&mut rng);
+    let (author, stream) = (DeviceId(key.public().0), StreamId([0; 8]));
+    let header = Header { kind: Kind::Mail, epoch: 0, author, stream, sequence: 0 };
+    world.act(bob, |device| {
+        for _ in 0..20_000 {
+            let record =
+                Record::author(&inbox, header, &encode(&Mail::Invitation(GroupId(rng.random()))), &key);
+            device.with_membership(|membership, host| membership.handle_mail(host, inbox, &record));
+        }
+    });
+    let group = world.group_of(ann, &[bob]);
+    assert_eq!(world.device(bob).membership().group(group).unwrap().status, Status::Member);
+    assert!(world.device(bob).membership().groups().count() <= 12_001);
 }

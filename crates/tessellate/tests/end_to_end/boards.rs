@@ -1,42 +1,9 @@
 //! Boards through the SDK: events, presence, large edits, attachments and snapshots.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-
-use futures_util::FutureExt;
 use serde_json::json;
-use tessellate_sdk::{Dialer, EditState, Error, Event, Role, Socket};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tessellate_sdk::{EditState, Error, Event, Role};
 
-use crate::harness::{Relays, contents, eventually, new_user, noise, set, soon, team};
-
-/// Counts the bytes that come down, and cuts the connection once, when they pass `cut_at`.
-fn metered_dialer(received: Arc<AtomicUsize>, cut_at: usize) -> Dialer {
-    Arc::new(move |_, address| {
-        let received = received.clone();
-        let dial = async move {
-            let (mut from_relay, mut to_relay) = TcpStream::connect(address).await?.into_split();
-            let (socket, far_end) = tokio::io::duplex(1 << 16);
-            let (mut from_device, mut to_device) = tokio::io::split(far_end);
-            let down = async move {
-                let mut buffer = vec![0; 1 << 16];
-                while let Ok(length @ 1..) = from_relay.read(&mut buffer).await {
-                    let before = received.fetch_add(length, Ordering::Relaxed);
-                    let is_cut = (before..before + length).contains(&cut_at);
-                    if is_cut || to_device.write_all(&buffer[..length]).await.is_err() {
-                        break;
-                    }
-                }
-            };
-            tokio::spawn(async move {
-                tokio::select! { () = down => {}, _ = tokio::io::copy(&mut from_device, &mut to_relay) => {} }
-            });
-            Ok(Box::new(socket) as Box<dyn Socket>)
-        };
-        dial.boxed()
-    })
-}
+use crate::harness::{Downlink, Relays, contents, eventually, new_user, noise, set, soon, team};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_app_follows_remote_edits_presence_and_its_own_edits_states() {
@@ -119,22 +86,22 @@ fn attachments_are_added_fetched_and_removed() {
 async fn a_download_cut_at_nine_tenths_resumes_while_edits_flow() {
     const SIZE: usize = 50_000_000;
     let relays = Relays::start();
-    let received = Arc::new(AtomicUsize::new(0));
-    let metered = relays.options(1).dialer(metered_dialer(received.clone(), SIZE / 10 * 9));
+    let link = Downlink { cut_at: Some(SIZE / 10 * 9), ..Downlink::default() };
+    let metered = relays.options(1).dialer(link.dialer());
     let [(_, alices), (_, bobs)] = team([relays.options(0), metered]).await;
     let (blob, uploaded) = alices.add_attachment(&noise(SIZE)).unwrap();
     soon(uploaded).await.unwrap();
 
     let edit_overtakes_download = async {
-        while received.load(Ordering::Relaxed) < SIZE / 50 {
+        while link.received() < SIZE / 50 {
             tokio::task::yield_now().await;
         }
         bobs.saved(set(&bobs, "meanwhile", "1")).await.unwrap();
-        assert!(received.load(Ordering::Relaxed) < SIZE);
+        assert!(link.received() < SIZE);
     };
     let (content, ()) = soon(async { tokio::join!(bobs.attachment(blob), edit_overtakes_download) }).await;
     assert!(content.unwrap() == noise(SIZE));
-    assert!(received.load(Ordering::Relaxed) < SIZE / 10 * 12, "the download started again");
+    assert!(link.received() < SIZE / 10 * 12, "the download started again");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -5,14 +5,17 @@
 mod availability;
 mod bad_input;
 mod boards;
+mod catching_up;
 mod commands;
 mod durability;
 mod faulty_members;
 mod federation;
 mod harness;
+mod limits;
 mod membership;
 mod old_stores;
 mod operations;
 mod secrecy;
+mod snapshots;
 mod upkeep;
 mod users;

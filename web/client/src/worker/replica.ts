@@ -10,12 +10,12 @@ const FAN_IN = 8;
 export class Replica {
   doc = new Y.Doc();
   /** `onUpdate` hears of an update before it goes in, so that pages can merge a large one meanwhile. */
-  constructor(private readonly onUpdate: (update: Uint8Array, view: string | undefined) => void) {}
+  constructor(private readonly onUpdate?: (update: Uint8Array, view: string | undefined) => void) {}
 
   apply(update: Uint8Array, view?: string): void {
     // Yjs integrates as it reads, so without this a corrupt update would go in partly.
     outlineUpdate(update);
-    this.onUpdate(update, view);
+    this.onUpdate?.(update, view);
     applyUpdate(this.doc, update);
   }
 

@@ -141,6 +141,12 @@ impl Group {
         }
     }
 
+    pub fn forget_invitation(&mut self) {
+        if self.info().status == Status::Joining {
+            self.summary_mut().invited_unix_s = None;
+        }
+    }
+
     pub(super) fn handle_welcome(&mut self, context: &mut Context, seating: &Seating, newest: u64) {
         let (group, status) = (self.id(), self.info().status);
         if self.seeking.is_none() {

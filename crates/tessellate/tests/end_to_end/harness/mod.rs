@@ -1,5 +1,6 @@
 //! Relays to break, and devices to watch them with.
 
+mod downlink;
 mod home;
 mod operator;
 mod puppet;
@@ -9,6 +10,7 @@ mod sdk;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+pub use downlink::Downlink;
 pub use home::{Home, Outcome, tessellate};
 pub use operator::{operator, status_once_safe};
 pub use puppet::{Puppet, Socket, dial};

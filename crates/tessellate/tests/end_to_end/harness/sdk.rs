@@ -21,7 +21,9 @@ pub async fn team<const N: usize>(options: [Options; N]) -> [(Client, Board); N]
     let users: Vec<_> = clients.iter().map(Client::user).collect();
     let (group, created) = clients[0].create_group("Team").unwrap();
     soon(created).await.unwrap();
-    assert_eq!(soon(group.add(&users[1..], Role::Admin).unwrap()).await.unwrap().left_out, []);
+    if N > 1 {
+        assert_eq!(soon(group.add(&users[1..], Role::Admin).unwrap()).await.unwrap().left_out, []);
+    }
     let team = std::array::from_fn(|index| {
         (clients[index].clone(), clients[index].group(group.id()).open_board().unwrap())
     });

@@ -1,0 +1,73 @@
+//! Opening a board that the app has closed, only to check another writer's snapshot.
+//!
+//! Relays trim nothing on one writer's word. Without this, a board that the other writers seldom open would
+//! grow with its age.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use rand::RngExt;
+use tessellate_wire::{GroupId, Topic};
+
+use super::Device;
+use crate::board::Board;
+use crate::context::{Backstage, Standing};
+use crate::{Document, Event, Store};
+
+/// What was read by then is stored, so the next attempt goes on from there.
+const LONGEST: Duration = Duration::from_secs(300);
+
+impl<S: Store, D: Document> Device<S, D> {
+    pub(super) fn handle_snapshot_wanted(&mut self, group: GroupId, confirm: Option<Bytes>) {
+        let context = &mut self.core.context;
+        if !context.config.takes_snapshots {
+            return;
+        }
+        context.agenda.touch(Topic::Board(group));
+        if let Some(backstage) = context.backstage.as_mut().filter(|backstage| backstage.group == group) {
+            backstage.notice = confirm.or(backstage.notice.take());
+        } else if let Some(board) = self.boards.get_mut(&group) {
+            board.handle_snapshot_wanted(&self.outbox, confirm.as_deref());
+        } else if confirm.is_some()
+            && context.backstage.is_none()
+            && !self.outbox.light.contains(&group)
+            && self.core.standing(group) == Standing::Writer
+        {
+            let context = &mut self.core.context;
+            context.backstage = Some(Backstage { group, notice: confirm, until: context.now() + LONGEST });
+            let document = D::empty(context.rng.random());
+            let board = Board::open(&mut self.core, &self.outbox, group, document);
+            self.follow_live(group, board);
+        }
+    }
+
+    /// Checks the snapshot once the board is read, and closes the board after that.
+    pub(super) fn advance_backstage(&mut self, group: GroupId) {
+        let context = &mut self.core.context;
+        let backstage = context.backstage.as_mut().filter(|backstage| backstage.group == group);
+        let (Some(backstage), Some(board)) = (backstage, self.boards.get_mut(&group)) else { return };
+        if let Some(notice) = backstage.notice.take_if(|_| board.is_synced()) {
+            board.handle_snapshot_wanted(&self.outbox, Some(&notice));
+            context.agenda.touch(Topic::Board(group));
+        }
+        let (is_done, until) = (backstage.notice.is_none() && !board.is_auditing(), backstage.until);
+        if is_done || context.is_due(Topic::Board(group), until) {
+            self.leave_backstage(group);
+        }
+    }
+
+    /// Must come before the app changes the board, since the document here is not the app's.
+    pub(super) fn leave_backstage(&mut self, group: GroupId) {
+        if self.core.context.backstage.take_if(|backstage| backstage.group == group).is_some() {
+            self.close_board(group);
+            if self.core.context.config.watch_closed_boards {
+                self.core.context.emit(Event::Changed { group });
+            }
+        }
+    }
+
+    /// The board, if it is the app that has opened it.
+    pub(super) fn shown_board(&self, group: GroupId) -> Option<&Board<D>> {
+        self.boards.get(&group).filter(|_| !self.core.context.is_backstage(group))
+    }
+}

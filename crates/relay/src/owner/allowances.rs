@@ -1,0 +1,142 @@
+//! How much each user may add at this node in a month.
+//!
+//! Groups outlive their members and snapshots merge everyone's edits, so what is stored cannot be put down to
+//! users. What is added can. An allowance refills steadily, so nobody is shut out for good.
+
+use std::time::Duration;
+
+use tessellate_storage::Store;
+use tessellate_wire::{Map, Refusal, Time, Topic, UserId};
+
+use super::Owner;
+use super::usage::{COUNTING_STEP_BYTES, NEGLIGIBLE_BYTES};
+use crate::budget::Budget;
+use crate::rows::Table;
+
+const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
+/// In an inbox with fewer records, senders are not told apart.
+const SMALL_INBOX_RECORDS: u64 = 1_000;
+/// An inbox with more is being flooded, and each record counts this many times.
+const FLOODED_INBOX_RECORDS: u64 = 200_000;
+const FLOODED_WEIGHT: u64 = 200;
+const MAX_INVITATION_BYTES: usize = 512;
+
+/// Users who have written since the last sweep.
+#[derive(Default)]
+pub struct Allowances(Map<UserId, Writing>);
+
+struct Writing {
+    is_spent: bool,
+    uncounted_bytes: u64,
+}
+
+#[derive(Clone, Copy)]
+enum Account {
+    Bytes,
+    Groups,
+    InvitationsTo(UserId),
+}
+
+impl<S: Store> Owner<S> {
+    pub(super) fn charge_records(
+        &mut self,
+        user: UserId,
+        topic: Topic,
+        count: u64,
+        bytes: usize,
+    ) -> Result<(), Refusal> {
+        // Like a full group, a user can always change who is a member.
+        if !matches!(topic, Topic::Intents(_)) && self.writing(user).is_spent {
+            return Err(Refusal::Quota("what one user may store in a month".into()));
+        }
+        if let Topic::Inbox(recipient) = topic {
+            self.charge_invitations(user, recipient, count.max(bytes.div_ceil(MAX_INVITATION_BYTES) as u64))?;
+        }
+        let writing = self.writing(user);
+        writing.uncounted_bytes += bytes as u64;
+        if writing.uncounted_bytes >= COUNTING_STEP_BYTES {
+            let bytes = writing.uncounted_bytes;
+            self.allowances.0.remove(&user);
+            self.spend(user, Account::Bytes, bytes);
+        }
+        Ok(())
+    }
+
+    pub(super) fn charge_group(&mut self, user: UserId) -> Result<(), Refusal> {
+        if self.is_spent(user, Account::Groups) {
+            return Err(Refusal::Quota("the groups that one user may create in a month".into()));
+        }
+        self.spend(user, Account::Groups, 1);
+        Ok(())
+    }
+
+    pub(super) fn settle_allowances(&mut self) {
+        for (user, Writing { uncounted_bytes, .. }) in std::mem::take(&mut self.allowances.0) {
+            if uncounted_bytes >= NEGLIGIBLE_BYTES {
+                self.spend(user, Account::Bytes, uncounted_bytes);
+            }
+        }
+    }
+
+    /// Only the sender is ever refused, so one user cannot close another's inbox.
+    fn charge_invitations(&mut self, sender: UserId, recipient: UserId, count: u64) -> Result<(), Refusal> {
+        let (records, account) =
+            (self.record_count(Topic::Inbox(recipient)), Account::InvitationsTo(recipient));
+        if records >= SMALL_INBOX_RECORDS {
+            if self.is_spent(sender, account) {
+                return Err(Refusal::Quota("invitations from one user to another in a month".into()));
+            }
+            self.spend(
+                sender,
+                account,
+                count * if records < FLOODED_INBOX_RECORDS { 1 } else { FLOODED_WEIGHT },
+            );
+        }
+        Ok(())
+    }
+
+    fn writing(&mut self, user: UserId) -> &mut Writing {
+        let is_spent = !self.allowances.0.contains_key(&user) && self.is_spent(user, Account::Bytes);
+        self.allowances.0.entry(user).or_insert(Writing { is_spent, uncounted_bytes: 0 })
+    }
+
+    fn is_spent(&self, user: UserId, account: Account) -> bool {
+        let budget: Budget = Table::Allowances.get(&self.store, &account.key(user)).unwrap_or_default();
+        // The allowance has refilled a little since it ran out, but that must be enough for one more.
+        let one = MONTH.div_f64(self.limit(account) as f64);
+        !budget.wait(self.calendar_time(), MONTH.saturating_sub(one)).is_zero()
+    }
+
+    fn spend(&mut self, user: UserId, account: Account, amount: u64) {
+        let key = account.key(user);
+        let mut budget: Budget = Table::Allowances.get(&self.store, &key).unwrap_or_default();
+        let share = (amount as f64 / self.limit(account) as f64).min(2.0);
+        budget.spend_time(self.calendar_time(), MONTH.mul_f64(share).as_nanos() as u64);
+        Table::Allowances.put(&mut self.store, &key, &budget);
+    }
+
+    fn limit(&self, account: Account) -> u64 {
+        let limits = &self.cx.limits;
+        let limit = match account {
+            Account::Bytes => limits.user_bytes_per_month,
+            Account::Groups => limits.user_groups_per_month,
+            Account::InvitationsTo(_) => limits.invitations_per_month,
+        };
+        limit.max(1)
+    }
+
+    /// Unlike the core's own clock, it goes on across restarts.
+    fn calendar_time(&self) -> Time {
+        Time(self.cx.clock.unix_s * 1_000_000)
+    }
+}
+
+impl Account {
+    fn key(self, user: UserId) -> Vec<u8> {
+        match self {
+            Account::Bytes => [&user.0[..], b"b"].concat(),
+            Account::Groups => [&user.0[..], b"g"].concat(),
+            Account::InvitationsTo(recipient) => [&user.0[..], b"i", &recipient.0].concat(),
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! A device's link, on which a test can count, delay, hold or cut what comes from the relay.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures_util::FutureExt;
+use tessellate_sdk::{Dialer, Socket};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::net::tcp::OwnedReadHalf;
+use tokio::sync::Mutex;
+
+#[derive(Clone, Default)]
+pub struct Downlink {
+    /// The connection is cut once, when this many bytes have come.
+    pub cut_at: Option<usize>,
+    /// After each read, so whatever arrives meanwhile is late.
+    pub delay: Duration,
+    /// Nothing passes while a test holds it.
+    pub valve: Arc<Mutex<()>>,
+    pub received: Arc<AtomicUsize>,
+}
+
+impl Downlink {
+    pub fn received(&self) -> usize {
+        self.received.load(Ordering::Relaxed)
+    }
+
+    pub fn dialer(&self) -> Dialer {
+        let link = self.clone();
+        Arc::new(move |_, address| {
+            let link = link.clone();
+            let dial = async move {
+                let (from_relay, mut to_relay) = TcpStream::connect(address).await?.into_split();
+                let (socket, far_end) = tokio::io::duplex(1 << 16);
+                let (mut from_device, to_device) = tokio::io::split(far_end);
+                tokio::spawn(async move {
+                    tokio::select! {
+                        () = link.carry(from_relay, to_device) => {}
+                        _ = tokio::io::copy(&mut from_device, &mut to_relay) => {}
+                    }
+                });
+                Ok(Box::new(socket) as Box<dyn Socket>)
+            };
+            dial.boxed()
+        })
+    }
+
+    async fn carry(&self, mut from_relay: OwnedReadHalf, mut to_device: impl AsyncWrite + Unpin) {
+        let mut buffer = vec![0; 1 << 16];
+        while let Ok(length @ 1..) = from_relay.read(&mut buffer).await {
+            drop(self.valve.lock().await);
+            if !self.delay.is_zero() {
+                tokio::time::sleep(self.delay).await;
+            }
+            let before = self.received.fetch_add(length, Ordering::Relaxed);
+            let is_cut = self.cut_at.is_some_and(|at| (before..before + length).contains(&at));
+            if is_cut || to_device.write_all(&buffer[..length]).await.is_err() {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! What one device, board or user may take, and what the others feel of it.
+
+use tessellate_sdk::{Client, Event};
+use tessellate_wire::Refusal;
+use tokio::sync::broadcast::Receiver;
+
+use crate::harness::{Relays, contents, eventually, new_user, noise, set, soon, team};
+
+async fn next_refusal(events: &mut Receiver<Event>) -> Refusal {
+    soon(async {
+        loop {
+            if let Ok(Event::Throttled { refusal, .. }) = events.recv().await {
+                return refusal;
+            }
+        }
+    })
+    .await
+}
+
+/// The flooders have minutes of edits to send, so whatever waited behind them would time out.
+async fn flood_beside_a_quiet_board(relays: Relays) {
+    let flooding = || {
+        let mut options = relays.options(0);
+        options.config.merge_backlog = false;
+        options
+    };
+    let flooders = team([flooding(), flooding()]).await;
+    let [(alice, alices), (_, bobs)] = team([relays.options(0), relays.options(0)]).await;
+    let (mut theirs, mut hers) = (flooders[0].0.events(), alice.events());
+    for (_, board) in &flooders {
+        (0..30_000).for_each(|edit| _ = set(board, edit % 100, "flood"));
+    }
+    assert!(matches!(next_refusal(&mut theirs).await, Refusal::TooFast { .. }));
+
+    for edit in 0..100 {
+        soon(alices.saved(set(&alices, edit, "quiet"))).await.unwrap();
+        while let Ok(event) = hers.try_recv() {
+            assert!(!matches!(event, Event::Throttled { .. } | Event::Connectivity(_)), "{event:?}");
+        }
+    }
+    eventually(|| contents(&bobs).len() == 100);
+    assert!(flooders.iter().all(|(_, board)| board.status().unwrap().unsaved > 0));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_flooding_board_is_held_back_and_its_neighbour_is_not() {
+    flood_beside_a_quiet_board(Relays::start_with(1, |node| node.limits.group_records_per_s = 200)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_flooding_device_is_held_back_and_its_neighbour_is_not() {
+    flood_beside_a_quiet_board(Relays::start_with(1, |node| node.limits.device_bytes_per_s = 40_000)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_full_group_makes_room_by_removing_an_attachment() {
+    let relays = Relays::start_with(1, |node| {
+        (node.limits.group_stored_bytes, node.limits.trim_grace_s) = (8_000_000, 0);
+    });
+    let [(alice, alices), _bob] = team([relays.options(0), relays.options(1)]).await;
+    let (old, uploaded) = alices.add_attachment(&noise(7_000_000)).unwrap();
+    soon(uploaded).await.unwrap();
+    let mut events = alice.events();
+    let (_, uploaded) = alices.add_attachment(&noise(5_000_000)).unwrap();
+    assert!(matches!(next_refusal(&mut events).await, Refusal::Quota(_)));
+
+    soon(alices.saved(alices.remove_attachment(old).unwrap())).await.unwrap();
+    soon(uploaded).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_user_over_its_allowance_is_told_so_and_the_others_in_its_group_go_on() {
+    let mut relays = Relays::start_with(1, |node| node.limits.user_bytes_per_month = 1_000_000);
+    let [(alice, alices), (_, bobs)] = team([relays.options(0), relays.options(0)]).await;
+    let mut events = alice.events();
+    alices.add_attachment(&noise(20_000_000)).unwrap();
+    assert!(matches!(next_refusal(&mut events).await, Refusal::Quota(what) if what.contains("one user")));
+    soon(bobs.saved(set(&bobs, "a", "1"))).await.unwrap();
+    soon(alices.group().rotate().unwrap()).await.unwrap();
+
+    relays.kill(0..5);
+    let mut events = alice.events();
+    relays.restart([0]);
+    while !matches!(next_refusal(&mut events).await, Refusal::Quota(_)) {}
+    assert_eq!(alices.status().unwrap().unsaved_attachments, 1);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_user_creates_only_so_many_groups() {
+    let relays = Relays::start_with(1, |node| node.limits.user_groups_per_month = 3);
+    let (alice, bob) = (new_user(relays.options(0)).await, new_user(relays.options(0)).await);
+    let create = |user: &Client| user.create_group("One more").unwrap().1;
+    for _ in 0..3 {
+        soon(create(&alice)).await.unwrap();
+    }
+    let mut events = alice.events();
+    drop(create(&alice));
+    assert!(matches!(next_refusal(&mut events).await, Refusal::Quota(what) if what.contains("groups")));
+    soon(create(&bob)).await.unwrap();
+}
