@@ -109,3 +109,19 @@ fn a_large_group_refills_its_tree_after_a_removal_and_then_rests() {
     world.commit(owner, group, Change::Rotate);
     assert!(commit_bytes.get() + 12 * 34 < blank_bytes, "commits have not shrunk by a dozen keys");
 }
+
+#[test]
+fn a_sync_ends_while_others_keep_committing() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let flood: Vec<_> = (0..60).map(|_| world.change(ann, group, Change::Rotate)).collect();
+    for change in flood.iter().step_by(10).take(5) {
+        world.await_outcome(ann, *change).unwrap();
+        world.run_for(ms(60));
+        let began_in = world.epoch(bob, group);
+        world.act(bob, |core| core.with_membership(|membership, host| membership.sync(host, group)));
+        world.run_until("the sync ends", |world| world.device(bob).membership().is_settled(group));
+        assert!(world.epoch(bob, group) <= began_in + 4);
+    }
+}

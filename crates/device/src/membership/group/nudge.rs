@@ -30,7 +30,7 @@ impl Nudge {
 
     pub fn for_wish(host: &dyn Host) -> Nudge {
         let mut nudge = Nudge::default();
-        nudge.postpone(host);
+        nudge.handle_progress(host);
         nudge
     }
 
@@ -38,9 +38,10 @@ impl Nudge {
         self.awaits_epochs
     }
 
-    /// The group is moving, so nothing is late yet.
-    pub fn postpone(&mut self, host: &dyn Host) {
-        self.retry = Retry::after(host, 2 * FIRST_NUDGE);
+    /// The group is moving, so no wish is late yet. A sync asks at once whether that has emptied the pool.
+    pub fn handle_progress(&mut self, host: &dyn Host) {
+        self.retry =
+            if self.pool_answers_left > 0 { Retry::default() } else { Retry::after(host, 2 * FIRST_NUDGE) };
     }
 
     pub fn handle_connected(&mut self) {

@@ -157,7 +157,7 @@ impl Group {
             self.end_wish(context, id, part);
         }
         if let Some(nudge) = &mut self.nudge {
-            nudge.postpone(context.host);
+            nudge.handle_progress(context.host);
         }
     }
 
