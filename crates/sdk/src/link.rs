@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -23,6 +24,8 @@ use tokio_tungstenite::tungstenite::{Error as SocketError, Message};
 const READ_BUFFER_BYTES: usize = 2048;
 /// A link that has this much unsent is dropped. The device resends what matters from its outbox.
 const MAX_UNSENT_BYTES: usize = 8 * MAX_FRAME_BYTES;
+
+const RECONNECT_EVERY: Duration = Duration::from_secs(2);
 
 /// A byte stream to a node.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -95,6 +98,22 @@ impl Link {
     }
 }
 
+/// The system's own retries back off to many seconds, so fresh tries run beside the first.
+async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
+    let fresh_tries = async {
+        tokio::time::sleep(RECONNECT_EVERY).await;
+        loop {
+            if let Ok(outcome) = tokio::time::timeout(RECONNECT_EVERY, TcpStream::connect(address)).await {
+                return outcome;
+            }
+        }
+    };
+    tokio::select! {
+        outcome = TcpStream::connect(address) => outcome,
+        outcome = fresh_tries => outcome,
+    }
+}
+
 async fn connect(
     node: NodeId,
     address: Option<String>,
@@ -106,7 +125,7 @@ async fn connect(
     let socket = match dialer {
         Some(dialer) => dialer(node, address).await?,
         None => {
-            let tcp = TcpStream::connect(address).await?;
+            let tcp = connect_tcp(&address).await?;
             tcp.set_nodelay(true)?;
             Box::new(tcp)
         }

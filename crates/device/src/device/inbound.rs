@@ -3,7 +3,8 @@
 use tessellate_wire::codec::messages;
 use tessellate_wire::device::{Hello, Operation, ToDevice, ToRelay};
 use tessellate_wire::identity::SessionProof;
-use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::limits::PROTOCOL_VERSION;
 use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::{NodeId, Refusal, Topic};
 
@@ -27,7 +28,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 context.link.close(connection, context.clock.now, &mut context.rng);
                 return context.emit(Event::Dismissed { node, refusal });
             }
-            let could_save = context.link.reachable().len() >= SAVED_RELAYS;
+            let reached = context.link.reachable().len();
             let begins_session = match message {
                 ToDevice::Challenge { challenge, .. } => self.handle_challenge(connection, node, challenge),
                 ToDevice::Pong { reachable, is_busy, round_trips_ms } => context.link.handle_pong(
@@ -52,8 +53,8 @@ impl<S: Store, D: Document> Device<S, D> {
             };
             if begins_session {
                 self.begin_session();
-            } else if !could_save && self.core.context.link.reachable().len() >= SAVED_RELAYS {
-                // The relay has given up on what it took meanwhile, and the resend timers have backed off.
+            } else if reached < MAJORITY.min(self.core.context.link.reachable().len()) {
+                // The relay may have given up on what it took meanwhile, and the resend timers have backed off.
                 self.outbox.restart(&mut self.core.context);
             }
         }

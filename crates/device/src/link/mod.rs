@@ -19,7 +19,7 @@ use tessellate_wire::{Federation, NodeId, Refusal, RelayId, RelaySet, Rng, Time}
 
 use self::gateways::Gateways;
 use self::round::{Attempt, Goal, Round};
-use self::session::Session;
+use self::session::{EDITING_FOR, Session};
 use self::strain::Strain;
 use crate::agenda::{doubled, jittered};
 use crate::{ConnectionId, Connectivity, Output};
@@ -59,6 +59,9 @@ pub(crate) struct Link {
     next_round: [Time; 5],
     /// Rounds and sessions in a row that came to nothing.
     failures: u32,
+    /// The last connection to end did so before any handshake or timeout.
+    was_turned_down: bool,
+    edited_at: Option<Time>,
     /// The relay of the last session, if that was lost.
     lost: Option<RelayId>,
     /// Until when the relay is excused for slowness, after a failover to it.
@@ -89,6 +92,8 @@ impl Link {
             attempts: Vec::new(),
             next_round: Default::default(),
             failures: 0,
+            was_turned_down: false,
+            edited_at: None,
             lost: None,
             settles_at: Time(0),
             excusable_from: Time(0),
@@ -168,6 +173,7 @@ impl Link {
 
     /// A board is being edited, so a silent relay must be noticed quickly.
     pub fn note_edit(&mut self, now: Time) {
+        self.edited_at = Some(now);
         self.session.iter_mut().for_each(|session| (session.active_at, session.edited_at) = (now, now));
     }
 
@@ -200,13 +206,17 @@ impl Link {
     pub fn handle_closed(&mut self, connection: ConnectionId, now: Time, rng: &mut Rng) {
         let Some(node) = self.node_of(connection) else { return };
         self.blame(node);
+        self.was_turned_down = self
+            .attempts
+            .iter()
+            .any(|attempt| attempt.connection == connection && attempt.is_turned_down(now));
         self.attempts.retain(|attempt| attempt.connection != connection);
         if let Some(session) = self.session.take_if(|session| session.connection == connection) {
             self.lost = Some(node.relay);
             // A relay that takes sessions only to drop them must not be redialled in a tight loop.
             let wait = match session.reachable {
                 Some(_) => jittered(FIRST_RETRY, rng) - FIRST_RETRY,
-                None => self.back_off(rng),
+                None => self.back_off(now, rng),
             };
             self.next_round[Goal::Session as usize] = now + wait;
         }
@@ -254,9 +264,11 @@ impl Link {
             .min()
     }
 
-    fn back_off(&mut self, rng: &mut Rng) -> Duration {
+    fn back_off(&mut self, now: Time, rng: &mut Rng) -> Duration {
         self.failures = self.failures.saturating_add(1);
-        jittered(doubled(FIRST_RETRY, self.failures - 1), rng)
+        // Somebody is waiting for an edit to be saved, and a dial that is turned down costs a relay nothing.
+        let is_awaited = self.edited_at.is_some_and(|at| now - at < EDITING_FOR) && self.was_turned_down;
+        jittered(doubled(FIRST_RETRY, (self.failures - 1).min(if is_awaited { 2 } else { u32::MAX })), rng)
     }
 }
 

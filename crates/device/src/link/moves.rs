@@ -120,7 +120,7 @@ impl Link {
         let is_doubted = self.goal(now) == Some(Goal::SecondOpinion);
         let attempt = self.attempts.iter_mut().find(|attempt| attempt.connection == connection);
         let Some(Attempt { step: step @ Step::Listening(_), .. }) = attempt else { return false };
-        if reachable.len() < MAJORITY {
+        if reachable.len() < SAVED_RELAYS {
             self.drop_attempt(connection);
         } else if misses_own
             && is_doubted
@@ -128,7 +128,6 @@ impl Link {
         {
             self.outputs.push_back(Output::Send { connection, frame });
             self.adopt(connection, now);
-            self.working = reachable;
         }
         self.is_session(connection)
     }
@@ -152,6 +151,7 @@ impl Link {
             (self.settles_at, self.excusable_from) = (now + SETTLE_IN, now + SHUN_IF_USELESS);
         }
         (self.is_cut_off, self.working) = (false, reachable);
+        self.next_round[Goal::Majority as usize] = now;
     }
 
     /// Takes up another relay that has said whom it hears from, if that is a gain. Returns whether it did.

@@ -61,6 +61,10 @@ impl Attempt {
         matches!(self.step, Step::Listening(_))
     }
 
+    pub fn is_turned_down(&self, now: Time) -> bool {
+        self.step == Step::Dialled && now - self.started < HANDSHAKE_TIMEOUT
+    }
+
     pub fn expiry(&self) -> Time {
         self.started + self.patience
     }
@@ -159,7 +163,7 @@ impl Link {
             if Some(relay) == self.preferred && !is_shunned(relay) && self.session.is_none() {
                 at = at + PREFERRED_HEAD_START * patience;
             } else if distance(relay).is_some() || next_is_shunned || self.session.is_some() || patience > 1 {
-                at = at + STAGGER * patience.min(2);
+                at = at + STAGGER * if self.doubts_from <= now { 1 } else { patience };
             }
         }
         dials
@@ -181,7 +185,7 @@ impl Link {
         self.is_cut_off |= goal == Goal::Majority;
         self.session.iter_mut().for_each(|session| session.is_unwanted = false);
         let wait = match goal {
-            Goal::Session | Goal::SecondOpinion => self.back_off(rng),
+            Goal::Session | Goal::SecondOpinion => self.back_off(now, rng),
             Goal::Majority => jittered(SEEK_MAJORITY_EVERY, rng),
             Goal::Gateway => {
                 self.gateways.misses = self.gateways.misses.saturating_add(1);

@@ -17,7 +17,7 @@ const PING_WHEN_EDITING: Duration = Duration::from_millis(1500);
 const PING_WHEN_WATCHING: Duration = Duration::from_secs(3);
 const PING_WHEN_IDLE: Duration = Duration::from_secs(45);
 /// A device counts as editing for this long after an edit.
-const EDITING_FOR: Duration = Duration::from_secs(30);
+pub(super) const EDITING_FOR: Duration = Duration::from_secs(30);
 /// A move takes five round trips, and the relays left to a device that is far from its own are further still.
 const MOVE_ROUND_TRIPS: u32 = 5;
 /// While the relay lacks a majority, so that its return is noticed.

@@ -112,7 +112,9 @@ impl Team {
     async fn enrol(&self, device: usize, region: RelayId, link: Option<Enrolment>) -> Result<Arc<Device>> {
         let enrolment = link.unwrap_or_else(|| Enrolment::NewUser(generate_recovery_key()));
         let seed = derive_seed(self.plan.seed, "link", device);
-        let yields = self.class().readers_yield && (self.plan.writers..self.plan.founders).contains(&device);
+        let is_reader = (self.plan.writers..self.plan.founders).contains(&device);
+        let is_timed = self.class().edits_per_s > 0.0 && self.plan.full_devices.contains(&device);
+        let yields = self.class().readers_yield && is_reader && !is_timed;
         self.run.enrolling.pass(Device::enrol(&self.run, region, seed, enrolment, yields)).await
     }
 

@@ -45,6 +45,7 @@ pub struct TeamClass {
     #[serde(default)]
     pub own_workers: usize,
     /// The founders that do not write run at the lowest priority. They do all their work, but later.
+    /// Where edits are made, full devices do not, since their waits are measured.
     #[serde(default)]
     pub readers_yield: bool,
     /// The share of teams whose devices are in several regions.

@@ -8,6 +8,7 @@ mod outbox;
 mod reading;
 mod removal;
 mod snapshots;
+mod stalls;
 
 use std::cell::Cell;
 use std::rc::Rc;

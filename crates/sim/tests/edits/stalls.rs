@@ -1,0 +1,140 @@
+//! How long editors wait through one fault after another, while two relays can save.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use tessellate_device::EditId;
+use tessellate_sim::{Dev, World, ms, relay};
+use tessellate_wire::{GroupId, RelayId, Rng};
+
+use crate::{cut_from_peers, team};
+
+type Fault = fn(&mut World, RelayId);
+
+const ALL: [usize; 5] = [0, 1, 2, 3, 4];
+
+/// An editor in each region, typing five times a second.
+struct Office {
+    world: World,
+    group: GroupId,
+    editors: [(Dev, VecDeque<EditId>); 5],
+}
+
+impl Office {
+    fn new(seed: u64) -> Office {
+        let mut world = World::new(seed);
+        let (devices, group) = team(&mut world);
+        let mut office = Office { world, group, editors: devices.map(|device| (device, VecDeque::new())) };
+        office.longest_stall(3);
+        office
+    }
+
+    fn strike(&mut self, fault: Fault, seats: &[usize]) {
+        seats.iter().for_each(|seat| fault(&mut self.world, relay(*seat)));
+    }
+
+    /// Types for so many seconds. Returns the longest that any editor went with nothing saved.
+    fn longest_stall(&mut self, seconds: u32) -> Duration {
+        let (mut progress_at, mut longest) = ([self.world.now(); 5], Duration::ZERO);
+        for _ in 0..seconds * 5 {
+            for (device, unsaved) in &mut self.editors {
+                unsaved.push_back(self.world.set(*device, self.group, "typing", "1"));
+            }
+            self.world.run_for(ms(200));
+            for ((_, unsaved), progress_at) in self.editors.iter_mut().zip(&mut progress_at) {
+                while unsaved.pop_front_if(|edit| self.world.is_saved(*edit)).is_some() {
+                    *progress_at = self.world.now();
+                }
+                longest = longest.max(self.world.now() - *progress_at);
+            }
+        }
+        longest
+    }
+
+    #[track_caller]
+    fn carries_on_for(&mut self, seconds: u32) {
+        let stall = self.longest_stall(seconds);
+        assert!(stall < Duration::from_secs(3), "an editor waited {stall:?}");
+    }
+}
+
+#[test]
+fn after_all_relays_were_gone() {
+    for (seed, fault) in (0..).zip([World::kill, World::power_off] as [Fault; 2]) {
+        let mut office = Office::new(seed);
+        office.strike(fault, &ALL);
+        office.longest_stall(30);
+        office.strike(World::start, &ALL);
+        office.carries_on_for(5);
+        office.strike(World::pause, &[2]);
+        office.carries_on_for(8);
+    }
+}
+
+#[test]
+fn with_three_relays_killed() {
+    let mut office = Office::new(2);
+    office.strike(World::kill, &[1, 2, 3]);
+    office.carries_on_for(12);
+    office.strike(World::start, &[1, 2, 3]);
+    office.carries_on_for(8);
+}
+
+#[test]
+fn when_a_disk_is_lost_just_after_three_relays_were_paused() {
+    let mut office = Office::new(3);
+    office.strike(World::pause, &[2, 3, 4]);
+    office.carries_on_for(12);
+    office.strike(World::resume, &[2, 3, 4]);
+    office.carries_on_for(5);
+    office.strike(World::wipe, &[0]);
+    office.carries_on_for(1);
+    office.strike(World::start, &[0]);
+    office.carries_on_for(20);
+}
+
+#[test]
+fn with_two_good_relays_and_an_empty_one() {
+    let mut office = Office::new(4);
+    office.strike(World::kill, &[0, 1]);
+    office.carries_on_for(6);
+    office.strike(World::kill, &[2, 4]);
+    office.strike(World::wipe, &[3]);
+    office.longest_stall(3);
+    office.strike(World::start, &[0, 1, 3]);
+    office.carries_on_for(12);
+    office.strike(World::start, &[2, 4]);
+    office.carries_on_for(10);
+}
+
+#[test]
+fn through_one_fault_after_another() {
+    let faults: [(Fault, Fault); 4] = [
+        (cut_from_peers, |world, _| world.heal()),
+        (World::kill, World::start),
+        (World::power_off, World::start),
+        (World::pause, World::resume),
+    ];
+    let (mut office, mut rng, mut seats) = (Office::new(5), Rng::seed_from_u64(5), ALL);
+    for (fault, repair) in faults.into_iter().cycle().take(12) {
+        seats.shuffle(&mut rng);
+        let struck = &seats[..rng.random_range(1..=2)];
+        office.strike(fault, struck);
+        office.carries_on_for(rng.random_range(4..10));
+        office.strike(repair, struck);
+        office.carries_on_for(rng.random_range(2..6));
+    }
+}
+
+#[test]
+fn when_a_relay_loses_its_peers_just_after_a_vain_search_for_a_majority() {
+    let mut office = Office::new(6);
+    office.strike(World::kill, &[2, 3, 4]);
+    office.carries_on_for(4);
+    office.strike(World::start, &[2, 3, 4]);
+    office.carries_on_for(1);
+    office.strike(cut_from_peers, &[0]);
+    office.carries_on_for(8);
+}
