@@ -1,4 +1,4 @@
-//! `FUZZ_TARGET=intent cargo +nightly fuzz run decoders fuzz/corpus/intent`
+//! `FUZZ_TARGET=intent cargo fuzz run --sanitizer none decoders fuzz/corpus/intent`
 //!
 //! The corpus folder is created with the target's samples.
 #![no_main]

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tessellate_wire::epoch::{Accept, Ballot, Choice, Claim, Prepare, Promise, Proposal, RoundMark};
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelayId, SecretKey, StreamId, Time};
+use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelayId, RelaySet, SecretKey, StreamId, Time};
 
 use crate::Verifier;
 use crate::phase1::{self, Allowed, Prepares};
@@ -99,9 +99,9 @@ impl Proposer {
         if (promise.statement.group, mark.statement.group) != (self.group, self.group) {
             return;
         }
-        let is_higher =
-            self.marks.get(&mark.relay).is_none_or(|held| held.statement.round < mark.statement.round);
-        if is_higher && mark.is_valid(federation) {
+        let reached = self.marks.values().filter(|held| held.statement.round >= mark.statement.round);
+        let reached: RelaySet = reached.map(|held| held.relay).collect();
+        if reached.len() < MAJORITY && !reached.contains(mark.relay) && mark.is_valid(federation) {
             self.note_mark(mark);
         }
         let is_known = self.promises.get(&promise.relay) == Some(&promise)
