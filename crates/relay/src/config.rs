@@ -50,7 +50,7 @@ pub struct Limits {
     pub repair_bytes_per_s: u64,
     /// Read for each class of catching up before live work gets its next turn.
     pub read_bytes_per_turn: usize,
-    /// The least time between two batches, syncs or packets to one peer.
+    /// The least time between two batches. Syncs, and frames between a gateway and an owner, take half of it.
     pub batch_spacing_us: u64,
     /// The least time between two writes of live records to one device.
     pub write_spacing_us: u64,
@@ -86,7 +86,7 @@ impl Default for Limits {
             backfill_bytes_per_s: 400 << 20,
             repair_bytes_per_s: 200 << 20,
             read_bytes_per_turn: 256 << 10,
-            batch_spacing_us: 4_000,
+            batch_spacing_us: 8_000,
             write_spacing_us: 8_000,
             snapshot_after_records: 5_000,
             trim_grace_s: 120,

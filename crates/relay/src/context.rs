@@ -62,9 +62,9 @@ impl Context {
         self.outputs.extend(frames.map(|frame| Output::Peer { to, lane, frame }));
     }
 
-    /// Hands the driver the frames of the lanes that pass `is_due`.
-    pub fn flush(&mut self, is_due: impl Fn(Lane) -> bool) {
-        let due = self.frames.extract_if(.., |(_, lane), _| is_due(*lane));
+    /// Hands the driver the frames that pass `is_due`.
+    pub fn flush(&mut self, is_due: impl Fn(NodeId, Lane) -> bool) {
+        let due = self.frames.extract_if(.., |(to, lane), _| is_due(*to, *lane));
         self.outputs.extend(due.map(|((to, lane), frame)| Output::Peer { to, lane, frame: frame.into() }));
     }
 

@@ -11,6 +11,7 @@ use tessellate_wire::charter::Charter;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{Clock, NodeId, Rng, Time, codec};
 
+use crate::beats::{Beats, Haste, Work};
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::job::Outcome;
@@ -28,8 +29,7 @@ const BUSY_AFTER_RESTART: Duration = Duration::from_millis(1500);
 pub struct Node<S> {
     gateway: Gateway,
     owner: Owner<S>,
-    /// A beat seals batches, starts a sync and sends what has gathered for peers. A quiet node beats at once.
-    next_beat: Time,
+    beats: Beats,
     next_tick: Time,
     next_sweep: Time,
 }
@@ -75,7 +75,7 @@ impl<S: Store> Node<S> {
         Node {
             gateway: Gateway::default(),
             owner,
-            next_beat: clock.now,
+            beats: Beats::default(),
             next_tick: clock.now,
             next_sweep: clock.now,
         }
@@ -97,7 +97,7 @@ impl<S: Store> Node<S> {
     /// The socket took this many more bytes of the session's frames.
     pub fn handle_device_written(&mut self, session: SessionId, bytes: usize) {
         if let Some(session) = self.gateway.sessions.get_mut(session) {
-            session.unwritten = session.unwritten.saturating_sub(bytes);
+            session.note_written(self.owner.cx.now(), bytes);
         }
     }
 
@@ -198,15 +198,18 @@ impl<S: Store> Node<S> {
         self.owner.audiences.release_due(now);
         self.exchange_locally();
         self.gateway.pass_on_pages(&mut self.owner.cx);
-        let is_beat = is_tick || (now >= self.next_beat && self.needs_beat());
-        if is_beat {
-            self.next_beat = now + self.owner.cx.limits.batch_spacing();
-            self.owner.beat();
+        let beat = self.beats.take(now, self.work(), self.owner.cx.limits.batch_spacing(), is_tick);
+        self.owner.beat(beat);
+        if beat.links {
             self.gateway.uplinks.flush(&mut self.owner.cx);
         }
         self.exchange_locally();
         self.gateway.sessions.write_due(&mut self.owner.cx);
-        self.owner.cx.flush(|lane| is_beat || matches!(lane, Lane::Control | Lane::Bulk));
+        self.owner.cx.flush(|_, lane| match lane {
+            Lane::Control | Lane::Bulk => true,
+            Lane::Live => beat.batches,
+            Lane::Sessions => beat.links,
+        });
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -214,7 +217,7 @@ impl<S: Store> Node<S> {
     }
 
     pub fn deadline(&self) -> Time {
-        let beat = self.needs_beat().then_some(self.next_beat);
+        let beat = self.beats.deadline(self.work(), self.owner.cx.limits.batch_spacing());
         let backlog = self.gateway.has_backlog().then_some(self.owner.cx.now());
         let others = [
             beat,
@@ -234,8 +237,15 @@ impl<S: Store> Node<S> {
         &mut self.owner.store
     }
 
-    fn needs_beat(&self) -> bool {
-        !self.owner.cx.frames.is_empty() || self.owner.needs_beat() || self.gateway.uplinks.has_output()
+    fn work(&self) -> Work {
+        let has_frames = |wanted| self.owner.cx.frames.keys().any(|(_, lane)| *lane == wanted);
+        let Work { batches, links, sync } = self.owner.work_for_beat();
+        Work {
+            batches: batches || has_frames(Lane::Live),
+            links: links || has_frames(Lane::Sessions) || self.gateway.uplinks.has_output(),
+            // Repair waits for no sync, but what it writes must not pile up until the next tick.
+            sync: sync.or(has_frames(Lane::Bulk).then_some(Haste::Unhurried)),
+        }
     }
 
     /// The gateway and the owner in this process talk as remote ones do, but through queues.

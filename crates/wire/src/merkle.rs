@@ -29,6 +29,10 @@ impl Tree {
         Tree { levels }
     }
 
+    pub fn leaves(&self) -> &[Hash] {
+        &self.levels[0]
+    }
+
     pub fn root(&self) -> Hash {
         let top = self.levels.last().and_then(|level| level.first());
         seal(self.levels[0].len() as u16, top.unwrap_or(&Hash::ZERO))

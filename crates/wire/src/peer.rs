@@ -12,7 +12,7 @@ use crate::link::{Down, LinkFrame, Pace, Up};
 use crate::log::{LogId, Run};
 use crate::receipt::{Receipt, Taken, Witness};
 use crate::repair::RepairMessage;
-use crate::{GroupId, Hash, RelaySigned, Topic};
+use crate::{GroupId, Hash, RelaySet, RelaySigned, Topic};
 
 /// How a frame travels between two nodes. Any frame may be lost when a connection breaks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,6 +96,8 @@ pub struct Batch {
     #[serde(with = "crate::packed")]
     pub entries: Vec<BatchEntry>,
     pub taken: RelaySigned<Taken>,
+    /// The relays nearest the origin, whose receipts will make the records saved. The others may take their time.
+    pub hurried: RelaySet,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -78,13 +78,13 @@ impl Live {
             connection.min_rtt() > SHORT_ROUND_TRIP && !self.loss.is_negligible() && !is_congested;
 
         let mut datagrams = Vec::new();
-        self.sender.close_due_block(now, &self.loss, &mut datagrams);
+        self.sender.close_due_block(now, !self.parcel.is_empty(), &self.loss, &mut datagrams);
         if !self.parcel.is_empty() {
             let parcel = std::mem::take(&mut self.parcel).into();
             self.sender.send(now, parcel, datagram_bytes, &self.loss, &mut datagrams);
         }
-        datagrams
-            .extend(self.receiver.due_report(now).map(|have| Bytes::from(encode(&Datagram::Have(have)))));
+        let report = self.receiver.due_report(now, !datagrams.is_empty());
+        datagrams.extend(report.map(|have| Bytes::from(encode(&Datagram::Have(have)))));
         for datagram in datagrams {
             // One that no longer fits the path, or the buffer, is mended like any other loss.
             let _ = connection.datagrams().send(datagram, false);

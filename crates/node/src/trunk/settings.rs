@@ -66,7 +66,7 @@ fn transport(config: &TrunkConfig) -> Arc<TransportConfig> {
     let mut discovery = MtuDiscoveryConfig::default();
     discovery.upper_bound(config.max_packet_bytes.max(MIN_PACKET_BYTES));
     let mut acks = AckFrequencyConfig::default();
-    acks.ack_eliciting_threshold(16u32.into()).max_ack_delay(Some(Duration::from_millis(10)));
+    acks.ack_eliciting_threshold(16u32.into()).max_ack_delay(Some(Duration::from_millis(20)));
     acks.reordering_threshold(0u32.into());
     let mut transport = TransportConfig::default();
     transport

@@ -184,15 +184,18 @@ impl Reader {
         let Ok(mut chunks) = stream.read(true) else { return Ok(()) };
         let mut buffer = self.partial.remove(&id).unwrap_or_default();
         self.partial_bytes -= buffer.len();
+        let mut arrived = Vec::new();
         let is_open = loop {
             match chunks.next(usize::MAX) {
-                Ok(Some(chunk)) => buffer.extend_from_slice(&chunk.bytes),
+                Ok(Some(chunk)) => arrived.push(chunk.bytes),
                 Err(ReadError::Blocked) => break true,
                 Ok(None) | Err(ReadError::Reset(_)) => break false,
             }
         };
         // The link is flushed after every poll, so there is no need to ask whether credit is due.
         let _ = chunks.finalize();
+        buffer.reserve(arrived.iter().map(Bytes::len).sum());
+        arrived.into_iter().for_each(|chunk| buffer.extend_from_slice(&chunk));
         let Some((channel, frames)) = buffer.split_first() else { return Ok(()) };
         let channel = *Channel::ALL.get(usize::from(*channel)).ok_or("unknown channel")?;
         let used = split_frames(frames, |frame| deliver(channel, frame))?;

@@ -13,6 +13,8 @@ use crate::context::Context;
 const PRESENCE_BACKLOG_BYTES: usize = 32 << 10;
 /// Past this, a reader loses its live subscription and reads from the log at its own pace.
 const LIVE_BACKLOG_BYTES: usize = 2 << 20;
+/// It may lag by as much again as it has just read, up to this. One long turn can queue several MiB for it.
+const FAST_READER_BYTES: usize = 24 << 20;
 /// Past this, a device that asks without reading is disconnected.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
 
@@ -76,17 +78,24 @@ impl Gateway {
         let mut slow = Vec::new();
         for &id in self.audiences.get(&topic).into_iter().flatten() {
             let is_author = Some(id) == author;
+            let pace = if is_author && pace != Pace::Droppable { Pace::Lazy } else { pace };
             if pace == Pace::Droppable {
                 if !is_author {
                     self.sessions.push(cx, id, pace, message, PRESENCE_BACKLOG_BYTES);
                 }
-            } else if self.sessions.push(
-                cx,
-                id,
-                if is_author { Pace::Lazy } else { pace },
-                message,
-                LIVE_BACKLOG_BYTES,
-            ) {
+            } else if self.sessions.push(cx, id, pace, message, LIVE_BACKLOG_BYTES)
+                || self.sessions.get_mut(id).map(|session| session.lately_read(cx.now())).is_some_and(
+                    |read| {
+                        self.sessions.push(
+                            cx,
+                            id,
+                            pace,
+                            message,
+                            LIVE_BACKLOG_BYTES + read.min(FAST_READER_BYTES),
+                        )
+                    },
+                )
+            {
                 cx.counters.deliveries += 1;
             } else {
                 slow.push(id);

@@ -21,6 +21,7 @@ use crate::{Output, SessionId};
 
 const LAZY_WAIT: Duration = Duration::from_secs(1);
 const FULL_FRAME_BYTES: usize = 64 * 1024;
+const READING_MEMORY: Duration = Duration::from_millis(250);
 const RESTART_BITS: u32 = 8;
 
 #[derive(Default)]
@@ -48,7 +49,10 @@ pub struct Session {
     pub bytes: Budget,
     pub pings: Budget,
     /// Handed to the driver but not yet taken by the socket.
-    pub unwritten: usize,
+    unwritten: usize,
+    /// Bytes that the socket has taken. They count half as much after each `READING_MEMORY`.
+    lately_read: usize,
+    halved_at: Time,
     /// Shared with every other session that gets them.
     queue: SmallVec<[Bytes; 2]>,
     queued_bytes: usize,
@@ -72,6 +76,19 @@ impl Session {
         self.unwritten + self.queued_bytes
     }
 
+    pub fn note_written(&mut self, now: Time, bytes: usize) {
+        self.unwritten = self.unwritten.saturating_sub(bytes);
+        self.lately_read = self.lately_read(now) + bytes;
+        if now - self.halved_at >= READING_MEMORY {
+            self.halved_at = now;
+        }
+    }
+
+    pub fn lately_read(&self, now: Time) -> usize {
+        let halvings = (now - self.halved_at).div_duration_f32(READING_MEMORY) as u32;
+        self.lately_read.checked_shr(halvings).unwrap_or(0)
+    }
+
     pub fn name(&self, id: SessionId) -> u64 {
         id.0 << RESTART_BITS | u64::from(self.restarts)
     }
@@ -91,6 +108,8 @@ impl Sessions {
             bytes: Budget::default(),
             pings: Budget::default(),
             unwritten: 0,
+            lately_read: 0,
+            halved_at: now,
             queue: SmallVec::new(),
             queued_bytes: 0,
             due: None,

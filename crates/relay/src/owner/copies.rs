@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_storage::Store;
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::log::{Head, Records};
 use tessellate_wire::merkle::Tree;
@@ -21,9 +22,13 @@ use super::Owner;
 use super::absorb::{Absorbed, chain};
 use super::parked::{Need, Slot};
 use super::patience::Patience;
+use crate::beats::Haste;
 use crate::epochs::Access;
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
+/// Well within the time that a device gives its relay to deliver what a witness named.
+const PULL_WITNESSED_WITHIN: Duration = Duration::from_millis(700);
+const MAX_WITNESSED: usize = 16_384;
 const MAX_PENDING_BYTES: usize = 128 << 20;
 
 #[derive(Default)]
@@ -32,7 +37,11 @@ pub struct Copies {
     pending_bytes: usize,
     /// Batches to sign for at the next beat. No receipt could leave sooner, and by then it may cover more.
     improved: Vec<Hash>,
+    /// The greatest among those.
+    pub haste: Option<Haste>,
     pub patience: Patience,
+    /// What witnesses hold beyond this node, and when to pull whatever has not come.
+    witnessed: VecDeque<(Time, NodeId, Holding)>,
     to_pull: VecDeque<(Time, Hash)>,
     to_drop: VecDeque<(Time, Hash)>,
 }
@@ -45,6 +54,7 @@ struct Copy {
     statement: Stored,
     bytes: usize,
     is_improved: bool,
+    haste: Haste,
 }
 
 struct Waiting {
@@ -56,12 +66,14 @@ struct Waiting {
 }
 
 impl Copies {
-    pub fn has_receipts(&self) -> bool {
-        !self.improved.is_empty()
+    pub fn deadline(&self) -> Option<Time> {
+        let pulls = self.to_pull.front().map(|(arrived, _)| *arrived + self.patience.wait());
+        pulls.into_iter().chain(self.witnessed.front().map(|(due, ..)| *due)).min()
     }
 
-    pub fn deadline(&self) -> Option<Time> {
-        self.to_pull.front().map(|(arrived, _)| *arrived + self.patience.wait())
+    fn note_improved(&mut self, root: Hash, haste: Haste) {
+        self.improved.push(root);
+        self.haste = self.haste.max(Some(haste));
     }
 }
 
@@ -99,7 +111,9 @@ impl<S: Store> Owner<S> {
         self.open_pledge(&batch, &digests);
         // What the origin does not vouch for could be called saved and then not be shown to be.
         let statement = Stored { root, except: batch.taken.statement.except, stale: Vec::new() };
-        let mut copy = Copy { from, digests, waiting: Vec::new(), statement, bytes: 0, is_improved: true };
+        let haste = if batch.hurried.contains(self.cx.id.relay) { Haste::Hurried } else { Haste::Unhurried };
+        let mut copy =
+            Copy { from, digests, waiting: Vec::new(), statement, bytes: 0, is_improved: true, haste };
         // A resent batch starts afresh, since the same records may now sit at other positions.
         self.drop_copy(&root);
         for (entry, leaves) in batch.entries.iter().zip(leaves) {
@@ -129,7 +143,7 @@ impl<S: Store> Owner<S> {
         }
         self.copies.pending_bytes += copy.bytes;
         self.copies.pending.insert(root, Box::new(copy));
-        self.copies.improved.push(root);
+        self.copies.note_improved(root, haste);
         self.copies.to_pull.push_back((self.cx.now(), root));
         self.copies.to_drop.push_back((self.cx.now(), root));
         // Its own later entries may have set free what its earlier ones wait for.
@@ -149,6 +163,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn sign_improved_copies(&mut self) {
+        self.copies.haste = None;
         for root in std::mem::take(&mut self.copies.improved) {
             let Some(mut copy) = self.copies.pending.remove(&root) else { continue };
             if std::mem::take(&mut copy.is_improved) {
@@ -162,8 +177,25 @@ impl<S: Store> Owner<S> {
         }
     }
 
+    /// On a busy board a witness is nearly always ahead, by records that are in a batch.
+    pub(super) fn want_unless_on_its_way(&mut self, from: NodeId, holding: Holding) {
+        let is_ahead = self.topics.get(&holding.topic).is_some_and(|state| {
+            holding.heads.len() <= 2 * RELAYS
+                && holding.heads.iter().any(|(log, head)| state.head(*log).position < head.position)
+        });
+        if !is_ahead || self.copies.witnessed.len() == MAX_WITNESSED {
+            return self.want_now(from, holding);
+        }
+        let due = self.cx.now() + self.copies.patience.wait().min(PULL_WITNESSED_WITHIN);
+        self.copies.witnessed.push_back((due, from, holding));
+    }
+
     pub(super) fn expire_copies(&mut self) {
         let (now, wait) = (self.cx.now(), self.copies.patience.wait());
+        while let Some((_, from, holding)) = self.copies.witnessed.pop_front_if(|(due, ..)| *due <= now) {
+            self.copies.patience.has_pulled = true;
+            self.want_now(from, holding);
+        }
         while let Some((_, root)) = self.copies.to_pull.pop_front_if(|(arrived, _)| *arrived + wait <= now) {
             if let Some(copy) = self.copies.pending.remove(&root) {
                 self.pull_for(&copy);
@@ -226,7 +258,7 @@ impl<S: Store> Owner<S> {
                 self.topic(&waiting.entry.topic).parked.insert(Slot { need, ..slot });
                 copy.waiting[slot.index] = Some(Waiting { need, ..waiting });
             } else if !std::mem::replace(&mut copy.is_improved, true) {
-                self.copies.improved.push(slot.root);
+                self.copies.note_improved(slot.root, copy.haste);
             }
         }
         self.copies.pending.insert(slot.root, copy);
@@ -276,7 +308,7 @@ impl<S: Store> Owner<S> {
         }
         let receipt = self.cx.signer.sign(statement);
         self.keep_receipt(&receipt);
-        self.when_synced.push(copy.from, Lane::Live, PeerMessage::Receipt(receipt));
+        self.when_synced.push_with(copy.from, Lane::Live, PeerMessage::Receipt(receipt), copy.haste);
     }
 
     fn pull_for(&mut self, copy: &Copy) {

@@ -6,10 +6,14 @@ use tessellate_storage::Ticket;
 use tessellate_wire::NodeId;
 use tessellate_wire::peer::{Lane, PeerMessage};
 
-type Held = (NodeId, Lane, PeerMessage);
+use crate::beats::Haste;
+
+type Held = (NodeId, Lane, PeerMessage, Haste);
 
 #[derive(Default)]
 pub struct WhenSynced {
+    /// The greatest among the uncommitted.
+    pub haste: Option<Haste>,
     uncommitted: Vec<Held>,
     committed: VecDeque<(Ticket, Held)>,
     synced: Ticket,
@@ -17,10 +21,16 @@ pub struct WhenSynced {
 
 impl WhenSynced {
     pub fn push(&mut self, to: NodeId, lane: Lane, message: PeerMessage) {
-        self.uncommitted.push((to, lane, message));
+        self.push_with(to, lane, message, Haste::Hurried);
+    }
+
+    pub fn push_with(&mut self, to: NodeId, lane: Lane, message: PeerMessage, haste: Haste) {
+        self.haste = self.haste.max(Some(haste));
+        self.uncommitted.push((to, lane, message, haste));
     }
 
     pub fn handle_committed(&mut self, ticket: Ticket) {
+        self.haste = None;
         self.committed.extend(self.uncommitted.drain(..).map(|held| (ticket, held)));
     }
 
@@ -35,9 +45,5 @@ impl WhenSynced {
     /// Whether the node's start is on disk, so that a crash cannot make it reuse a log.
     pub fn has_synced(&self) -> bool {
         self.synced > Ticket::default()
-    }
-
-    pub fn awaits_commit(&self) -> bool {
-        !self.uncommitted.is_empty()
     }
 }

@@ -15,6 +15,7 @@ mod host;
 mod lookup;
 mod moves;
 mod new_logs;
+mod open_batch;
 mod origin;
 mod pacing;
 mod parked;
@@ -58,6 +59,7 @@ use tessellate_wire::{NodeId, Time, Topic};
 use topics::TopicState;
 use trims::Trims;
 
+use crate::beats::{Beat, Haste, Work};
 use crate::context::Context;
 use crate::epochs::Epochs;
 use crate::rows::{self, Table};
@@ -200,21 +202,27 @@ impl<S: Store> Owner<S> {
         self.spread_presence();
     }
 
-    pub fn needs_beat(&self) -> bool {
-        self.origin.has_open_batch()
-            || self.copies.has_receipts()
-            || self.when_synced.awaits_commit()
-            || self.audiences.links.has_output()
+    pub fn work_for_beat(&self) -> Work {
+        Work {
+            batches: self.origin.has_open_batch(),
+            links: self.audiences.links.has_output(),
+            sync: self.when_synced.haste.max(self.copies.haste),
+        }
     }
 
-    /// Seals what has gathered since the last beat, and starts one sync for all of it.
-    pub fn beat(&mut self) {
-        self.seal_batches();
-        self.sign_improved_copies();
-        self.feed.write(&mut self.store);
-        self.when_synced.handle_committed(self.store.commit());
-        self.release_synced();
-        self.audiences.links.flush(&mut self.cx);
+    pub fn beat(&mut self, beat: Beat) {
+        if beat.batches {
+            self.seal_batches();
+        }
+        if beat.sync {
+            self.sign_improved_copies();
+            self.feed.write(&mut self.store);
+            self.when_synced.handle_committed(self.store.commit());
+            self.release_synced();
+        }
+        if beat.links {
+            self.audiences.links.flush(&mut self.cx);
+        }
     }
 
     pub fn tick(&mut self) {
@@ -278,7 +286,7 @@ impl<S: Store> Owner<S> {
     /// Lets the next start continue this one's logs.
     pub fn stop(&mut self) {
         Table::Log.put(&mut self.store, &[], &self.origin.log);
-        self.beat();
+        self.beat(Beat { batches: true, links: true, sync: true });
     }
 
     pub fn status(&self) -> Status {
@@ -317,13 +325,19 @@ impl<S: Store> Owner<S> {
         }
     }
 
+    /// What a device waits for leaves at once. The rest rides along with the next batch.
     fn release_synced(&mut self) {
-        while let Some((to, lane, message)) = self.when_synced.poll() {
+        let mut hurried = Vec::new();
+        while let Some((to, lane, message, haste)) = self.when_synced.poll() {
             if to == self.cx.id {
                 self.handle_peer(to, message);
-            } else {
-                self.cx.send(to, lane, &message);
+                continue;
+            }
+            self.cx.send(to, lane, &message);
+            if haste == Haste::Hurried && !hurried.contains(&(to, lane)) {
+                hurried.push((to, lane));
             }
         }
+        self.cx.flush(|to, lane| hurried.contains(&(to, lane)));
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use smallvec::SmallVec;
 use tessellate_storage::Store;
+use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::link::Pace;
@@ -19,8 +20,9 @@ use tessellate_wire::{Hash, Map, NodeId, RelaySet, Time, Topic, encode};
 use super::Owner;
 use super::absorb::chain;
 use super::downlinks::Downlinks;
+use super::open_batch::{Leaf, OpenBatch};
+use crate::beats::{Haste, UNHURRIED_SYNC};
 
-const FULL_BATCH_BYTES: usize = 128 * 1024;
 /// After this a batch is left to repair, and its authors resend.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 /// On top of two round trips.
@@ -31,6 +33,8 @@ pub struct Origin {
     pub log: LogId,
     /// One for each set of peers, since every peer must get a batch whole to compute its root.
     open: Vec<OpenBatch>,
+    /// Of the batch that was sealed last.
+    last_leaves: usize,
     sent: Map<Hash, SentBatch>,
     sent_order: VecDeque<(Time, Hash)>,
     sent_bytes: usize,
@@ -41,18 +45,6 @@ pub struct Origin {
 struct Answer {
     at: Time,
     batch_sent_at: Time,
-}
-
-#[derive(Default)]
-struct OpenBatch {
-    peers: SmallVec<[NodeId; 4]>,
-    entries: Vec<BatchEntry>,
-    digests: Vec<Hash>,
-    /// The session that submitted each leaf.
-    sessions: Vec<(u64, u16)>,
-    except: Vec<u16>,
-    stale: Vec<u16>,
-    bytes: usize,
 }
 
 struct SentBatch {
@@ -67,7 +59,7 @@ struct SentBatch {
 
 struct Author {
     session: u64,
-    leaves: Vec<u16>,
+    leaves: SmallVec<[u16; 8]>,
     is_told: bool,
     /// The fewest relays that cover any of its leaves.
     signers: usize,
@@ -78,6 +70,7 @@ impl Origin {
         Origin {
             log,
             open: Vec::new(),
+            last_leaves: 0,
             sent: Map::default(),
             sent_order: VecDeque::new(),
             sent_bytes: 0,
@@ -111,17 +104,15 @@ impl<S: Store> Owner<S> {
         let builds_on = others.map(|span| (span.log, span.head.position)).collect();
         let head = chain(run.after, &digests);
 
+        let (except, stale) = self.doubts(topic, &run.records, 0);
+        let leaves = (0..).zip(&digests).map(|(leaf, digest)| Leaf {
+            digest: *digest,
+            session,
+            is_excepted: except.contains(&leaf),
+            is_stale: stale.contains(&leaf),
+        });
         let index = self.batch_with_room(topic, digests.len());
-        let first_leaf = self.origin.open[index].digests.len() as u16;
-        let (except, stale) = self.doubts(topic, &run.records, first_leaf);
-        let batch = &mut self.origin.open[index];
-        batch.except.extend(except);
-        batch.stale.extend(stale);
-        let leaves = first_leaf..first_leaf + digests.len() as u16;
-        batch.sessions.extend(leaves.filter_map(|leaf| Some((session?, leaf))));
-        batch.digests.extend(digests);
-        batch.bytes += run.records.0.len();
-        batch.entries.push(BatchEntry { topic, run: run.clone(), builds_on });
+        self.origin.open[index].push(BatchEntry { topic, run: run.clone(), builds_on }, head, leaves);
         self.cx.counters.records_taken += head.position - run.after.position;
         self.append(topic, &run, head, session);
     }
@@ -143,8 +134,16 @@ impl<S: Store> Owner<S> {
             if except.is_empty() {
                 self.note_covered(from.relay, &root);
             }
-            if self.origin.sent.contains_key(&root) && self.keep_receipt(&receipt) {
-                return self.when_synced.push(self.cx.id, Lane::Live, PeerMessage::Receipt(receipt));
+            let Some(batch) = self.origin.sent.get(&root) else { return };
+            let is_awaited = batch.authors.iter().any(|author| author.signers < SAVED_RELAYS);
+            let haste = if is_awaited { Haste::Hurried } else { Haste::Unhurried };
+            if self.keep_receipt(&receipt) {
+                return self.when_synced.push_with(
+                    self.cx.id,
+                    Lane::Live,
+                    PeerMessage::Receipt(receipt),
+                    haste,
+                );
             }
         }
         let Some(batch) = self.origin.sent.get_mut(&root) else { return };
@@ -193,42 +192,60 @@ impl<S: Store> Owner<S> {
         let owners = self.cx.id.relay.others().map(|relay| self.cx.federation.owner(relay, topic.shard()));
         let peers: SmallVec<[NodeId; 4]> = owners.collect();
         if let Some(index) = self.origin.open.iter().position(|batch| batch.peers == peers) {
-            let batch = &self.origin.open[index];
-            if batch.digests.len() + leaves <= MAX_BATCH_RECORDS && batch.bytes < FULL_BATCH_BYTES {
+            if self.origin.open[index].has_room(leaves) {
                 return index;
             }
             let full = self.origin.open.swap_remove(index);
             self.seal(full);
         }
-        self.origin.open.push(OpenBatch { peers, ..OpenBatch::default() });
+        self.origin.open.push(OpenBatch::new(peers, self.origin.last_leaves));
         self.origin.open.len() - 1
     }
 
-    fn seal(&mut self, mut batch: OpenBatch) {
+    fn seal(&mut self, batch: OpenBatch) {
         let now = self.cx.now();
-        let tree = Tree::new(batch.digests.clone());
+        let peers: SmallVec<[_; 4]> =
+            batch.peers.iter().map(|peer| (*peer, self.cx.peers.round_trip(*peer))).collect();
+        let (entries, leaves) = batch.close();
+        self.origin.last_leaves = leaves.len();
+        let those = |is_one: fn(&Leaf) -> bool| -> Vec<u16> {
+            (0..).zip(&leaves).filter(|(_, leaf)| is_one(leaf)).map(|(index, _)| index).collect()
+        };
+        let (except, stale) = (those(|leaf| leaf.is_excepted), those(|leaf| leaf.is_stale));
+        let tree = Tree::new(leaves.iter().map(|leaf| leaf.digest).collect());
         let root = tree.root();
-        let taken = self.cx.signer.sign(Taken { root, except: batch.except.clone() });
-        let sealed = Batch { entries: batch.entries, taken };
-        self.open_pledge(&sealed, &batch.digests);
-        if batch.except.is_empty() {
+
+        // A peer is hurried unless its receipt would come after the nearest one's anyway.
+        let nearest = peers.iter().filter_map(|(_, round_trip)| *round_trip).min().unwrap_or_default();
+        let near = peers
+            .iter()
+            .filter(|(_, round_trip)| round_trip.is_none_or(|own| own < nearest + UNHURRIED_SYNC / 2));
+        let hurried = near.map(|(peer, _)| peer.relay).collect();
+        let taken = self.cx.signer.sign(Taken { root, except: except.clone() });
+        let sealed = Batch { entries, taken, hurried };
+        self.open_pledge(&sealed, tree.leaves());
+        if except.is_empty() {
             self.announce_covered(root);
         }
-        let message = Bytes::from(encode(&PeerMessage::Batch(sealed)));
+        let mut message = Vec::new();
+        encode_into(&PeerMessage::Batch(sealed), &mut message);
+        let message = Bytes::from(message);
         let mut unanswered = SmallVec::new();
-        for peer in batch.peers {
-            let round_trip = self.cx.peers.round_trip(peer);
+        for (peer, round_trip) in peers {
             if round_trip.is_some() {
                 self.cx.send_encoded(peer, Lane::Live, &message);
             }
             // A silent peer is sent the batch as soon as it answers.
             unanswered.push((peer, round_trip.map_or(now, |wait| now + wait * 2 + RESEND_AFTER)));
         }
-        let receipt = self.cx.signer.sign(Stored { root, except: batch.except, stale: batch.stale });
-        self.when_synced.push(self.cx.id, Lane::Live, PeerMessage::Receipt(receipt));
+        let receipt = PeerMessage::Receipt(self.cx.signer.sign(Stored { root, except, stale }));
+        let haste = if nearest > UNHURRIED_SYNC { Haste::Unhurried } else { Haste::Hurried };
+        self.when_synced.push_with(self.cx.id, Lane::Live, receipt, haste);
 
-        batch.sessions.sort_unstable();
-        let by_session = batch.sessions.chunk_by(|a, b| a.0 == b.0).map(|leaves| Author {
+        let mut sessions: Vec<(u64, u16)> =
+            (0..).zip(&leaves).filter_map(|(index, leaf)| Some((leaf.session?, index))).collect();
+        sessions.sort_unstable();
+        let by_session = sessions.chunk_by(|a, b| a.0 == b.0).map(|leaves| Author {
             session: leaves[0].0,
             leaves: leaves.iter().map(|(_, leaf)| *leaf).collect(),
             is_told: false,
@@ -253,8 +270,10 @@ impl SentBatch {
         let Some(newest) = receipts.last() else { return };
         let mut further: Option<Bytes> = None;
         authors.retain_mut(|author| {
+            // Honest relays list their exceptions in order, and the author checks for itself.
             let signers_of = |leaf: &u16| {
-                let covering = receipts.iter().filter(|receipt| !receipt.statement.except.contains(leaf));
+                let covering =
+                    receipts.iter().filter(|receipt| receipt.statement.except.binary_search(leaf).is_err());
                 covering.map(|receipt| receipt.relay).collect::<RelaySet>().len()
             };
             let (fewest, most) = (author.leaves.iter().map(signers_of))

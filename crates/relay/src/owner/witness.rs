@@ -9,6 +9,7 @@ use tessellate_wire::repair::Holding;
 use tessellate_wire::{NodeId, RelaySet, Topic};
 
 use super::Owner;
+use crate::beats::Haste;
 
 impl<S: Store> Owner<S> {
     pub(super) fn ask_witnesses(
@@ -35,14 +36,15 @@ impl<S: Store> Owner<S> {
         if self.repair.repairing_since.is_none() && self.cx.owns(topic.shard()) {
             let Holding { epoch, heads, .. } = self.peek(&topic, |state, _| state.holding(topic));
             let witness = self.cx.signer.sign(Holds { topic, nonce, epoch, heads });
-            self.when_synced.push(to, Lane::Live, PeerMessage::Witness { asker, witness });
+            let haste = if asker.pace == Pace::Lazy { Haste::Unhurried } else { Haste::Hurried };
+            self.when_synced.push_with(to, Lane::Live, PeerMessage::Witness { asker, witness }, haste);
         }
     }
 
     pub(super) fn handle_witness(&mut self, from: NodeId, asker: Asker, witness: Witness) {
         let Holds { topic, epoch, ref heads, .. } = witness.statement;
         if from != self.cx.id && self.cx.owns(topic.shard()) {
-            self.want_now(from, Holding { topic, epoch, heads: heads.clone() });
+            self.want_unless_on_its_way(from, Holding { topic, epoch, heads: heads.clone() });
         }
         self.audiences.links.reply(asker.session, asker.pace, &ToDevice::Witness(witness));
     }

@@ -184,7 +184,11 @@ fn both_stories_of_a_lying_origin_reach_every_relay() {
                 run: Run { log: span.log, after: span.head, records },
                 builds_on: Default::default(),
             };
-            let frame = encode(&PeerMessage::Batch(Batch { entries: vec![entry], taken }));
+            let frame = encode(&PeerMessage::Batch(Batch {
+                entries: vec![entry],
+                taken,
+                hurried: Default::default(),
+            }));
             rig.nodes.get_mut(&node(victim, 0)).unwrap().handle_peer_frame(liar, &frame);
         }
         rig.run_ms(45_000);

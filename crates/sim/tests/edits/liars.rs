@@ -23,7 +23,11 @@ fn tell(world: &mut World, peer: RelayId, group: GroupId, run: Run) {
     let (topic, liar) = (Topic::Board(group), run.log.relay);
     let root = Tree::new(run.records.iter().map(|record| Record::digest(&topic, record)).collect()).root();
     let taken = world.signer(liar).sign(Taken { root, except: Vec::new() });
-    let batch = Batch { entries: vec![BatchEntry { topic, run, builds_on: Default::default() }], taken };
+    let batch = Batch {
+        entries: vec![BatchEntry { topic, run, builds_on: Default::default() }],
+        taken,
+        hurried: Default::default(),
+    };
     let [from, to] = [liar, peer].map(|relay| world.federation().owner(relay, group.shard()).into());
     world.inject(Packet { from, to, message: Message::Peer(PeerMessage::Batch(batch)) });
 }

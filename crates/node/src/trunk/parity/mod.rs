@@ -101,7 +101,7 @@ mod tests {
         for parcel in parcels {
             sender.send(now, parcel.clone().into(), 1_200, &loss, &mut datagrams);
         }
-        sender.close_due_block(now + LATER, &loss, &mut datagrams);
+        sender.close_due_block(now + LATER, false, &loss, &mut datagrams);
         datagrams
     }
 
@@ -121,7 +121,7 @@ mod tests {
         let (now, mut sender, mut receiver) = (Instant::now(), Sender::default(), Receiver::default());
         let datagrams = send(&mut sender, now, &[vec![1; 10], vec![2; 10], vec![3; 10]]);
         assert_eq!(receive(&mut receiver, now, &[datagrams[0].clone(), datagrams[2].clone()]).len(), 2);
-        sender.handle_have(receiver.due_report(now + LATER).unwrap());
+        sender.handle_have(receiver.due_report(now + LATER, false).unwrap());
         assert_eq!(sender.pop_overdue(now, Duration::ZERO), None);
         assert_eq!(sender.pop_overdue(now + LATER, Duration::ZERO).unwrap(), vec![2; 10]);
         assert_eq!(sender.pop_overdue(now + LATER, Duration::ZERO), None);

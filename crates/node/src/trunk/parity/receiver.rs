@@ -61,8 +61,10 @@ impl Receiver {
         Ok(None)
     }
 
-    pub fn due_report(&mut self, now: Instant) -> Option<Have> {
-        self.report_due.take_if(|due| now >= *due || self.unreported >= REPORT_PARCELS)?;
+    /// One that can go with other datagrams goes a little early.
+    pub fn due_report(&mut self, now: Instant, has_company: bool) -> Option<Have> {
+        let soon = if has_company { now + REPORT_DELAY / 3 } else { now };
+        self.report_due.take_if(|due| soon >= *due || self.unreported >= REPORT_PARCELS)?;
         self.unreported = 0;
         Some(self.have)
     }

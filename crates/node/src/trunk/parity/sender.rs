@@ -12,7 +12,7 @@ use super::receiver::REPORT_DELAY;
 use super::{Datagram, HEADER_BYTES, Have, MAX_BLOCK_PIECES, Piece, padded};
 
 /// The longest that a lost piece waits for its parity. Longer blocks need less of it.
-const BLOCK_AGE: Duration = Duration::from_millis(8);
+const BLOCK_AGE: Duration = Duration::from_millis(12);
 /// A parcel is lost once one sent this much later has been reported, since its parity was due by then.
 const OVERTAKEN: Duration = Duration::from_millis(30);
 /// With no later parcel to tell, it is lost after two round trips and this. A mere queue must not
@@ -58,8 +58,16 @@ impl Sender {
     }
 
     /// Call it before the turn's `send`, so that no piece shares a packet with its own parity.
-    pub fn close_due_block(&mut self, now: Instant, loss: &LossMeter, out: &mut Vec<Bytes>) {
-        if self.block_started.is_some_and(|started| now >= started + BLOCK_AGE) {
+    /// Parity that can go with a parcel goes early, and saves a system call.
+    pub fn close_due_block(
+        &mut self,
+        now: Instant,
+        has_parcel: bool,
+        loss: &LossMeter,
+        out: &mut Vec<Bytes>,
+    ) {
+        let age = if has_parcel { BLOCK_AGE / 2 } else { BLOCK_AGE };
+        if self.block_started.is_some_and(|started| now >= started + age) {
             self.close_block(loss, out);
         }
     }

@@ -1,0 +1,76 @@
+//! When a node next seals batches, starts a sync and sends to its own relay's other nodes.
+//!
+//! Each of those costs about the same whatever it carries, so a busy node spaces them out.
+//! A quiet one does them at once.
+
+use std::time::Duration;
+
+use tessellate_wire::Time;
+
+/// How long a sync that nobody waits for may be put off, in the hope of sharing one.
+pub const UNHURRIED_SYNC: Duration = Duration::from_millis(24);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Haste {
+    /// It matters only if something else fails.
+    Unhurried,
+    /// A device is waiting.
+    Hurried,
+}
+
+/// What there is to do.
+#[derive(Clone, Copy)]
+pub struct Work {
+    pub batches: bool,
+    pub links: bool,
+    pub sync: Option<Haste>,
+}
+
+/// What to do in this turn.
+#[derive(Clone, Copy)]
+pub struct Beat {
+    pub batches: bool,
+    pub links: bool,
+    pub sync: bool,
+}
+
+/// When each was last done.
+#[derive(Default)]
+pub struct Beats {
+    batches: Time,
+    links: Time,
+    sync: Time,
+}
+
+impl Beats {
+    /// A tick does everything.
+    pub fn take(&mut self, now: Time, work: Work, spacing: Duration, is_tick: bool) -> Beat {
+        let [batches, links, sync] =
+            self.due(work, spacing).map(|due| is_tick || due.is_some_and(|due| due <= now));
+        for (is_done, last) in
+            [(batches, &mut self.batches), (links, &mut self.links), (sync, &mut self.sync)]
+        {
+            if is_done {
+                *last = now;
+            }
+        }
+        Beat { batches, links, sync }
+    }
+
+    pub fn deadline(&self, work: Work, spacing: Duration) -> Option<Time> {
+        self.due(work, spacing).into_iter().flatten().min()
+    }
+
+    /// An edit waits for one batch, but for two syncs and perhaps two links, so those come twice as often.
+    fn due(&self, work: Work, spacing: Duration) -> [Option<Time>; 3] {
+        let sync = |haste| match haste {
+            Haste::Hurried => self.sync + spacing / 2,
+            Haste::Unhurried => self.sync + UNHURRIED_SYNC,
+        };
+        [
+            work.batches.then(|| self.batches + spacing),
+            work.links.then(|| self.links + spacing / 2),
+            work.sync.map(sync),
+        ]
+    }
+}
