@@ -36,6 +36,10 @@ help the few who restore a backup, and a thief who has to ask leaves a signed in
 The hybrid keeps what matters of both. Only a rotation locks a copy out, and the way back in (a last-resort leaf, or a reset with
 derived seeds) is one that its twin follows. So there is no duel. Where nobody could hand a backup the missed keys, rotation stays derived.
 
+A sweep then showed two copies rotating at once (seed 4458 at 95d4da0). Updates carry over epochs, so both were committed and
+each locked out the other copy. The only member with the keys was removed by the reset that followed, and its saved edit
+was lost to all. An update now names the leaf that it replaces, so the second is refused and one copy always holds the keys.
+
 The root is the update's own seed, which was already stored while the update was undecided. Mixing in the epoch's
 group secret instead would need no stored root, but then a thief with any member's help for one epoch would learn the victim's next leaf.
 
@@ -45,8 +49,8 @@ What is still worse than deriving everything: a backup older than a rotation los
 
 ## How it fits old data
 
-No rule changed. A commit's nonce is its MLS authenticated data, and an update's follows the leaf,
-where checkers already ignored it. A one-time package needs no nonce: its expiry is in the leaf that the Welcome's tree
+A commit's nonce is its MLS authenticated data, and the key that an update replaces follows its leaf,
+where 0.1.0 wrote nothing. A one-time package needs no nonce: its expiry is in the leaf that the Welcome's tree
 shows, and a device gives each package another second. Random seeds that 0.1.0 stored for undecided offers are still read.
 The root is written after the old fields. A 0.1.0 state gets one made from its own bytes, or the upgrade would let an old thief back in.
 

@@ -55,7 +55,7 @@ pub enum Action {
 }
 
 /// A new MLS leaf. Unlike an MLS Update proposal, it is good in any later epoch.
-/// If its key is derived, the nonce follows the leaf.
+/// The key of the leaf that it replaces follows it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyUpdate(pub(crate) Bytes);
 

@@ -54,21 +54,17 @@ impl Pending {
 }
 
 impl Member {
-    /// Store the member before sending the intent. It stays good while epochs pass.
+    /// Store the member before sending the intent. It stays good until the device's leaf changes.
     ///
     /// With no other device in the group, nobody could give a restored backup the keys that it missed.
     /// The update is then one that a backup can follow.
     pub fn update_key(&mut self, rng: &mut Rng) -> Result<Action, Error> {
-        if self.is_only_device() {
-            let nonce: Nonce = random_bytes(rng);
-            let mut update = self.keyed()?.update(self.derived_update_seed(&nonce))?;
-            update.extend(nonce);
-            return Ok(Action::UpdateKey(KeyUpdate(update.into())));
-        }
-        let seed = Seed(random_bytes(rng));
-        let update = KeyUpdate(self.keyed()?.update(seed)?.into());
+        let (keyed, is_fresh) = (self.keyed()?, !self.is_only_device());
+        let replaced = keyed.leaves().key(self.identity.device()).ok_or(Error::LockedOut)?;
+        let seed = if is_fresh { Seed(random_bytes(rng)) } else { self.derived_update_seed(&replaced) };
+        let update = KeyUpdate([&keyed.update(seed)?[..], &replaced].concat().into());
         let updates = &mut self.pending.updates;
-        updates.push((update.clone(), seed));
+        updates.extend(is_fresh.then(|| (update.clone(), seed)));
         updates.drain(..updates.len().saturating_sub(MAX_PENDING_UPDATES));
         Ok(Action::UpdateKey(update))
     }
@@ -97,8 +93,8 @@ impl Member {
         (!self.is_only_device()).then(|| self.identity.secret("tessellate first root", &stored))
     }
 
-    fn derived_update_seed(&self, nonce: &Nonce) -> Seed {
-        self.identity.secret("tessellate key update", &(self.root, self.roster.group(), nonce))
+    fn derived_update_seed(&self, replaced: &[u8; 32]) -> Seed {
+        self.identity.secret("tessellate key update", &(self.root, self.roster.group(), replaced))
     }
 
     fn is_only_device(&self) -> bool {

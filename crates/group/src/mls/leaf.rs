@@ -63,6 +63,13 @@ impl<'a> Leaves<'a> {
         indexes.get(&device).copied()
     }
 
+    pub fn key(&self, device: DeviceId) -> Option<[u8; 32]> {
+        let Some(Node::Leaf(leaf)) = &self.tree.nodes()[2 * self.index(device)? as usize] else {
+            return None;
+        };
+        encryption_key(leaf)
+    }
+
     pub fn devices(&self) -> impl Iterator<Item = DeviceId> {
         self.iter().map(|(_, device, _)| device)
     }
@@ -79,11 +86,16 @@ impl<'a> Leaves<'a> {
 
     /// An Update's leaf is signed for a group and a place in the tree, but not for an epoch. That is
     /// what lets it outlive the proposal that it was made for.
+    ///
+    /// It is good only while the leaf that it names stays. Otherwise two copies of a device could each lock
+    /// the other out, with no copy left that holds the keys. Updates from release 0.1.0 name none.
     pub fn update(&self, update: &KeyUpdate, user: UserId, device: DeviceId) -> Option<NewLeaf> {
-        let leaf = LeafNode::mls_decode(&mut &update.0[..]).ok()?;
+        let rest = &mut &update.0[..];
+        let leaf = LeafNode::mls_decode(rest).ok()?;
         let encoded = leaf.mls_encode_to_vec().ok()?;
         let place = (&self.context.group_id, self.index(device)?).mls_encode_to_vec().ok()?;
         let is_valid = leaf.leaf_node_source == LeafNodeSource::Update
+            && rest.first_chunk().is_none_or(|replaced| self.key(device) == Some(*replaced))
             && is_plain(&leaf, user, device)
             && is_signed("LeafNodeTBS", &encoded, &place, device);
         let proposal = Proposal::Update(UpdateProposal::mls_decode(&mut &encoded[..]).ok()?);

@@ -39,6 +39,18 @@ fn a_copy_follows_the_key_updates_of_a_groups_only_device() {
 }
 
 #[test]
+fn of_two_copies_that_update_at_once_one_keeps_the_keys() {
+    let mut world = World::with(&[Editor]);
+    let twin = copy(&mut world, 1);
+    let outcomes = [world.update(1), world.update(twin)].map(|update| {
+        let value = world.propose(FOUNDER, &[update]).unwrap();
+        world.choose(&value).outcomes.remove(0).1
+    });
+    assert_eq!(outcomes, [COMMITTED, Outcome::Refused(Reason::BadKeyUpdate)]);
+    assert_eq!([1, twin].map(|who| world.member(who).status()), [Status::Active, Status::LockedOut]);
+}
+
+#[test]
 fn a_stolen_store_opens_nothing_after_a_key_update_until_it_asks_to_rejoin() {
     for committer in [FOUNDER, 1] {
         let mut world = World::with(&[Editor, Editor]);

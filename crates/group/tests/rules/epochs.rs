@@ -40,7 +40,7 @@ fn epoch_zero_can_seat_others() {
 fn a_key_update_carries_over_epochs_and_a_restart() {
     let mut world = World::with(&[Editor, Editor, Editor]);
     let slow = world.update(3);
-    for committer in [FOUNDER, 3, 1] {
+    for committer in [FOUNDER, 1, FOUNDER] {
         let intents = [world.update(committer), world.update(2)];
         world.commit(committer, &intents);
     }

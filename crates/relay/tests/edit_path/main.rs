@@ -4,7 +4,7 @@ mod rig;
 use std::collections::BTreeSet;
 
 use rand::RngExt;
-use rig::{Rig, inbox, node};
+use rig::{Rig, inbox, keys, node};
 use tessellate_relay::{Boot, Limits};
 use tessellate_storage::{MemoryStore, Store};
 use tessellate_wire::device::{Interest, Request, ToDevice, ToRelay};
@@ -21,7 +21,7 @@ fn rig(nodes: [usize; 5]) -> Rig {
 
 fn watch(rig: &mut Rig, relay: usize, user: u8) -> usize {
     let client = rig.connect(node(relay, 0), user);
-    rig.request(client, Request::Subscribe { topic: inbox(user), interest: Interest::Live });
+    rig.request(client, Request::Subscribe { topic: keys(user), interest: Interest::Live });
     rig.run_ms(60);
     client
 }
@@ -29,13 +29,15 @@ fn watch(rig: &mut Rig, relay: usize, user: u8) -> usize {
 #[test]
 fn records_are_saved_delivered_and_copied_across_unequal_shard_maps_under_loss() {
     let mut rig = rig([1, 2, 3, 1, 4]);
-    let writers: Vec<_> = (0..5).map(|relay| rig.connect(node(relay, 0), 100)).collect();
+    let writers: Vec<_> =
+        (0..50).map(|writer| rig.connect(node(writer / 10, 0), writer as u8 % 10)).collect();
     let readers: Vec<_> = (0..10).map(|user| watch(&mut rig, usize::from(user) % 5, user)).collect();
     rig.loss = 0.05;
-    let (mut by_user, mut by_writer) = (vec![BTreeSet::new(); 10], vec![BTreeSet::new(); 5]);
+    let (mut by_user, mut by_writer) = (vec![BTreeSet::new(); 10], vec![BTreeSet::new(); 50]);
     for _ in 0..1000 {
-        let (user, writer) = (rig.rng.random_range(0..10), rig.rng.random_range(0..5));
-        let digest = rig.submit(writers[writer], inbox(user as u8), 50, false);
+        let (user, relay) = (rig.rng.random_range(0..10), rig.rng.random_range(0..5));
+        let writer = 10 * relay + user;
+        let digest = rig.submit(writers[writer], keys(user as u8), 50, false);
         by_user[user].insert(digest);
         by_writer[writer].insert(digest);
         rig.run_ms(1);
@@ -47,21 +49,21 @@ fn records_are_saved_delivered_and_copied_across_unequal_shard_maps_under_loss()
     }
     for (user, written) in by_user.iter().enumerate() {
         assert_eq!(&rig.delivered(readers[user]), written);
-        (0..5).for_each(|relay| assert_eq!(&rig.stored(relay, inbox(user as u8)), written));
+        (0..5).for_each(|relay| assert_eq!(&rig.stored(relay, keys(user as u8)), written));
     }
 }
 
 #[test]
 fn a_busy_crowd_gets_every_record_once_in_few_runs_from_where_each_joined() {
     let mut rig = Rig::new(1, [1; 5], Limits { sessions_per_device: 500, ..Limits::default() });
-    let writers: Vec<_> = (0..2).map(|relay| rig.connect(node(relay, 0), 100)).collect();
+    let writers: Vec<_> = (0..2).map(|relay| rig.connect(node(relay, 0), 1)).collect();
     let crowd: Vec<_> = (0..300).map(|_| watch(&mut rig, 0, 1)).collect();
     let latecomer = rig.connect(node(0, 0), 1);
     let mut written = BTreeSet::new();
     for step in 0..1000 {
-        written.insert(rig.submit(writers[step % 2], inbox(1), 50, false));
+        written.insert(rig.submit(writers[step % 2], keys(1), 50, false));
         if step == 507 {
-            rig.request(latecomer, Request::Subscribe { topic: inbox(1), interest: Interest::Live });
+            rig.request(latecomer, Request::Subscribe { topic: keys(1), interest: Interest::Live });
         }
         rig.run_ms(1);
     }
@@ -102,10 +104,10 @@ fn records_go_round_a_cut_link() {
     let mut rig = rig([1; 5]);
     rig.cut = vec![(node(0, 0), node(1, 0))];
     let (first, second, reader) =
-        (rig.connect(node(0, 0), 9), rig.connect(node(2, 0), 9), watch(&mut rig, 1, 1));
-    let built_on = rig.submit(first, inbox(1), 10, false);
+        (rig.connect(node(0, 0), 1), rig.connect(node(2, 0), 1), watch(&mut rig, 1, 1));
+    let built_on = rig.submit(first, keys(1), 10, false);
     rig.run_ms(100);
-    let building = rig.submit(second, inbox(1), 10, false);
+    let building = rig.submit(second, keys(1), 10, false);
     rig.run_ms(250);
     assert_eq!(rig.delivered(reader), [built_on, building].into());
 }
@@ -252,17 +254,17 @@ fn a_flooding_device_is_refused_and_its_neighbour_is_not() {
 #[test]
 fn a_slow_reader_is_demoted_and_can_page_through_the_rest() {
     let mut rig = rig([1; 5]);
-    let (writer, reader) = (rig.connect(node(0, 0), 2), watch(&mut rig, 0, 1));
+    let (writer, reader) = (rig.connect(node(0, 0), 1), watch(&mut rig, 0, 1));
     rig.clients[reader].is_reading = false;
-    let written: BTreeSet<_> = (0..60).map(|_| rig.submit(writer, inbox(1), 50_000, false)).collect();
+    let written: BTreeSet<_> = (0..60).map(|_| rig.submit(writer, keys(1), 50_000, false)).collect();
     rig.run_ms(100);
-    assert!(rig.clients[reader].got.contains(&ToDevice::Changed { topic: inbox(1) }));
+    assert!(rig.clients[reader].got.contains(&ToDevice::Changed { topic: keys(1) }));
     assert!(rig.delivered(reader).len() < written.len());
 
     let reader = rig.connect(node(1, 0), 1);
     let (mut cursor, mut pages) = (vec![], 0);
     loop {
-        rig.request(reader, Request::Fetch { topic: inbox(1), cursor, max_bytes: 120_000 });
+        rig.request(reader, Request::Fetch { topic: keys(1), cursor, max_bytes: 120_000 });
         rig.run_ms(5);
         pages += 1;
         let Some(ToDevice::Page { runs, more: true, .. }) = rig.clients[reader].got.last() else { break };

@@ -1,5 +1,5 @@
 //! Relay cores on a virtual network, with hand-driven sessions. An inbox stands in for a board,
-//! since it takes the same path and needs no group.
+//! since it takes the same path and needs no group. A user's keys do where records must arrive live.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -47,6 +47,10 @@ pub fn node(relay: usize, number: u16) -> NodeId {
 
 pub fn user_key(user: u8) -> SecretKey {
     crypto::Seed([user; 32]).into()
+}
+
+pub fn keys(user: u8) -> Topic {
+    Topic::Keys(UserId(user_key(user).public().0))
 }
 
 pub fn inbox(user: u8) -> Topic {
