@@ -41,6 +41,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 ToDevice::Reachable(reachable) => {
                     context.link.handle_reachable(connection, reachable, context.clock.now)
                 }
+                // It proves itself, and a relay sends it once, often before the connection is the session.
+                ToDevice::Charter(charter) => {
+                    context.follow_charter(&charter);
+                    false
+                }
                 _ if !context.link.is_session(connection) => false,
                 ToDevice::Restart => {
                     context.link.handle_restart(context.clock.now);
@@ -138,8 +143,8 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.rebuild_if_tainted(group);
             }
             ToDevice::Refused { topic, operation, refusal } => self.handle_refused(topic, operation, refusal),
-            ToDevice::Charter(charter) => core.context.follow_charter(&charter),
             ToDevice::Challenge { .. }
+            | ToDevice::Charter(_)
             | ToDevice::Goodbye(_)
             | ToDevice::Pong { .. }
             | ToDevice::Reachable(_)

@@ -325,3 +325,20 @@ fn a_device_comes_to_rest_when_every_disk_is_full() {
     world.stop_tampering();
     world.run_until("it is saved", |world| world.is_saved(edit));
 }
+
+#[test]
+fn a_device_learns_new_keys_from_a_relay_that_it_is_still_moving_to() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    move_to(&mut world, ann, relay(0));
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Charter(_)) if !Place::from(relay(1)).covers(packet.from) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.change_key(relay(4));
+    world.nodes().into_iter().for_each(|node| world.tell_map(node));
+    world.run_for(ms(2000));
+    assert_eq!(world.device(ann).federation().generation, 0);
+    move_to(&mut world, ann, relay(1));
+    assert_eq!(world.device(ann).federation().generation, 1);
+}
