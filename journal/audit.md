@@ -1,8 +1,8 @@
-# Two audits
+# Three audits
 
 Each was made by a model that wrote none of the system and did not read its implementation, so the verdicts here are
-model-labelled. The harness is in [audit/](../audit/README.md). Neither audit ran on separate machines, so neither
-played real power loss or a partition. Neither played a lying relay.
+model-labelled. The harness is in [audit/](../audit/README.md). Only the third ran on separate machines, with real power
+loss and partitions. None played a lying relay.
 
 ## The first
 
@@ -40,3 +40,79 @@ It also judged changes to fault tests.
 | A copied member's return is tested apart (ba6c02b). | No. It showed a real defect, one time in eight. | For an ordinary member, yes. A copied one now gets another member's help. |
 
 The last two record [known defects](../docs/guarantees.md#known-defects) and do not fix them.
+
+## The third
+
+It listed 32 promises and checked 22, on 909fb12. Seven virtual machines on one network took part: five relays and a spare
+with one core each, and a client with four. Each run had 280 s of load: four command-line groups, and the lab with 60 groups at
+2,280 edits a second. Each ran once.
+
+| Run | Faults | Command-line events | Answers | Stalls over 3 s with one relay harmed |
+|---|---|---|---|---|
+| A | Power loss at one relay and twice at all five; nine partitions, three of them one-way | 21,000 | **One newcomer lacked four saved edits.** | 1 |
+| B | 19 kills, pauses, lost disks and operators' changes | 18,000 | All right | 2 |
+| C | The same, with `--trim --seed 1` | 17,000 | All right. The load ended during the eighteenth fault, which also fails the run. | 3 |
+
+So all three failed. The 14 rules on the command-line record held in each, and the checker caught 16 of 16 forgeries.
+A file that was written without a sync was empty after the power losses, so they did drop data.
+
+### What it found
+
+**A newcomer can lack saved edits of a removed writer.** In run A the clients could reach only one relay for 14 s. Four edits
+of a guest were saved a second after the heal, and the newcomer at the end never got them. No history was kept, so the harness now keeps it.
+
+To get it again, the same cut was played in network namespaces on one machine, at 900 changes a minute and with a newcomer in every group.
+Two cuts without snapshots lost nothing. Five cuts with `--trim` lost 28 edits in one group of 60:
+
+| At, s | What happened |
+|---|---|
+| 4.3 to 9.6 | The guest makes edits 7 to 34, with one relay in reach. |
+| 5.6 | An admin asks to remove it. |
+| 9.88 | The cut has healed, and those edits are saved. |
+| 10.23 | The removal commits. The guest is later added again. |
+| 63 | A newcomer joins, and gets edits 0 to 6 only. All six founders have 0 to 34. |
+
+d4b00c6 mends a likely cause. The five cuts, played once on 46ba5fc, then lost nothing, and the longest stall fell from 28.6 to 8.7 s.
+That is weak evidence, since only one group in 60 had failed. No later commit has been audited on separate machines.
+
+**Stalls.** These are the longest that a connected editor waited to save or see with nothing arriving. The lab called all three runs void,
+as 1% of its edits were made 60 to 220 ms late on a nearly full client machine. Read the figures to a few tenths of a second.
+
+| Fault | Held, s | Stall, s | Within 3 s, where that is required |
+|---|---|---|---|
+| One relay killed; without power | 6; 13 | 0.2; 1.1 | Yes |
+| One relay silent; silent one way | 14 | **3.5**; 2.4 | No |
+| One relay paused, 3 s after all five rebooted | 12 | **5.2, 5.4** | No. On loopback, with no reboot before, it was 1.0, 3.01 and 3.05. |
+| An empty disk, 5 s after a pause of three | 1 | **16.4, 9.2** | No. On loopback, with no such pause, it was 0.1 to 0.9. |
+| An old disk | | 0.8, 1.3 | Yes |
+| Growing from one node to four | | 0.5, 0.2 | Yes |
+| Rolling restart, of five nodes and of eight | | 0.8 to 2.1 | Yes |
+| Adding a node and draining the old one | | 2.8, 1.9 | Yes |
+| A new operator | | 2.3, **5.7** | No. It caught up in 10 s, and in 58 s with `--trim`. |
+| Two relays killed; paused | 12 | 0.4 to 0.9; 7.6, 5.3 | |
+| All five without power; killed and then rebooted | 2 to 3 | 7.5, 7.2; 15.6, 10.0 | |
+| One relay cut from its peers; two; two, one way | 14 | 3.3; 11.9; 15.9 | |
+| No majority anywhere | 14 | 21.5 | |
+| Clients with two relays; with one | 14 | 7.7; **49.5** | |
+
+The long stalls outlast their faults, by up to 35 s, and several end after about 8 or 16 s. That looks like retry timers that back off and are
+not reset when a relay returns. This is a guess from the times alone. With two relays cut from the rest, some edits took 16 s to be seen,
+though every device could reach the majority.
+
+**Opening a board is slow if it races a commit.** With no fault, on loopback, 57 of 564 commands that began within about 0.1 s of a
+change in their group took 0.9 to 4 s. None of the other 905 did, and the median was 95 ms. The separate machines show the same 2 s tail.
+
+The operator's guide was enough for every step. It has one rough edge: `--ask` needs the node's machine and signing needs the one copy of the keys, so
+a relay on two machines is soon left with `--unchecked`.
+
+### How the harness got there
+
+| Choice | Why |
+|---|---|
+| Every machine runs the same fault script, and they meet between steps. | A timetable cannot wait for a repair, and two lost disks at once are outside the promises. One script also serves one machine and seven. |
+| Witnesses date the faults from outside. | Times typed in by hand are loose, and do not show that a cut held. The witnesses found exactly the 12 faults applied. |
+| The lab runs in phases of one second. | That dates each stall from the documented report. Its clock starts a second after it says so, which at first put stalls before their faults. |
+| The checker excuses one kind of lab violation in a partition. | The lab excuses a removed device that gets a late edit in its own partitions, and cannot know of others. A rehearsal showed this, and run A had three. No second model has checked this exception. |
+
+With the clients on the minority's side, the checker does not apply that exception. Each of the three namespace runs of that cut failed on one or two such
+edits, about when it healed. They fit the case that the guarantees list as not covered, but the record does not show which relay a device was at.
