@@ -30,7 +30,7 @@ pub(crate) struct Witnesses {
     pub is_synced: bool,
     round: Option<Box<Round>>,
     next_round: Option<Time>,
-    is_in_use: bool,
+    pub is_in_use: bool,
     /// Something waits for the next round, although the topic is synced.
     is_awaited: bool,
     failures: u32,

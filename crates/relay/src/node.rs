@@ -21,6 +21,8 @@ use crate::{Boot, Job, JobDone, NodeConfig, Status};
 
 /// Heartbeats, resends and repair.
 const TICK: Duration = Duration::from_millis(200);
+/// Few enough that what the owner fetches for them stays in the processor's cache.
+const UPS_AT_ONCE: usize = 128;
 /// Freeing what has gone idle.
 const SWEEP: Duration = Duration::from_secs(5);
 /// Long enough to reach the other relays, and to learn how far behind the boards in use are.
@@ -254,8 +256,10 @@ impl<S: Store> Node<S> {
         loop {
             if let Some(message) = self.owner.audiences.links.local.pop_front() {
                 self.gateway.handle_down(&mut self.owner.cx, id, message);
-            } else if let Some(message) = self.gateway.uplinks.local.pop_front() {
-                self.owner.handle_up(LinkNumber::LOCAL, message);
+            } else if !self.gateway.uplinks.local.is_empty() {
+                let local = &mut self.gateway.uplinks.local;
+                self.owner
+                    .handle_ups(LinkNumber::LOCAL, local.drain(..local.len().min(UPS_AT_ONCE)).collect());
             } else {
                 return;
             }

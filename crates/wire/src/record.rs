@@ -103,6 +103,16 @@ impl<'a> Record<'a> {
     }
 }
 
+impl Header {
+    /// Of an encoded [`Record::Authored`]. Cheaper than [`Record::parse`], since it does not check the rest.
+    #[inline]
+    pub fn of(record: &[u8]) -> Option<Header> {
+        const AUTHORED: u32 = 0;
+        let (variant, rest) = postcard::take_from_bytes::<u32>(record).ok()?;
+        postcard::from_bytes(rest).ok().filter(|_| variant == AUTHORED)
+    }
+}
+
 impl Authored<'_> {
     /// What the signature is over, for checking many at once.
     pub fn signed_hash(&self, topic: &Topic) -> Hash {

@@ -140,10 +140,16 @@ impl<D: Document> Board<D> {
         core.context.link.note_delivery(core.context.clock.now);
         #[cfg(feature = "light")]
         if self.may_skim() && self.tally.skim(core, self.group, &mut self.feed, &run) {
-            return self.witnesses.note_use(&mut core.context);
+            // Only the first run after a round of witnesses leaves anything to do.
+            if !self.witnesses.is_in_use {
+                self.witnesses.note_use(&mut core.context);
+                core.context.agenda.touch(self.feed.topic);
+            }
+            return;
         } else {
             self.tally.finish_skimming(&mut self.feed);
         }
+        core.context.agenda.touch(self.feed.topic);
         self.audit().into_iter().for_each(|audit| audit.handle_run(core, &run));
         let arrivals = self.feed.handle_run(run);
         self.take(core, outbox, arrivals);

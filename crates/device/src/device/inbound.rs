@@ -183,12 +183,13 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn handle_run(&mut self, topic: Topic, run: Run) {
-        self.core.context.agenda.touch(topic);
         if let Topic::Board(group) = topic
             && let Some(board) = self.boards.get_mut(&group)
         {
-            board.handle_run(&mut self.core, &mut self.outbox, run);
-        } else if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
+            return board.handle_run(&mut self.core, &mut self.outbox, run);
+        }
+        self.core.context.agenda.touch(topic);
+        if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
             mailbox.handle_run(&mut self.core, run);
         }
     }

@@ -116,6 +116,7 @@ impl<S: Store> Owner<S> {
             Copy { from, digests, waiting: Vec::new(), statement, bytes: 0, is_improved: true, haste };
         // A resent batch starts afresh, since the same records may now sit at other positions.
         self.drop_copy(&root);
+        self.warm(&batch.entries.iter().map(|entry| entry.topic).collect::<Vec<_>>());
         for (entry, leaves) in batch.entries.iter().zip(leaves) {
             let mut is_held = false;
             let need = self.try_cover(&mut copy, entry, &leaves, &mut is_held);
@@ -220,11 +221,10 @@ impl<S: Store> Owner<S> {
         let Topic::Board(group) = topic else { return (except, stale) };
         let revoked = self.topic(&topic).standing.map_or(0, |standing| standing.last_revocation);
         for (leaf, bytes) in (first_leaf..).zip(records.iter()).filter(|_| revoked > 0) {
-            if let Ok(Record::Authored(record)) = Record::parse(bytes)
-                && record.header.epoch < revoked
+            if let Some(Header { kind, author, epoch, .. }) =
+                Header::of(bytes).filter(|header| header.epoch < revoked)
             {
                 stale.push(leaf);
-                let Header { kind, author, epoch, .. } = record.header;
                 // Readers judge an edit by its epoch, so regaining the right does not mend an older one.
                 if self.access(group, author) < Access::Write
                     || (kind == Kind::Edit

@@ -161,7 +161,7 @@ impl<S: Store> Owner<S> {
                 let link = self.audiences.links.accept(&mut self.cx, from, &frame);
                 self.audiences.forget_ended_links();
                 if let Some(link) = link {
-                    frame.messages.into_iter().for_each(|message| self.handle_up(link, message));
+                    self.handle_ups(link, frame.messages);
                 }
             }
             _ if !shares_shards => tracing::debug!(?from, "ignoring a node that shares no shard"),
@@ -216,6 +216,7 @@ impl<S: Store> Owner<S> {
         }
         if beat.sync {
             self.sign_improved_copies();
+            self.tell_covered();
             self.feed.write(&mut self.store);
             self.when_synced.handle_committed(self.store.commit());
             self.release_synced();

@@ -47,6 +47,11 @@ impl OpenBatch {
         self.leaves.len() + leaves <= MAX_BATCH_RECORDS && self.bytes < FULL_BYTES
     }
 
+    /// About what it takes encoded.
+    pub fn size(&self) -> usize {
+        self.bytes + 100 * self.entries.len() + 256
+    }
+
     /// `end` is the log's head after the entry.
     pub fn push(&mut self, entry: BatchEntry, end: Head, leaves: impl Iterator<Item = Leaf>) {
         self.bytes += entry.run.records.0.len();

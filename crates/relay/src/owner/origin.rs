@@ -206,6 +206,7 @@ impl<S: Store> Owner<S> {
         let now = self.cx.now();
         let peers: SmallVec<[_; 4]> =
             batch.peers.iter().map(|peer| (*peer, self.cx.peers.round_trip(*peer))).collect();
+        let size = batch.size();
         let (entries, leaves) = batch.close();
         self.origin.last_leaves = leaves.len();
         let those = |is_one: fn(&Leaf) -> bool| -> Vec<u16> {
@@ -227,7 +228,7 @@ impl<S: Store> Owner<S> {
         if except.is_empty() {
             self.announce_covered(root);
         }
-        let mut message = Vec::new();
+        let mut message = Vec::with_capacity(size);
         encode_into(&PeerMessage::Batch(sealed), &mut message);
         let message = Bytes::from(message);
         let mut unanswered = SmallVec::new();

@@ -23,7 +23,16 @@ const GROUP_BURST: Duration = Duration::from_secs(2);
 const MAX_BLOCKED_TOPICS: usize = 100_000;
 
 impl<S: Store> Owner<S> {
-    pub fn handle_up(&mut self, link: LinkNumber, message: Up) {
+    pub fn handle_ups(&mut self, link: LinkNumber, messages: Vec<Up>) {
+        let submitted = messages.iter().filter_map(|message| match message {
+            Up::Request { request: Request::Submit { topic, .. }, .. } => Some(*topic),
+            _ => None,
+        });
+        self.warm(&submitted.collect::<Vec<_>>());
+        messages.into_iter().for_each(|message| self.handle_up(link, message));
+    }
+
+    fn handle_up(&mut self, link: LinkNumber, message: Up) {
         match message {
             Up::Closed { session } => {
                 self.audiences.forget(link.session(session));

@@ -11,7 +11,7 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Heads, Records, head_of};
-use tessellate_wire::record::{Authored, Kind, Record, SnapshotNotice};
+use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
 use tessellate_wire::{DeviceId, GroupId, Hash, RelaySet, Time, Topic, decode};
 
 use super::Owner;
@@ -112,17 +112,17 @@ fn includes(outer: &Heads, inner: &Heads) -> bool {
 }
 
 impl<S: Store> Owner<S> {
-    pub(super) fn inspect_board_record(&mut self, group: GroupId, record: &Authored, bytes: &[u8]) {
+    pub(super) fn inspect_board_record(&mut self, group: GroupId, header: &Header, bytes: &[u8]) {
         let state = self.topic(&Topic::Board(group));
         let is_due = state.snapshots.patience == 0;
         state.snapshots.patience = state.snapshots.patience.saturating_sub(1);
-        let epoch = record.header.epoch;
+        let epoch = header.epoch;
         if state.epoch() < Some(epoch) {
             self.run_epochs(|epochs, host| epochs.catch_up(host, group, None));
         } else if state.standing.is_some_and(|standing| standing.last_revocation == epoch && epoch > 0) {
             self.with_epochs(|epochs, host| epochs.handle_epoch_in_use(host, group, epoch));
         }
-        if record.header.kind == Kind::Snapshot {
+        if header.kind == Kind::Snapshot {
             self.note_snapshot(group, bytes);
         } else if is_due {
             self.consider_snapshot(group);

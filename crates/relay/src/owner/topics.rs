@@ -1,9 +1,11 @@
 //! The cache of busy topics. An idle topic is only rows on disk.
 
+use std::hint::black_box;
+
 use smallvec::SmallVec;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, Heads, LogId, Run};
-use tessellate_wire::record::Record;
+use tessellate_wire::record::{Header, Record};
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{DeviceId, GroupId, Hash, Map, Topic};
 
@@ -100,6 +102,28 @@ impl<S: Store> Owner<S> {
         state
     }
 
+    /// Draws what appending to these topics will touch into the processor's cache. In a short loop the
+    /// misses overlap. Met one at a time, they cost more than the appends.
+    pub(super) fn warm(&self, topics: &[Topic]) {
+        let states: Vec<&TopicState> =
+            topics.iter().filter_map(|topic| self.topics.get(topic)).map(Box::as_ref).collect();
+        for state in &states {
+            black_box((
+                state.logs.len(),
+                state.standing,
+                state.noted_era,
+                state.idle_sweeps,
+                state.parked.is_empty(),
+            ));
+        }
+        states
+            .iter()
+            .flat_map(|state| &state.logs)
+            .for_each(|span| _ = black_box((span.log, span.head.position)));
+        topics.iter().for_each(|topic| _ = black_box(self.audiences.listeners(topic).len()));
+        self.store.warm(topics);
+    }
+
     /// Looks at a topic without caching it, so that listing every group leaves memory flat.
     pub(super) fn peek<T>(&mut self, topic: &Topic, look: impl FnOnce(&TopicState, &S) -> T) -> T {
         match self.topics.get(topic) {
@@ -131,14 +155,16 @@ impl<S: Store> Owner<S> {
         self.note_change(topic);
         self.count_usage(topic, run.records.0.len());
         for bytes in run.records.iter() {
-            if let Ok(Record::Authored(record)) = Record::parse(bytes) {
-                match topic {
-                    Topic::Board(group) => self.inspect_board_record(group, &record, bytes),
-                    Topic::Intents(group) => {
+            match topic {
+                Topic::Board(group) => {
+                    Header::of(bytes).inspect(|header| self.inspect_board_record(group, header, bytes));
+                }
+                Topic::Intents(group) => {
+                    if let Ok(Record::Authored(record)) = Record::parse(bytes) {
                         self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record))
                     }
-                    _ => break,
                 }
+                _ => break,
             }
         }
         self.audiences.deliver(topic, run, author, self.cx.now());

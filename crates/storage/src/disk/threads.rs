@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use super::files::Files;
 use super::table::DiskTable;
+use super::upkeep::Flushed;
 use super::{DAMAGE_NOTE, DiskStore, Event, Options, upkeep, write_durably};
 use crate::engine::backend::{Backend, Failure, Outcome, Work};
 use crate::engine::flush::{RecentSpans, flush};
@@ -208,16 +209,17 @@ impl Shared {
         Ok(())
     }
 
-    fn flush_tails(&self, work: Receiver<FlushWork>, upkeep: Sender<u64>) -> Outcome<()> {
+    fn flush_tails(&self, work: Receiver<FlushWork>, upkeep: Sender<Flushed>) -> Outcome<()> {
         let mut recent = RecentSpans::default();
         for item in work {
             match item {
                 FlushWork::Flush(tail, checkpoint) => {
                     self.await_compaction();
                     let freed = flush(&self.table, &tail, checkpoint, &mut recent)?;
+                    let rows = tail.rows.values().flatten().map(|value| value.len() as u64).sum();
                     drop(tail);
                     self.is_flushing.store(false, Release);
-                    _ = upkeep.send(freed);
+                    _ = upkeep.send(Flushed { freed, rows });
                 }
                 FlushWork::Retire(tail) => {
                     // A quiet node gives the memory back instead.

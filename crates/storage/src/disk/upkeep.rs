@@ -9,18 +9,30 @@ use crate::engine::backend::{Outcome, Table};
 
 const SCRUB_STEP: Duration = Duration::from_millis(50);
 const IDLE_STEP: Duration = Duration::from_secs(1);
-/// Overwritten rows are not counted as dead, so the heap is also searched whenever it has doubled past this.
+/// Not all that dies is counted, so the heap may also be searched when it has doubled past this.
 const MIN_HEAP_BYTES: u64 = 128 << 20;
 
-/// Runs until the flusher, which reports the bytes that each flush freed, is gone.
-pub fn run(shared: &Shared, freed: Receiver<u64>) -> Outcome<()> {
+/// In bytes.
+pub struct Flushed {
+    /// By trims and removals.
+    pub freed: u64,
+    /// Written. Nothing reports when they are overwritten.
+    pub rows: u64,
+}
+
+/// Runs until the flusher is gone.
+pub fn run(shared: &Shared, flushes: Receiver<Flushed>) -> Outcome<()> {
     let Shared { table, options, .. } = shared;
     let step_bytes = (options.scrub_bytes_per_s as f64 * SCRUB_STEP.as_secs_f64()) as usize;
     let (mut cursor, mut next_scrub) = (Vec::new(), Instant::now());
     let (mut dead_bytes, mut heap_bytes) = (0, table.heap_bytes());
+    // What died before the start is unknown.
+    let mut maybe_dead = heap_bytes;
     loop {
-        match freed.recv_timeout(if Instant::now() < next_scrub { IDLE_STEP } else { SCRUB_STEP }) {
-            Ok(bytes) => dead_bytes += bytes,
+        match flushes.recv_timeout(if Instant::now() < next_scrub { IDLE_STEP } else { SCRUB_STEP }) {
+            Ok(Flushed { freed, rows }) => {
+                (dead_bytes, maybe_dead) = (dead_bytes + freed, maybe_dead + freed + rows)
+            }
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
             Err(RecvTimeoutError::Timeout) => table.refresh(),
         }
@@ -33,9 +45,10 @@ pub fn run(shared: &Shared, freed: Receiver<u64>) -> Outcome<()> {
         }
         // Waiting until half is dead means that a byte is rewritten about once for this.
         let is_half_dead = dead_bytes > table.disk_bytes() / 2;
-        if is_half_dead || table.heap_bytes() > 2 * heap_bytes.max(MIN_HEAP_BYTES) {
+        let has_doubled = table.heap_bytes() > 2 * heap_bytes.max(MIN_HEAP_BYTES);
+        if is_half_dead || (has_doubled && maybe_dead > table.heap_bytes() / 4) {
             table.reclaim_heap()?;
-            heap_bytes = table.heap_bytes();
+            (heap_bytes, maybe_dead) = (table.heap_bytes(), 0);
         }
         if is_half_dead {
             table.index.compact()?;

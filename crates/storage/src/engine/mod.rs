@@ -65,7 +65,7 @@ impl<B: Backend> Store for Engine<B> {
     }
 
     fn put(&mut self, key: &[u8], value: Bytes) {
-        self.active.record(Change::Put(key, &value));
+        self.active.put(key, value);
     }
 
     fn delete(&mut self, key: &[u8]) {
@@ -83,6 +83,10 @@ impl<B: Backend> Store for Engine<B> {
     fn append(&mut self, topic: &Topic, run: &Run, head: Head) {
         let Run { log, after, ref records } = *run;
         self.active.record(Change::Append { topic: *topic, log, after, head, records: &records.0 });
+    }
+
+    fn warm(&self, topics: &[Topic]) {
+        self.active.warm(topics);
     }
 
     fn read(&self, topic: &Topic, log: LogId, position: u64, max_bytes: usize) -> Option<Run> {

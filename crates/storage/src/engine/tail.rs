@@ -4,6 +4,7 @@
 //! has it changes nothing, so readers need not know how far a flush has got.
 
 use std::collections::BTreeMap;
+use std::hint::black_box;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
@@ -86,6 +87,19 @@ impl Tail {
         self.index(change, start..self.uncommitted.len());
     }
 
+    /// Like recording a [`Change::Put`], without another copy of the value.
+    pub fn put(&mut self, key: &[u8], value: Bytes) {
+        codec::encode_into(&Change::Put(key, &value), &mut self.uncommitted);
+        self.set_row(key, Some(value));
+    }
+
+    /// Reads, in loops short enough for the cache misses to overlap, what appending would.
+    pub fn warm(&self, topics: &[Topic]) {
+        let found: Vec<_> = topics.iter().filter_map(|topic| self.topics.get(topic)).collect();
+        let logs = || found.iter().flat_map(|topic| &topic.logs);
+        logs().for_each(|log| _ = black_box((log.id, log.head.position, log.pieces.len())));
+    }
+
     /// The changes since the last call, if there are any.
     pub fn commit(&mut self) -> Option<Bytes> {
         let commit = (!self.uncommitted.is_empty()).then(|| self.uncommitted.split().freeze())?;
@@ -140,7 +154,7 @@ impl Tail {
 
     fn index(&mut self, change: Change, place: Range<usize>) {
         match change {
-            Change::Put(key, value) => self.set_row(key, Some(value)),
+            Change::Put(key, value) => self.set_row(key, Some(Bytes::copy_from_slice(value))),
             Change::Delete(key) => self.set_row(key, None),
             Change::Append { topic, log, after, head, records } => {
                 let [commit, start, stop, record_bytes] =
@@ -166,9 +180,10 @@ impl Tail {
         }
     }
 
-    fn set_row(&mut self, key: &[u8], value: Option<&[u8]>) {
-        self.bytes += ENTRY_BYTES + value.map_or(0, <[u8]>::len);
-        self.rows.insert(Bytes::copy_from_slice(key), value.map(Bytes::copy_from_slice));
+    fn set_row(&mut self, key: &[u8], value: Option<Bytes>) {
+        let size = |value: &Option<Bytes>| ENTRY_BYTES + value.as_ref().map_or(0, Bytes::len);
+        self.bytes += size(&value);
+        self.bytes -= self.rows.insert(Bytes::copy_from_slice(key), value).as_ref().map_or(0, size);
     }
 
     fn log_mut(&mut self, topic: Topic, id: LogId) -> &mut LogTail {

@@ -15,16 +15,18 @@ use tessellate_storage::Store;
 use tessellate_wire::limits::SETTLED_RELAYS;
 use tessellate_wire::peer::{Batch, Lane, PeerMessage, PledgeMessage};
 use tessellate_wire::receipt::{Receipt, Taken};
-use tessellate_wire::record::{Kind, Record};
+use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{DeviceId, GroupId, Hash, Map, NodeId, RelayId, RelaySet, RelaySigned};
 use tessellate_wire::{Set, Time, Topic};
 
 use self::review::Review;
 use super::Owner;
 use super::rows::Table;
+use crate::beats::Haste;
 
 /// Longer than any relay gives or passes on receipts for a batch.
 const OPEN_FOR: Duration = Duration::from_secs(6);
+const TELL_EVERY: Duration = Duration::from_millis(40);
 /// With this relay they make a majority, and one of them is sure to keep what it has.
 const OTHER_HOLDERS: usize = SETTLED_RELAYS - 1;
 
@@ -39,6 +41,7 @@ pub struct Pledges {
     next_number: u64,
     /// For each peer, the batches that it has yet to hear this node covers.
     covered: BTreeMap<NodeId, Vec<Hash>>,
+    told_at: Time,
     review: Option<Review>,
 }
 
@@ -57,12 +60,12 @@ struct Open {
 struct BatchRow {
     taken: RelaySigned<Taken>,
     digests: Vec<Hash>,
-    edits: Vec<EditLeaf>,
+    edits: Vec<EditLeaves>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct EditLeaf {
-    leaf: u16,
+struct EditLeaves {
+    leaves: Range<u16>,
     group: GroupId,
     author: DeviceId,
     epoch: u64,
@@ -146,13 +149,22 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn tend_pledges(&mut self) {
-        let (now, pledges) = (self.cx.now(), &mut self.pledges);
-        for (peer, roots) in std::mem::take(&mut pledges.covered) {
+    /// Call it just before a commit. A row that goes soon is never flushed.
+    pub(super) fn tell_covered(&mut self) {
+        if self.cx.now() - self.pledges.told_at < TELL_EVERY {
+            return;
+        }
+        self.pledges.told_at = self.cx.now();
+        for (peer, roots) in std::mem::take(&mut self.pledges.covered) {
             if self.cx.peers.round_trip(peer).is_some() {
-                self.when_synced.push(peer, Lane::Live, PeerMessage::Pledge(PledgeMessage::Covered(roots)));
+                let message = PeerMessage::Pledge(PledgeMessage::Covered(roots));
+                self.when_synced.push_with(peer, Lane::Live, message, Haste::Unhurried);
             }
         }
+    }
+
+    pub(super) fn tend_pledges(&mut self) {
+        let (now, pledges) = (self.cx.now(), &mut self.pledges);
         while let Some((_, root, number)) = pledges.opened.pop_front_if(|(at, ..)| now - *at > OPEN_FOR) {
             let is_open = pledges.open.get(&root).is_some_and(|open| open.number == number);
             if (is_open && pledges.open.remove(&root).is_some()) || pledges.replaced.remove(&number) {
@@ -180,16 +192,26 @@ fn row_id(number: u64, row: u16) -> Vec<u8> {
 }
 
 /// The edits that the origin vouches for.
-fn edits_of(batch: &Batch) -> Vec<EditLeaf> {
-    let records =
-        batch.entries.iter().flat_map(|entry| entry.run.records.iter().map(|record| (entry.topic, record)));
-    let edit = |(leaf, (topic, record))| match (topic, Record::parse(record)) {
-        (Topic::Board(group), Ok(Record::Authored(record)))
-            if record.header.kind == Kind::Edit && !batch.taken.statement.except.contains(&leaf) =>
-        {
-            Some(EditLeaf { leaf, group, author: record.header.author, epoch: record.header.epoch })
+fn edits_of(batch: &Batch) -> Vec<EditLeaves> {
+    let (mut edits, mut leaves) = (Vec::<EditLeaves>::with_capacity(batch.entries.len()), 0..);
+    for entry in &batch.entries {
+        for (record, leaf) in entry.run.records.iter().zip(&mut leaves) {
+            let (Topic::Board(group), Some(Header { kind: Kind::Edit, author, epoch, .. })) =
+                (entry.topic, Header::of(record))
+            else {
+                continue;
+            };
+            match edits.last_mut() {
+                _ if batch.taken.statement.except.contains(&leaf) => {}
+                Some(last)
+                    if (last.leaves.end, last.epoch, last.group, last.author)
+                        == (leaf, epoch, group, author) =>
+                {
+                    last.leaves.end += 1
+                }
+                _ => edits.push(EditLeaves { leaves: leaf..leaf + 1, group, author, epoch }),
+            }
         }
-        _ => None,
-    };
-    (0..).zip(records).filter_map(edit).collect()
+    }
+    edits
 }

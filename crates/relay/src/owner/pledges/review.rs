@@ -12,7 +12,7 @@ use tessellate_wire::receipt::{Pledge, Receipt};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, NodeId, RelayId, Time, Topic, decode, encode};
 
-use super::{BatchRow, EditLeaf, OTHER_HOLDERS, row_id};
+use super::{BatchRow, EditLeaves, OTHER_HOLDERS, row_id};
 use crate::owner::Owner;
 use crate::owner::rows::Table;
 
@@ -85,9 +85,9 @@ impl<S: Store> Owner<S> {
 
     fn publish_pledges(&mut self, BatchRow { taken, digests, edits }: BatchRow, receipts: &[Receipt]) {
         let mut in_doubt: BTreeMap<GroupId, Vec<u16>> = BTreeMap::new();
-        for EditLeaf { leaf, group, author, epoch } in edits {
+        for EditLeaves { leaves, group, author, epoch } in edits {
             if self.with_epochs(|epochs, host| epochs.has_lost_right_since(host, group, author, epoch)) {
-                in_doubt.entry(group).or_default().push(leaf);
+                in_doubt.entry(group).or_default().extend(leaves);
             }
         }
         let tree = (!in_doubt.is_empty()).then(|| Tree::new(digests));
