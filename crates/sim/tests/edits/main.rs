@@ -3,6 +3,7 @@
 mod blobs;
 mod connection;
 mod evidence;
+mod guests;
 mod liars;
 mod outbox;
 mod reading;
