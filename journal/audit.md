@@ -12,7 +12,7 @@ It listed 24 [promises](../audit/promises.md) and checked 17, in six runs of 17 
 |---|---|
 | With only stale or wiped relays in reach, `group add` was refused for good, and `group list` and `sync` gave incomplete answers with exit code 0. | Fixed in ca129ce. `audit/stale.py` keeps the case. |
 | The guarantees left out two relays that missed a removal, and paused relays. | Both are now stated. |
-| On ddbee0d the lab, as background load, reported `same_board` in 1 of 60 groups. No history was kept. | **Unexplained.** Not seen again in three repeats, in five later fault runs at 900 changes a minute, or below. |
+| On ddbee0d the lab, as background load, reported `same_board` in 1 of 60 groups. No history was kept. | Not seen again in three repeats, in five later fault runs at 900 changes a minute, or below. Two causes that fit were [found and mended](removed-writers.md#boards-that-differed-with-no-liar) later. |
 | The simulator's progress check had been weakened, by 340 ms for each record and by skipping groups made only of copies. | Both were removed in 66e9337. Seed 12 now fails. |
 
 ## The second

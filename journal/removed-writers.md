@@ -23,8 +23,8 @@ of the removal, so both of their fences cover it.
 ## The gaps, and what closes them
 
 - One of the two signers may lie or lose its disk before it writes its fence. The author keeps its receipts until it
-  has a third, and on removal hands them in as a `Proof`. If the author is gone for good as well, the edit can be
-  lost. That takes three failures within one round trip, and the guarantees page says so.
+  has a third, and on removal hands them in as a `Proof`. For an author that is gone as well there are
+  [pledges](pledges.md).
 - Another member may have built on an edit that does not count. We first wanted a signed dependency list in every
   record. But a Yjs update already names what it builds on, so a device merges a doubtful record exactly when a
   counting one cannot be applied without it.
@@ -35,3 +35,31 @@ of the removal, so both of their fences cover it.
 We first tested a record against the first removal after its epoch. A device that is removed and added again gets
 receipts for its old records, since it can write now, and those would have been saved without counting. The rule
 uses the author's last loss of the right instead.
+
+## Evidence must be as widely held as what it proves
+
+Seed 92042 at 1d0d630: a liar showed its fence to its own devices only. With one honest fence that made two, for them.
+
+Handing such fences in was the first idea. It fails if the device is destroyed between merging and handing in, after
+another has built on the edit, and it needs a rule for who may submit a relay's record. We chose to admit a fence, proof
+or pledge only once the cursor has confirmed its place with three witnesses. Until then it is hearsay, in memory only,
+which is right because the stored cursor is the confirmed one. The price is one early round of witnesses on each device
+that has a record in doubt, and that a minority of relays can deliver no late edit of a removed writer.
+
+## Boards that differed with no liar
+
+Hearsay made devices give up on doubtful records more often, and 3 of the next 4,000 seeds ended with a member short of
+an edit, one of them with no liar. We suspected the naming of branches. A dump of the waiting records showed an older bug.
+
+An edit that is sent twice lies at two places, and fences may cover only the second. A device that had merged the first
+dropped the second as a repeat. After the removal it took the first back, and had then no copy that counts, so the rest
+of that stream waited for ever, on that device alone. If every writer was in that state they confirmed a snapshot of it.
+A run on real machines showed just that: only the final newcomer lacked four saved edits of a removed guest, after all
+clients had sat at one cut-off relay. `tests/edits/guests.rs` gives the same symptom on the first release.
+
+Rebuilding the board on every take-back would have been simplest, but resets the app's document in a common race.
+Instead repeats stay among the waiting records for as long as the merged copy is kept.
+
+This and a fence that a relay showed and then lost in a power cut are the two causes that we know for the lab's one
+`same_board` finding. No history of that run exists, so neither is proven. Moving a shard is not a third: it is a
+lost disk to the protocol, and pledges and confirmation treat it as one.
