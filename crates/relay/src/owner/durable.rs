@@ -25,8 +25,12 @@ impl WhenSynced {
     }
 
     pub fn push_with(&mut self, to: NodeId, lane: Lane, message: PeerMessage, haste: Haste) {
-        self.haste = self.haste.max(Some(haste));
+        self.ask_for_sync(haste);
         self.uncommitted.push((to, lane, message, haste));
+    }
+
+    pub fn ask_for_sync(&mut self, haste: Haste) {
+        self.haste = self.haste.max(Some(haste));
     }
 
     pub fn handle_committed(&mut self, ticket: Ticket) {

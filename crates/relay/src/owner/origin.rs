@@ -15,7 +15,7 @@ use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, Lane, PeerMessage};
 use tessellate_wire::receipt::{Receipt, SavedProof, Stored, Taken};
 use tessellate_wire::record::Record;
-use tessellate_wire::{Hash, Map, NodeId, RelaySet, Time, Topic, encode};
+use tessellate_wire::{Federation, Hash, Map, NodeId, RelaySet, Time, Topic, encode};
 
 use super::Owner;
 use super::absorb::chain;
@@ -51,6 +51,10 @@ struct SentBatch {
     tree: Tree,
     authors: Vec<Author>,
     receipts: Vec<Receipt>,
+    /// What this node would sign if peers covered every leaf.
+    own: Stored,
+    /// The leaves that it would sign for and no peer has.
+    unbacked: Vec<u16>,
     message: Bytes,
     sent_at: Time,
     /// Peers that have yet to answer, and when to send to each again.
@@ -123,7 +127,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// The origin checks no signature here. The author does, and waits for the next receipt if one is bad.
+    /// The origin checks only the signatures that its own receipt rests on. The author checks them all.
     /// A peer's receipt that must be on this node's disk first comes back from the node itself.
     pub(super) fn handle_receipt(&mut self, from: NodeId, receipt: Receipt) {
         let Stored { root, ref except, ref stale } = receipt.statement;
@@ -134,10 +138,15 @@ impl<S: Store> Owner<S> {
             if except.is_empty() {
                 self.note_covered(from.relay, &root);
             }
-            let Some(batch) = self.origin.sent.get(&root) else { return };
+            let Some(batch) = self.origin.sent.get_mut(&root) else { return };
             let is_awaited = batch.authors.iter().any(|author| author.signers < SAVED_RELAYS);
             let haste = if is_awaited { Haste::Hurried } else { Haste::Unhurried };
-            if self.keep_receipt(&receipt) {
+            let own = batch.back(&receipt, &self.cx.federation).map(|own| self.cx.signer.sign(own));
+            let is_kept = self.keep_receipt(&receipt);
+            if let Some(own) = own {
+                self.when_synced.push_with(self.cx.id, Lane::Live, PeerMessage::Receipt(own), haste);
+            }
+            if is_kept {
                 return self.when_synced.push_with(
                     self.cx.id,
                     Lane::Live,
@@ -239,9 +248,9 @@ impl<S: Store> Owner<S> {
             // A silent peer is sent the batch as soon as it answers.
             unanswered.push((peer, round_trip.map_or(now, |wait| now + wait * 2 + RESEND_AFTER)));
         }
-        let receipt = PeerMessage::Receipt(self.cx.signer.sign(Stored { root, except, stale }));
-        let haste = if nearest > UNHURRIED_SYNC { Haste::Unhurried } else { Haste::Hurried };
-        self.when_synced.push_with(self.cx.id, Lane::Live, receipt, haste);
+        self.when_synced.ask_for_sync(Haste::Unhurried);
+        let unbacked = those(|leaf| !leaf.is_excepted && leaf.session.is_some());
+        let own = Stored { root, except: those(|leaf| leaf.is_excepted || leaf.session.is_none()), stale };
 
         let mut sessions: Vec<(u64, u16)> =
             (0..).zip(&leaves).filter_map(|(index, leaf)| Some((leaf.session?, index))).collect();
@@ -259,12 +268,35 @@ impl<S: Store> Owner<S> {
         let authors = by_session.collect();
         self.origin.sent.insert(
             root,
-            SentBatch { tree, authors, receipts: Vec::new(), message, sent_at: now, unanswered },
+            SentBatch {
+                tree,
+                authors,
+                receipts: Vec::new(),
+                own,
+                unbacked,
+                message,
+                sent_at: now,
+                unanswered,
+            },
         );
     }
 }
 
 impl SentBatch {
+    /// The origin's own statement, if a peer's receipt lets it cover more. It signs only for what another has
+    /// signed for too, so that it can show an edit to be saved if that other relay denies it.
+    fn back(&mut self, receipt: &Receipt, federation: &Federation) -> Option<Stored> {
+        let is_excepted = |leaf: &u16| receipt.statement.except.contains(leaf);
+        if self.unbacked.iter().all(is_excepted) || !receipt.is_valid(federation) {
+            return None;
+        }
+        self.unbacked.retain(is_excepted);
+        let mut own = self.own.clone();
+        own.except.extend(&self.unbacked);
+        own.except.sort_unstable();
+        Some(own)
+    }
+
     /// Passes on the newest receipt, and drops the authors that need no more.
     fn tell_authors(&mut self, links: &mut Downlinks) {
         let SentBatch { tree, authors, receipts, .. } = self;

@@ -11,7 +11,7 @@ use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
-use crate::{await_key, move_to, pin, team};
+use crate::{await_key, message_to, meter, move_to, pin, team};
 
 /// Relays 3 and 4 save Eve's edit while the others remove her. Then she is destroyed, and both lose power.
 fn save_in_a_minority(seed: u64) -> (World, Dev, GroupId) {
@@ -149,4 +149,27 @@ fn a_stream_goes_on_when_an_edit_counts_only_where_it_was_sent_again() {
     world.stop_tampering();
     await_key(&mut world, bob, group, "second");
     world.settle();
+}
+
+#[test]
+fn an_origin_signs_for_no_edit_on_a_receipt_that_it_could_not_show() {
+    let mut world = World::new(6);
+    let ([_, _, _, eve], group) = team(&mut world);
+    world.partition(&[relay(3).into(), relay(4).into(), eve.into()]);
+    world.distrust(relay(4));
+    world.tamper(|packet| {
+        if let Message::Peer(PeerMessage::Receipt(receipt)) = &mut packet.message {
+            receipt.signature.0[0] ^= u8::from(receipt.relay == relay(4));
+        }
+        Fate::Deliver
+    });
+    let receipts = meter(&mut world, move |packet| match message_to(packet, eve) {
+        Some(ToDevice::Saved(proof)) => {
+            proof.receipts.iter().filter(|receipt| receipt.relay == relay(3)).count()
+        }
+        _ => 0,
+    });
+    world.set(eve, group, "key", "eve");
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(receipts.get(), 0);
 }
