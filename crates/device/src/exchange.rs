@@ -16,6 +16,8 @@ const LONGEST_TIMEOUT: Duration = Duration::from_secs(15);
 const PATIENCE: u32 = 8;
 /// A timeout counts as this many refusals.
 const TIMEOUT_WEIGHT: u32 = 4;
+/// A relay that loses more than one answer in this many is left too, though never two in a row.
+const ANSWERS_PER_TIMEOUT: u32 = 50;
 
 #[derive(Debug, Default, Clone, Copy)]
 pub(crate) struct Exchange {
@@ -23,6 +25,8 @@ pub(crate) struct Exchange {
     due: Time,
     is_asked: bool,
     failures: u32,
+    /// Timeouts, each weighed against the answers that have come since.
+    lost: u32,
 }
 
 impl Exchange {
@@ -36,6 +40,7 @@ impl Exchange {
         }
         if self.is_asked {
             context.link.probe();
+            self.lost = self.lost.saturating_add(ANSWERS_PER_TIMEOUT);
             self.fail(context, TIMEOUT_WEIGHT);
         }
         self.is_asked = true;
@@ -43,6 +48,11 @@ impl Exchange {
             + doubled(context.patience(TIMEOUT), self.failures / TIMEOUT_WEIGHT).min(LONGEST_TIMEOUT);
         context.agenda.wake(topic, self.due);
         true
+    }
+
+    /// The answer helped. It makes up for a little of what the relay has lost.
+    pub fn succeed(&mut self) {
+        *self = Exchange { lost: self.lost.saturating_sub(1), ..Exchange::default() };
     }
 
     /// The relay refused, or its answer was of no use.
@@ -56,7 +66,7 @@ impl Exchange {
 
     fn fail<S: Store>(&mut self, context: &mut Context<S>, weight: u32) {
         self.failures = self.failures.saturating_add(weight);
-        if self.failures >= PATIENCE {
+        if self.failures >= PATIENCE || self.lost > 2 * ANSWERS_PER_TIMEOUT {
             context.link.change_relay(context.clock.now);
         }
     }

@@ -131,7 +131,7 @@ impl Feed {
         refusal: Option<&Refusal>,
     ) {
         if has_helped {
-            self.fetch = Exchange::default();
+            self.fetch.succeed();
         } else {
             self.fetch.retry_later(context, refusal);
         }

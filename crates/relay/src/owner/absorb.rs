@@ -17,6 +17,8 @@ use super::topics::{TopicState, hash_at};
 /// The store finds a hash inside an append by hashing from its start. After a pull, every live entry that was
 /// waiting for it asks for one.
 const PIECE_RECORDS: usize = 32;
+/// A run this long may end where its page did, and not where its story does.
+const CUT_SHORT_BYTES: usize = 64 * 1024;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Absorbed {
@@ -74,7 +76,7 @@ impl<S: Store> Owner<S> {
         }
         let is_next = !run.log.is_branch() && !state.has_branches() && state.head(run.log) == run.after;
         if is_next && run.after.position > 0 && run.log != self.origin.log {
-            return self.extend(topic, run.log, run.after, run, digests);
+            return self.extend(topic, teller, run.log, run.after, run, digests);
         }
         let state = self.topic(&topic);
         let kin: SmallVec<[LogSpan; 1]> = state.kin(run.log).copied().collect();
@@ -96,7 +98,8 @@ impl<S: Store> Owner<S> {
             }
         }
         match extendable {
-            Some((log, meeting)) => self.extend(topic, log, meeting, run, digests),
+            Some((log, _)) if !self.heeds(topic, teller, log, run, digests) => Absorbed::Unverifiable,
+            Some((log, meeting)) => self.extend(topic, teller, log, meeting, run, digests),
             None if is_trimmed => Absorbed::Unverifiable,
             None if run.after == Head::START => self.start_log(topic, teller, run, digests),
             None => Absorbed::Gap,
@@ -116,16 +119,14 @@ impl<S: Store> Owner<S> {
         let state = self.topic(&topic);
         let is_taken = is_own || state.span(run.log).is_some();
         let log = if is_taken { run.log.branch(&chain(run.after, digests).hash) } else { run.log };
-        let (logs, branches) = (state.logs.len(), branches_of(state, teller));
-        let is_graft = run.after != Head::START;
+        let (logs, is_graft) = (state.logs.len(), run.after != Head::START);
         if state.span(log).is_some() || (is_graft && !self.is_under_snapshot(topic, log, run.after)) {
             return Absorbed::Unverifiable;
         }
         // A node that has lost its disk needs every log at once.
         let logs = if self.repair.repairing_since.is_some() { 0 } else { logs };
-        let new_logs = &mut self.repair.pulls.new_logs;
-        if (log.is_branch() && teller == log.relay && !new_logs.admit_own_story(topic, teller, branches, now))
-            || !new_logs.admit(topic, teller, logs, now)
+        if !self.heeds(topic, teller, log, run, digests)
+            || !self.repair.pulls.new_logs.admit(topic, teller, logs, now)
         {
             return Absorbed::Unverifiable;
         }
@@ -136,22 +137,64 @@ impl<S: Store> Owner<S> {
             self.trim(topic, log, run.after);
             self.note_change(topic);
         }
-        if digests.is_empty() { Absorbed::Held } else { self.extend(topic, log, run.after, run, digests) }
+        if digests.is_empty() {
+            Absorbed::Held
+        } else {
+            self.extend(topic, teller, log, run.after, run, digests)
+        }
+    }
+
+    /// Whether the teller may add the run to the log here that is called `log`. An origin that contradicts what
+    /// it has itself told this node must wait. Only that is proof, since a liar can forge another's story.
+    fn heeds(&mut self, topic: Topic, teller: RelayId, log: LogId, run: &Run, digests: &[Hash]) -> bool {
+        if teller != run.log.relay {
+            return true;
+        }
+        let state = self.topic(&topic);
+        let (branches, span) = (branches_of(state, teller), state.span(log).copied());
+        if branches == 0 && !log.is_branch() {
+            return true;
+        }
+        let told = head_of(&state.first_hand, run.log);
+        let hash = match told.position.checked_sub(run.after.position) {
+            Some(within) => digests.get(..within as usize).map(|digests| chain(run.after, digests).hash),
+            None => {
+                span.and_then(|span| hash_at(&self.store, &topic, &span, told.position)).or(Some(told.hash))
+            }
+        };
+        let is_consistent = hash.map_or(run.records.0.len() >= CUT_SHORT_BYTES, |hash| hash == told.hash);
+        (is_consistent && !run.log.is_branch())
+            || self.repair.pulls.new_logs.admit_own_story(topic, teller, branches, self.cx.now())
     }
 
     /// Appends the part of the run after `meeting`, which is the head of `log`.
-    fn extend(&mut self, topic: Topic, log: LogId, meeting: Head, run: &Run, digests: &[Hash]) -> Absorbed {
+    fn extend(
+        &mut self,
+        topic: Topic,
+        teller: RelayId,
+        log: LogId,
+        meeting: Head,
+        run: &Run,
+        digests: &[Hash],
+    ) -> Absorbed {
         let known = (meeting.position - run.after.position) as usize;
         self.cx.counters.records_copied += (digests.len() - known) as u64;
+        let mut head = meeting;
         if known == 0 && log == run.log && digests.len() <= PIECE_RECORDS {
-            self.append(topic, run, chain(meeting, digests), None);
-            return Absorbed::Held;
+            head = chain(head, digests);
+            self.append(topic, run, head, None);
+        } else {
+            let mut rest = run.records.split_at(known).1;
+            for digests in digests[known..].chunks(PIECE_RECORDS) {
+                let (after, (records, later)) = (head, rest.split_at(digests.len()));
+                (head, rest) = (chain(after, digests), later);
+                self.append(topic, &Run { log, after, records }, head, None);
+            }
         }
-        let (mut after, mut rest) = (meeting, run.records.split_at(known).1);
-        for digests in digests[known..].chunks(PIECE_RECORDS) {
-            let (head, (records, later)) = (chain(after, digests), rest.split_at(digests.len()));
-            self.append(topic, &Run { log, after, records }, head, None);
-            (after, rest) = (head, later);
+        if teller == run.log.relay {
+            let first_hand = &mut self.topic(&topic).first_hand;
+            first_hand.retain(|(name, _)| *name != run.log);
+            first_hand.push((run.log, head));
         }
         Absorbed::Held
     }

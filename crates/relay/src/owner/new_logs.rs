@@ -32,7 +32,7 @@ impl NewLogs {
         is_admitted
     }
 
-    /// Whether an origin may tell another story of its own logs. Nothing is lost by the wait: no receipt is
+    /// Whether an origin may change its story of its own logs. Nothing is lost by the wait: no receipt is
     /// given meanwhile, and a story that another relay has signed for is copied from that one.
     pub fn admit_own_story(&mut self, topic: Topic, origin: RelayId, branches: usize, now: Time) -> bool {
         make_room(&mut self.next_own_story, now);

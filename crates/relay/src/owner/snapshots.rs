@@ -42,6 +42,8 @@ pub struct SnapshotWatch {
     asked_at: Option<Time>,
     /// Whether it is in [`Unconfirmed`].
     is_waiting: bool,
+    /// Whether no edit has come since a new snapshot was last asked for. Notices alone could call for ever more.
+    is_quiet: bool,
 }
 
 /// A board's snapshots, oldest first.
@@ -115,6 +117,7 @@ impl<S: Store> Owner<S> {
     pub(super) fn inspect_board_record(&mut self, group: GroupId, header: &Header, bytes: &[u8]) {
         let state = self.topic(&Topic::Board(group));
         let is_due = state.snapshots.patience == 0;
+        state.snapshots.is_quiet &= record.header.kind != Kind::Edit;
         state.snapshots.patience = state.snapshots.patience.saturating_sub(1);
         let epoch = header.epoch;
         if state.epoch() < Some(epoch) {
@@ -173,7 +176,8 @@ impl<S: Store> Owner<S> {
         self.save_snapshots(group, snapshots);
         if is_confirmed {
             // Records may have piled up while this one was made, and no more may come to prompt a look.
-            self.topic(&board).snapshots.asked_at = None;
+            let watch = &mut self.topic(&board).snapshots;
+            watch.asked_at = watch.asked_at.filter(|_| watch.is_quiet);
             return self.consider_snapshot(group);
         }
         let now = self.cx.now();
@@ -283,7 +287,9 @@ impl<S: Store> Owner<S> {
         let Some(caller) = callers.choose(&mut self.cx.rng) else { return false };
         let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
         self.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { group, confirm });
-        self.topic(&board).snapshots.asked_at = Some(self.cx.now());
+        let now = self.cx.now();
+        let watch = &mut self.topic(&board).snapshots;
+        (watch.asked_at, watch.is_quiet) = (Some(now), watch.is_quiet || unconfirmed.is_none());
         true
     }
 }

@@ -24,6 +24,8 @@ pub struct TopicState {
     pub standing: Option<Standing>,
     /// Members' rights, as far as they have been asked for since the last epoch.
     pub access: Map<DeviceId, Access>,
+    /// For each log, the furthest head that its own origin has told this node.
+    pub first_hand: Heads,
     pub records: Budget,
     pub parked: Parked,
     /// Stored bytes that the group's usage row does not count yet.
