@@ -28,6 +28,20 @@ pub(super) struct Hearsay {
     pub heard_at: Time,
 }
 
+/// Whether a relay signed the record with a key that the device has yet to hear of.
+pub(super) fn names_unknown_key(record: &Record, federation: &Federation) -> bool {
+    let is_unknown = |relay, key: u16| usize::from(key) >= federation.operator(relay).keys.len();
+    match record {
+        Record::Authored(_) => false,
+        Record::Fence(fence) => is_unknown(fence.relay, fence.key),
+        Record::Proof(proof) => proof.receipts.iter().any(|receipt| is_unknown(receipt.relay, receipt.key)),
+        Record::Pledge(pledge) => {
+            is_unknown(pledge.taken.relay, pledge.taken.key)
+                || is_unknown(pledge.receipt.relay, pledge.receipt.key)
+        }
+    }
+}
+
 impl Evidence {
     /// What the record shows, if its signatures are good.
     pub fn in_record(record: Record, group: GroupId, federation: &Federation) -> Option<Evidence> {

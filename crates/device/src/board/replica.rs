@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic, decode};
 
-use super::evidence::{Evidence, Hearsay};
+use super::evidence::{Evidence, Hearsay, names_unknown_key};
 use super::signatures::are_all_signed;
 use crate::blob::{self, Availability};
 use crate::context::Core;
@@ -19,6 +19,9 @@ use crate::{EditId, Edits, Store};
 
 pub(super) type StreamKey = (DeviceId, StreamId);
 type WaitingKey = (StreamKey, u64, Hash);
+
+/// Evidence waits under this stream until the device has the charter with its signer's key.
+const UNKNOWN_SIGNER: StreamKey = (DeviceId([0; 32]), StreamId([0; 8]));
 
 pub(super) struct Replica {
     group: GroupId,
@@ -217,6 +220,9 @@ impl Replica {
                 }
                 self.hold((stream, sequence, arrival.digest), &arrival.record, arrival.place);
             }
+            other if names_unknown_key(&other, &core.context.config.federation) => {
+                self.hold((UNKNOWN_SIGNER, 0, arrival.digest), &arrival.record, arrival.place);
+            }
             other => {
                 let evidence = Evidence::in_record(other, self.group, &core.context.config.federation)?;
                 self.hearsay.push(Hearsay { evidence, place: arrival.place, heard_at: core.context.now() });
@@ -238,6 +244,10 @@ impl Replica {
             }
             after = Bound::Excluded(key);
             let Waiting { record: bytes, places } = waiting.clone();
+            if stream == UNKNOWN_SIGNER {
+                self.retry_evidence(core, cursor, &key, &bytes, &places);
+                continue;
+            }
             let Some((record, edits)) = parse_edit(&bytes).filter(|(_, edits)| !self.is_final(edits)) else {
                 self.release(&key);
                 continue;
@@ -317,6 +327,31 @@ impl Replica {
         let last = self.pending.waiting.range((stream, 0, Hash::ZERO)..=end_of(stream)).next_back();
         let last = last.and_then(|(_, waiting)| parse_authored(&waiting.record));
         last.is_some_and(|record| core.authority(self.group, &record.header) == Authority::Holds)
+    }
+
+    fn retry_evidence<S: Store>(
+        &mut self,
+        core: &Core<S>,
+        cursor: &Cursor,
+        key: &WaitingKey,
+        record: &[u8],
+        places: &[Place],
+    ) {
+        let (record, federation) = (Record::parse(record).ok(), &core.context.config.federation);
+        if record.as_ref().is_some_and(|record| names_unknown_key(record, federation)) {
+            return;
+        }
+        self.release(key);
+        if let Some(evidence) = record.and_then(|record| Evidence::in_record(record, self.group, federation))
+        {
+            let heard_at = core.context.now();
+            self.hearsay.extend(places.iter().map(|&place| Hearsay {
+                evidence: evidence.clone(),
+                place,
+                heard_at,
+            }));
+            self.admit_confirmed(cursor);
+        }
     }
 
     /// Whether these edits are merged, and will stay so.

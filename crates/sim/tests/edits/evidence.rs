@@ -173,3 +173,31 @@ fn an_origin_signs_for_no_edit_on_a_receipt_that_it_could_not_show() {
     world.run_for(Duration::from_secs(1));
     assert_eq!(receipts.get(), 0);
 }
+
+#[test]
+fn fences_under_a_key_that_the_relay_hides_count_once_the_device_learns_it() {
+    let mut world = World::new(7);
+    let ([ann, bob, _, eve], group) = team(&mut world);
+    world.distrust(relay(1));
+    pin(&mut world, bob, relay(1));
+    world.tamper(move |packet| match message_to(packet, bob) {
+        Some(ToDevice::Charter(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    [3, 4].into_iter().for_each(|seat| world.change_key(relay(seat)));
+    world.nodes().into_iter().for_each(|node| world.tell_map(node));
+    world.run_for(Duration::from_secs(40));
+    world.partition(&[relay(3).into(), relay(4).into(), eve.into()]);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    let edit = world.set(eve, group, "late", "eve");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.destroy(eve);
+    world.heal();
+    pin(&mut world, bob, relay(1));
+    world.run_for(Duration::from_secs(90));
+    assert!(world.board(bob, group).is_empty());
+    world.stop_tampering();
+    world.restart(bob);
+    await_key(&mut world, bob, group, "late");
+    world.settle();
+}
