@@ -117,7 +117,7 @@ impl<S: Store> Owner<S> {
     pub(super) fn inspect_board_record(&mut self, group: GroupId, header: &Header, bytes: &[u8]) {
         let state = self.topic(&Topic::Board(group));
         let is_due = state.snapshots.patience == 0;
-        state.snapshots.is_quiet &= record.header.kind != Kind::Edit;
+        state.snapshots.is_quiet &= header.kind != Kind::Edit;
         state.snapshots.patience = state.snapshots.patience.saturating_sub(1);
         let epoch = header.epoch;
         if state.epoch() < Some(epoch) {
