@@ -20,3 +20,19 @@ hold up the rest or spend their budget on being put back. Devices already handle
 
 **Still open.** Answers about epochs are not held back for a backed-up trunk. One lookup still reads a whole `Keys`
 topic on the main thread, and only its count of records is capped.
+
+## Limits for a user
+
+A user could make any number of groups and fill each, or close another user's inbox for good by filling it.
+
+A total for what a user has stored needs an owner for every byte. Charging a group to its creator lets the other members use up
+that quota, also after the creator has left, and a snapshot is everyone's edits under one name. So a node limits what a user
+*adds*: a bucket that refills over a month, kept in one row and written every 256 KiB. It needs no agreement between nodes,
+and the price is that each node grants its own.
+
+An inbox has no limit of its own any more, since any such limit lets strangers use it up. Each sender has an allowance for it.
+The device had the same fault, which turned up on the way: with 20,000 false invitations waiting, it dropped every later one
+for a month. It now drops the oldest.
+
+The cores' hash maps had a fixed seed, so that the simulator replays. Drivers now seed them once for each process. A seed for each map
+would not do: foldhash can be made to collide whatever that is, if its shared seed is known.

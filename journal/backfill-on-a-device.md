@@ -46,3 +46,10 @@ Applying each stream in order was thought to be enough. But a republished edit c
 those can still arrive out of order, and `yrs` 0.28 then sometimes leaves waiting parts unapplied after their dependency has come.
 One simulator seed in thousands showed a newcomer with every record merged and an edit missing. After each update, anything still
 waiting is now applied again until that changes nothing. The table above was measured before this, which adds to the log-by-log rows.
+
+## Why an upload took ten times its download
+
+Both moved 256 KiB a round trip. For a download that is one turn at the relay. For an upload it is the time to *saved*: two
+beats, two syncs and a paced write, about 17 ms on loopback and 100 ms between regions. The window was there to bound what a small edit
+finds ahead of it in the socket, but most of it is not in the socket. It now grows, up to 4 MiB, while chunks are saved within
+25 ms of the quickest.

@@ -28,3 +28,31 @@ needs no special case. A place that the source does not recognise leads to a lis
 - When any peer falls silent or returns, a node asks all the others to end their eras at once.
 - A group's epochs are fetched before its records, so that a returning relay's fence leaves out records that others
   took after a removal.
+
+## Making it fast
+
+Nobody had timed repair. `workloads/repair.toml` now does: a relay misses 30 s at 10,000 edits a second, on 300 busy boards
+and 10,000 quiet ones, over the links of five regions. One node, one run each:
+
+| | Time to hold everything |
+|---|---|
+| At first | Not done after 25 s, with the main thread full |
+| Each topic listed once, pulls sized by bytes, one look at the disk for each claim in place of four | No better |
+| Pulled runs stored in pieces of 32 records | 3.4 s, of which the first second is starting and dialling |
+
+The middle step came from reading the code, and the last from a profile, which should have come first. Three quarters of the
+time was SHA-256. Live batches wait while a gap is pulled, and the pull usually brings their records too. Each then asked the store for
+the chain hash at its position, and the store found that by hashing from the start of the append: up to 2,700 records, for each
+of thousands of entries.
+
+The middle step is for long outages, which the lab cannot play:
+
+- **A busy topic is in every era.** After an hour at the peak a node's feed has about seven million entries for 50,000 topics,
+  and pages of 512 at one a round trip would take 40 minutes. The source now remembers which topics it has named during one
+  catch-up, as long as each question continues from its last answer. Pages are eight times as large, and are put together over
+  many turns.
+- **A pull timed out after 4 s even while those ahead of it were arriving.** Below 1 MB/s the answers would be thrown away and
+  asked for again without end. The wait now starts again with each earlier answer.
+- **Four peers list the same topic.** Their claims went round the queue on every turn while one pull was under way. They now wait with that pull.
+
+One topic is still pulled from one peer at a time, 512 KiB a round trip: about 18,000 small records a second.

@@ -26,7 +26,7 @@ const UPS_AT_ONCE: usize = 128;
 /// Freeing what has gone idle.
 const SWEEP: Duration = Duration::from_secs(5);
 /// Long enough to reach the other relays, and to learn how far behind the boards in use are.
-const BUSY_AFTER_RESTART: Duration = Duration::from_millis(1500);
+const BUSY_AFTER_RESTART: Duration = Duration::from_secs(1);
 
 pub struct Node<S> {
     gateway: Gateway,

@@ -193,7 +193,7 @@ impl Link {
             }
             // A relay that has just come back is usually busy for only a moment.
             Goal::Home => {
-                let since_back = self.home_back_at.map_or(SEEK_HOME_EVERY, |back| now - back);
+                let since_back = self.home_back_at.map_or(SEEK_HOME_EVERY, |back| (now - back) / 2);
                 jittered(since_back.clamp(STAGGER, SEEK_HOME_EVERY), rng)
             }
         };

@@ -42,6 +42,8 @@ pub fn descriptor_budget() -> Arc<Semaphore> {
         tracing::warn!(%error, "cannot raise the limit on open files");
     }
     let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(1 << 24);
+    // Linux doubles its table of descriptors as needed, and each time stalls every thread that opens a file.
+    drop(rustix::io::fcntl_dupfd_cloexec(io::stderr(), limit.min(1 << 16) as i32 - 1));
     Arc::new(Semaphore::new((limit - RESERVED_DESCRIPTORS.min(limit / 2)) as usize))
 }
 

@@ -16,7 +16,7 @@ use crate::SessionId;
 use crate::context::Context;
 
 /// With all that follows from it, a first request takes about as long as passing on this many bytes.
-const REQUEST_COST: usize = 24 << 10;
+const REQUEST_COST: usize = 48 << 10;
 /// Behind this many sessions, a device is told to expect a wait.
 const CROWD: usize = 256;
 /// A session that sends more than this while it waits is started at once, so that nothing piles up.

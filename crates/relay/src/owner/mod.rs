@@ -67,7 +67,7 @@ use crate::{Boot, PeerStatus, Status};
 
 /// With this many topics in use waiting for repair, the node calls itself busy for a while.
 const BUSY_BACKLOG: usize = 256;
-const BUSY_FOR: Duration = Duration::from_secs(1);
+const BUSY_FOR: Duration = Duration::from_millis(400);
 
 pub struct Owner<S> {
     pub cx: Context,

@@ -1,0 +1,36 @@
+# Serving a storm
+
+## The problem
+
+With 50,000 devices asking a returning relay for backfill, live edits' excess at p99 went from 18 to 245 ms. That run was void,
+so the generator was the first suspect. A quarter of the load on one node a relay, with nodes, live devices and the crowd each on
+processors of their own, was not void and was as bad: 14 to 151 ms, 1.37 bytes served for each one needed, and some boards
+incomplete after 40 s. So it was the relays. Reading the code with the regions' figures beside it gave five causes.
+
+| Cause | How it showed | Now |
+|---|---|---|
+| Washington's live devices stayed at Frankfurt for 20 to 40 s after their relay was back. | Their *median* excess was 97 ms, one round trip. No scheduling can mend that. | A device dials home when its relay says that home is back, and again at growing waits while home is busy. |
+| A turn took every new session that had arrived. | Each costs the main thread about 0.7 ms: subscriptions, three signed witnesses, and a dozen socket writes. | A lobby starts two or so each turn, and answers their pings meanwhile. |
+| A queued fetch timed out after 3 s. | It was served twice, and after the second timeout the device left for another relay. | A repeat replaces the queued fetch, and `Crowded` stretches the device's wait. |
+| Pages and live records share the ordered link to a gateway, which could hold 40 MiB. | Only with several nodes a relay. | The gateway returns credit as it passes pages on. About 1 MiB is on the way. |
+| Repair was quadratic. | The relay took 20 s over 25 s of edits. | See [repair](repair-feed.md#making-it-fast). |
+
+Disk reads on the main thread were a wrong guess: no storage function was above 1% of its time. Handshakes and greetings
+already had threads of their own. Sampling where the main thread slept did find one stall: it waited in `expand_files` while
+the kernel doubled the table of descriptors. The node now grows that at its start. What is left is spread thin, with a quarter in `send`.
+
+## Choices
+
+- **Hold requests, not handshakes.** Slowing `accept` is simpler, but a device that hears nothing for 1.5 s dials the other
+  relays, which multiplies the handshakes and moves the crowd far from home.
+- **A device that is moving skips the lobby.** It is being served elsewhere, sends only a ping, and closes its old session on the
+  pong. Holding it would stall a live editor. One that has no session sends its requests right behind its greeting, which
+  tells the two apart with no flag.
+- **`Crowded` is one message for every queue,** and buys at most 15 s more for each request, since a lying relay can send it too.
+  Raising the device's strain would have needed no new state, but would slow its failover for a minute.
+- **Credit, not the bulk lane.** Pages on the unordered bulk lane would never be ahead of live records. But that lane may drop
+  frames without either end noticing, and the gateway would still get more than it can write in a turn.
+- **Reads are shared only between equal cursors at one gateway.** In this workload all readers of a board left before its
+  edits, so their cursors are equal. In a real outage fewer will be.
+- **Busy means behind on boards in use,** for 400 ms at a time. It used to include any backlog, for 5 s, which kept
+  live devices away for the whole storm.

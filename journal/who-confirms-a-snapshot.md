@@ -1,0 +1,38 @@
+# Who confirms a snapshot when one writer works alone
+
+## The problem
+
+Relays trim only under a snapshot that a second writer has checked, and they asked only writers with the board open. The usual
+board has several writers and one at work, so it was never trimmed. Each unconfirmed snapshot also left its blob behind.
+
+## Options
+
+Argued through; only the last was built.
+
+1. **Let the author confirm after a long wait.** It bounds the disk whatever the others do. But the check is there for an author
+   whose document has silently lost something, and that author confirms its own mistake.
+2. **Give newcomers unconfirmed snapshots, and trim nothing.** Opening is quick, but the disk still grows, and a newcomer that
+   started from a wrong snapshot would later confirm the next one.
+3. **Ask a writer that is connected with the board closed.** Every member's device already subscribes to hints for all its groups.
+
+The third keeps the promise whole. The device opens the board with a document of its own, hides its events, checks the snapshot
+once it has read the board, and closes it. It pays for one download, and later only for what is new. A relay first waits a few
+seconds, since it cannot see whether a writer at another relay has the board open.
+
+If no second writer ever connects, the log still grows. Snapshots then come at doubling distances, so that their blobs add at
+most as much again.
+
+## A full group
+
+Over its quota a group could store nothing, not even the edit that removes an attachment or the snapshot that frees it. Now
+attachments stop at the quota, edits an eighth later, and snapshots at twice the quota. While it is over, any edit prompts
+a snapshot, one at a time.
+
+A relay cannot tell a snapshot's chunks from an attachment's, so their stream id begins with two fixed bytes. Giving the
+device that was asked a pass for a minute needs no mark, but its stuck upload would slip through each time. Letting the relay name
+the blob would let a lying one name an attachment's.
+
+## Not trimmed
+
+Mailboxes and intents grow with the number of membership changes, as epochs do, which newcomers need. A finished log leaves
+about 43 bytes of head for each crash of a node that took edits for the board. None grows with edits.
