@@ -52,8 +52,8 @@ impl Document for YjsDocument {
         self.js_supplies_missing(update.into()).unwrap_or(false)
     }
 
-    fn encode_state(&self) -> Vec<u8> {
-        self.js_encode_state()
+    fn encode_state(&self) -> Option<Vec<u8>> {
+        Some(self.js_encode_state())
     }
 
     fn is_rebuilt_by(&self, updates: &[&[u8]]) -> bool {

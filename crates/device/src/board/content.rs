@@ -180,7 +180,8 @@ impl<D: Document> Content<D> {
     }
 
     pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
-        let state = (self.journal.wants_folding() && self.is_whole()).then(|| self.document.encode_state());
+        let state =
+            (self.journal.wants_folding() && self.is_whole()).then(|| self.document.encode_state()).flatten();
         if state.is_some() {
             let unjudged: Vec<_> = self.replica.waiting_places().chain(self.kept.places()).collect();
             self.replica.pending.evidence.prune(cursor, &unjudged);
@@ -247,7 +248,10 @@ impl<D: Document> Content<D> {
         let merged = D::merge_updates(&updates.iter().map(|update| &update[..]).collect::<Vec<_>>());
         let update: Bytes = match merged {
             Ok(update) if has_all => update.into(),
-            _ if self.is_whole() => self.document.encode_state().into(),
+            _ if self.is_whole() => {
+                let Some(state) = self.document.encode_state() else { return };
+                state.into()
+            }
             _ => return,
         };
         self.kept.remove(&lost.iter().map(|(digest, ..)| *digest).collect());

@@ -61,7 +61,7 @@ impl Snapshot {
         pending.evidence.prune(&Cursor::at(covers.clone(), false), &unjudged);
         let releases = pending.spent.iter().rev().take(MAX_RELEASES).copied().collect();
         let streams = content.replica.streams.clone().into_iter().collect();
-        let snapshot = Snapshot { covers, streams, pending, state: content.document.encode_state().into() };
+        let snapshot = Snapshot { covers, streams, pending, state: content.document.encode_state()?.into() };
         let bytes = Bytes::from(encode(&(VERSION, &snapshot)));
         let blob =
             (bytes.len() <= MAX_BLOB_BYTES).then(|| outbox.push_snapshot(core, content.group, &bytes))?;

@@ -1,6 +1,8 @@
 //! The CRDT behind a board. Updates are in Yjs's version 1 encoding.
 
 #[cfg(feature = "yrs")]
+mod bounded;
+#[cfg(feature = "yrs")]
 mod native;
 
 #[cfg(feature = "yrs")]
@@ -20,7 +22,8 @@ pub trait Document {
     fn supplies_missing(&self, update: &[u8]) -> bool;
 
     /// The whole document as one update. Only called while no dependency is missing.
-    fn encode_state(&self) -> Vec<u8>;
+    /// `None` if a malicious writer has spoilt it.
+    fn encode_state(&self) -> Option<Vec<u8>>;
 
     /// Whether an empty document, given `updates` in order, would have the same insertions and deletions as this one.
     fn is_rebuilt_by(&self, updates: &[&[u8]]) -> bool;

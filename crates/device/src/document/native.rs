@@ -2,9 +2,9 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use yrs::updates::decoder::Decode;
 use yrs::{ClientID, Doc, ID, Options, ReadTxn, StateVector, Transact, TransactionMut, Update, WriteTxn};
 
+use super::bounded::decode_update;
 use super::{BadUpdate, Document, apply_all};
 
 #[derive(Debug, Clone)]
@@ -41,8 +41,8 @@ impl Document for YrsDocument {
 
     fn apply(&mut self, update: &[u8]) -> Result<(), BadUpdate> {
         let update = decode(update)?;
-        guarded(|| {
-            let mut transaction = self.doc.transact_mut();
+        let mut transaction = self.doc.transact_mut();
+        let applied = guarded(|| {
             transaction.apply_update(update)?;
             // The library overlooks some waiting parts whose dependency has filled a gap in a client's clock.
             while let Some(waiting) = transaction.prune_pending() {
@@ -53,7 +53,10 @@ impl Document for YrsDocument {
                 }
             }
             Ok::<_, yrs::error::UpdateError>(())
-        })
+        });
+        // Dropping commits, which can panic too. While unwinding from the first, that would abort the process.
+        applied
+            .and(catch_unwind(AssertUnwindSafe(|| drop(transaction))).map_err(|_| BadUpdate::broke_library()))
     }
 
     fn is_missing_dependencies(&self) -> bool {
@@ -61,7 +64,9 @@ impl Document for YrsDocument {
     }
 
     fn supplies_missing(&self, update: &[u8]) -> bool {
-        let Ok(inserted) = decode(update).map(|update| update.insertions(true)) else { return false };
+        let Ok(inserted) = guarded(|| decode_update(update).map(|update| update.insertions(true))) else {
+            return false;
+        };
         let transaction = self.doc.transact();
         let (store, held) = (transaction.store(), transaction.state_vector());
         let mut awaited = store.pending_update().into_iter().flat_map(|pending| pending.missing.iter());
@@ -69,15 +74,15 @@ impl Document for YrsDocument {
             || store.pending_ds().is_some_and(|deleted| !deleted.intersect(&inserted).is_empty())
     }
 
-    fn encode_state(&self) -> Vec<u8> {
-        self.doc.transact().encode_diff_v1(&StateVector::default())
+    fn encode_state(&self) -> Option<Vec<u8>> {
+        catch_unwind(AssertUnwindSafe(|| self.doc.transact().encode_diff_v1(&StateVector::default()))).ok()
     }
 
     fn is_rebuilt_by(&self, updates: &[&[u8]]) -> bool {
         let mut scratch = YrsDocument::new(0);
         apply_all(&mut scratch, updates);
-        !scratch.is_missing_dependencies()
-            && scratch.doc.transact().snapshot() == self.doc.transact().snapshot()
+        let is_same = || scratch.doc.transact().snapshot() == self.doc.transact().snapshot();
+        !scratch.is_missing_dependencies() && catch_unwind(AssertUnwindSafe(is_same)).unwrap_or(false)
     }
 
     fn reset(&mut self, client_id: u32) {
@@ -100,15 +105,21 @@ impl Document for YrsDocument {
     }
 }
 
+impl BadUpdate {
+    fn broke_library() -> BadUpdate {
+        BadUpdate("it broke the decoder".into())
+    }
+}
+
 fn decode(update: &[u8]) -> Result<Update, BadUpdate> {
-    guarded(|| Update::decode_v1(update))
+    guarded(|| decode_update(update))
 }
 
 /// `yrs` can panic on corrupt input, which any member could send.
 fn guarded<T, E: ToString>(work: impl FnOnce() -> Result<T, E>) -> Result<T, BadUpdate> {
     match catch_unwind(AssertUnwindSafe(work)) {
         Ok(result) => result.map_err(|error| BadUpdate(error.to_string())),
-        Err(_) => Err(BadUpdate("it broke the decoder".into())),
+        Err(_) => Err(BadUpdate::broke_library()),
     }
 }
 
@@ -138,7 +149,7 @@ mod tests {
             .unwrap();
         let foreign = set(&YrsDocument::new(2), "c");
         assert!(document.is_rebuilt_by(&[&first, &second, &removal]));
-        assert!(document.is_rebuilt_by(&[&document.encode_state()]));
+        assert!(document.is_rebuilt_by(&[&document.encode_state().unwrap()]));
         assert!(!document.is_rebuilt_by(&[&first, &removal]));
         assert!(!document.is_rebuilt_by(&[&second, &removal]));
         assert!(!document.is_rebuilt_by(&[&first, &second]));
@@ -157,6 +168,19 @@ mod tests {
         assert!(!reader.supplies_missing(&unrelated) && !reader.supplies_missing(&set(&author, "later")));
         reader.apply(&base).unwrap();
         assert!(!reader.is_missing_dependencies());
+    }
+
+    #[test]
+    fn a_clock_that_wraps_round_spoils_the_document_and_nothing_else() {
+        let mut document = YrsDocument::new(2);
+        let update = [&[1, 3, 0, 1, 0, 1, 4, 0, 0, 0, 0, 0][..], &[255; 8], &[154, 0, 0, 64, 0]].concat();
+        // Only a build with overflow checks refuses it.
+        assert!(document.apply(&update).is_err() || document.encode_state().is_none());
+    }
+
+    #[test]
+    fn an_update_that_also_breaks_the_commit_does_not_abort() {
+        assert!(YrsDocument::new(2).apply(include_bytes!("panics-twice.bin")).is_err());
     }
 
     /// Republishing puts part of one writer's updates in another's stream, so they come in any order.
@@ -183,7 +207,7 @@ mod tests {
             let mut reader = YrsDocument::new(4);
             updates.chunks(rng.random_range(1..13)).for_each(|chunk| apply_all(&mut reader, chunk));
             assert!(!reader.is_missing_dependencies(), "seed {seed}");
-            assert!(writers[0].is_rebuilt_by(&[&reader.encode_state()]), "seed {seed}");
+            assert!(writers[0].is_rebuilt_by(&[&reader.encode_state().unwrap()]), "seed {seed}");
         }
     }
 }
