@@ -29,6 +29,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(200);
 const SETTLING_PATIENCE: u32 = 4;
 /// After a false alarm, times the strain. It bounds the handshakes that an overloaded federation draws.
 const DOUBT_AGAIN_AFTER: Duration = Duration::from_secs(5);
+/// A device that is being served moves only to a node that admits it at most this much more slowly.
+const QUICK_ANSWER: Duration = Duration::from_millis(700);
 const SEEK_MAJORITY_EVERY: Duration = Duration::from_secs(5);
 const SEEK_HOME_EVERY: Duration = Duration::from_secs(20);
 
@@ -46,11 +48,12 @@ pub(crate) struct Link {
     /// Until then a silent relay gets all the patience that strain calls for.
     doubts_from: Time,
     preferred: Option<RelayId>,
-    /// When the relay in use began to hear from the preferred or nearest one again.
+    /// When the session began, or its relay began to hear from the preferred or nearest one again.
     home_back_at: Option<Time>,
     gateways: Gateways,
     shunned_until: [Time; RELAYS],
     let_downs: [u8; RELAYS],
+    left_as_slow: Option<RelayId>,
     full_until: [Time; RELAYS],
     session: Option<Session>,
     round: Option<Round>,
@@ -86,6 +89,7 @@ impl Link {
             gateways: Gateways::default(),
             shunned_until: Default::default(),
             let_downs: Default::default(),
+            left_as_slow: None,
             full_until: Default::default(),
             session: None,
             round: None,
@@ -230,7 +234,7 @@ impl Link {
     /// Probes, dials and gives up on whatever is due.
     pub fn advance(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
         if self.settles_at <= now && std::mem::take(&mut self.leaves_when_settled) {
-            self.leave_relay(now);
+            self.want_to_leave(now);
         }
         let patience = self.strain.factor(now).max(if now < self.settles_at { SETTLING_PATIENCE } else { 1 });
         if let Some(session) = &mut self.session {

@@ -9,15 +9,16 @@ use tessellate_wire::{NodeId, RelayId, RelaySet, Time, encode};
 
 use super::round::{Attempt, Goal, Step};
 use super::session::Session;
-use super::{Link, SEEK_HOME_EVERY};
+use super::{Link, QUICK_ANSWER, SEEK_HOME_EVERY};
 use crate::{ConnectionId, Output};
 
 /// How long a relay that the device wants to leave is tried last.
 const SHUN: Duration = Duration::from_secs(15);
-/// The same once it has left, since a relay that answers but does not help may be lying. It doubles each time.
+/// The same once it has left one that misbehaved. It doubles each time.
 const SHUN_IF_USELESS: Duration = Duration::from_secs(60);
 /// Twice this under strain. Any longer, and a lying relay could hold a device for minutes.
 const SETTLE_IN: Duration = Duration::from_secs(10);
+const SEEK_HOME_AFTER: Duration = Duration::from_secs(3);
 /// TCP, TLS and WebSocket.
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
@@ -26,7 +27,7 @@ impl Link {
     /// A relay that has just taken in the devices of a failed one is slow for that reason, and is given time.
     pub fn change_relay(&mut self, now: Time) {
         if now >= self.settles_at {
-            self.leave_relay(now);
+            self.want_to_leave(now);
         }
     }
 
@@ -49,6 +50,11 @@ impl Link {
 
     /// The relay has done what no load explains.
     pub fn leave_relay(&mut self, now: Time) {
+        self.want_to_leave(now);
+        self.session.iter_mut().for_each(|session| session.has_misbehaved |= session.is_unwanted);
+    }
+
+    pub(super) fn want_to_leave(&mut self, now: Time) {
         if let Some(session) =
             self.session.as_mut().filter(|session| !session.is_unwanted && session.has_had_time(now))
         {
@@ -164,7 +170,11 @@ impl Link {
             // A relay that has just started lacks recent edits, and soon gives the present one its majority back.
             Some(Goal::Majority) => !is_busy || self.reachable().len() < SAVED_RELAYS,
             Some(goal @ (Goal::Home | Goal::Gateway)) => {
-                !is_busy && self.attempts.iter().any(|one| is_greeted(one) && one.goal == goal)
+                let usual = self.session.as_ref().map_or(Duration::ZERO, |session| session.round_trip);
+                let is_quick =
+                    |one: &Attempt| matches!(one.step, Step::Greeted(at) if now - at < usual + QUICK_ANSWER);
+                !is_busy
+                    && self.attempts.iter().any(|one| is_greeted(one) && one.goal == goal && is_quick(one))
             }
             Some(Goal::SecondOpinion) | None => false,
         };
@@ -204,9 +214,7 @@ impl Link {
             if old.is_doubted(now) {
                 self.blame(old.node);
             } else if old.is_unwanted {
-                let index = old.node.relay.index();
-                self.shunned_until[index] = now + SHUN_IF_USELESS * (1 << self.let_downs[index].min(6));
-                self.let_downs[index] = self.let_downs[index].saturating_add(1);
+                self.shun(old.node.relay, old.has_misbehaved, now);
             }
         }
         (self.settles_at, self.leaves_when_settled) = (now, false);
@@ -214,11 +222,30 @@ impl Link {
             self.settles_at = now + SETTLE_IN * self.strain.factor(now).min(2);
         }
         (self.round, self.gateways.better) = (None, None);
-        self.next_round[Goal::Home as usize] = now + SEEK_HOME_EVERY;
+        self.next_round[Goal::Home as usize] = now + SEEK_HOME_AFTER;
+        self.home_back_at = Some(now);
         // The best gateway may be the one that has just failed.
         if self.gateways.failures[node.relay.index()] > 0 {
             self.next_round[Goal::Gateway as usize] = now + SEEK_HOME_EVERY;
         }
+    }
+
+    /// A relay that answers but does not help may be lying, so it is avoided for longer each time.
+    fn shun(&mut self, relay: RelayId, has_misbehaved: bool, now: Time) {
+        // If the next relay is as slow, the last one was not to blame.
+        if let Some(earlier) = self.left_as_slow.take().filter(|earlier| *earlier != relay && !has_misbehaved)
+        {
+            (self.shunned_until[earlier.index()], self.let_downs[earlier.index()]) = (now, 0);
+        }
+        let let_downs = &mut self.let_downs[relay.index()];
+        let wait = if has_misbehaved {
+            SHUN_IF_USELESS * (1 << (*let_downs).min(6))
+        } else {
+            SEEK_HOME_AFTER * 4u32.pow((*let_downs).min(5).into())
+        };
+        *let_downs = let_downs.saturating_add(1);
+        self.shunned_until[relay.index()] = now + wait;
+        self.left_as_slow = Some(relay).filter(|_| !has_misbehaved);
     }
 
     pub(super) fn drop_attempt(&mut self, connection: ConnectionId) {

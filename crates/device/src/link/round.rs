@@ -7,7 +7,7 @@ use rand::seq::SliceRandom;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 
-use super::{Link, SEEK_HOME_EVERY, SEEK_MAJORITY_EVERY};
+use super::{Link, QUICK_ANSWER, SEEK_HOME_EVERY, SEEK_MAJORITY_EVERY};
 use crate::agenda::{doubled, jittered};
 use crate::{ConnectionId, Output};
 
@@ -125,6 +125,10 @@ impl Link {
         }
     }
 
+    fn is_slow(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.round_trip > QUICK_ANSWER)
+    }
+
     pub(super) fn home(&self) -> Option<RelayId> {
         let distance = |relay: RelayId| self.distances[relay.index()];
         self.preferred.or_else(|| {
@@ -138,9 +142,15 @@ impl Link {
         let is_useless = |relay: RelayId| self.shunned_until[relay.index()] > now;
         let is_shunned = |relay: RelayId| is_useless(relay) || !self.working.contains(relay);
         let mut relays: Vec<RelayId> = match goal {
-            Goal::Home | Goal::Gateway if self.strain.factor(now) > 1 => Vec::new(),
+            Goal::Gateway if self.strain.factor(now) > 1 => Vec::new(),
             Goal::Gateway => self.relay().into_iter().collect(),
-            Goal::Home => self.home().into_iter().filter(|home| !is_useless(*home)).collect(),
+            // Where a relay that was not left is this slow, they all are.
+            Goal::Home if self.is_slow() && self.strain.factor(now) > 1 => Vec::new(),
+            Goal::Home => {
+                let is_early = self.home_back_at.is_some_and(|since| now - since < SEEK_HOME_EVERY);
+                let may_be_up = |home: &RelayId| self.reachable().contains(*home) || !is_early;
+                self.home().into_iter().filter(|home| !is_useless(*home)).filter(may_be_up).collect()
+            }
             _ => RelayId::ALL.into_iter().filter(|relay| Some(*relay) != self.relay()).collect(),
         };
         let distance = |relay: RelayId| self.distances[relay.index()];
@@ -187,14 +197,18 @@ impl Link {
         let wait = match goal {
             Goal::Session | Goal::SecondOpinion => self.back_off(now, rng),
             Goal::Majority => jittered(SEEK_MAJORITY_EVERY, rng),
+            Goal::Gateway if self.strain.factor(now) > 1 => jittered(SEEK_MAJORITY_EVERY, rng),
             Goal::Gateway => {
                 self.gateways.misses = self.gateways.misses.saturating_add(1);
                 jittered(doubled(SEEK_HOME_EVERY, self.gateways.misses - 1), rng)
             }
             // A relay that has just come back is usually busy for only a moment.
             Goal::Home => {
-                let since_back = self.home_back_at.map_or(SEEK_HOME_EVERY, |back| (now - back) / 2);
-                jittered(since_back.clamp(STAGGER, SEEK_HOME_EVERY), rng)
+                if self.is_slow() {
+                    self.probe();
+                }
+                let since_back = self.home_back_at.map_or(SEEK_HOME_EVERY, |back| now - back);
+                jittered((since_back / 2).clamp(STAGGER, SEEK_HOME_EVERY / 2), rng)
             }
         };
         self.next_round[goal as usize] = now + wait;

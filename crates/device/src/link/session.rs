@@ -40,6 +40,8 @@ pub(super) struct Session {
     pub edited_at: Time,
     pub wants_probe: bool,
     pub is_unwanted: bool,
+    /// It is unwanted for more than slowness.
+    pub has_misbehaved: bool,
     /// Multiplies every wait, while the system is under strain.
     pub patience: u32,
     /// Whether to ask another relay about this one without that patience.
@@ -51,7 +53,7 @@ pub(super) struct Session {
     asked_at: Option<Time>,
     pinged_at: Time,
     awaits_pong: bool,
-    round_trip: Duration,
+    pub round_trip: Duration,
 }
 
 impl Session {
@@ -65,6 +67,7 @@ impl Session {
             edited_at: now,
             wants_probe: false,
             is_unwanted: false,
+            has_misbehaved: false,
             patience: 1,
             doubts_early: true,
             started: now,

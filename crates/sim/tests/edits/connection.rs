@@ -110,6 +110,21 @@ fn a_small_team_meets_at_its_boards_owner_and_returns_there_after_a_failure() {
 }
 
 #[test]
+fn a_device_that_left_a_slow_relay_is_back_soon_after_the_load_has_passed() {
+    let mut world = World::new(17);
+    let ([ann, _], group) = team(&mut world);
+    world.tamper(move |packet| match message_to(packet, ann) {
+        Some(ToDevice::Saved(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let edit = world.set(ann, group, "key", "1");
+    world.run_until("it has left", |world| relay_of(world, ann).is_some_and(|at| at != relay(0)));
+    world.stop_tampering();
+    assert!(world.run_within(Duration::from_secs(8), |world| relay_of(world, ann) == Some(relay(0))));
+    world.run_until("it is saved", |world| world.is_saved(edit));
+}
+
+#[test]
 fn packets_stop_but_the_socket_stays_open() {
     let mut world = World::new(1);
     let ([ann, bob], group) = team(&mut world);
