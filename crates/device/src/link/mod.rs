@@ -72,6 +72,8 @@ pub(crate) struct Link {
     excusable_from: Time,
     leaves_when_settled: bool,
     is_cut_off: bool,
+    /// When another relay first showed the majority that the one in use lacks.
+    majority_found_at: Option<Time>,
     connections: u64,
 }
 
@@ -103,6 +105,7 @@ impl Link {
             excusable_from: Time(0),
             leaves_when_settled: false,
             is_cut_off: false,
+            majority_found_at: None,
             connections: 0,
         }
     }
@@ -195,7 +198,7 @@ impl Link {
         if let Some(session) = self.session.as_mut().filter(|session| session.connection == connection) {
             if session.is_doubted(now) {
                 self.strain.raise(now);
-                self.doubts_from = now + DOUBT_AGAIN_AFTER * self.strain.factor(now);
+                self.doubts_from = now + DOUBT_AGAIN_AFTER * self.strain.factor(now).min(4);
             }
             session.handle_heard(now);
         }

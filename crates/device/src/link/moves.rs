@@ -156,7 +156,7 @@ impl Link {
         if earlier.is_some_and(|earlier| earlier.len() < MAJORITY) && self.excusable_from <= now {
             (self.settles_at, self.excusable_from) = (now + SETTLE_IN, now + SHUN_IF_USELESS);
         }
-        (self.is_cut_off, self.working) = (false, reachable);
+        (self.is_cut_off, self.working, self.majority_found_at) = (false, reachable, None);
         self.next_round[Goal::Majority as usize] = now;
     }
 
@@ -167,8 +167,13 @@ impl Link {
         let is_better = reachable.len() >= MAJORITY || reachable.len() > self.reachable().len();
         let is_wanted = match self.goal(now).filter(|_| is_better && self.attempts.iter().any(is_greeted)) {
             Some(Goal::Session) => true,
-            // A relay that has just started lacks recent edits, and soon gives the present one its majority back.
-            Some(Goal::Majority) => !is_busy || self.reachable().len() < SAVED_RELAYS,
+            Some(Goal::Majority) if self.reachable().len() < SAVED_RELAYS => true,
+            // What gave a neighbour its majority back will mostly do the same for the present relay in a moment.
+            Some(Goal::Majority) if self.relay().is_some_and(|own| reachable.contains(own)) => {
+                now - *self.majority_found_at.get_or_insert(now) > QUICK_ANSWER * 2 && !is_busy
+            }
+            // A relay that has just started lacks recent edits.
+            Some(Goal::Majority) => !is_busy,
             Some(goal @ (Goal::Home | Goal::Gateway)) => {
                 let usual = self.session.as_ref().map_or(Duration::ZERO, |session| session.round_trip);
                 let is_quick =

@@ -54,6 +54,7 @@ pub(super) struct Session {
     pinged_at: Time,
     awaits_pong: bool,
     pub round_trip: Duration,
+    least_round_trip: Duration,
 }
 
 impl Session {
@@ -77,6 +78,7 @@ impl Session {
             pinged_at,
             awaits_pong: true,
             round_trip: FIRST_ROUND_TRIP,
+            least_round_trip: FIRST_ROUND_TRIP,
         }
     }
 
@@ -110,6 +112,7 @@ impl Session {
 
     pub fn handle_pong(&mut self, now: Time) {
         self.round_trip = (now - self.pinged_at).min(SLOWEST_ROUND_TRIP);
+        self.least_round_trip = self.least_round_trip.min(self.round_trip);
         self.awaits_pong = false;
     }
 
@@ -119,11 +122,11 @@ impl Session {
     }
 
     pub fn is_doubted(&self, now: Time) -> bool {
-        self.awaits_pong && self.overdue_at(self.first_patience()) <= now
+        self.awaits_pong && self.doubt_at() <= now
     }
 
     pub fn is_suspect(&self, now: Time) -> bool {
-        self.awaits_pong && self.overdue_at(self.patience) <= now
+        self.awaits_pong && self.suspect_at() <= now
     }
 
     pub fn is_dead(&self, now: Time) -> bool {
@@ -136,9 +139,9 @@ impl Session {
         } else if self.is_suspect(now) {
             self.silent_since() + DEAD_AFTER * self.patience
         } else if self.is_doubted(now) {
-            self.overdue_at(self.patience)
+            self.suspect_at()
         } else {
-            self.overdue_at(self.first_patience())
+            self.doubt_at()
         }
     }
 
@@ -147,12 +150,14 @@ impl Session {
         self.pinged_at.max(self.heard_at)
     }
 
-    fn first_patience(&self) -> u32 {
-        if self.doubts_early { 1 } else { self.patience }
+    /// Pings are rare, so the last round trip may be left over from a busy moment long ago.
+    fn doubt_at(&self) -> Time {
+        let usual = self.round_trip.min(2 * self.least_round_trip);
+        if self.doubts_early { self.silent_since() + usual + SUSPECT_AFTER } else { self.suspect_at() }
     }
 
-    fn overdue_at(&self, patience: u32) -> Time {
-        self.silent_since() + (self.round_trip + SUSPECT_AFTER) * patience
+    fn suspect_at(&self) -> Time {
+        self.silent_since() + (self.round_trip + SUSPECT_AFTER) * self.patience
     }
 
     fn ping_due(&self) -> Time {
@@ -163,7 +168,9 @@ impl Session {
         let quiet = self.heard_at + (self.heard_at - self.active_at).clamp(least, PING_WHEN_IDLE);
         let lacks_majority = self.reachable.is_some_and(|reachable| reachable.len() < MAJORITY);
         let routine = self.pinged_at + if lacks_majority { PING_WHEN_CUT_OFF } else { PING_WHEN_IDLE };
-        let unanswered = self.asked_at.map(|at| at + PING_AFTER_REQUEST * self.first_patience());
+        let unanswered = self
+            .asked_at
+            .map(|at| at + PING_AFTER_REQUEST * if self.doubts_early { 1 } else { self.patience });
         let probe = self.wants_probe.then(|| self.pinged_at + PING_AFTER_REQUEST * self.patience);
         unanswered.into_iter().chain(probe).fold(quiet.min(routine), Time::min)
     }
