@@ -164,6 +164,7 @@ impl<H: Host> Group<'_, H> {
         for (place, entry) in pool.entries {
             if !self.may_be_decided(&entry.intent) {
                 rows::INTENTS.delete(self.host.store(), self.id, &entry.intent.id());
+                self.note_decided(entry.intent.author());
                 continue;
             }
             let was_waiting = entry.intent.epoch().saturating_add(1) < self.slot();

@@ -1,12 +1,13 @@
 //! Many proposers at once.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tessellate_device::membership::{Change, ChangeId, Role};
-use tessellate_sim::{Dev, Fate, World, ms};
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::GroupId;
-use tessellate_wire::epoch::EpochRequest;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::epoch::{EpochReply, EpochRequest};
 
 use crate::support::{Membership, epoch_request, seconds};
 
@@ -124,4 +125,34 @@ fn a_sync_ends_while_others_keep_committing() {
         world.run_until("the sync ends", |world| world.device(bob).membership().is_settled(group));
         assert!(world.epoch(bob, group) <= began_in + 4);
     }
+}
+
+#[test]
+fn in_a_crowd_the_devices_that_wait_for_an_epoch_get_it_first() {
+    let mut world = World::new(4);
+    let members = world.add_many(40);
+    members.iter().for_each(|member| world.prefer_relay(*member, relay(0)));
+    let group = world.group_of(members[0], &members[1..]);
+    world.run_for(seconds(10));
+
+    let recipients = Rc::new(RefCell::new(Vec::new()));
+    let seen = recipients.clone();
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Epochs { epochs, .. }, .. }) =
+            &packet.message
+            && !epochs.is_empty()
+        {
+            seen.borrow_mut().push(packet.to);
+        }
+        Fate::Deliver
+    });
+    let (authors, before) = ([members[17], members[31]], world.epoch(members[0], group));
+    let changes = authors.map(|author| (author, world.change(author, group, Change::Rotate)));
+    for (author, change) in changes {
+        assert_eq!(world.await_outcome(author, change).unwrap().epoch, before + 1);
+    }
+    let mut order = recipients.take();
+    order.dedup();
+    let first = &order[..2];
+    assert!(authors.iter().all(|author| first.contains(&(*author).into())), "{first:?}");
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tessellate_group::Access;
 use tessellate_wire::epoch::{Denial, Epoch, EpochPeerMessage, EpochReply, EpochRequest, LeafProof, Seating};
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::{DeviceId, Time};
+use tessellate_wire::{DeviceId, Set, Time};
 
 use super::busy::Group;
 use super::rows::{self, SeatRow, Welcomes};
@@ -33,6 +33,8 @@ pub struct Audience {
     welcomes_resume_at: Time,
     /// Sessions that asked who enforces an epoch.
     askers: BTreeMap<u64, u64>,
+    /// Devices whose intents the unreleased epochs decide.
+    authors: Set<DeviceId>,
 }
 
 struct Unreleased {
@@ -55,6 +57,7 @@ impl Audience {
             unwelcomed: BTreeSet::new(),
             welcomes_resume_at: Time::default(),
             askers: BTreeMap::new(),
+            authors: Set::default(),
         }
     }
 

@@ -18,7 +18,8 @@ const LONGEST_WITHHOLDING: Duration = Duration::from_millis(2000);
 const WITHHOLDING_POLL: Duration = Duration::from_millis(100);
 /// After this long, a peer's word that it holds the epoch may have been lost.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
-/// With this many listeners, the committer is sent each epoch ahead of them, since the next one waits for it.
+/// An epoch takes a while to reach this many listeners, so those who wait for it get a copy first: the
+/// committer, and the authors of its intents.
 const CROWD: usize = 32;
 
 impl<H: Host> Group<'_, H> {
@@ -37,6 +38,10 @@ impl<H: Host> Group<'_, H> {
         holders[self.host.id().relay.index()] = self.newest();
         let by = RelayId::ALL.into_iter().filter(|relay| holders[relay.index()] >= Some(epoch)).collect();
         self.reply(session, EpochReply::Enforced { epoch, by });
+    }
+
+    pub fn note_decided(&mut self, author: DeviceId) {
+        self.audience.authors.insert(author);
     }
 
     pub fn note_learned(&mut self, transition: &Transition) {
@@ -117,14 +122,24 @@ impl<H: Host> Group<'_, H> {
         let live = subscribers.iter().filter(|(_, interest)| *interest == Interest::Live);
         let live: Set<u64> = live.map(|(caller, _)| caller.session).collect();
         for (session, (from, end)) in std::mem::take(&mut self.audience.followers) {
-            if !live.contains(&session) || live.len() >= CROWD && self.turns.session() == Some(session) {
+            if !live.contains(&session) {
                 self.follow(session, from, end);
             }
         }
         self.tend_pages();
+        let authors = std::mem::take(&mut self.audience.authors);
         if !live.is_empty() {
             let epochs = rows::epochs(self.host.store(), self.id, first..released, Welcomes::Without);
-            self.host.broadcast(self.id, Interest::Live, EpochReply::Epochs { epochs, newest });
+            let reply = EpochReply::Epochs { epochs, newest };
+            if live.len() >= CROWD {
+                let authors = subscribers.iter().filter(|(caller, _)| authors.contains(&caller.device));
+                let committer = self.turns.session();
+                let authors =
+                    authors.map(|(caller, _)| caller.session).filter(|session| Some(*session) != committer);
+                let waiting = committer.into_iter().chain(authors).filter(|session| live.contains(session));
+                waiting.take(live.len() / 2).for_each(|session| self.reply(session, reply.clone()));
+            }
+            self.host.broadcast(self.id, Interest::Live, reply);
         }
         self.host.broadcast(self.id, Interest::Hint, EpochReply::Newest(newest));
 
