@@ -50,7 +50,8 @@ The middle step is for long outages, which the lab cannot play:
 - **A busy topic is in every era.** After an hour at the peak a node's feed has about seven million entries for 50,000 topics,
   and pages of 512 at one a round trip would take 40 minutes. The source now remembers which topics it has named during one
   catch-up, as long as each question continues from its last answer. Pages are eight times as large, and are put together over
-  many turns.
+  many turns. That brought a fault of its own: on an overloaded node a page took longer than its asker waited, and was begun again
+  for ever. A page now ends after half a second.
 - **A pull timed out after 4 s even while those ahead of it were arriving.** Below 1 MB/s the answers would be thrown away and
   asked for again without end. The wait now starts again with each earlier answer.
 - **Four peers list the same topic.** Their claims went round the queue on every turn while one pull was under way. They now wait with that pull.

@@ -26,6 +26,10 @@ the kernel doubled the table of descriptors. The node now grows that at its star
 - **A device that is moving skips the lobby.** It is being served elsewhere, sends only a ping, and closes its old session on the
   pong. Holding it would stall a live editor. One that has no session sends its requests right behind its greeting, which
   tells the two apart with no flag.
+- **Devices that are failing over have a line of their own,** with eight times the share. They say so with `Hurry`. One line
+  would make a relay's death cost its editors several seconds more on a busy neighbour.
+- **A share of each turn is no floor.** With ten nodes on two processors, turns took 50 ms and more, and backfill nearly stopped. The
+  allowance now grows with turns longer than 8 ms. With 4 ms, the arithmetic says that a storm's own work would lengthen its turns up to the cap.
 - **`Crowded` is one message for every queue,** and buys at most 15 s more for each request, since a lying relay can send it too.
   Raising the device's strain would have needed no new state, but would slow its failover for a minute.
 - **Credit, not the bulk lane.** Pages on the unordered bulk lane would never be ahead of live records. But that lane may drop

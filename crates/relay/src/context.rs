@@ -29,6 +29,8 @@ pub struct Context {
     pub started: Time,
     /// Until then, devices are told not to come back from other relays.
     pub busy_until: Time,
+    /// How much each queue of catching up may do in this turn.
+    pub turn_bytes: usize,
     pub rng: Rng,
     pub peers: Peers,
     pub outputs: VecDeque<Output>,

@@ -27,11 +27,15 @@ const UPS_AT_ONCE: usize = 128;
 const SWEEP: Duration = Duration::from_secs(5);
 /// Long enough to reach the other relays, and to learn how far behind the boards in use are.
 const BUSY_AFTER_RESTART: Duration = Duration::from_secs(1);
+/// A turn that live work makes longer than this gets more catching up in proportion, so that it keeps a share.
+const LONG_TURN: Duration = Duration::from_millis(8);
+const MOST_STRETCH: f32 = 8.0;
 
 pub struct Node<S> {
     gateway: Gateway,
     owner: Owner<S>,
     beats: Beats,
+    last_turn: Time,
     next_tick: Time,
     next_sweep: Time,
 }
@@ -67,6 +71,7 @@ impl<S: Store> Node<S> {
             clock,
             started: clock.now,
             busy_until: if config.boot == Boot::First { clock.now } else { clock.now + BUSY_AFTER_RESTART },
+            turn_bytes: 0,
             rng: Rng::from_seed(config.seed),
             peers,
             outputs: VecDeque::new(),
@@ -78,6 +83,7 @@ impl<S: Store> Node<S> {
             gateway: Gateway::default(),
             owner,
             beats: Beats::default(),
+            last_turn: clock.now,
             next_tick: clock.now,
             next_sweep: clock.now,
         }
@@ -182,6 +188,9 @@ impl<S: Store> Node<S> {
     /// Runs timers, seals batches, commits the store and fills the output queue.
     pub fn end_turn(&mut self) {
         let now = self.owner.cx.now();
+        let length = now - std::mem::replace(&mut self.last_turn, now);
+        let stretch = length.div_duration_f32(LONG_TURN).clamp(1.0, MOST_STRETCH);
+        self.owner.cx.turn_bytes = (self.owner.cx.limits.read_bytes_per_turn as f32 * stretch) as usize;
         self.gateway.start_sessions(&mut self.owner.cx);
         self.exchange_locally();
         let is_tick = now >= self.next_tick;

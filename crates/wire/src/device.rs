@@ -22,6 +22,8 @@ pub enum ToRelay {
     /// Answers [`ToDevice::Restart`].
     Restarted,
     Request(Request),
+    /// Follows the greeting of a device whose boards were in use a moment ago. It goes ahead of a crowd.
+    Hurry,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

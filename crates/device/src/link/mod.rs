@@ -50,6 +50,7 @@ pub(crate) struct Link {
     preferred: Option<RelayId>,
     /// When the session began, or its relay began to hear from the preferred or nearest one again.
     home_back_at: Option<Time>,
+    delivered_at: Option<Time>,
     gateways: Gateways,
     shunned_until: [Time; RELAYS],
     let_downs: [u8; RELAYS],
@@ -88,6 +89,7 @@ impl Link {
             doubts_from: Time(0),
             preferred,
             home_back_at: None,
+            delivered_at: None,
             gateways: Gateways::default(),
             shunned_until: Default::default(),
             let_downs: Default::default(),
@@ -175,6 +177,7 @@ impl Link {
 
     /// A board is being watched.
     pub fn note_delivery(&mut self, now: Time) {
+        self.delivered_at = Some(now);
         self.session.iter_mut().for_each(|session| session.active_at = now);
     }
 

@@ -19,6 +19,7 @@ const SHUN_IF_USELESS: Duration = Duration::from_secs(60);
 /// Twice this under strain. Any longer, and a lying relay could hold a device for minutes.
 const SETTLE_IN: Duration = Duration::from_secs(10);
 const SEEK_HOME_AFTER: Duration = Duration::from_secs(3);
+const IN_USE_WITHIN: Duration = Duration::from_secs(15);
 /// TCP, TLS and WebSocket.
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
@@ -80,7 +81,9 @@ impl Link {
             self.drop_attempt(connection);
             return false;
         }
-        let frame = [encode(&hello()), encode(&ToRelay::Ping)].concat();
+        let was_in_use = self.edited_at.max(self.delivered_at).is_some_and(|at| now - at < IN_USE_WITHIN);
+        let greeting = [Some(hello()), was_in_use.then_some(ToRelay::Hurry), Some(ToRelay::Ping)];
+        let frame: Vec<u8> = greeting.iter().flatten().flat_map(encode).collect();
         if goal == Some(Goal::SecondOpinion) {
             attempt.step = Step::Listening(frame);
             return false;

@@ -17,6 +17,8 @@ use crate::context::Context;
 
 /// With all that follows from it, a first request takes about as long as passing on this many bytes.
 const REQUEST_COST: usize = 48 << 10;
+/// Devices that are failing over are live work themselves, so they get this many times as much of a turn.
+const HURRIED_SHARE: usize = 8;
 /// Behind this many sessions, a device is told to expect a wait.
 const CROWD: usize = 256;
 /// A session that sends more than this while it waits is started at once, so that nothing piles up.
@@ -24,7 +26,8 @@ const MAX_HELD_BYTES: usize = MAX_FRAME_BYTES / 128;
 
 #[derive(Default)]
 pub struct Lobby {
-    order: VecDeque<SessionId>,
+    /// Devices that have lost a session in the middle of work, and the others.
+    lines: [VecDeque<SessionId>; 2],
     held: Map<SessionId, Held>,
 }
 
@@ -36,7 +39,7 @@ struct Held {
 
 impl Lobby {
     pub fn is_empty(&self) -> bool {
-        self.order.is_empty()
+        self.lines.iter().all(VecDeque::is_empty)
     }
 
     pub fn holds(&self, id: SessionId) -> bool {
@@ -46,10 +49,11 @@ impl Lobby {
 
 impl Gateway {
     /// Holds back the session's requests until its turn comes. Its pings are answered meanwhile.
-    pub(super) fn enter_lobby(&mut self, cx: &mut Context, id: SessionId) {
-        self.lobby.order.push_back(id);
+    pub(super) fn enter_lobby(&mut self, cx: &mut Context, id: SessionId, is_hurried: bool) {
+        let line = &mut self.lobby.lines[usize::from(!is_hurried)];
+        line.push_back(id);
         self.lobby.held.insert(id, Held::default());
-        if self.lobby.order.len() > CROWD {
+        if line.len() > CROWD {
             self.answer(cx, id, &ToDevice::Crowded);
         }
     }
@@ -64,11 +68,13 @@ impl Gateway {
     }
 
     pub fn start_sessions(&mut self, cx: &mut Context) {
-        let mut spent = 0;
-        while spent < cx.limits.read_bytes_per_turn
-            && let Some(id) = self.lobby.order.pop_front()
-        {
-            spent += REQUEST_COST * self.start_session(cx, id);
+        for (line, share) in [HURRIED_SHARE, 1].into_iter().enumerate() {
+            let mut spent = 0;
+            while spent < cx.turn_bytes.saturating_mul(share)
+                && let Some(id) = self.lobby.lines[line].pop_front()
+            {
+                spent += REQUEST_COST * self.start_session(cx, id);
+            }
         }
     }
 

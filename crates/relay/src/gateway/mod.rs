@@ -97,7 +97,7 @@ impl Gateway {
         self.share_charter(cx, id);
         // A device that asks for nothing yet is moving here from a relay that serves it. It has no time to lose.
         if waiting.iter().any(|message| matches!(message, ToRelay::Request(_))) {
-            self.enter_lobby(cx, id);
+            self.enter_lobby(cx, id, waiting.contains(&ToRelay::Hurry));
         }
         for message in waiting {
             let bytes = codec::encode(&message).len();
@@ -212,6 +212,7 @@ impl Gateway {
                 session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
                 self.answer(cx, id, &outlook::pong(cx));
             }
+            (Stage::Ready { .. }, ToRelay::Hurry) => {}
             (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => *is_restarting = false,
             (Stage::Ready { is_restarting: true, .. }, ToRelay::Request(_)) => {}
             (Stage::Ready { .. }, ToRelay::Request(request)) if self.lobby.holds(id) => {

@@ -33,7 +33,7 @@ impl Pages {
 impl Gateway {
     pub fn pass_on_pages(&mut self, cx: &mut Context) {
         let mut spent = 0;
-        while (spent < cx.limits.read_bytes_per_turn || self.pages.bytes > MAX_WAITING_BYTES)
+        while (spent < cx.turn_bytes || self.pages.bytes > MAX_WAITING_BYTES)
             && let Some((owner, session, message)) = self.pages.waiting.pop_front()
         {
             spent += cost(&message);

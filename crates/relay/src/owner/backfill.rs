@@ -17,7 +17,6 @@ use tessellate_wire::{Refusal, Time, Topic, encode};
 use super::Owner;
 use super::downlinks::{LinkNumber, name_of};
 use super::fetches::{Fetch, Fetches};
-use crate::Limits;
 use crate::budget::Budget;
 use crate::epochs::Caller;
 
@@ -47,8 +46,8 @@ struct Gateway {
 }
 
 impl Backfill {
-    pub fn deadline(&self, now: Time, limits: &Limits) -> Option<Time> {
-        let has_work = self.urgent.sessions() > 0 || self.next_gateway(limits).is_some();
+    pub fn deadline(&self, now: Time, turn_bytes: usize) -> Option<Time> {
+        let has_work = self.urgent.sessions() > 0 || self.next_gateway(turn_bytes).is_some();
         has_work.then(|| now + self.budget.wait(now, BURST))
     }
 
@@ -65,8 +64,8 @@ impl Backfill {
         }
     }
 
-    fn next_gateway(&self, limits: &Limits) -> Option<LinkNumber> {
-        let window = limits.read_bytes_per_turn.saturating_mul(WINDOW_TURNS);
+    fn next_gateway(&self, turn_bytes: usize) -> Option<LinkNumber> {
+        let window = turn_bytes.saturating_mul(WINDOW_TURNS);
         let ready =
             self.gateways.iter().filter(|(_, to)| to.fetches.sessions() > 0 && to.owed_bytes < window);
         ready.map(|(link, _)| *link).min_by_key(|link| (Some(*link) <= self.last_served, *link))
@@ -97,7 +96,7 @@ impl<S: Store> Owner<S> {
 
     /// Both kinds of fetch get a share of every turn, so that neither can starve the other.
     pub(super) fn serve_fetches(&mut self) {
-        let (now, allowed) = (self.cx.now(), self.cx.limits.read_bytes_per_turn);
+        let (now, allowed) = (self.cx.now(), self.cx.turn_bytes);
         if !self.backfill.budget.wait(now, BURST).is_zero() {
             return;
         }
@@ -113,7 +112,7 @@ impl<S: Store> Owner<S> {
         }
         let mut bytes = 0;
         while bytes < allowed
-            && let Some(link) = self.backfill.next_gateway(&self.cx.limits)
+            && let Some(link) = self.backfill.next_gateway(allowed)
         {
             bytes += LOOKUP_BYTES + self.serve_gateway(link);
         }

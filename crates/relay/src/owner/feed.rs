@@ -23,6 +23,8 @@ const ROW_TOPICS: usize = 512;
 /// A page ends at this many bytes of heads, or when making it has cost as much as reading [`PAGE_COST`].
 const PAGE_BYTES: usize = 512 * 1024;
 const PAGE_COST: usize = 4096 * LOOKUP_BYTES;
+/// Or after this long, since on a busy node the peer would give up and ask again.
+const PAGE_TIME: Duration = Duration::from_millis(500);
 /// Of a topic in a row, even if it is not listed.
 const TOPIC_COST: usize = 64;
 const MAX_TOLD: usize = 200_000;
@@ -53,6 +55,7 @@ pub struct Listing {
     todo: Vec<Topic>,
     bytes: usize,
     cost: usize,
+    began: Time,
 }
 
 /// A busy topic is in every era, but a peer that was long away needs to hear of it only once.
@@ -162,7 +165,7 @@ impl<S: Store> Owner<S> {
             next: Mark { boot: feed.rows.boot, sequence, listing_from },
             complete_age_us: Some((now - told.ended_at).as_micros() as u64),
         };
-        Listing { changes, shards: ask.shards, told, todo: Vec::new(), bytes: 0, cost: 0 }
+        Listing { changes, shards: ask.shards, told, todo: Vec::new(), bytes: 0, cost: 0, began: now }
     }
 
     /// Takes one small step, or sends the page.
@@ -172,17 +175,25 @@ impl<S: Store> Owner<S> {
         mut listing: Box<Listing>,
         spent: &mut usize,
     ) -> Option<Box<Listing>> {
-        let Listing { changes: Changes { holdings, next, .. }, shards, told, todo, bytes, cost: so_far } =
-            &mut *listing;
+        let Listing {
+            changes: Changes { holdings, next, .. },
+            shards,
+            told,
+            todo,
+            bytes,
+            cost: so_far,
+            began,
+        } = &mut *listing;
         let is_at_end = next.listing_from.is_none() && next.sequence >= told.before;
         // Another question may have let the feed forget rows meanwhile. The next one then lists every topic.
         let is_pruned = next.listing_from.is_none() && next.sequence < self.feed.rows.first;
+        let is_late = *so_far > 0 && self.cx.now() - *began >= PAGE_TIME;
         let cost = if let Some(topic) = todo.pop() {
             let holding = self.peek(&topic, |state, _| state.holding(topic));
             *bytes += size_of_val(&holding.heads[..]);
             holdings.push(holding);
             LOOKUP_BYTES
-        } else if is_at_end || is_pruned || *bytes >= PAGE_BYTES || *so_far >= PAGE_COST {
+        } else if is_at_end || is_pruned || is_late || *bytes >= PAGE_BYTES || *so_far >= PAGE_COST {
             self.send_listing(to, *listing, is_at_end);
             return None;
         } else if let Some(from) = next.listing_from.take() {

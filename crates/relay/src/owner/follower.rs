@@ -15,7 +15,9 @@ use super::pulls::Pulls;
 use super::rows::Table;
 
 const POLL_EVERY: Duration = Duration::from_secs(2);
+/// Doubles a few times, since a late answer is of no use once the question has been asked again.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+const MOST_DOUBLINGS: u32 = 2;
 /// No further page is asked for while this many topics wait to be copied.
 const MAX_BACKLOG: usize = 8192;
 
@@ -44,6 +46,7 @@ pub struct Source {
     /// What `caught_up_at` becomes once everything listed has been copied.
     listed_at: Option<Time>,
     question: Option<(u64, Time)>,
+    timeouts: u32,
     next_question: Time,
     is_routine: bool,
 }
@@ -102,7 +105,7 @@ impl<S: Store> Owner<S> {
             changes.holdings.into_iter().filter(|holding| source.shards.contains(&holding.topic.shard().0));
         source.backlog.extend(in_shards);
         source.listed = Some(changes.next);
-        source.is_routine = true;
+        (source.is_routine, source.timeouts) = (true, 0);
         if let Some(age_us) = changes.complete_age_us {
             source.listed_at = Some(Time(asked_at.0.saturating_sub(age_us)));
             source.next_question = now + POLL_EVERY;
@@ -125,7 +128,8 @@ impl<S: Store> Owner<S> {
             }
             // A long repair lets its backlog run dry after the last page, so that it can be called complete.
             let is_finishing = source.listed_at > source.caught_up_at && backlog > MAX_BACKLOG / 4;
-            let is_awaited = source.question.is_some_and(|(_, asked_at)| now - asked_at < ANSWER_TIMEOUT);
+            let timeout = ANSWER_TIMEOUT * (1 << source.timeouts.min(MOST_DOUBLINGS));
+            let is_awaited = source.question.is_some_and(|(_, asked_at)| now - asked_at < timeout);
             let has_room = backlog < MAX_BACKLOG && !is_finishing;
             if has_room
                 && !is_awaited
@@ -133,7 +137,7 @@ impl<S: Store> Owner<S> {
                 && self.cx.peers.round_trip(*node).is_some()
             {
                 let id = self.cx.random();
-                source.question = Some((id, now));
+                source.timeouts += u32::from(source.question.replace((id, now)).is_some());
                 let ask = AskChanges {
                     id,
                     shards: source.shards.clone(),

@@ -267,7 +267,7 @@ impl<S: Store> Owner<S> {
         [
             self.epochs.deadline(),
             self.copies.deadline(),
-            self.backfill.deadline(now, &self.cx.limits),
+            self.backfill.deadline(now, self.cx.turn_bytes),
             self.peer_reads.deadline(now),
             self.presence.deadline(),
             pulls,

@@ -63,7 +63,7 @@ impl PeerReads {
 impl<S: Store> Owner<S> {
     /// Each queue gets a share of every turn, so that none can starve another.
     pub(super) fn serve_peers(&mut self) {
-        let (now, allowed) = (self.cx.now(), self.cx.limits.read_bytes_per_turn);
+        let (now, allowed) = (self.cx.now(), self.cx.turn_bytes);
         if !self.peer_reads.budget.wait(now, BURST).is_zero() {
             return;
         }

@@ -1,5 +1,7 @@
 //! A device or a peer that asks for too much costs nobody else their service.
 
+use std::time::Duration;
+
 use rand::RngExt;
 use tessellate_group::{Mail, Revocation};
 use tessellate_relay::{Boot, Limits, Node, NodeConfig, Output};
@@ -79,17 +81,20 @@ fn a_peer_that_was_long_away_hears_of_each_topic_once() {
     (1..5).for_each(|relay| drop(rig.kill(node(relay, 0))));
     let topics: Vec<Topic> = (0..5_000).map(|_| Topic::Inbox(UserId(rig.rng.random()))).collect();
     let list = |rig: &mut Rig, since: Option<Mark>| {
+        let asked_at = rig.now;
         let ask = AskChanges { id: 7, shards: 0..SHARDS, since, stored: None, up_to_now: true };
         let owner = rig.nodes.get_mut(&id).unwrap();
         owner.handle_peer_frame(away, &encode(&PeerMessage::Repair(RepairMessage::AskChanges(ask))));
         loop {
-            rig.now.0 += 1000;
+            // The node is busy, and its turns are long.
+            rig.now.0 += 400_000;
             owner.set_clock(Clock { now: rig.now, unix_s: 0 });
             owner.end_turn();
             while let Some(output) = owner.poll_output() {
                 if let Output::Peer { frame, .. } = output
                     && let Ok(PeerMessage::Repair(RepairMessage::Changes(changes))) = decode(&frame)
                 {
+                    assert!(rig.now - asked_at < Duration::from_secs(3), "the peer has asked again by now");
                     return changes;
                 }
             }
