@@ -15,6 +15,7 @@ mod limits;
 mod membership;
 mod old_stores;
 mod operations;
+mod packaging;
 mod secrecy;
 mod snapshots;
 mod upkeep;
