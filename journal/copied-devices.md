@@ -61,5 +61,7 @@ No Welcome seats a founder, so its copy fetches epoch 0 whole and builds it agai
 
 ## Result
 
-Of seeds 0 to 30,000, about 4,500 can copy a device. With either design, none failed through a locked-out device. The
+Of seeds 0 to 30,000, about 4,500 can copy a device. Deriving everything (bfc1b17) left two failures among them, and the
+hybrid three. Each had a lying relay and a board that never synced, and none a locked-out device. Wider sweeps of the hybrid found
+seed 4458 above, and a charter that a moving device dropped, which had nothing to do with copies. The
 simulator's excuse for groups made only of copies is gone, as are the three limits.
