@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
+use crate::crypto::in_pairs::Hashes;
 
 pub struct Tree {
     /// Leaves first. A node without a sibling moves up unchanged.
@@ -22,9 +23,12 @@ impl Tree {
     pub fn new(leaves: Vec<Hash>) -> Tree {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let above =
-                level.chunks(2).map(|pair| pair.get(1).map_or(pair[0], |right| join(&pair[0], right)));
-            levels.push(above.collect());
+            let (pairs, single) = level.as_chunks::<2>();
+            let mut above = Hashes::with_capacity(pairs.len() + single.len());
+            pairs.iter().for_each(|[left, right]| above.push(&parts_of_join(left, right)));
+            let mut above = above.finish();
+            above.extend(single);
+            levels.push(above);
         }
         Tree { levels }
     }
@@ -83,7 +87,12 @@ impl Proof {
 
 #[inline]
 fn join(left: &Hash, right: &Hash) -> Hash {
-    Hash::of_parts(&[b"n", &left.0, &right.0])
+    Hash::of_parts(&parts_of_join(left, right))
+}
+
+#[inline]
+fn parts_of_join<'a>(left: &'a Hash, right: &'a Hash) -> [&'a [u8]; 3] {
+    [b"n", &left.0, &right.0]
 }
 
 /// Binding the count fixes the tree's shape, so a leaf has exactly one index.

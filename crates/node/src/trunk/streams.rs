@@ -19,6 +19,7 @@ const CHANNEL_BYTES: usize = 4 * MAX_FRAME_BYTES;
 const PARTIAL_BYTES: usize = CHANNELS * CHANNEL_BYTES;
 /// A stream takes no further frame once it has this much.
 const STREAM_BYTES: usize = 64 << 10;
+const SPARE_BYTES: usize = 512 << 10;
 const CHANNELS: usize = 5;
 const BULK: Channel = Channel::Lane(Lane::Bulk);
 
@@ -52,6 +53,8 @@ pub struct Reader {
     /// The channel's byte and the start of a frame, for each stream that is under way.
     partial: HashMap<StreamId, Vec<u8>>,
     partial_bytes: usize,
+    /// The last stream's buffer, which the processor's cache may still hold.
+    spare: Vec<u8>,
 }
 
 impl Channel {
@@ -182,7 +185,7 @@ impl Reader {
     ) -> Result<(), &'static str> {
         let mut stream = connection.recv_stream(id);
         let Ok(mut chunks) = stream.read(true) else { return Ok(()) };
-        let mut buffer = self.partial.remove(&id).unwrap_or_default();
+        let mut buffer = self.partial.remove(&id).unwrap_or_else(|| std::mem::take(&mut self.spare));
         self.partial_bytes -= buffer.len();
         let mut arrived = Vec::new();
         let is_open = loop {
@@ -204,6 +207,9 @@ impl Reader {
             buffer.shrink_to(2 * buffer.len() + (64 << 10));
             self.partial_bytes += buffer.len();
             self.partial.insert(id, buffer);
+        } else if buffer.capacity() <= SPARE_BYTES {
+            buffer.clear();
+            self.spare = buffer;
         }
         (self.partial_bytes <= PARTIAL_BYTES).then_some(()).ok_or("too many unfinished frames")
     }

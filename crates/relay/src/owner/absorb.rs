@@ -45,7 +45,7 @@ impl<S: Store> Owner<S> {
         had: &Heads,
     ) -> bool {
         let topic = page.holding.topic;
-        let digests: Vec<Hash> = run.records.iter().map(|record| Record::digest(&topic, record)).collect();
+        let digests = Record::digests(run.records.iter().map(|record| (&topic, record)));
         let (claimed, end) = (head_of(&page.holding.heads, run.log), chain(run.after, &digests));
         // Keeping a run that contradicts its own teller would let a liar add a branch with every answer.
         if end.position >= claimed.position && end != claimed {

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
+use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::{Interest, ToDevice};
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
@@ -14,9 +15,14 @@ use super::pacing::Pacing;
 use crate::blocked::Blocked;
 use crate::epochs::Caller;
 
+const ENCODED_BYTES: usize = 32 << 10;
+const RUN_FIELD_BYTES: usize = 128;
+
 #[derive(Default)]
 pub struct Audiences {
     pub links: Downlinks,
+    /// Live runs are slices of this, which saves two allocations each. None is held for more than a second.
+    encoded: BytesMut,
     by_topic: Map<Topic, Audience>,
     by_session: Map<u64, SessionTopics>,
     /// When each topic that holds records back lets them go.
@@ -140,7 +146,12 @@ impl Audiences {
         let (wait, was_holding) = (audience.pacing.wait(now), audience.pacing.is_holding());
         if wait.is_zero() && !was_holding {
             audience.spend(now);
-            let message = encode(&ToDevice::Run { topic, run: run.clone() });
+            let bytes = run.records.0.len() + RUN_FIELD_BYTES;
+            if !self.encoded.try_reclaim(bytes) {
+                self.encoded = BytesMut::with_capacity(bytes.max(ENCODED_BYTES));
+            }
+            encode_into(&ToDevice::Run { topic, run: run.clone() }, &mut self.encoded);
+            let message = self.encoded.split();
             return audience.fan_out(&mut self.links, topic, Pace::Soon, author, message);
         }
         audience.pacing.hold(run);
@@ -231,9 +242,9 @@ impl Audience {
         topic: Topic,
         pace: Pace,
         author: Option<u64>,
-        message: Vec<u8>,
+        message: impl Into<Bytes>,
     ) {
-        let message = Bytes::from(message);
+        let message = message.into();
         for (link, _) in &self.live_links {
             let author = author.filter(|session| LinkNumber::of(*session) == *link).map(name_of);
             links.send(*link, Down::FanOut { topic, pace, author, message: message.clone() });

@@ -89,17 +89,20 @@ impl Copy {
 
 impl<S: Store> Owner<S> {
     pub(super) fn handle_batch(&mut self, from: NodeId, batch: Batch) {
-        let mut digests = Vec::with_capacity(batch.entries.len());
+        let mut records = Vec::with_capacity(2 * batch.entries.len());
         let mut leaves = Vec::with_capacity(batch.entries.len());
         for entry in &batch.entries {
-            let first = digests.len();
-            digests.extend(entry.run.records.iter().map(|record| Record::digest(&entry.topic, record)));
+            let first = records.len();
+            records.extend(
+                entry.run.records.iter().take(MAX_BATCH_RECORDS + 1).map(|record| (&entry.topic, record)),
+            );
             let is_sound = self.cx.owns(entry.topic.shard()) && entry.run.records.is_well_formed();
-            if !is_sound || digests.len() > MAX_BATCH_RECORDS || digests.len() == first {
+            if !is_sound || records.len() > MAX_BATCH_RECORDS || records.len() == first {
                 return tracing::debug!(?from, "ignoring a batch that is malformed or for another node");
             }
-            leaves.push(first as u16..digests.len() as u16);
+            leaves.push(first as u16..records.len() as u16);
         }
+        let digests = Record::digests(records.into_iter());
         let root = Tree::new(digests.clone()).root();
         let taken = &batch.taken;
         if (taken.relay, taken.statement.root) != (from.relay, root)
@@ -116,7 +119,7 @@ impl<S: Store> Owner<S> {
             Copy { from, digests, waiting: Vec::new(), statement, bytes: 0, is_improved: true, haste };
         // A resent batch starts afresh, since the same records may now sit at other positions.
         self.drop_copy(&root);
-        self.warm(&batch.entries.iter().map(|entry| entry.topic).collect::<Vec<_>>());
+        self.warm(&batch.entries.iter().map(|entry| (entry.topic, entry.run.log)).collect::<Vec<_>>());
         for (entry, leaves) in batch.entries.iter().zip(leaves) {
             let mut is_held = false;
             let need = self.try_cover(&mut copy, entry, &leaves, &mut is_held);

@@ -25,7 +25,7 @@ const MAX_BLOCKED_TOPICS: usize = 100_000;
 impl<S: Store> Owner<S> {
     pub fn handle_ups(&mut self, link: LinkNumber, messages: Vec<Up>) {
         let submitted = messages.iter().filter_map(|message| match message {
-            Up::Request { request: Request::Submit { topic, .. }, .. } => Some(*topic),
+            Up::Request { request: Request::Submit { topic, .. }, .. } => Some((*topic, self.origin.log)),
             _ => None,
         });
         self.warm(&submitted.collect::<Vec<_>>());

@@ -104,11 +104,12 @@ impl<S: Store> Owner<S> {
         state
     }
 
-    /// Draws what appending to these topics will touch into the processor's cache. In a short loop the
+    /// Draws what appending to these logs will touch into the processor's cache. In a short loop the
     /// misses overlap. Met one at a time, they cost more than the appends.
-    pub(super) fn warm(&self, topics: &[Topic]) {
+    pub(super) fn warm(&self, logs: &[(Topic, LogId)]) {
+        let topics = || logs.iter().map(|(topic, _)| topic);
         let states: Vec<&TopicState> =
-            topics.iter().filter_map(|topic| self.topics.get(topic)).map(Box::as_ref).collect();
+            topics().filter_map(|topic| self.topics.get(topic)).map(Box::as_ref).collect();
         for state in &states {
             black_box((
                 state.logs.len(),
@@ -122,8 +123,8 @@ impl<S: Store> Owner<S> {
             .iter()
             .flat_map(|state| &state.logs)
             .for_each(|span| _ = black_box((span.log, span.head.position)));
-        topics.iter().for_each(|topic| _ = black_box(self.audiences.listeners(topic).len()));
-        self.store.warm(topics);
+        topics().for_each(|topic| _ = black_box(self.audiences.listeners(topic).len()));
+        self.store.warm(logs);
     }
 
     /// Looks at a topic without caching it, so that listing every group leaves memory flat.

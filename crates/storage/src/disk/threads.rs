@@ -21,6 +21,9 @@ use crate::engine::tail::Tail;
 use crate::engine::wal::{Recovered, Wal};
 use crate::{Engine, Ticket};
 
+/// Reading back the spans of so few is cheap.
+const FEW_TOPICS: usize = 256;
+
 /// Fields drop in order: closing the channels ends the threads, and the lock goes last.
 pub struct Threads {
     to_writer: Sender<Work>,
@@ -223,11 +226,11 @@ impl Shared {
                 }
                 FlushWork::Retire(tail) => {
                     // A quiet node gives the memory back instead.
-                    let tail = Arc::into_inner(tail).filter(|tail| tail.bytes() >= self.options.tail_bytes);
-                    let spare = tail.map(|tail| tail.emptied(self.options.backlog_bytes()));
-                    if spare.is_none() {
+                    if tail.topics.len() < FEW_TOPICS {
                         recent = RecentSpans::default();
                     }
+                    let tail = Arc::into_inner(tail).filter(|tail| tail.bytes() >= self.options.tail_bytes);
+                    let spare = tail.map(|tail| tail.emptied(self.options.backlog_bytes()));
                     *self.spare.lock().expect("nothing panics under this lock") = spare;
                 }
             }

@@ -11,6 +11,7 @@ use crate::LogSpan;
 /// A read that starts inside a chunk hashes the records before it, so this bounds that cost.
 const CHUNK_BYTES: usize = 32 * 1024;
 
+const WARMED_TOPICS: usize = 32;
 const REMEMBERED_TOPICS: usize = 57_000;
 
 /// The spans that recent flushes wrote. Reading them back is the dearest part of a flush.
@@ -32,7 +33,10 @@ pub fn flush(
     let mut freed = 0;
     table.ingest(|sink| {
         let mut flush = Flush { table, tail, sink, value: Vec::new(), freed: &mut freed };
-        for (topic, changes) in &topics {
+        for (index, (topic, changes)) in topics.iter().enumerate() {
+            if index % WARMED_TOPICS == 0 {
+                tail.warm_appends(topics[index..].iter().take(WARMED_TOPICS).map(|(_, changes)| *changes));
+            }
             if changes.is_removed {
                 flush.replace_topic(topic, &changes.logs)?;
             } else {

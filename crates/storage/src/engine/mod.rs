@@ -85,8 +85,8 @@ impl<B: Backend> Store for Engine<B> {
         self.active.record(Change::Append { topic: *topic, log, after, head, records: &records.0 });
     }
 
-    fn warm(&self, topics: &[Topic]) {
-        self.active.warm(topics);
+    fn warm(&self, logs: &[(Topic, LogId)]) {
+        self.active.warm(logs);
     }
 
     fn read(&self, topic: &Topic, log: LogId, position: u64, max_bytes: usize) -> Option<Run> {

@@ -94,10 +94,22 @@ impl Tail {
     }
 
     /// Reads, in loops short enough for the cache misses to overlap, what appending would.
-    pub fn warm(&self, topics: &[Topic]) {
-        let found: Vec<_> = topics.iter().filter_map(|topic| self.topics.get(topic)).collect();
-        let logs = || found.iter().flat_map(|topic| &topic.logs);
-        logs().for_each(|log| _ = black_box((log.id, log.head.position, log.pieces.len())));
+    pub fn warm(&self, logs: &[(Topic, LogId)]) {
+        let topics: Vec<_> =
+            logs.iter().filter_map(|(topic, log)| Some((self.topics.get(topic)?, *log))).collect();
+        let logs: Vec<_> = topics.iter().filter_map(|(topic, log)| topic.log(*log)).collect();
+        logs.iter()
+            .for_each(|log| _ = black_box((log.head.position, log.pieces.last().map(|piece| piece.end))));
+    }
+
+    /// The same for what flushing these topics would read. Their appends lie all over the commits.
+    pub fn warm_appends<'a>(&self, topics: impl Iterator<Item = &'a TopicTail>) {
+        const CACHE_LINE_BYTES: usize = 64;
+        let logs: Vec<&LogTail> = topics.flat_map(|topic| &topic.logs).collect();
+        let changes: Vec<&[u8]> =
+            logs.iter().flat_map(|log| log.pieces.iter().take(16)).map(|piece| self.change(piece)).collect();
+        let lines = changes.iter().flat_map(|change| change.iter().step_by(CACHE_LINE_BYTES).take(8));
+        black_box(lines.fold(0, |all, byte| all | byte));
     }
 
     /// The changes since the last call, if there are any.
@@ -206,7 +218,7 @@ impl LogTail {
 
 impl TopicTail {
     pub fn log(&self, id: LogId) -> Option<&LogTail> {
-        self.logs.iter().find(|log| log.id == id)
+        self.logs.get(self.logs.binary_search_by_key(&id, |log| log.id).ok()?)
     }
 
     /// Brings the topic's spans from before this tail to after it.
