@@ -53,3 +53,10 @@ under 10,000. At 400,000 walks a scenario, the four that should be safe showed n
   relay silence a recovering node for good. Reports now wait until the node has caught up with them.
 - Any device may carry an epoch to a relay. A forged one failed in the validation job, whose clean-up also dropped the votes
   counted so far, so a stranger could have held up a group. Certificates are now checked before a job is spent.
+
+## A number may come back for other shards
+
+Seed 36734 (commit fb421cf) had a node lose its disk as its shards moved, and sign under an incarnation that it had used
+before. The simulator failed it, but wrongly. The two lives had no shard in common, and the new one was above every earlier
+owner's for its shards, which is all that quorums compare. Nor could the node do better, since its new peers need never
+have heard of the old life. The check now forbids a reused or lower number wherever the shards overlap.

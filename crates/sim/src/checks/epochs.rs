@@ -1,6 +1,7 @@
 //! One sequence of epochs, and acceptors that keep their word.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use tessellate_consensus::{Tally, is_valid_certificate};
 use tessellate_device::membership::Event;
 use tessellate_relay::Boot;
 use tessellate_wire::epoch::{Ballot, Certificate, Choice, Incarnation, Promise, Promised, Vote};
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::ids::{MAJORITY, SHARDS, common_shards};
 use tessellate_wire::{Federation, GroupId, Hash, Map, NodeId, RelayId, RelaySet, encode};
 
 use crate::{Dev, Place};
@@ -29,8 +30,10 @@ pub struct Epochs {
 #[derive(Default)]
 struct Acceptor {
     rows: Vec<Bytes>,
-    /// The newest incarnation that it has signed under.
-    incarnation: Incarnation,
+    /// The shards of its latest announcement.
+    announced: Option<Range<u16>>,
+    /// Each announced incarnation that it has signed under, with its shards.
+    lives: Vec<(Incarnation, Range<u16>)>,
     /// Set from a start on a doubtful disk until it signs under a newer one.
     owes_incarnation: bool,
     /// Its promises and votes in each group, within that incarnation.
@@ -80,6 +83,10 @@ impl Epochs {
         }
     }
 
+    pub fn see_announcement(&mut self, node: NodeId, shards: Range<u16>) {
+        self.acceptors.entry(node).or_default().announced = Some(shards);
+    }
+
     /// Stops holding the node to what it has said so far.
     pub fn forgive(&mut self, node: NodeId) {
         self.acceptors.entry(node).or_default().words.clear();
@@ -92,7 +99,7 @@ impl Epochs {
     pub fn see_own_vote(&mut self, node: NodeId, vote: &Vote) {
         let (choice, place) = (vote.statement.choice, Place::from(node));
         let acceptor = self.acceptors.entry(node).or_default();
-        acceptor.sign_as(node, vote.statement.incarnations[node.relay.index()]);
+        acceptor.sign_as(node, choice.group, vote.statement.incarnations[node.relay.index()]);
         assert!(
             choice.slot == 0 || acceptor.has_synced(&choice.value.0),
             "{place:?} voted before syncing {choice:?}"
@@ -109,7 +116,7 @@ impl Epochs {
     pub fn see_own_promise(&mut self, node: NodeId, promise: &Promise) {
         let (promise, place) = (&promise.statement, Place::from(node));
         let acceptor = self.acceptors.entry(node).or_default();
-        acceptor.sign_as(node, promise.incarnations[node.relay.index()]);
+        acceptor.sign_as(node, promise.group, promise.incarnations[node.relay.index()]);
         let is_durable = promise.ballot == Ballot::ZERO || acceptor.has_synced(&encode(&promise.ballot));
         assert!(is_durable, "{place:?} promised before syncing {promise:?}");
         let (promises, votes) = acceptor.words.entry(promise.group).or_default();
@@ -174,17 +181,25 @@ impl Acceptor {
         self.rows.iter().rev().any(|row| memmem::find(row, bytes).is_some())
     }
 
-    fn sign_as(&mut self, node: NodeId, incarnation: Incarnation) {
-        if incarnation > self.incarnation {
-            (self.incarnation, self.owes_incarnation) = (incarnation, false);
-            self.words.clear();
+    /// Incarnations are compared shard by shard, so a node may use a number again for other shards.
+    fn sign_as(&mut self, node: NodeId, group: GroupId, incarnation: Incarnation) {
+        let current = self.lives.last().map_or(Incarnation::default(), |(last, _)| *last);
+        if incarnation == current && !self.owes_incarnation {
+            return;
         }
-        let is_fresh = incarnation == self.incarnation && !self.owes_incarnation;
+        let announced = self.announced.clone().unwrap_or(0..SHARDS);
+        let is_spent = |(earlier, shards): &(Incarnation, Range<u16>)| {
+            *earlier >= incarnation
+                && (shards.contains(&group.shard().0) || !common_shards(shards, &announced).is_empty())
+        };
         assert!(
-            is_fresh,
+            incarnation > Incarnation::default() && !self.lives.iter().any(is_spent),
             "{:?} may have forgotten its votes, and signs as {incarnation:?} again",
             Place::from(node)
         );
+        self.lives.push((incarnation, announced));
+        self.owes_incarnation = false;
+        self.words.clear();
     }
 }
 

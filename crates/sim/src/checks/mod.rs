@@ -55,6 +55,9 @@ impl Checks {
                 EpochPeerMessage::Promise { promise, .. } if promise.relay == node.relay => {
                     self.epochs.see_own_promise(node, promise);
                 }
+                EpochPeerMessage::Recover { announcement, .. } => {
+                    self.epochs.see_announcement(node, announcement.statement.shards.clone());
+                }
                 EpochPeerMessage::Holds { group, epoch, .. } => {
                     self.epochs.see_holds(node.relay, *group, *epoch)
                 }
