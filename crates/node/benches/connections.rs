@@ -1,9 +1,10 @@
-//! Measures what a device's connection costs its gateway: CPU to open, and memory to hold.
+//! Measures what a device in ten groups costs its gateway and their owner: CPU to connect, and memory.
 //!
 //! `cargo bench -p tessellate-node --bench connections`. Linux only.
 
 use std::net::TcpStream;
 use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -12,9 +13,9 @@ use tessellate_node::cluster::{Cluster, Layout};
 use tessellate_node::files::new_secret;
 use tessellate_trust::tls;
 use tessellate_wire::codec::decode_first;
-use tessellate_wire::device::{Hello, Request, ToDevice, ToRelay};
+use tessellate_wire::device::{Hello, Interest, Request, ToDevice, ToRelay};
 use tessellate_wire::identity::{Credential, SessionProof};
-use tessellate_wire::{DeviceId, GroupId, encode};
+use tessellate_wire::{DeviceId, GroupId, Hash, Topic, encode};
 use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use tokio_tungstenite::tungstenite::{self, WebSocket};
 
@@ -25,6 +26,8 @@ const THREADS: usize = 4;
 const DEVICES: usize = 10_000;
 /// Each device sends one message this large, so that buffers which stay grown show.
 const MESSAGE_BYTES: usize = 20_000;
+const GROUPS: usize = 10;
+static CONNECTED: AtomicUsize = AtomicUsize::new(0);
 const NODE_CONFIG: &str = "BENCH_NODE_CONFIG";
 
 fn main() -> anyhow::Result<()> {
@@ -34,33 +37,42 @@ fn main() -> anyhow::Result<()> {
     let maximum = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
     let dir = tempfile::tempdir()?;
-    let cluster = Layout::local(1)?.create(dir.path())?;
-    let (node, mut command) = (&cluster.nodes[0], Command::new(std::env::current_exe()?));
-    let mut child = command.env(NODE_CONFIG, node.config_path()).stderr(Stdio::null()).spawn()?;
-    while node.report().is_err() {
-        std::thread::sleep(Duration::from_millis(20));
+    let cluster = Layout { owners: Some(1), ..Layout::local(2)? }.create(dir.path())?;
+    let mut children = Vec::new();
+    for node in &cluster.nodes[..2] {
+        let mut command = Command::new(std::env::current_exe()?);
+        children.push(command.env(NODE_CONFIG, node.config_path()).stderr(Stdio::null()).spawn()?);
+        while node.report().is_err() {
+            std::thread::sleep(Duration::from_millis(20));
+        }
     }
 
-    let ((cpu_before, memory_before), start) = (usage(child.id()), Instant::now());
+    let (before, start): (Vec<_>, _) =
+        (children.iter().map(|child| usage(child.id())).collect(), Instant::now());
     let connect_share = || (0..DEVICES / THREADS).map(|_| connect(&cluster).unwrap()).collect::<Vec<_>>();
     let _sockets =
         std::thread::scope(|scope| [(); THREADS].map(|()| scope.spawn(connect_share)).map(|t| t.join()));
-    let (elapsed, (cpu, memory), sessions) =
-        (start.elapsed(), usage(child.id()), node.report()?.core.sessions);
-    child.kill()?;
-    child.wait()?;
-    println!(
-        "{sessions} devices in {elapsed:.1?}; each cost {:.0?} of CPU and holds {:.1} KiB outside the kernel",
-        (cpu - cpu_before) / DEVICES as u32,
-        (memory - memory_before) / sessions as f64,
-    );
+    let sessions = cluster.nodes[1].report()?.core.sessions;
+    println!("{sessions} devices in {:.1?}", start.elapsed());
+    for ((role, child), (cpu_before, memory_before)) in
+        ["owner", "gateway"].iter().zip(&mut children).zip(before)
+    {
+        let (cpu, memory) = usage(child.id());
+        println!(
+            "Each cost the {role} {:.0?} of CPU, and holds {:.1} KiB there outside the kernel",
+            (cpu - cpu_before) / DEVICES as u32,
+            (memory - memory_before) / sessions as f64,
+        );
+        child.kill()?;
+        child.wait()?;
+    }
     cluster.forget_proofs()
 }
 
 fn connect(cluster: &Cluster) -> anyhow::Result<WebSocket<StreamOwned<ClientConnection, TcpStream>>> {
-    let (federation, node) = (&cluster.federation.charter.federation, &cluster.nodes[0]);
+    let (federation, node) = (&cluster.federation.charter.federation, &cluster.nodes[1]);
     let tls = tls::client_config(federation.operator(node.id.relay).current_key());
-    let socket = TcpStream::connect(node.config.listen.devices.expect("a cluster's nodes are gateways"))?;
+    let socket = TcpStream::connect(node.config.listen.devices.expect("the second node is the gateway"))?;
     socket.set_nodelay(true)?;
     let stream = StreamOwned::new(ClientConnection::new(tls, tls::SERVER_NAME.try_into()?)?, socket);
     let config = WebSocketConfig::default().read_buffer_size(256);
@@ -78,6 +90,13 @@ fn connect(cluster: &Cluster) -> anyhow::Result<WebSocket<StreamOwned<ClientConn
     };
     socket.send([encode(&ToRelay::Hello(Box::new(hello))), encode(&ToRelay::Ping)].concat().into())?;
     socket.read()?;
+    // Teams of four share their groups.
+    let team = CONNECTED.fetch_add(1, Relaxed) / 4;
+    let subscriptions = (0..GROUPS).flat_map(|nth| {
+        let topic = Topic::Board(GroupId(Hash::of("group", &(team, nth)).0));
+        encode(&ToRelay::Request(Request::Subscribe { topic, interest: Interest::Hint }))
+    });
+    socket.send(subscriptions.collect::<Vec<u8>>().into())?;
     let frame = bytes::Bytes::from(vec![0; MESSAGE_BYTES]);
     let request = Request::Presence { group: GroupId([0; 32]), record: frame };
     socket.send([encode(&ToRelay::Request(request)), encode(&ToRelay::Ping)].concat().into())?;

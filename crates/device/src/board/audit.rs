@@ -71,9 +71,9 @@ impl Audit {
         };
         let arrivals = take(&mut newcomer.feed);
         let has_helped = !arrivals.is_empty();
-        newcomer
-            .updates
-            .extend(newcomer.replica.offer(core, arrivals).into_iter().map(|accepted| accepted.update));
+        newcomer.updates.extend(
+            newcomer.replica.offer(core, arrivals, |_| false).into_iter().map(|accepted| accepted.update),
+        );
         has_helped
     }
 

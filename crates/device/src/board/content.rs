@@ -106,7 +106,7 @@ impl<D: Document> Content<D> {
         arrivals.iter().for_each(|arrival| self.kept.relocate(arrival));
         self.checkpoint_at.get_or_insert(core.context.now() + CHECKPOINT_EVERY);
         self.may_need_doubtful = true;
-        for accepted in self.replica.offer(core, arrivals) {
+        for accepted in self.replica.offer(core, arrivals, |digest| self.kept.has_lately_merged(digest)) {
             let arrival = self.take(accepted);
             self.kept.push(cursor, arrival);
         }

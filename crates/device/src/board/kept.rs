@@ -112,6 +112,11 @@ impl Kept {
         self.add(cursor, arrival.digest, arrival.record, Some(arrival.place));
     }
 
+    /// Looks no further back than takes less time than checking a signature.
+    pub fn has_lately_merged(&self, digest: &Hash) -> bool {
+        self.records.iter().rev().take(1024).any(|merged| merged.digest == *digest)
+    }
+
     /// A record that was merged earlier may have been delivered again.
     pub fn relocate(&mut self, arrival: &Arrival) {
         if self.has_orphans()

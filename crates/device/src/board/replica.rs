@@ -174,12 +174,31 @@ impl Replica {
     }
 
     /// Returns the records that can be merged at once. The others may come out of [`Replica::retry`].
-    pub fn offer<S: Store>(&mut self, core: &mut Core<S>, arrivals: Vec<Arrival>) -> Vec<Accepted> {
-        let edits = arrivals.iter().filter_map(|arrival| parse_edit(&arrival.record));
-        let fresh = edits.filter(|(_, edits)| edits.sequences().end > self.next(&stream_of(edits)));
-        let fresh: Vec<_> = fresh.map(|(record, _)| record).collect();
-        let are_signed = are_all_signed(&Topic::Board(self.group), &fresh);
-        arrivals.into_iter().filter_map(|arrival| self.offer_one(core, arrival, are_signed)).collect()
+    /// `was_checked` knows the digests of some records whose signatures were good. After an outage, writers
+    /// send everything again that only two relays hold.
+    pub fn offer<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        arrivals: Vec<Arrival>,
+        was_checked: impl Fn(&Hash) -> bool,
+    ) -> Vec<Accepted> {
+        let (mut unchecked, mut checks) = (Vec::new(), Vec::with_capacity(arrivals.len()));
+        for arrival in &arrivals {
+            let edit = parse_edit(&arrival.record);
+            let is_repeat = |edits: &Edits| edits.sequences().end <= self.next(&stream_of(edits));
+            let edit = edit.filter(|(_, edits)| !self.is_final(edits));
+            let was_good =
+                edit.as_ref().is_some_and(|(_, edits)| is_repeat(edits) && was_checked(&arrival.digest));
+            checks.push((was_good, edit.is_some()));
+            unchecked.extend(edit.filter(|_| !was_good).map(|(record, _)| record));
+        }
+        let are_signed = are_all_signed(&Topic::Board(self.group), &unchecked);
+        let offers = arrivals.into_iter().zip(checks);
+        offers
+            .filter_map(|(arrival, (was_good, is_batched))| {
+                self.offer_one(core, arrival, was_good || (is_batched && are_signed))
+            })
+            .collect()
     }
 
     fn offer_one<S: Store>(
@@ -200,9 +219,7 @@ impl Replica {
                     self.spend(blob);
                 }
                 let is_fresh = edits.sequences().end > next;
-                if self.is_final(&edits)
-                    || !((is_signed && is_fresh) || record.is_signed_for(&Topic::Board(self.group)))
-                {
+                if self.is_final(&edits) || !(is_signed || record.is_signed_for(&Topic::Board(self.group))) {
                     return None;
                 }
                 match core.authority(self.group, &record.header) {

@@ -59,8 +59,7 @@ impl<S: Store, D: Document> Device<S, D> {
             if begins_session {
                 self.begin_session();
             } else if reached < MAJORITY.min(self.core.context.link.reachable().len()) {
-                // The relay may have given up on what it took meanwhile, and the resend timers have backed off.
-                self.outbox.restart(&mut self.core.context);
+                self.outbox.retry_overdue(&mut self.core.context);
             }
         }
     }

@@ -193,6 +193,15 @@ impl Outbox {
         }
     }
 
+    /// The relay hears from more others. It may have given up on what it took meanwhile, and resends have backed off.
+    pub fn retry_overdue<S: Store>(&mut self, context: &mut Context<S>) {
+        for queue in self.queues.values_mut().filter(|queue| queue.failures > 0) {
+            queue.rewind();
+            (queue.paused_until, queue.failures) = (context.now(), 0);
+            context.agenda.touch(queue.topic);
+        }
+    }
+
     pub fn handle_synced<S: Store>(&mut self, context: &mut Context<S>) {
         self.awaiting_disk.drain().for_each(|topic| context.agenda.touch(topic));
     }

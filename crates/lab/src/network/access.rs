@@ -138,6 +138,8 @@ impl AccessStream {
         Ok(())
     }
 
+    /// Never inlined: making room for its buffer touches eight pages of stack, and most polls have nothing to read.
+    #[inline(never)]
     fn take_in(&mut self, context: &mut Context) {
         let mut space = [std::mem::MaybeUninit::uninit(); 32 * 1024];
         while !self.has_ended && self.inbound.bytes < WINDOW_BYTES {
@@ -174,7 +176,9 @@ impl AsyncRead for AccessStream {
             return Poll::Pending;
         }
         self.release(context)?;
-        self.take_in(context);
+        if self.socket.poll_read_ready(context).is_ready() {
+            self.take_in(context);
+        }
         if let Some(chunk) = self.inbound.arrived() {
             let bytes = chunk.len().min(buffer.remaining());
             buffer.put_slice(&chunk[..bytes]);
