@@ -1,3 +1,4 @@
+mod overload;
 mod overreach;
 mod rig;
 

@@ -22,6 +22,10 @@ pub struct Rig {
     pub now: Time,
     pub loss: f64,
     pub cut: Vec<(NodeId, NodeId)>,
+    /// Live frames for this node take so many more microseconds.
+    pub queue: Option<(NodeId, u64)>,
+    /// In the batches that were held up so.
+    pub queued_records: usize,
     pub limits: Limits,
     pub nodes: BTreeMap<NodeId, Node<MemoryStore>>,
     pub charter: Arc<Charter>,
@@ -85,6 +89,8 @@ impl Rig {
             now: Time(1_000_000),
             loss: 0.0,
             cut: vec![],
+            queue: None,
+            queued_records: 0,
             limits,
             nodes: BTreeMap::new(),
             charter,
@@ -235,7 +241,14 @@ impl Rig {
                 }
                 Output::Peer { to, lane, frame } => {
                     let is_lost = lane == Lane::Live && self.rng.random_bool(self.loss);
-                    let jitter_us = if lane == Lane::Sessions { 0 } else { self.rng.random_range(0..15_000) };
+                    let mut jitter_us =
+                        if lane == Lane::Sessions { 0 } else { self.rng.random_range(0..15_000) };
+                    if let Some((_, wait_us)) =
+                        self.queue.filter(|(slow, _)| (*slow, Lane::Live) == (to, lane))
+                    {
+                        jitter_us = wait_us;
+                        self.queued_records += batched_records(&frame);
+                    }
                     self.sent += 1;
                     if !is_lost && !self.cut.contains(&(id, to)) && !self.cut.contains(&(to, id)) {
                         self.in_flight
@@ -245,4 +258,12 @@ impl Rig {
             }
         }
     }
+}
+
+fn batched_records(frame: &[u8]) -> usize {
+    let entries = codec::messages(frame).flat_map(|message| match message.unwrap() {
+        peer::PeerMessage::Batch(batch) => batch.entries,
+        _ => vec![],
+    });
+    entries.map(|entry| entry.run.records.iter().count()).sum()
 }

@@ -1,0 +1,37 @@
+//! Being behind must not make more work.
+
+use std::collections::BTreeSet;
+
+use tessellate_wire::device::ToDevice;
+
+use crate::rig::{keys, node};
+use crate::{rig, watch};
+
+#[test]
+fn a_reader_that_keeps_up_outlasts_one_long_turn() {
+    let mut rig = rig([1; 5]);
+    let (writer, reader) = (rig.connect(node(0, 0), 1), watch(&mut rig, 0, 1));
+    let mut written = BTreeSet::new();
+    // Each turn of 500 kB is read at once. The last has 3 MB.
+    for records in [10, 10, 10, 10, 10, 10, 60] {
+        written.extend((0..records).map(|_| rig.submit(writer, keys(1), 50_000, false)));
+        rig.run_ms(10);
+    }
+    assert!(!rig.clients[reader].got.contains(&ToDevice::Changed { topic: keys(1) }));
+    assert_eq!(rig.delivered(reader), written);
+}
+
+#[test]
+fn a_peer_that_is_seconds_behind_is_sent_each_batch_once() {
+    let mut rig = rig([1; 5]);
+    let (writer, slow) = (rig.connect(node(0, 0), 1), node(1, 0));
+    let mut written = BTreeSet::new();
+    for step in 0..200 {
+        rig.queue = Some((slow, 10_000 * step));
+        written.insert(rig.submit(writer, keys(1), 50, false));
+        rig.run_ms(10);
+    }
+    rig.run_ms(3_000);
+    assert_eq!(rig.stored(1, keys(1)), written);
+    assert_eq!(rig.queued_records, written.len());
+}
