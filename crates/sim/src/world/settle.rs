@@ -28,7 +28,8 @@ impl World {
                     panic!("no progress: a storm of traffic after the last fault, and {unmet}")
                 }
                 Err(unmet) => {
-                    assert!(self.now < end, "no progress: {PATIENCE:?} after the last fault, {unmet}")
+                    assert!(self.now < end, "no progress: {PATIENCE:?} after the last fault, {unmet}");
+                    self.note(format_args!("UNMET {unmet}"));
                 }
             }
         }
