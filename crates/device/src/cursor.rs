@@ -98,7 +98,7 @@ impl Cursor {
     pub fn covers(&self, heads: &Heads) -> bool {
         heads.iter().all(|&(log, head)| {
             // A graft's start was skipped on the word of a snapshot, which spoke only of its family.
-            let stands_for = |own: LogId| !own.may_be_grafted() || log.is_branch() || own.is_family_of(log);
+            let stands_for = |own: LogId| !own.is_graft() || log.is_branch() || own.is_family_of(log);
             self.relation(log, head).is_covered() || self.logs_with(head).any(stands_for)
         })
     }

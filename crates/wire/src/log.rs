@@ -15,8 +15,8 @@ pub struct LogId {
 
 impl LogId {
     const BRANCH_BIT: u64 = 1 << 63;
-    /// All set in a branch that keeps the family of the log that it parted from. The first release's do not.
-    const KIN_BITS: u64 = 0xfff << 52;
+    /// All set in a graft. That many, since the first release's branches have random ones.
+    const GRAFT_BITS: u64 = 0xfff << 52;
     const FAMILY_BITS: u64 = (1 << 24) - 1;
 
     pub fn fresh(relay: RelayId, rng: &mut Rng) -> LogId {
@@ -27,10 +27,13 @@ impl LogId {
     pub fn branch(self, story: &Hash) -> LogId {
         let hash = Hash::of("tessellate branch", story);
         let run = u64::from_le_bytes(*hash.0.first_chunk().expect("32 bytes"));
-        LogId {
-            relay: self.relay,
-            run: Self::KIN_BITS | run & !Self::FAMILY_BITS | self.run & Self::FAMILY_BITS,
-        }
+        let story = run & !Self::GRAFT_BITS & !Self::FAMILY_BITS;
+        LogId { relay: self.relay, run: Self::BRANCH_BIT | story | self.run & Self::FAMILY_BITS }
+    }
+
+    /// The same for a story of which the relay has only what follows a snapshot.
+    pub fn graft(self, story: &Hash) -> LogId {
+        LogId { relay: self.relay, run: self.branch(story).run | Self::GRAFT_BITS }
     }
 
     /// Whether both names are those of one log, or of its branches.
@@ -38,9 +41,8 @@ impl LogId {
         self.relay == other.relay && (self.run ^ other.run) & Self::FAMILY_BITS == 0
     }
 
-    /// Whether this is a branch that may begin where its family was trimmed, and not at the start.
-    pub fn may_be_grafted(self) -> bool {
-        self.run & Self::KIN_BITS == Self::KIN_BITS
+    pub fn is_graft(self) -> bool {
+        self.run & Self::GRAFT_BITS == Self::GRAFT_BITS
     }
 
     pub fn is_branch(self) -> bool {
@@ -77,7 +79,7 @@ pub fn head_of(heads: &[(LogId, Head)], log: LogId) -> Head {
 
 /// Whether a snapshot of `covers` stands for the records before `base`, in a log that begins there.
 pub fn covers_base(covers: &[(LogId, Head)], log: LogId, base: Head) -> bool {
-    let is_parent = |name: LogId| name == log || (log.may_be_grafted() && name.is_family_of(log));
+    let is_parent = |name: LogId| name == log || (log.is_graft() && name.is_family_of(log));
     covers.iter().any(|(name, head)| is_parent(*name) && head.position >= base.position)
 }
 

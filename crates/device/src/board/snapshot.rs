@@ -109,8 +109,7 @@ impl Snapshot {
 
 /// How far a snapshot takes a reader: to what it covers, and to the bases of branches grafted onto that.
 fn reach(covers: &Heads, trimmed: &Heads) -> Heads {
-    let grafts =
-        trimmed.iter().filter(|(log, base)| log.may_be_grafted() && covers_base(covers, *log, *base));
+    let grafts = trimmed.iter().filter(|(log, base)| log.is_graft() && covers_base(covers, *log, *base));
     covers.iter().chain(grafts).copied().collect()
 }
 

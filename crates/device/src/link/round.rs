@@ -155,7 +155,8 @@ impl Link {
         };
         let distance = |relay: RelayId| self.distances[relay.index()];
         // Devices that leave a busy relay must not all pick the same one next.
-        let scatters = self.session.as_ref().is_some_and(|session| session.is_unwanted);
+        let may_be_busy = self.is_slow() || self.strain.factor(now) > 1;
+        let scatters = may_be_busy && self.session.as_ref().is_some_and(|session| session.is_unwanted);
         if scatters {
             relays.shuffle(rng);
         }

@@ -56,7 +56,9 @@ impl<S: Store> Owner<S> {
         // The teller went back as far as it could, and that brought nothing. So its story parts from those
         // held here, after the page's end or where this node has trimmed.
         let went_back = run.after == head_of(&page.trimmed, run.log)
-            && (run.log.is_branch() || head_of(had, run.log).position > run.after.position);
+            && (run.log.is_branch()
+                || absorbed == Absorbed::Gap
+                || head_of(had, run.log).position > run.after.position);
         if went_back
             && self.cx.counters.records_copied == copied
             && !self.topic(&topic).is_gone()
@@ -118,8 +120,9 @@ impl<S: Store> Owner<S> {
         let (is_own, now) = (run.log == self.origin.log, self.cx.now());
         let state = self.topic(&topic);
         let is_taken = is_own || state.span(run.log).is_some();
-        let log = if is_taken { run.log.branch(&chain(run.after, digests).hash) } else { run.log };
         let (logs, is_graft) = (state.logs.len(), run.after != Head::START);
+        let rename = if is_graft { LogId::graft } else { LogId::branch };
+        let log = if is_taken { rename(run.log, &chain(run.after, digests).hash) } else { run.log };
         if state.span(log).is_some() || (is_graft && !self.is_under_snapshot(topic, log, run.after)) {
             return Absorbed::Unverifiable;
         }

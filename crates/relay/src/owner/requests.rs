@@ -10,7 +10,7 @@ use tessellate_wire::limits::{MAX_BATCH_RECORDS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::SavedProof;
-use tessellate_wire::record::{Kind, Record};
+use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{GroupId, Refusal, Topic};
 
 use super::Owner;
@@ -21,6 +21,7 @@ use crate::epochs::{Access, Caller};
 const GROUP_BURST: Duration = Duration::from_secs(2);
 /// Past this many refused topics, the owner forgets a session and all its subscriptions.
 const MAX_BLOCKED_TOPICS: usize = 100_000;
+const MAX_HANDED_IN: usize = 4096;
 
 impl<S: Store> Owner<S> {
     pub fn handle_ups(&mut self, link: LinkNumber, messages: Vec<Up>) {
@@ -77,6 +78,7 @@ impl<S: Store> Owner<S> {
             Request::Submit { topic, records, resend } => {
                 if !self.audiences.stays_blocked(&topic, caller.session, resend) {
                     self.check_submission(caller, topic, &records)?;
+                    let records = if resend { self.without_repeats(caller, topic, records) } else { records };
                     self.take_all(topic, records, caller.session);
                 }
             }
@@ -226,6 +228,23 @@ impl<S: Store> Owner<S> {
             return Err(Refusal::Malformed("the proof shows no record as saved".into()));
         }
         Ok(())
+    }
+
+    /// Every writer that comes from a failed relay hands in the same records. Nobody awaits receipts for those.
+    fn without_repeats(&mut self, caller: Caller, topic: Topic, records: Records) -> Records {
+        let handed_in = &mut self.topic(&topic).handed_in;
+        if handed_in.len() > MAX_HANDED_IN {
+            handed_in.clear();
+        }
+        let is_news = |bytes: &&[u8]| match Record::parse(bytes) {
+            Ok(Record::Authored(Authored { header, .. }))
+                if header.kind == Kind::Edit && header.author != caller.device =>
+            {
+                handed_in.insert(Record::digest(&topic, bytes))
+            }
+            _ => true,
+        };
+        records.iter().filter(is_news).collect()
     }
 
     fn take_all(&mut self, topic: Topic, mut records: Records, session: u64) {

@@ -7,7 +7,7 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::{Header, Record};
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{DeviceId, GroupId, Hash, Map, Topic};
+use tessellate_wire::{DeviceId, GroupId, Hash, Map, Set, Topic};
 
 use super::Owner;
 use super::parked::Parked;
@@ -26,6 +26,8 @@ pub struct TopicState {
     pub access: Map<DeviceId, Access>,
     /// For each log, the furthest head that its own origin has told this node.
     pub first_hand: Heads,
+    /// Digests of the records that devices have handed in for others.
+    pub handed_in: Set<Hash>,
     pub records: Budget,
     pub parked: Parked,
     /// Stored bytes that the group's usage row does not count yet.

@@ -3,12 +3,14 @@
 use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::Pace;
+use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Asker, Lane, PeerMessage};
 use tessellate_wire::receipt::{Holds, Witness};
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{NodeId, RelaySet, Topic};
 
 use super::Owner;
+use super::topics::{TopicState, hash_at};
 use crate::beats::Haste;
 
 impl<S: Store> Owner<S> {
@@ -34,7 +36,8 @@ impl<S: Store> Owner<S> {
     /// A node that may have lost data never says "that is all".
     pub(super) fn bear_witness(&mut self, to: NodeId, asker: Asker, topic: Topic, nonce: u64) {
         if self.repair.repairing_since.is_none() && self.cx.owns(topic.shard()) {
-            let Holding { epoch, heads, .. } = self.peek(&topic, |state, _| state.holding(topic));
+            let (epoch, heads) =
+                self.peek(&topic, |state, store| (state.epoch(), tips(state, store, &topic)));
             let witness = self.cx.signer.sign(Holds { topic, nonce, epoch, heads });
             let haste = if asker.pace == Pace::Lazy { Haste::Unhurried } else { Haste::Hurried };
             self.when_synced.push_with(to, Lane::Live, PeerMessage::Witness { asker, witness }, haste);
@@ -48,4 +51,20 @@ impl<S: Store> Owner<S> {
         }
         self.audiences.links.reply(asker.session, asker.pace, &ToDevice::Witness(witness));
     }
+}
+
+/// The heads, less any that lies inside another story here. A reader that has only that longer story has
+/// forgotten its earlier hashes, and would look for the head in vain.
+fn tips(state: &TopicState, store: &impl Store, topic: &Topic) -> Heads {
+    let mut heads = state.heads();
+    if state.has_branches() {
+        heads.retain(|(log, head)| {
+            let mut longer = state
+                .logs
+                .iter()
+                .filter(|span| span.log.relay == log.relay && span.head.position > head.position);
+            !longer.any(|span| hash_at(store, topic, span, head.position) == Some(head.hash))
+        });
+    }
+    heads
 }
