@@ -88,7 +88,7 @@ impl Feed {
     pub fn reread_if_misnamed(&mut self, head: Head) {
         let logs = self.target.iter().flatten().filter(|(_, held)| *held == head);
         for &(log, _) in logs {
-            if self.cursor.relation(log, head) == Relation::Confirmed
+            if matches!(self.cursor.relation(log, head), Relation::Confirmed | Relation::Conflicts)
                 && self.cursor.logs_with(head).next().is_none()
             {
                 self.cursor.jump(log, Head::START);
@@ -132,6 +132,9 @@ impl Feed {
     ) {
         if has_helped {
             self.fetch.succeed();
+            if self.is_behind() {
+                context.link.postpone_going_home(context.clock.now);
+            }
         } else {
             self.fetch.retry_later(context, refusal);
         }

@@ -183,7 +183,10 @@ impl Witnesses {
             let has_waited =
                 has_all || round.majority_at.is_some_and(|at| context.is_due(topic, at + STRAGGLERS_WITHIN));
             // One relay alone may be lying about what it holds, so it can delay a sync but not prevent it.
-            if (uncovered == 0 && has_waited) || (uncovered == 1 && is_expired) {
+            let may_be_lying = uncovered == 1
+                && !feed.is_behind()
+                && round.majority_at.is_some_and(|at| context.is_due(topic, at + DELIVERY_WITHIN));
+            if (uncovered == 0 && has_waited) || (uncovered == 1 && is_expired) || may_be_lying {
                 let heads: Vec<_> = covered.iter().map(|witness| &witness.statement.heads).collect();
                 feed.cursor.confirm(&heads, MAJORITY);
                 let is_stale = |witness: &Witness| {

@@ -49,6 +49,12 @@ impl Link {
         }
     }
 
+    /// The relay is serving a long read, which another might make the device begin again.
+    pub fn postpone_going_home(&mut self, now: Time) {
+        let planned = &mut self.next_round[Goal::Home as usize];
+        *planned = (*planned).max(now + SEEK_HOME_AFTER);
+    }
+
     /// The relay has done what no load explains.
     pub fn leave_relay(&mut self, now: Time) {
         self.want_to_leave(now);
@@ -246,10 +252,9 @@ impl Link {
             (self.shunned_until[earlier.index()], self.let_downs[earlier.index()]) = (now, 0);
         }
         let let_downs = &mut self.let_downs[relay.index()];
-        let wait = if has_misbehaved {
-            SHUN_IF_USELESS * (1 << (*let_downs).min(6))
-        } else {
-            SEEK_HOME_AFTER * 4u32.pow((*let_downs).min(5).into())
+        let wait = match let_downs.checked_sub(u8::from(!has_misbehaved)) {
+            Some(earlier) => SHUN_IF_USELESS * (1 << earlier.min(6)),
+            None => SEEK_HOME_AFTER,
         };
         *let_downs = let_downs.saturating_add(1);
         self.shunned_until[relay.index()] = now + wait;
