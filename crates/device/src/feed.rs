@@ -1,8 +1,8 @@
 //! Reading a topic without gaps: live runs where they fit, and pages to close the distance.
 
 use tessellate_wire::device::Request;
-use tessellate_wire::log::{Head, Heads, Run, head_of};
-use tessellate_wire::{Refusal, Topic};
+use tessellate_wire::log::{Head, Heads, LogId, Run, head_of};
+use tessellate_wire::{Refusal, Set, Topic};
 
 use crate::Store;
 use crate::context::Context;
@@ -12,8 +12,8 @@ use crate::membership::Host;
 
 /// Live runs that wait for backfill. Beyond this they are dropped, and fetched in their turn.
 const EARLY_BYTES: usize = 1 << 20;
-/// Coming from another relay explains a few contradictions. More than this are the relay's own.
-const CONFLICTS: usize = 3;
+/// Coming from another relay explains one contradiction in each log, and a snapshot perhaps another.
+const RELAPSES: usize = 1;
 
 pub(crate) struct Feed {
     pub topic: Topic,
@@ -29,6 +29,8 @@ pub(crate) struct Feed {
     fetch: Exchange,
     /// Runs in this session that contradicted the cursor.
     pub conflicts: usize,
+    /// The logs that they were in.
+    contradicted: Set<LogId>,
 }
 
 impl Feed {
@@ -43,13 +45,14 @@ impl Feed {
             early: Vec::new(),
             early_bytes: 0,
             conflicts: 0,
+            contradicted: Set::default(),
             fetch,
         }
     }
 
     /// Forgets what the last session said. Its early runs stay, since hashes show whether they fit.
     pub fn restart(&mut self) {
-        (self.target, self.fetch, self.conflicts) = Default::default();
+        (self.target, self.fetch, self.conflicts, self.contradicted) = Default::default();
     }
 
     pub fn is_subscribed(&self) -> bool {
@@ -87,12 +90,11 @@ impl Feed {
     /// that the device takes for read, the device read another story under that name, and starts it again.
     pub fn reread_if_misnamed(&mut self, head: Head) {
         let logs = self.target.iter().flatten().filter(|(_, held)| *held == head);
-        for &(log, _) in logs {
+        for log in logs.map(|(log, _)| *log).collect::<Vec<_>>() {
             if matches!(self.cursor.relation(log, head), Relation::Confirmed | Relation::Conflicts)
                 && self.cursor.logs_with(head).next().is_none()
             {
-                self.cursor.jump(log, Head::START);
-                (self.has_retreated, self.has_conflicted) = (true, true);
+                self.start_again(log);
             }
         }
     }
@@ -142,13 +144,20 @@ impl Feed {
 
     /// Asks for the page after the cursor, or after `other`, unless one is on its way.
     pub fn fetch<S: Store>(&mut self, context: &mut Context<S>, other: Option<&Cursor>) {
-        if self.conflicts > CONFLICTS {
+        if self.conflicts > self.contradicted.len() + RELAPSES {
             context.leave_relay();
         }
         if self.fetch.should_ask(context, self.topic) {
             let cursor = other.unwrap_or(&self.cursor).heads();
             context.send(Request::Fetch { topic: self.topic, cursor, max_bytes: context.config.page_bytes });
         }
+    }
+
+    fn start_again(&mut self, log: LogId) {
+        self.cursor.jump(log, Head::START);
+        (self.has_retreated, self.has_conflicted) = (true, true);
+        self.conflicts += 1;
+        self.contradicted.insert(log);
     }
 
     fn count_early(&mut self) {
@@ -159,9 +168,7 @@ impl Feed {
     fn read(&mut self, run: &Run, arrivals: &mut Vec<Arrival>) -> bool {
         match self.cursor.read(&self.topic, run, arrivals) {
             Err(Relation::Conflicts) => {
-                self.cursor.jump(run.log, Head::START);
-                (self.has_retreated, self.has_conflicted) = (true, true);
-                self.conflicts += 1;
+                self.start_again(run.log);
                 if let Some(target) = &mut self.target {
                     target.push((run.log, Head { position: run.after.position.max(1), ..run.after }));
                 }

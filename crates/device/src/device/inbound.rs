@@ -109,6 +109,8 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.handle_heads(topic, epoch, heads, trimmed, snapshots);
             }
             ToDevice::Run { topic, run } => self.handle_run(topic, run),
+            // An honest relay that has more sends some of it.
+            ToDevice::Page { runs, more: true, .. } if runs.is_empty() => core.context.leave_relay(),
             ToDevice::Page { topic, runs, .. } => self.handle_page(topic, &runs),
             ToDevice::Crowded => core.context.crowded_at = Some(core.context.now()),
             ToDevice::Changed { topic } => self.handle_changed(topic),
