@@ -96,7 +96,9 @@ impl<S: Store> Owner<S> {
             records.extend(
                 entry.run.records.iter().take(MAX_BATCH_RECORDS + 1).map(|record| (&entry.topic, record)),
             );
-            let is_sound = self.cx.owns(entry.topic.shard()) && entry.run.records.is_well_formed();
+            let is_sound = entry.run.log.relay == from.relay
+                && self.cx.owns(entry.topic.shard())
+                && entry.run.records.is_well_formed();
             if !is_sound || records.len() > MAX_BATCH_RECORDS || records.len() == first {
                 return tracing::debug!(?from, "ignoring a batch that is malformed or for another node");
             }

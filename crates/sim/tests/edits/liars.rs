@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
-use tessellate_wire::device::Request;
+use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, PeerMessage};
@@ -16,11 +16,11 @@ use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic};
 
 use crate::snapshots::{await_trim, world, write};
-use crate::{await_key, move_to, relay_of, request_from, team};
+use crate::{await_key, meter, move_to, relay_of, request_from, team};
 
-/// The log's origin sends the run to one peer alone.
+/// Relay 4 sends the run to one peer alone.
 fn tell(world: &mut World, peer: RelayId, group: GroupId, run: Run) {
-    let (topic, liar) = (Topic::Board(group), run.log.relay);
+    let (topic, liar) = (Topic::Board(group), relay(4));
     let root = Tree::new(run.records.iter().map(|record| Record::digest(&topic, record)).collect()).root();
     let taken = world.signer(liar).sign(Taken { root, except: Vec::new() });
     let batch = Batch {
@@ -148,4 +148,38 @@ fn an_edit_that_a_relay_shows_only_to_its_own_devices_reaches_every_member() {
     await_key(&mut world, bob, group, "key");
     world.destroy(eve);
     await_key(&mut world, ann, group, "key");
+}
+
+#[test]
+fn a_batch_cannot_add_to_another_relays_log() {
+    let mut world = World::new(6);
+    let ([ann, _], group) = team(&mut world);
+    write(&mut world, ann, group, 1);
+    world.run_for(Duration::from_secs(1));
+    world.distrust(relay(4));
+    let logs = logs_at(&mut world, relay(1), group);
+    tell(
+        &mut world,
+        relay(1),
+        group,
+        Run { log: logs[0].0, after: logs[0].1, records: Records::one(b"forged") },
+    );
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(logs_at(&mut world, relay(1), group), logs);
+}
+
+#[test]
+fn a_device_goes_back_to_a_relay_that_withholds_only_once_in_a_minute() {
+    let mut world = World::new(7);
+    let ([ann, bob], group) = team(&mut world);
+    world.make_liar(relay(1), &[Lie::Withhold], 1.0);
+    let returns = meter(&mut world, move |packet| {
+        let is_hello = matches!(packet.message, Message::ToRelay(ToRelay::Hello(_)));
+        usize::from(is_hello && packet.from == bob.into() && packet.to.relay() == Some(relay(1)))
+    });
+    for second in 0..70 {
+        [ann, bob].into_iter().for_each(|device| _ = world.set(device, group, "key", &second.to_string()));
+        world.run_for(Duration::from_secs(1));
+    }
+    assert!(returns.get() <= 1 && relay_of(&world, bob) != Some(relay(1)), "{} returns", returns.get());
 }

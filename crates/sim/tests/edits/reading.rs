@@ -9,7 +9,7 @@ use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{DeviceId, StreamId, Topic};
 
-use crate::{await_key, count_events, message_to, meter, relay_of, team};
+use crate::{await_key, count_events, cut_from_peers, message_to, meter, move_to, relay_of, team};
 
 #[test]
 fn a_reader_that_keeps_changing_relay_gets_each_saved_edit_once() {
@@ -145,4 +145,22 @@ fn records_that_a_relay_makes_up_are_never_merged_and_do_not_pile_up() {
 
 fn stored_bytes(world: &World, device: Dev) -> usize {
     world.device(device).store().scan(b"").unwrap().iter().map(|(_, value)| value.len()).sum()
+}
+
+#[test]
+fn a_relay_takes_an_edit_once_however_many_writers_hand_it_in() {
+    let mut world = World::new(7);
+    let (devices @ [.., eve], group) = team::<4>(&mut world);
+    devices.into_iter().for_each(|device| move_to(&mut world, device, relay(4)));
+    world.run_for(Duration::from_secs(1));
+    cut_from_peers(&mut world, relay(4));
+    world.set(eve, group, "key", "eve");
+    devices.into_iter().for_each(|device| await_key(&mut world, device, group, "key"));
+    world.destroy(eve);
+    devices[..3].iter().for_each(|device| world.prefer_relay(*device, relay(0)));
+    world.kill(relay(4));
+    world.run_for(Duration::from_secs(10));
+    let logs = world.store(world.federation().owner(relay(0), group.shard())).logs(&Topic::Board(group));
+    let taken = logs.iter().filter(|span| span.log.relay == relay(0)).map(|span| span.head.position);
+    assert_eq!(taken.sum::<u64>(), 1);
 }
