@@ -53,3 +53,17 @@ Both moved 256 KiB a round trip. For a download that is one turn at the relay. F
 beats, two syncs and a paced write, about 17 ms on loopback and 100 ms between regions. The window was there to bound what a small edit
 finds ahead of it in the socket, but most of it is not in the socket. It now grows, up to 4 MiB, while chunks are saved within
 25 ms of the quickest.
+
+## Ten million edits
+
+The same benchmark, in the release profile on a busy machine, with a trim grace of 5 s. One run, 10,000 shapes:
+
+| Edits | The board, encoded | A newcomer's sync | A relay's table | All its files | Its memory | Two writers' memory |
+|---:|---:|---:|---:|---:|---:|---:|
+| 100,000 | 0.45 MB | 0.10 s | 0.9 MB | 39 MB | 65 MB | 75 MB |
+| 1,000,000 | 1.4 MB | 0.16 s | 1.6 MB | 89 MB | 38 MB | 367 MB |
+| 10,000,000 | 11 MB | 1.7 s | 13 MB | 103 MB | 59 MB | 3,463 MB |
+
+Untrimmed, the last would be 2 GB at each relay. The files beyond the table are the write-ahead log, which stops growing.
+The board itself grows with its age, since Yjs keeps a tombstone for each run of moves. The devices' process holds about 300 times
+the encoded size, and where that goes has not been profiled.

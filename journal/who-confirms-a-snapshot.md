@@ -36,3 +36,9 @@ the blob would let a lying one name an attachment's.
 
 Mailboxes and intents grow with the number of membership changes, as epochs do, which newcomers need. A finished log leaves
 about 43 bytes of head for each crash of a node that took edits for the board. None grows with edits.
+
+## Measured
+
+`cargo bench -p tessellate --bench long_history -- 1000000 1000 alone`, on a busy machine: a relay's table ends at 1.3 MB for a
+board of 1.0 MB, and a newcomer takes 0.17 s. But one that came at the very end of the burst of edits took 16 s, where with both
+boards open it takes 0.2 s. The checker has to verify every record since its last visit, and falls behind a writer at full speed.
