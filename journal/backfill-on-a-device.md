@@ -52,7 +52,8 @@ waiting is now applied again until that changes nothing. The table above was mea
 Both moved 256 KiB a round trip. For a download that is one turn at the relay. For an upload it is the time to *saved*: two
 beats, two syncs and a paced write, about 17 ms on loopback and 100 ms between regions. The window was there to bound what a small edit
 finds ahead of it in the socket, but most of it is not in the socket. It now grows, up to 4 MiB, while chunks are saved within
-25 ms of the quickest.
+25 ms of the quickest. On loopback 10 MB went from 735 to 415 ms, against 116 for the download, both runs on a busy machine. The gain
+between regions should be larger, and has not been measured.
 
 ## Ten million edits
 

@@ -117,8 +117,14 @@ impl Host {
         }
         for (began, relay, repair) in repairs {
             let ended = repair.join().expect("asking for a status does not panic");
-            if let Some(phase) = timeline.phase_at(began).filter(|_| began < timeline.end) {
-                tally.phases[phase].record(Wait::Repair, relay, ended.map_or(NEVER, |ended| ended - began));
+            if let (Some(phase), Some(ended)) =
+                (timeline.phase_at(began).filter(|_| began < timeline.end), ended)
+            {
+                tally.phases[phase].record(
+                    Wait::Repair,
+                    relay,
+                    if ended == NEVER { NEVER } else { ended - began },
+                );
             }
         }
         let joined =
@@ -141,22 +147,24 @@ impl Host {
     }
 }
 
-/// When a node that has just started holds all that its peers did, if that is before `end`.
+/// When a node that has just started holds all that its peers did, or [`NEVER`] if not by `end`.
+/// `None` for a node that owns nothing.
 fn time_repair(process: &NodeProcess, clock: &RunClock, end: Micros) -> JoinHandle<Option<Micros>> {
     let (node, clock) = (process.node.clone(), clock.clone());
-    let is_repaired = |report: Report| {
+    let is_repaired = |report: &Report| {
         let peers = &report.core.peers;
         let copied = peers.iter().filter(|peer| peer.lag.is_some()).count();
         2 * copied > peers.len() && peers.iter().all(|peer| peer.lag.is_some() || !peer.is_up)
     };
     thread::spawn(move || {
         while clock.now() < end {
-            if node.report().is_ok_and(is_repaired) {
-                return Some(clock.now());
+            match node.report() {
+                Ok(report) if report.shards.is_empty() => return None,
+                Ok(report) if is_repaired(&report) => return Some(clock.now()),
+                _ => thread::sleep(POLL_EVERY),
             }
-            thread::sleep(POLL_EVERY);
         }
-        None
+        Some(NEVER)
     })
 }
 

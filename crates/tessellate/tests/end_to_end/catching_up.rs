@@ -14,7 +14,9 @@ fn plain(relays: &Relays, relay: usize) -> Options {
 
 async fn fill(board: &Board, keys: usize, value_bytes: usize) {
     let value = "x".repeat(value_bytes);
-    soon(board.saved((0..keys).map(|key| set(board, key, &value)).collect::<Vec<_>>().pop().unwrap())).await.unwrap();
+    soon(board.saved((0..keys).map(|key| set(board, key, &value)).collect::<Vec<_>>().pop().unwrap()))
+        .await
+        .unwrap();
 }
 
 fn served(relays: &Relays) -> u64 {

@@ -29,7 +29,9 @@ fn trimmed(relays: &Relays) -> u64 {
 /// Returns the keys, once they are saved.
 async fn write(board: &Board, name: &str, count: usize) -> Vec<String> {
     let keys: Vec<String> = (0..count).map(|key| format!("{name} {key}")).collect();
-    soon(board.saved(keys.iter().map(|key| set(board, key, "1")).collect::<Vec<_>>().pop().unwrap())).await.unwrap();
+    soon(board.saved(keys.iter().map(|key| set(board, key, "1")).collect::<Vec<_>>().pop().unwrap()))
+        .await
+        .unwrap();
     keys
 }
 
