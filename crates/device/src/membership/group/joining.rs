@@ -258,8 +258,12 @@ impl Group {
             seeking.consider_moving(context);
             ask(context.host, group, EpochRequest::FetchWelcome { leaf: None });
             seeking.guest.iter_mut().for_each(|guest| guest.ask_again(context.host));
+        } else if seeking.wants_second_opinion {
+            seeking.consider_moving(context);
         }
-        let retry_at = (is_keen || is_invited).then(|| seeking.retry.at());
+        let move_at = seeking.wants_second_opinion.then_some(*context.next_move_for_welcome);
+        let retry_at =
+            (is_keen || is_invited).then(|| move_at.into_iter().fold(seeking.retry.at(), Time::min));
         let is_turned_away = seeking.is_turned_away();
         let Some(guest) = &mut seeking.guest else { return retry_at };
         let reason = match guest.advance(context, link.is_some()) {
