@@ -23,7 +23,7 @@ in `saturate`, where writes are shared: a median of 60 µs became 40, with range
 What is left at saturation is spread thin: copying 14%, SHA-256 11%, hash lookups about 8%. Each of five relays copies
 a record about seven times between the trunk and the table.
 
-Not tried, and next in line for the peak: `io_uring` for device writes, kernel TLS, merging a batch's entries by
+`io_uring` [does not help](device-writes.md). Not tried at that point: kernel TLS, merging a batch's entries by
 topic, and a shorter record header (a 20 B keystroke is about 490 B on a device's socket).
 
 ## Memory

@@ -36,7 +36,8 @@ to take them in, so they moved on together and started again. After a failover a
 strain, and one that does leave a slow relay picks the next at random. Letting the stay double to 80 s was tried: lying relays
 then held devices for over a minute in three simulator seeds of 4,000.
 
-The price is that a real failure within a minute of such strain takes up to eight times as long to notice.
+The price is that a real failure within a minute of such strain takes up to eight times as long to notice. That proved too
+high: [a second opinion](a-second-opinion.md) tells what came next, and supersedes the times given here.
 
 A lying relay showed the opposite fault. Devices left it, and went home to it 20 s later, for ever. A relay that answers
 but does not help is now avoided for a minute, doubling each time.
