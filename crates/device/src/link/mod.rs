@@ -210,6 +210,9 @@ impl Link {
     pub fn handle_restart(&mut self, now: Time) {
         if let Some(session) = &mut self.session {
             session.send(&ToRelay::Restarted, now, &mut self.outputs);
+            if session.note_restart(now) {
+                self.change_relay(now);
+            }
         }
     }
 

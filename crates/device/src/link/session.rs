@@ -28,6 +28,10 @@ const SUSPECT_AFTER: Duration = Duration::from_millis(400);
 const FIRST_ROUND_TRIP: Duration = Duration::from_secs(1);
 const SLOWEST_ROUND_TRIP: Duration = Duration::from_secs(4);
 const DEAD_AFTER: Duration = Duration::from_secs(6);
+/// Restarts with less than this between them are of one run.
+const RESTART_GAP: Duration = Duration::from_secs(8);
+/// More than one failure of an owner, and its return, explain.
+const RESTARTS_BORNE: u32 = 4;
 /// A frame is cut here, so that a large upload is not one message.
 const FRAME_BYTES: usize = 256 * 1024;
 
@@ -55,6 +59,8 @@ pub(super) struct Session {
     awaits_pong: bool,
     pub round_trip: Duration,
     least_round_trip: Duration,
+    restarts: u32,
+    restarted_at: Time,
 }
 
 impl Session {
@@ -79,6 +85,8 @@ impl Session {
             awaits_pong: true,
             round_trip: FIRST_ROUND_TRIP,
             least_round_trip: FIRST_ROUND_TRIP,
+            restarts: 0,
+            restarted_at: now,
         }
     }
 
@@ -114,6 +122,13 @@ impl Session {
         self.round_trip = (now - self.pinged_at).min(SLOWEST_ROUND_TRIP);
         self.least_round_trip = self.least_round_trip.min(self.round_trip);
         self.awaits_pong = false;
+    }
+
+    /// Returns whether there have been too many. Each one clears the timeouts that would make the device leave.
+    pub fn note_restart(&mut self, now: Time) -> bool {
+        let is_in_run = now - std::mem::replace(&mut self.restarted_at, now) < RESTART_GAP;
+        self.restarts = if is_in_run { self.restarts.saturating_add(1) } else { 1 };
+        self.restarts > RESTARTS_BORNE
     }
 
     /// A complaint made before any answer could have come is about the relay before this one.

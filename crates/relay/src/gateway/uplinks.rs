@@ -5,12 +5,17 @@ use std::time::Duration;
 
 use tessellate_wire::link::{Down, LinkFrame, Up};
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{Federation, NodeId, Shard};
+use tessellate_wire::{Federation, NodeId, Shard, Time};
 
 use crate::context::Context;
 use crate::link_end::LinkEnd;
 
 const SILENCE: Duration = Duration::from_millis(1500);
+/// An owner that fails again this soon is taken for overloaded. Every change of owner restarts its
+/// sessions, which is more work for it, so it must first answer for a while without a lapse.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
+const FIRST_PROBATION: Duration = Duration::from_secs(4);
+const LONGEST_PROBATION: Duration = Duration::from_secs(32);
 
 #[derive(Default)]
 pub struct Uplinks {
@@ -23,8 +28,29 @@ pub struct Uplinks {
 
 struct Uplink {
     end: LinkEnd<Up>,
-    /// The last link timed out. This one is only a probe until it is answered.
+    /// An earlier link timed out. This one is only a probe until it is answered, after any probation.
     is_suspect: bool,
+    timed_out_at: Option<Time>,
+    probation: Duration,
+}
+
+impl Uplink {
+    fn new(cx: &mut Context) -> Uplink {
+        Uplink { end: open(cx), is_suspect: false, timed_out_at: None, probation: Duration::ZERO }
+    }
+
+    fn time_out(&mut self, cx: &mut Context) {
+        let is_relapse = self.timed_out_at.replace(cx.now()).is_some_and(|at| cx.now() - at < RELAPSE_WITHIN);
+        if !std::mem::replace(&mut self.is_suspect, true) {
+            let longer = (self.probation * 2).clamp(FIRST_PROBATION, LONGEST_PROBATION);
+            self.probation = if is_relapse { longer } else { Duration::ZERO };
+        }
+        self.end = open(cx);
+    }
+
+    fn is_on_probation(&self, now: Time) -> bool {
+        self.timed_out_at.is_some_and(|at| now - at < self.probation)
+    }
 }
 
 impl Uplinks {
@@ -45,7 +71,7 @@ impl Uplinks {
         if owner == cx.id {
             self.local.push_back(message);
         } else {
-            self.links.entry(owner).or_insert_with(|| open(cx, false)).end.push(message, bytes);
+            self.links.entry(owner).or_insert_with(|| Uplink::new(cx)).end.push(message, bytes);
         }
     }
 
@@ -57,19 +83,21 @@ impl Uplinks {
             self.handle_unlinked(cx, from, frame.link);
             return Vec::new();
         }
-        if std::mem::take(&mut link.is_suspect) {
+        if !link.is_on_probation(cx.now()) && std::mem::take(&mut link.is_suspect) {
             // Routes have changed, and a session must not use two owners for one shard.
             let stand_ins = |owner: &NodeId, link: &mut Uplink| {
                 owner.relay != cx.id.relay && *owner != from && !link.is_suspect
             };
             self.broken.extend(self.links.extract_if(.., stand_ins).map(|(owner, _)| owner));
+            // A suspect owner is used while there is no other.
+            self.broken.extend(self.links.iter().filter(|(_, link)| link.is_suspect).map(|(owner, _)| owner));
         }
         frame.messages
     }
 
     pub fn handle_unlinked(&mut self, cx: &mut Context, from: NodeId, id: u64) {
         if let Some(link) = self.links.get_mut(&from).filter(|link| link.end.id == id) {
-            *link = open(cx, link.is_suspect);
+            link.end = open(cx);
             self.broken.push(from);
         }
     }
@@ -88,7 +116,7 @@ impl Uplinks {
         for (owner, link) in &mut self.links {
             link.end.owes_frame = true;
             if cx.now() - link.end.heard_at > SILENCE {
-                *link = open(cx, true);
+                link.time_out(cx);
                 self.broken.push(*owner);
             }
         }
@@ -107,6 +135,6 @@ impl Uplinks {
     }
 }
 
-fn open(cx: &mut Context, is_suspect: bool) -> Uplink {
-    Uplink { end: LinkEnd::new(cx.random(), cx.now()), is_suspect }
+fn open(cx: &mut Context) -> LinkEnd<Up> {
+    LinkEnd::new(cx.random(), cx.now())
 }

@@ -8,6 +8,7 @@ mod liars;
 mod outbox;
 mod reading;
 mod removal;
+mod restarts;
 mod snapshots;
 mod stalls;
 

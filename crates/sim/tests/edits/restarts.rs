@@ -1,0 +1,56 @@
+//! Sessions that are told again and again to start over.
+
+use std::time::Duration;
+
+use tessellate_sim::{Fate, Message, Packet, Setup, World, ms, relay};
+use tessellate_wire::NodeId;
+use tessellate_wire::device::ToDevice;
+
+use crate::{await_key, message_to, meter, pin, relay_of, request_from, team};
+
+#[test]
+fn a_gateway_stays_with_a_stand_in_while_its_owner_keeps_stalling() {
+    let mut world = World::with(Setup { gateways: [1, 0, 0, 0, 0], ..Setup::new(1) });
+    let ([ann, bob], group) = team(&mut world);
+    let owner = NodeId { relay: relay(0), number: 0 };
+    world.cut(ann, owner);
+    pin(&mut world, ann, relay(0));
+    let restarts =
+        meter(&mut world, move |packet| (message_to(packet, ann) == Some(&ToDevice::Restart)).into());
+    for _ in 0..20 {
+        world.set(ann, group, "typing", "1");
+        world.pause(owner);
+        world.run_for(ms(2500));
+        world.resume(owner);
+        world.run_for(ms(500));
+    }
+    assert!(restarts.get() <= 4, "{} restarts in 20 stalls", restarts.get());
+
+    world.run_for(Duration::from_secs(40));
+    let edit = world.set(ann, group, "calm", "1");
+    assert!(world.run_within(ms(150), |world| world.is_saved(edit)), "the gateway is back at its own owner");
+    await_key(&mut world, bob, group, "calm");
+    world.settle();
+}
+
+#[test]
+fn a_device_leaves_a_relay_that_only_ever_restarts_it() {
+    let mut world = World::new(2);
+    let ([ann, bob], group) = team(&mut world);
+    let node = NodeId { relay: relay(0), number: 0 };
+    world.distrust(relay(0));
+    world.tamper(move |packet| match request_from(packet, ann) {
+        Some(_) if packet.to == node.into() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let edit = world.set(ann, group, "key", "1");
+    let restart = Packet { from: node.into(), to: ann.into(), message: Message::ToDevice(ToDevice::Restart) };
+    for _ in 0..10 {
+        if relay_of(&world, ann) == Some(relay(0)) {
+            world.inject(restart.clone());
+        }
+        world.run_for(ms(1000));
+    }
+    assert!(world.is_saved(edit));
+    await_key(&mut world, bob, group, "key");
+}
