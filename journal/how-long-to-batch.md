@@ -20,3 +20,22 @@ At 8 ms the median alone is 27. The losers are settings of the same code, so the
 
 A quiet node beats at once, so light load pays no delay, but it pays the fixed cost: 1.3 cores for five nodes at 2,100
 edits a second, or 624 µs an edit. `write_spacing_us` (8 ms) was chosen by argument and not varied.
+
+## One beat became three
+
+On real machines an owner with 12,000 edits a second spent 33 µs on each, mostly on what a beat costs whatever it carries:
+signatures 12%, syncs 12%, and waking for packets. But only the nearest peer's receipt is waited for, and an edit passes
+through one batch and two syncs. So batches now leave every 8 ms, syncs that a device waits for every 4 ms, and the
+others within 24 ms. A batch names the peers that should hurry, and their receipts leave as soon as the sync ends.
+
+`steady --scale 0.5`, single runs on a busy host:
+
+| | Relay CPU an edit | Seen excess, p50 / p99 | Saved excess, p50 / p99 |
+|---|---|---|---|
+| One beat of 4 ms | 317 µs | 7 / 17 ms | 20 / 32 ms |
+| Three, `batch_spacing_us` 8,000 | 288 µs | 8 / 22 ms | 21 / 35 ms |
+| A later commit, 8,000 | 279 µs | 8 / 20 ms | 21 / 45 ms |
+| The same, 4,000 | 338 µs | 8 / 20 ms | 18 / 40 ms |
+
+The first two rows also differ by some work on gateways. If the nearest peer dies, the next one's receipt is up to 32 ms late
+until the silence is noticed.

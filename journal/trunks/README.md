@@ -8,7 +8,7 @@ The main figure is the slowest 1% of edits. A live frame holds the edits of many
 ## Method
 
 `cargo bench -p tessellate-node --bench trunk -- …` runs two ends over an emulated 150 ms round trip with packets of up to 1,452 bytes, for 20 s after a warm-up. Both ends send.
-`git apply journal/trunks/variants.patch` adds the losers, chosen with `TRUNK=stream`, `twice`, `cubic`, `bbr`, `unrationed`, `no-bursts`, `no-gso`, `no-probing` or `eager-acks`.
+On commit 909fb12, `git apply journal/trunks/variants.patch` adds the losers, chosen with `TRUNK=stream`, `twice`, `cubic`, `bbr`, `unrationed`, `no-bursts`, `no-gso`, `no-probing` or `eager-acks`.
 `tcp.py` measures TCP, one way, through TUN devices. `results.txt` has every QUIC run. Each figure is one run on a 32-core VM that was heavily loaded, so differences of a few ms or a few points of CPU are noise.
 
 ## Results

@@ -38,6 +38,8 @@ const WARY_GROWTH: f64 = 0.05;
 const MIN_ROUND: Duration = Duration::from_millis(20);
 /// With less than this in a round, delayed acknowledgements and single losses would pass for congestion.
 const TELLING_BYTES: u64 = 24_000;
+/// Nor do a few lost packets mean anything, however large they are.
+const TELLING_LOSSES: u64 = 8;
 /// Near its last cut, the estimate gains in a round trip only as much as the path carries in this time.
 const CAUTIOUS_STEP: Duration = Duration::from_millis(3);
 /// Otherwise it gains this share.
@@ -88,6 +90,7 @@ struct Limits {
     rtt_at_cut: Duration,
     round: Round,
     burst: Burst,
+    packet_bytes: u16,
 }
 
 #[derive(Clone)]
@@ -116,8 +119,9 @@ impl Round {
         now - self.start >= length.max(MIN_ROUND)
     }
 
-    fn is_lossy(&self) -> bool {
-        self.lost > TELLING_BYTES / 2 && self.lost as f64 > HEAVY_LOSS * (self.delivered + self.lost) as f64
+    fn is_lossy(&self, packet_bytes: u16) -> bool {
+        self.lost > (TELLING_BYTES / 2).max(TELLING_LOSSES * u64::from(packet_bytes))
+            && self.lost as f64 > HEAVY_LOSS * (self.delivered + self.lost) as f64
     }
 }
 
@@ -136,6 +140,7 @@ impl Limits {
             rtt_at_cut: Duration::MAX,
             round: Round::new(now),
             burst: Burst::new(now),
+            packet_bytes: 0,
         }
     }
 
@@ -150,7 +155,8 @@ impl Limits {
         let round_trips = length.div_duration_f64(base).min(1.0);
         self.best_rate = (round.delivered as f64 / length.as_secs_f64()).max(self.best_rate * RATE_MEMORY);
 
-        if round.is_lossy() {
+        let is_lossy = round.is_lossy(self.packet_bytes);
+        if is_lossy {
             self.window = self.window.min(2.0 * in_flight) / 2.0;
             self.wary_until = now + WARY;
         } else if self.window < HEADROOM * in_flight.max(guess).max(self.path) {
@@ -160,10 +166,10 @@ impl Limits {
 
         let is_telling = round.delivered >= TELLING_BYTES && base >= LOCAL;
         let queue = if is_telling { round.least_rtt - base } else { Duration::ZERO };
-        if round.is_lossy() || queue > LONG_QUEUE {
+        if is_lossy || queue > LONG_QUEUE {
             self.overloaded_until = now + round.least_rtt + OVERLOAD_MEMORY;
         }
-        if round.is_lossy() || queue > STANDING_QUEUE {
+        if is_lossy || queue > STANDING_QUEUE {
             self.cut_path(now, base, round.least_rtt);
         } else if queue < CLEAR_QUEUE {
             self.futile_cuts = 0;
@@ -227,7 +233,9 @@ impl Controller for Limits {
         }
     }
 
-    fn on_mtu_update(&mut self, _: u16) {}
+    fn on_mtu_update(&mut self, packet_bytes: u16) {
+        self.packet_bytes = packet_bytes;
+    }
 
     fn window(&self) -> u64 {
         self.burst.window(self.window as u64)
@@ -274,6 +282,20 @@ mod tests {
         let Limits { window, path, .. } = limits;
         play(&mut limits, &mut now, |step| 15 + step / 2, 400);
         assert!(limits.path < path / 2.0 && limits.window >= window);
+    }
+
+    #[test]
+    fn a_few_lost_jumbo_packets_leave_the_window() {
+        let (mut limits, mut now) = settled();
+        let window = limits.window;
+        limits.on_mtu_update(9_000);
+        limits.on_congestion_event(now, now, false, 4 * 9_000);
+        for _ in 0..3 {
+            now += Duration::from_millis(10);
+            limits.note_ack(now, now - Duration::from_millis(100), 20_000);
+            limits.on_end_acks(now, 200_000, false, None);
+        }
+        assert!(limits.window >= window);
     }
 
     #[test]
