@@ -51,16 +51,23 @@ gateway now keeps a relapsing owner on probation, and a device leaves after five
 
 ## Sizing: few busy nodes or many quiet ones
 
-The same 240 nodes cost 53 cores at 30% of the load and 99 at 100%. So about a third of the peak's CPU is the fixed cost
-of beats, syncs and links, and an edit at the margin costs about 155 µs. Three nodes a relay at 8 to 12% cost 167 to 201 µs.
+The same 240 nodes cost 53 cores with 30% of the devices and edits, and 99 with all. With all the devices and a fifth of
+the edits they cost 69. So much of the bill is for beats, syncs, links and pings, whatever is edited. Three nodes a relay at 8 to 12% cost 167 to 201 µs.
 
 Fewer nodes would have been cheaper, and I chose more on purpose: with 80 owners the slowest machine decides, and one
 of them fell behind even so. On these machines neither layout gets near 50 cores.
 
-Latency followed the machines' load, not the relays'. At 30%, with the devices spread over 781 machines, it was 31 and
-46 ms. At 100% the median alone was 32 ms, with owners' main threads 40 to 80% busy and their machines at 55 to 70%.
+I cannot say how much of the tail is the machines'. With 300,000 devices spread over 781 machines it was 31 and 46 ms.
+In the full run it was already 224 ms at a fifth of the load, just after set-up and with one owner's main
+thread still full. It never came below 140 ms, and one owner in 80 carries more than the slowest 1% of edits. At the
+peak the median alone was 32 ms, with owners' main threads 39 to 92% busy.
 
 ## What I would do differently
 
 Adding 559 machines in the middle of the run took eight minutes and the budget for a second attempt, and may have
 disturbed the first. The relay failure and the storm were therefore played at 30%, and the burst not at all.
+
+All runs used 9,000-byte packets between relays. Those from e97009a on had a fault, since mended, in which two such packets
+lost in one round halved a trunk's window. Its share of the tail is unknown.
+
+The two large reports are in [the-peak/](the-peak), without the rows for single nodes and with three violations as examples.
