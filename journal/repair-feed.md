@@ -57,3 +57,12 @@ The middle step is for long outages, which the lab cannot play:
 - **Four peers list the same topic.** Their claims went round the queue on every turn while one pull was under way. They now wait with that pull.
 
 One topic is still pulled from one peer at a time, 512 KiB a round trip: about 18,000 small records a second.
+
+| With that | Missed | Repaired in | Times as fast |
+|---|---|---|---|
+| One node, 10,000 edits a second | 30 s | 3.4 s | 8.8 |
+| One node, 30,000 edits a second | 30 s | 7.9 s | 3.8 |
+| 16 owners on separate machines, 120,000 edits a second, with snapshots | 50 s | 2.4 to 7.9 s | 6.3 for the slowest |
+
+A node copies 130,000 to 140,000 records a second beside its live work. An hour at the peak is 1.44 billion records, or about 290 GB.
+By extrapolation, 48 owners would take under four minutes if the links carry 11 Gbit/s, and less where snapshots have replaced records.

@@ -38,3 +38,20 @@ the kernel doubled the table of descriptors. The node now grows that at its star
   edits, so their cursors are equal. In a real outage fewer will be.
 - **Busy means behind on boards in use,** for 400 ms at a time. It used to include any backlog, for 5 s, which kept
   live devices away for the whole storm.
+
+## Measured
+
+On one machine, with nodes, live devices and the crowd pinned apart. Each line is one run, none void and none with a violation.
+
+| Run | Seen excess at p99, calm and storm | Last board | Served for each byte needed | Generator's lag at p99 |
+|---|---|---|---|---|
+| A quarter, one node a relay, before | 14, 151 ms | Over 40 s | 1.37 | 3 ms |
+| The same, now | 18, 18 ms | 18.7 s | 1.02 | 2 ms |
+| | 17, 19 ms | 22.5 s | 1.02 | 2 ms |
+| Full size on 32 processors | 18, 64 ms | 29.2 s | 1.02 | 14 ms |
+| | 22, 105 ms | 26.0 s | 1.02 | 27 ms |
+| The same without pacing | 19, 342 ms | 84.9 s | 1.49 | 14 ms |
+
+A quarter on one node is the full load for that node, but has no link between gateway and owner. At full size the target of 10 ms more is
+missed. The rise is nearly the same in every region, also those whose edits seldom touch the returning relay, and the generator's
+own lag rises with it. So the machine is probably too small for relays and devices together, but no run has shown that.
