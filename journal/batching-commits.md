@@ -64,7 +64,7 @@ From [figures.rs](batching-commits/figures.rs), in the same simulator:
 
 These predate the two fixes above for large adds and repeated uploads, whose effect we have not measured. The last three miss. Relays' main threads were 22% busy, and the machine spent about 70 CPU-seconds on each burst playing the
 members. Alone on a core, a member follows that burst in 44 ms, about two thirds of it in 700 signature checks. We did not
-separate the generator's share of the miss from the links'. Two remedies were not built:
+separate the generator's share of the miss from the links'. Two remedies were [built later](bursts.md):
 
 - **Check a certified epoch's signatures in one batch,** and one by one only if that fails. From the cost of joining, which does so,
   it would save about a third of the 44 ms. That helps a machine that plays 510 members far more than it helps a member.

@@ -25,14 +25,24 @@ Eight repairs cost as much as they save on the next four removals. Each removal 
 not last through a burst: by argument, 200 scattered removals and updates blank most nodes that cover 16 leaves or more.
 Scheduled rotation pays for the repair anyway, provided that the rotating device is the committer.
 
-## What remains
+## Smaller ciphertexts
 
-A burst in a large group still costs about 165 KB an epoch for each member. Neither of these was built:
+The figures above are for plain HPKE, at 82 bytes a recipient. [Timing a burst](bursts.md) showed that the size mattered, since each of its three epochs
+goes to every member.
 
-| Option | Expected | Why not |
+| Option | A removal among 2,000 | Verdict |
 |---|---|---|
-| One ephemeral key for all recipients | 49 bytes each instead of 82 | Departs from HPKE for a gain of 40%. |
-| Detach the ciphertexts under a Merkle root, and send each member its own | About 2 KB a member in any tree | Relays would send each member a different message instead of one broadcast. This is the real fix if bursts turn out to be limited by bandwidth. |
+| Plain HPKE | 165 KB | Rules version 1. |
+| One ephemeral key for the whole commit | 100 KB, by arithmetic | |
+| The same, with each secret masked by an HPKE export and no tag | 69 KB; 12 KB after 8 own updates, 4 KB after 64 | Chosen, as version 2. |
+| Send each member only its own ciphertext | Under 10 KB, by arithmetic | Not built. |
+
+The tag adds nothing, because the commit is signed and MLS checks a path secret against its node's public key. Sharing the ephemeral key has one trap: MLS does
+not stop a member from copying another's key into a parent node, and the same mask would then cover two secrets. A repeated key gets plain HPKE.
+Nobody outside the project has reviewed this construction.
+
+The last option is the only one that stops the growth. But a device could then no longer carry a whole epoch to a relay that is cut off, so that relay's other
+devices would hear of an epoch that they cannot enter.
 
 ## Time
 

@@ -61,15 +61,6 @@ fn sixty_proposers_share_a_few_commits() {
 }
 
 #[test]
-fn a_large_group_gathers_a_burst_into_two_commits() {
-    let mut world = World::new(1);
-    let burst = start_burst(&mut world, 25);
-    let epochs =
-        burst.changes.iter().map(|(device, change)| world.await_outcome(*device, *change).unwrap().epoch);
-    assert_eq!(epochs.max(), Some(burst.first_epoch + 2));
-}
-
-#[test]
 fn another_member_takes_over_from_a_committer_that_dies_mid_burst() {
     let mut world = World::new(2);
     let Burst { group, first_epoch, mut changes, staying } = start_burst(&mut world, 20);

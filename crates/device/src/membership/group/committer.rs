@@ -6,9 +6,7 @@
 use std::time::Duration;
 
 use tessellate_consensus::{Proposer, Step};
-use tessellate_group::{
-    Action, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress, Roster,
-};
+use tessellate_group::{Action, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Accept, Choice, Claim, EpochRequest, Promise, RoundMark, Value};
@@ -27,13 +25,6 @@ const FAILED_TURNS_PER_RELAY: u32 = 3;
 
 /// A large value takes longer to build, send and validate than the proposer waits before repeating it.
 const TIME_PER_BYTE: Duration = Duration::from_micros(2);
-
-/// Every member of a large group pays for each epoch, however few its changes. So while others' intents
-/// stream in, the committer of such a group waits for a lull, up to a limit.
-const LARGE_GROUP_SEATS: usize = 128;
-const STREAM_INTENTS: usize = 8;
-const LULL: Duration = Duration::from_millis(100);
-const LONGEST_GATHERING: Duration = Duration::from_millis(300);
 
 pub(super) struct Committer {
     group: GroupId,
@@ -59,18 +50,6 @@ struct Turn {
     known: Set<IntentId>,
     /// An intent was left for another member.
     has_skipped: bool,
-    /// When another device's intent last arrived.
-    grew_at: Time,
-    /// A slot for which the device may build a value, and since when.
-    free: Option<(u64, Time)>,
-}
-
-impl Turn {
-    fn build_at(&self, roster: &Roster) -> Option<Time> {
-        let (_, since) = self.free.filter(|(slot, _)| *slot == roster.epoch() + 1)?;
-        let gathers = self.intents.len() >= STREAM_INTENTS && roster.seats().nth(LARGE_GROUP_SEATS).is_some();
-        Some(if gathers { (self.grew_at + LULL).min(since + LONGEST_GATHERING) } else { since })
-    }
 }
 
 impl Committer {
@@ -154,9 +133,6 @@ impl Committer {
             {
                 turn.has_skipped = true;
             } else if turn.known.insert(intent.id()) {
-                if intent.author() != seat {
-                    turn.grew_at = host.clock().now;
-                }
                 turn.intents.push(intent);
             }
         }
@@ -165,36 +141,24 @@ impl Committer {
         turn.intents.extend(own.into_iter().filter(|intent| turn.known.insert(intent.id())).cloned());
     }
 
-    /// Takes the proposer as far as it can go, and returns when to call again.
-    fn advance(
-        &mut self,
-        host: &mut dyn Host,
-        member: &mut Member,
-        reset: Option<&[KeyPackage]>,
-    ) -> Option<Time> {
+    /// Takes the proposer as far as it can go.
+    fn advance(&mut self, host: &mut dyn Host, member: &mut Member, reset: Option<&[KeyPackage]>) {
         let (now, slot) = (host.clock().now, member.epoch() + 1);
         self.offered.take_if(|(offered_slot, _)| *offered_slot != slot);
-        let (proposer, turn) = (self.proposer.as_mut()?, self.turn.as_mut()?);
-        while let Some(step) = proposer.poll(now, slot, |device| member.roster().seat(*device).is_some()) {
-            match step {
-                Step::Prepare(prepare) => ask(host, self.group, EpochRequest::Prepare(prepare)),
-                Step::Accept(accept) => self.unsent = Some(accept),
-                Step::Choose => turn.free = Some((slot, now)),
-            }
-        }
-        match turn.build_at(member.roster()) {
-            None => {}
-            Some(at) if now < at => return Some(at),
-            Some(_) => {
-                turn.free = None;
-                self.offered = build(host, member, &turn.intents, reset).map(|value| (slot, value));
-                match &self.offered {
-                    Some((_, value)) => self.unsent = proposer.propose(now, slot, value.hash()),
-                    None => self.decline(host),
+        while let (Some(proposer), Some(turn)) = (&mut self.proposer, &self.turn) {
+            match proposer.poll(now, slot, |device| member.roster().seat(*device).is_some()) {
+                None => break,
+                Some(Step::Prepare(prepare)) => ask(host, self.group, EpochRequest::Prepare(prepare)),
+                Some(Step::Accept(accept)) => self.unsent = Some(accept),
+                Some(Step::Choose) => {
+                    self.offered = build(host, member, &turn.intents, reset).map(|value| (slot, value));
+                    match self.offered.as_ref().map(|(_, value)| proposer.propose(now, slot, value.hash())) {
+                        Some(accept) => self.unsent = accept,
+                        None => self.decline(host),
+                    }
                 }
             }
         }
-        self.proposer.as_ref()?.deadline()
     }
 
     /// Call once the group's rows are written. The commit may rest on the seed of a key update among them.
@@ -238,7 +202,8 @@ impl Replica {
                 return None;
             }
         }
-        self.committer.advance(host, &mut self.member, reset)
+        self.committer.advance(host, &mut self.member, reset);
+        self.committer.proposer.as_ref()?.deadline()
     }
 }
 
