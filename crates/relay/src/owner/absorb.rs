@@ -55,10 +55,10 @@ impl<S: Store> Owner<S> {
         let mut absorbed = self.absorb_from(topic, teller, run, &digests);
         // The teller went back as far as it could, and that brought nothing. So its story parts from those
         // held here, after the page's end or where this node has trimmed.
+        // Without a known lie, a gap only means that this node has yet to adopt the teller's snapshot.
+        let may_part_later = absorbed == Absorbed::Gap && branches_of(self.topic(&topic), run.log.relay) > 0;
         let went_back = run.after == head_of(&page.trimmed, run.log)
-            && (run.log.is_branch()
-                || absorbed == Absorbed::Gap
-                || head_of(had, run.log).position > run.after.position);
+            && (run.log.is_branch() || may_part_later || head_of(had, run.log).position > run.after.position);
         if went_back
             && self.cx.counters.records_copied == copied
             && !self.topic(&topic).is_gone()

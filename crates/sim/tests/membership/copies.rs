@@ -1,8 +1,8 @@
 //! Copies of one device's store: backups, twins that run at once, and stolen ones.
 
 use tessellate_device::membership::Change;
-use tessellate_sim::{Fate, Message, World};
-use tessellate_wire::device::{Request, ToRelay};
+use tessellate_sim::{Fate, Message, World, ms};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::EpochRequest;
 
 use crate::support::{Membership, seconds};
@@ -131,4 +131,20 @@ fn a_backup_opens_a_welcome_for_key_packages_that_it_never_held() {
         world.await_key(backup, group, "secret");
     }
     world.settle();
+}
+
+#[test]
+fn a_copy_that_hears_of_its_twins_new_group_and_gets_the_welcome_at_once_sees_no_fork() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let twin = world.copy_device(ann);
+    world.run_for(seconds(1));
+    world.tamper(move |packet| match packet.message {
+        Message::ToDevice(ToDevice::Page { .. }) if packet.to == twin.into() => Fate::Delay(ms(450)),
+        _ => Fate::Deliver,
+    });
+    world.nodes().into_iter().for_each(|node| world.slow_disk(node, ms(150)));
+    let (group, _) = world.create_group(ann);
+    world.open(twin, group);
+    world.run_until("the twin has joined", |world| world.is_member(twin, group));
 }
