@@ -125,7 +125,7 @@ impl Link {
         }
     }
 
-    fn is_slow(&self) -> bool {
+    pub fn is_slow(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.round_trip > QUICK_ANSWER)
     }
 

@@ -210,8 +210,12 @@ impl Queue {
             if context.is_due(self.topic, since + context.patience(PROBE_AFTER)) {
                 context.link.probe();
             }
-            is_overdue |=
-                context.is_due(self.topic, since + doubled(context.patience(RESEND_AFTER), self.failures));
+            // Nothing at all from a relay that is quick to answer pings is more likely a lost batch than a queue.
+            let wait = match context.link.is_slow() {
+                false => doubled(RESEND_AFTER, self.failures.min(2)),
+                true => doubled(context.patience(RESEND_AFTER), self.failures),
+            };
+            is_overdue |= context.is_due(self.topic, since + wait);
         }
         if is_overdue {
             // A relay that is saving other records is more likely busy than broken.

@@ -52,6 +52,7 @@ use presence::Presence;
 use snapshots::Unconfirmed;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::hashing::MapHasher;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::RepairMessage;
@@ -68,6 +69,9 @@ use crate::{Boot, PeerStatus, Status};
 /// With this many topics in use waiting for repair, the node calls itself busy for a while.
 const BUSY_BACKLOG: usize = 256;
 const BUSY_FOR: Duration = Duration::from_millis(400);
+const LATE_TICK: Duration = Duration::from_secs(2);
+/// After a long absence devices come back anyway, and their boards are repaired first.
+const LONGEST_RETURN: Duration = Duration::from_secs(6);
 
 pub struct Owner<S> {
     pub cx: Context,
@@ -244,7 +248,7 @@ impl<S: Store> Owner<S> {
         self.expire_pulls();
         self.follow_feeds();
         self.tidy_backfill();
-        if self.repair.pulls.urgent_backlog() > BUSY_BACKLOG {
+        if self.has_just_returned(now) || self.repair.pulls.urgent_backlog() > BUSY_BACKLOG {
             self.cx.busy_until = self.cx.busy_until.max(now + BUSY_FOR);
         }
         self.prune_feed();
@@ -253,6 +257,17 @@ impl<S: Store> Owner<S> {
         if self.feed.is_era_over(now) {
             self.feed.end_era(&mut self.store, now);
         }
+    }
+
+    /// Whether the node is still fetching what it missed. Devices that came home now would wait for that.
+    fn has_just_returned(&mut self, now: Time) -> bool {
+        let heard = self.cx.peers.reachable(self.cx.id.relay, Duration::MAX);
+        let was_paused = now - std::mem::replace(&mut self.repair.ticked_at, now) > LATE_TICK;
+        if heard.len() < MAJORITY || was_paused {
+            self.repair.out_of_touch_at = now;
+        }
+        let since = self.repair.out_of_touch_at;
+        now - since < LONGEST_RETURN && !self.repair.has_caught_up_since(since)
     }
 
     pub fn sweep(&mut self) {

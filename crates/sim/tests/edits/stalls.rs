@@ -6,7 +6,8 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use tessellate_device::EditId;
-use tessellate_sim::{Dev, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_wire::device::ToDevice;
 use tessellate_wire::{GroupId, RelayId, Rng};
 
 use crate::{cut_from_peers, team};
@@ -71,6 +72,23 @@ fn after_all_relays_were_gone() {
         office.strike(World::pause, &[2]);
         office.carries_on_for(8);
     }
+}
+
+#[test]
+fn when_receipts_are_lost_after_a_slow_spell() {
+    let mut office = Office::new(7);
+    office.strike(|world, seat| world.slow_disk(seat, ms(900)), &ALL);
+    office.longest_stall(4);
+    office.world.end_faults();
+    office.longest_stall(3);
+    office.world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Saved(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    office.world.set(office.editors[0].0, office.group, "lost", "1");
+    office.world.run_for(ms(400));
+    office.world.stop_tampering();
+    office.carries_on_for(8);
 }
 
 #[test]
