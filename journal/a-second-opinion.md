@@ -62,4 +62,4 @@ relay that had been cut off, and got no receipts twice. Why not has not been fou
 
 Failing over takes five round trips: TCP, TLS, WebSocket, subscribing and then submitting, since a device must learn the newest epoch
 before it seals. With three relays lost at once the survivors are far away and are found last. Of 320 random faults in the simulator,
-three such cases took 3.2 s.
+four such cases took 3.0 to 3.2 s. Two more, of 3.4 and 5.4 s, showed a stale timer that has since been mended.
