@@ -218,7 +218,15 @@ impl From<&GroupInfo> for Group {
             Status::Forked => "forked",
         };
         let &GroupInfo { group: id, role, epoch, fingerprint, is_leaving: leaving, .. } = info;
-        Group { id, title: info.title.clone(), access, leaving, role: role.map(Role::from), epoch, fingerprint }
+        Group {
+            id,
+            title: info.title.clone(),
+            access,
+            leaving,
+            role: role.map(Role::from),
+            epoch,
+            fingerprint,
+        }
     }
 }
 
