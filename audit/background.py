@@ -6,7 +6,8 @@ import sys
 import time
 from pathlib import Path
 
-from common import Journal
+from common import Journal, read_events
+from leaks import leaks
 
 # Seconds between the lab's announcement and its first phase, found by comparing stalls with the faults' times.
 COUNTDOWN = 1
@@ -53,6 +54,8 @@ class Background:
             waits = {key: phase[f"{key}_ms"]["max"] / 1000 for key in ("saved", "seen", "commit")}
             waits["stall"] = phase["longest_stall_ms"] / 1000
             journal.write({"op": "waits", "start": self.start + int(second), "longest": waits})
+        found = [leak for group in read_events(self.out / "lab-histories.txt") for leak in leaks(group)]
+        journal.write({"op": "leaks", "start": self.start, "violations": found})
 
     def keep_evidence(self, groups: set[str]) -> None:
         """All the histories come to hundreds of megabytes. Each line is one group's."""

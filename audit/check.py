@@ -9,6 +9,7 @@ from pathlib import Path
 
 from common import Event, read_events
 from history import History, TeamHistory, is_final, is_within, name
+from leaks import TOLD
 from stalls import plays, print_table
 
 # Seconds that a fault must last before progress during it is required.
@@ -158,16 +159,24 @@ def nodes_recover(history: History) -> Problems:
 
 def is_excused(history: History, lab: Event, violation: Event) -> bool:
     """The lab excuses this one case in a partition of its own making. It cannot know of ours."""
-    told = re.search(r"at (\d+) µs, made after another device was told of the removal$", violation["detail"])
+    told = re.search(rf"at (\d+) µs, {TOLD}$", violation["detail"])
     if not told or violation["promise"] != "removal_holds":
         return False
     moment = lab["start"] + int(told[1]) / 1e6
     return history.is_partitioned({"start": moment, "end": moment})
 
 
+def is_slight_lag(void: str) -> bool:
+    """That spoils a benchmark, but leaves the load real and the stalls legible."""
+    lag = re.search(r"edits were made over ([\d.]+) ms late", void)
+    return bool(lag and float(lag[1]) / 1000 < LONGEST_STALL / 10)
+
+
 def lab_finds_nothing(history: History) -> Problems:
-    for lab in history.of("lab"):
+    for lab in history.of("lab") + history.of("leaks"):
         yield from (str(violation) for violation in lab["violations"] if not is_excused(history, lab, violation))
+    for lab in history.of("lab"):
+        yield from (f"the lab's run is void: {void}" for void in lab.get("void", []) if not is_slight_lag(void))
         if lab["violation_count"] > len(lab["violations"]):
             yield "the lab's report does not list all its violations"
         yield from (f"{fault['name']} outlasted the load" for fault in history.faults if fault["end"] > lab["end"])

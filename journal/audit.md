@@ -1,7 +1,7 @@
-# Three audits
+# Four audits
 
 Each was made by a model that wrote none of the system and did not read its implementation, so the verdicts here are
-model-labelled. The harness is in [audit/](../audit/README.md). Only the third ran on separate machines, with real power
+model-labelled. The harness is in [audit/](../audit/README.md). The last two ran on separate machines, with real power
 loss and partitions. None played a lying relay.
 
 ## The first
@@ -73,7 +73,7 @@ Two cuts without snapshots lost nothing. Five cuts with `--trim` lost 28 edits i
 | 63 | A newcomer joins, and gets edits 0 to 6 only. All six founders have 0 to 34. |
 
 d4b00c6 mends a likely cause. The five cuts, played once on 46ba5fc, then lost nothing, and the longest stall fell from 28.6 to 8.7 s.
-That is weak evidence, since only one group in 60 had failed. No later commit has been audited on separate machines.
+That is weak evidence, since only one group in 60 had failed.
 
 **Stalls.** These are the longest that a connected editor waited to save or see with nothing arriving. The lab called all three runs void,
 as 1% of its edits were made 60 to 220 ms late on a nearly full client machine. Read the figures to a few tenths of a second.
@@ -112,7 +112,53 @@ a relay on two machines is soon left with `--unchecked`.
 | Every machine runs the same fault script, and they meet between steps. | A timetable cannot wait for a repair, and two lost disks at once are outside the promises. One script also serves one machine and seven. |
 | Witnesses date the faults from outside. | Times typed in by hand are loose, and do not show that a cut held. The witnesses found exactly the 12 faults applied. |
 | The lab runs in phases of one second. | That dates each stall from the documented report. Its clock starts a second after it says so, which at first put stalls before their faults. |
-| The checker excuses one kind of lab violation in a partition. | The lab excuses a removed device that gets a late edit in its own partitions, and cannot know of others. A rehearsal showed this, and run A had three. No second model has checked this exception. |
+| The checker excuses one kind of lab violation in a partition. | The lab excuses a removed device that gets a late edit in its own partitions, and cannot know of others. A rehearsal showed this, and run A had three. A second model [checked it later](#changes-to-the-checker). |
 
 With the clients on the minority's side, the checker does not apply that exception. Each of the three namespace runs of that cut failed on one or two such
 edits, about when it healed. They fit the case that the guarantees list as not covered, but the record does not show which relay a device was at.
+
+## The fourth
+
+It repeated the third's runs on the fixes, with the same faults, times, seeds and load. The client's machine had eight cores
+this time, which let the command line make about a quarter more calls. Each run was played once.
+
+### On f2f42af
+
+| Run | Faults | Command-line calls | Failed on | Longest stall with one relay harmed |
+|---|---|---|---|---|
+| D | As B | 21,500 | **The load ended during the seventeenth fault**, because a new node caught up slowly. | 2.7 s |
+| E | As A | 29,700 | **A removed device was handed 19 late edits.** | 1.4 s |
+
+The other 15 rules held in each, no saved edit was lost, and the checker caught 16 of 16 forgeries.
+
+**A relay that has just returned serves a removed device.** In run E the clients could reach only one relay for 14 s. In one group of 60:
+
+| At, s | What happened |
+|---|---|
+| 165.2 | An admin asks to remove the guest. |
+| 175.1 | The relay's log shows all four trunks up again. |
+| 175.70 | The admin is told that the removal has committed. |
+| 175.71 to 176.09 | Four members make 19 edits in the old epoch. |
+| 176.36 | The guest is handed them. |
+| 176.5 to 176.7 | The guest and those members learn of the removal. |
+
+Nothing leaked that was sealed in the new epoch, or by a device that knew. But the guarantees excepted only relays that are cut off or paused,
+and this one had been back for 1.2 s.
+
+**A new node caught up slowly.** The two steps of the shard move took 43 and 45 s, against 5 and 10 s in run B. In both runs
+the node shared one core with two others.
+
+**A removed writer's unsaved edits can reach members minutes apart.** In run D, just after all five relays rebooted, two guests
+were removed within about a second of their last edits. Those were never reported as saved. One member got such an edit after 211 s, and
+three got eleven after 46 to 51 s. The boards ended equal, so no promise is broken. It shows only in the `seen` column, which has no limit.
+
+### Changes to the checker
+
+A second model checked the exception for partitions. It found it narrower than the lab's own, and found two gaps. Both changes only add ways to fail.
+
+| Gap | Change |
+|---|---|
+| The lab reports only a group's first leak, so an excused one could hide a worse one. | `leaks.py` lists them all from the kept history. On five kept cases, its first is the lab's to the microsecond. |
+| A void run of the lab passed, even one that had lost a worker. | It fails, unless the only cause is edits made under 0.3 s late. Every run so far was void for that cause. |
+
+Runs D and E were checked again with both, and their verdicts stayed.

@@ -1,0 +1,44 @@
+"""Every late edit that a removed device got, from the lab's history of its group.
+
+The lab reports only a group's first. If a partition excuses that one, it must not hide a worse one.
+"""
+
+import math
+from collections.abc import Iterator
+
+from common import Event
+
+TOLD = "made after another device was told of the removal"
+
+
+def entered(seat: Event, epoch: int) -> float:
+    """When the device first reached this epoch or a later one."""
+    return min((entry["at"] for entry in seat["epochs"] if entry["epoch"] >= epoch), default=math.inf)
+
+
+def removals(group: Event) -> Iterator[tuple[int, int]]:
+    for change in group["changes"]:
+        if "Remove" in change["kind"] and "Committed" in change["outcome"]:
+            yield change["kind"]["Remove"], change["outcome"]["Committed"]["epoch"]
+
+
+def late_edits(group: Event, removed: int, epoch: int) -> Iterator[str]:
+    seats = group["seats"]
+    authors = {stream: seat for seat in seats for stream in seat["sent"]}
+    told, readmitted = min(entered(seat, epoch) for seat in seats), entered(seats[removed], epoch)
+    for arrival in (arrival for arrival in seats[removed]["arrivals"] if arrival["at"] < readmitted):
+        author, numbers = authors[arrival["stream"]], arrival["sequences"]
+        made = author["sent"][arrival["stream"]][numbers["end"] - 1]["made"]
+        got = f"device {removed}, removed in epoch {epoch}, got an edit at {arrival['at']} µs"
+        if arrival["epoch"] >= epoch:
+            yield f"{got}, sealed in epoch {arrival['epoch']}"
+        elif made > entered(author, epoch):
+            yield f"{got}, made by a device that knew of the removal"
+        elif made > told and author is not seats[removed]:
+            yield f"{got}, {TOLD}"
+
+
+def leaks(group: Event) -> Iterator[Event]:
+    for removed, epoch in removals(group):
+        for detail in late_edits(group, removed, epoch):
+            yield {"promise": "removal_holds", "group": group["name"], "detail": detail}
