@@ -50,8 +50,28 @@ at low rates (1.56 times the bytes against 1.31), so under a cap of 1.5 times th
 - **Slowing writers for the slowest relay.** That would let one operator throttle all.
 - **A shorter record.** Digests, chains and proofs are stored, so the old form would have to stay beside it.
 
-## What is left
+## Where it ended
 
-Of about 24 µs: SHA-256 10%, copying 15%, finding topics 12%, the store's threads 15%, system calls 14%. The node that serves a reader
-fills its main thread first, a quarter of it with deliveries. If the writers stay ahead of it for seconds, it still
-drops frames and falls back on repair, and its reader catches up only when the load ends.
+An otherwise idle 32-vCPU VM, `saturate --scale 0.3 --time-scale 0.14`: the median and range of three runs.
+
+| | CPUs | Edits a second | CPU an edit |
+|---|---|---|---|
+| 909fb12 | 6 | 73,000 (50,000–105,000) | 61 µs (42–83) |
+| 59b3ae9 | 6 | 223,000 (214,000–245,000) | 23 µs (22–26) |
+| NATS JetStream 2.15.1, in the same runs | 6 | 99,000 (91,000–101,000) | 58 µs (57–63) |
+| 59b3ae9 | 3 | 139,000 (128,000–157,000) | 21 µs (19–23) |
+| 59b3ae9, two nodes a relay | 6 | 216,000 (202,000–237,000) | 27 µs (24–29) |
+| The same, one run | 12, of which it used 8 | 289,000 | 28 µs |
+| 59b3ae9 at full size and length, one run | 6 | 121,000 (NATS 92,000) | 46 µs (NATS 63) |
+
+Of the 23 µs: SHA-256 about 10%, copying 15%, finding topics 12%, the store's threads 15%, system calls 14%. The node that serves a
+reader fills its main thread first, a quarter of it with deliveries. With 12 CPUs the limit is probably the ten writers, at
+about a core each.
+
+**The decline at full size is not cured.** Over 30 s with 10,000 groups, on a busy host, 135,000 edits a second still sank to 38,000. In the
+slow state `Store::read` is 36% of the profile, mostly under `absorb`, and serving pulls and backfill is much of the rest. So
+batches still arrive as repeats. Our reading: once a trunk's lane overflows, the gaps are real, repair overtakes the queue, and each
+queued entry then costs a read of the table. We tuned on 3,000 groups and 8 s, which seldom gets that far.
+
+Next to try: an origin stops sending live batches to a peer that is over a second behind, until that peer has repaired; and a peer
+leaves a repeat out of its receipt when checking it would need the table.
