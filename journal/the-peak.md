@@ -65,7 +65,7 @@ peak the median alone was 32 ms, with owners' main threads 39 to 92% busy.
 
 ## What I would do differently
 
-Adding 559 machines in the middle of the run took eight minutes and the budget for a second attempt, and may have
+Adding 559 machines in the middle of the run took eight minutes, left no time for a second attempt, and may have
 disturbed the first. The relay failure and the storm were therefore played at 30%, and the burst not at all.
 
 All runs used 9,000-byte packets between relays. Those from e97009a on had a fault, since mended, in which two such packets
