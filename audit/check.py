@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from common import Event, read_events
-from history import History, TeamHistory, is_final, is_within, name
+from history import SPREAD, History, TeamHistory, is_final, is_within, name
 from leaks import TOLD
 from stalls import plays, print_table
 
@@ -87,7 +87,7 @@ def removed_read_nothing(history: History, team: TeamHistory) -> Problems:
 def removed_write_nothing(history: History, team: TeamHistory) -> Problems:
     kept = {value for board in team.final_boards().values() for value in board.values()}
     for edit in team.edits.values():
-        is_late = edit["start"] > team.visit(edit).removed and not history.is_partitioned(edit)
+        is_late = edit["start"] > team.visit(edit).removed and not history.is_partitioned(edit, SPREAD)
         if is_late and (edit["exit"] == 0 or edit["value"] in kept):
             yield f"{name(edit)} counted after its removal was confirmed"
 
@@ -157,13 +157,17 @@ def nodes_recover(history: History) -> Problems:
         yield from (f"{node} did not recover from {event['name']}" for node in event["stuck"])
 
 
-def is_excused(history: History, lab: Event, violation: Event) -> bool:
-    """The lab excuses this one case in a partition of its own making. It cannot know of ours."""
-    told = re.search(rf"at (\d+) µs, {TOLD}$", violation["detail"])
-    if not told or violation["promise"] != "removal_holds":
-        return False
-    moment = lab["start"] + int(told[1]) / 1e6
-    return history.is_partitioned({"start": moment, "end": moment})
+def lab_violations(history: History) -> Iterator[tuple[Event, bool]]:
+    """Each, and whether a partition excuses it. The lab does that in its own partitions, and cannot know of ours."""
+    restated = set()
+    for found in history.of("leaks"):
+        for leak in found["violations"]:
+            restated.add(leak["group"])
+            made = found["start"] + leak.get("made", math.inf) / 1e6
+            yield leak, history.is_partitioned({"start": made, "end": made})
+    for violation in (violation for lab in history.of("lab") for violation in lab["violations"]):
+        if not (violation["detail"].endswith(TOLD) and violation.get("group") in restated):
+            yield violation, False
 
 
 def is_slight_lag(void: str) -> bool:
@@ -173,8 +177,7 @@ def is_slight_lag(void: str) -> bool:
 
 
 def lab_finds_nothing(history: History) -> Problems:
-    for lab in history.of("lab") + history.of("leaks"):
-        yield from (str(violation) for violation in lab["violations"] if not is_excused(history, lab, violation))
+    yield from (str(violation) for violation, is_excused in lab_violations(history) if not is_excused)
     for lab in history.of("lab"):
         yield from (f"the lab's run is void: {void}" for void in lab.get("void", []) if not is_slight_lag(void))
         if lab["violation_count"] > len(lab["violations"]):
@@ -222,8 +225,8 @@ def describe(history: History) -> None:
         print(f"  {fault['name']} {fault['relays']} {fault['end'] - fault['start']:.0f} s:", tally(inside))
     for lab in history.of("lab"):
         print("background load:", {key: lab.get(key) for key in ("edits_per_s", "changes_committed", "void")})
-        excused = sum(is_excused(history, lab, violation) for violation in lab["violations"])
-        print(f"the lab's violations that a partition excuses: {excused} of {lab['violation_count']}")
+        excused = [is_excused for _, is_excused in lab_violations(history)]
+        print(f"the lab's violations that a partition excuses: {sum(excused)} of {len(excused)}")
     print(f"slowest recovery: {max((event['seconds'] for event in history.of('recovery')), default=0):.1f} s")
     print_table(history)
     ages, overheard = [], 0

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from check import check, events_from_arguments
 from common import Event
 from history import History, TeamHistory, is_final
+from leaks import leaks
 
 
 def last(team: TeamHistory, op: str, device: str) -> Event:
@@ -97,6 +98,27 @@ def lab_finds_nothing(history: History, _: TeamHistory) -> None:
     history.events.append({"op": "lab", "violations": [late], "violation_count": 1, "start": 0, "end": math.inf})
 
 
+def void_run(history: History, _: TeamHistory) -> None:
+    lab = {"op": "lab", "violations": [], "violation_count": 0, "start": 0, "end": math.inf}
+    history.events.append(lab | {"void": ["a worker's result is missing"]})
+
+
+def leak_after_heal(history: History, team: TeamHistory) -> None:
+    """A removed device gets an edit that was made in a partition, and then one made a second after it."""
+    start = team.calls[0]["start"] - 60
+    sent = {"s": [{"made": 2e6}, {"made": 6e6}]}
+    arrivals = [{"stream": "s", "sequences": {"end": end}, "epoch": 0, "at": 7e6} for end in (1, 2)]
+    seats = [
+        {"epochs": [{"epoch": 1, "at": 1e6}], "sent": {}},
+        {"epochs": [], "sent": sent},
+        {"epochs": [], "sent": {}, "arrivals": arrivals},
+    ]
+    removal = {"kind": {"Remove": 2}, "outcome": {"Committed": {"epoch": 1}}}
+    found = list(leaks({"name": "forged", "seats": seats, "changes": [removal]}))
+    cut = outage([0], start, start + 5) | {"kind": "partition"}
+    history.events += [cut, {"op": "leaks", "start": start, "violations": found}]
+
+
 def editors_carry_on(history: History, team: TeamHistory) -> None:
     end = team.calls[-1]["end"]
     history.events += [outage([0], end, end + 1), {"op": "waits", "start": end, "longest": {"stall": 3.1}}]
@@ -107,14 +129,15 @@ def main() -> None:
     one_team = json.dumps([event for event in events if event.get("team", 0) == 0])
     missed = []
     honest = check(json.loads(one_team))
-    for rule, problems in honest.items():
-        # Each rule has a forgery of the same name above.
-        forge: Callable[[History, TeamHistory], None] = globals()[rule]
+    # Each rule has a forgery of the same name above.
+    forgeries: list[tuple[str, Callable[[History, TeamHistory], None]]] = [(rule, globals()[rule]) for rule in honest]
+    forgeries += [(lab_finds_nothing.__name__, forge) for forge in (void_run, leak_after_heal)]
+    for rule, forge in forgeries:
         history = History(json.loads(one_team))
         forge(history, history.teams[0])
-        if len(check(history.events)[rule]) <= len(problems):
-            missed.append(rule)
-    print(f"the checker caught {len(honest) - len(missed)} of {len(honest)} forgeries", *missed)
+        if len(check(history.events)[rule]) <= len(honest[rule]):
+            missed.append(forge.__name__)
+    print(f"the checker caught {len(forgeries) - len(missed)} of {len(forgeries)} forgeries", *missed)
     raise SystemExit(1 if missed else 0)
 
 

@@ -92,9 +92,9 @@ class History:
             calm_until = min(calm_until, fault["start"])
         return calm_until - SPREAD
 
-    def is_partitioned(self, call: Event) -> bool:
+    def is_partitioned(self, call: Event, grace: float = 0) -> bool:
         cuts = (fault for fault in self.faults if fault["kind"] == "partition")
-        return any(cut["start"] <= call["end"] and call["start"] <= cut["end"] + SPREAD for cut in cuts)
+        return any(cut["start"] <= call["end"] and call["start"] <= cut["end"] + grace for cut in cuts)
 
 
 def is_final(call: Event) -> bool:

@@ -22,23 +22,36 @@ def removals(group: Event) -> Iterator[tuple[int, int]]:
             yield change["kind"]["Remove"], change["outcome"]["Committed"]["epoch"]
 
 
-def late_edits(group: Event, removed: int, epoch: int) -> Iterator[str]:
+def readmitted(group: Event, removed: int, epoch: int) -> float:
+    """When another device first saw it added again."""
+    adds = (
+        change["outcome"]["Committed"]["epoch"]
+        for change in group["changes"]
+        if "Add" in change["kind"]
+        and "Committed" in change["outcome"]
+        and change["kind"]["Add"]["start"] <= removed < change["kind"]["Add"]["end"]
+    )
+    others = [seat for number, seat in enumerate(group["seats"]) if number != removed]
+    return min((entered(seat, add) for add in adds if add > epoch for seat in others), default=math.inf)
+
+
+def late_edits(group: Event, removed: int, epoch: int) -> Iterator[Event]:
     seats = group["seats"]
     authors = {stream: seat for seat in seats for stream in seat["sent"]}
-    told, readmitted = min(entered(seat, epoch) for seat in seats), entered(seats[removed], epoch)
-    for arrival in (arrival for arrival in seats[removed]["arrivals"] if arrival["at"] < readmitted):
+    told, back = min(entered(seat, epoch) for seat in seats), readmitted(group, removed, epoch)
+    for arrival in (arrival for arrival in seats[removed]["arrivals"] if arrival["at"] < back):
         author, numbers = authors[arrival["stream"]], arrival["sequences"]
         made = author["sent"][arrival["stream"]][numbers["end"] - 1]["made"]
         got = f"device {removed}, removed in epoch {epoch}, got an edit at {arrival['at']} µs"
         if arrival["epoch"] >= epoch:
-            yield f"{got}, sealed in epoch {arrival['epoch']}"
+            yield {"detail": f"{got}, sealed in epoch {arrival['epoch']}"}
         elif made > entered(author, epoch):
-            yield f"{got}, made by a device that knew of the removal"
+            yield {"detail": f"{got}, made by a device that knew of the removal"}
         elif made > told and author is not seats[removed]:
-            yield f"{got}, {TOLD}"
+            yield {"detail": f"{got}, {TOLD}", "made": made}
 
 
 def leaks(group: Event) -> Iterator[Event]:
     for removed, epoch in removals(group):
-        for detail in late_edits(group, removed, epoch):
-            yield {"promise": "removal_holds", "group": group["name"], "detail": detail}
+        for edit in late_edits(group, removed, epoch):
+            yield {"promise": "removal_holds", "group": group["name"]} | edit

@@ -154,11 +154,14 @@ three got eleven after 46 to 51 s. The boards ended equal, so no promise is brok
 
 ### Changes to the checker
 
-A second model checked the exception for partitions. It found it narrower than the lab's own, and found two gaps. Both changes only add ways to fail.
+A second model checked the exception for partitions. It found these gaps. Each change only adds ways to fail.
 
 | Gap | Change |
 |---|---|
 | The lab reports only a group's first leak, so an excused one could hide a worse one. | `leaks.py` lists them all from the kept history. On five kept cases, its first is the lab's to the microsecond. |
 | A void run of the lab passed, even one that had lost a worker. | It fails, unless the only cause is edits made under 0.3 s late. Every run so far was void for that cause. |
+| The exception lasted until 3 s after a partition, which is wider than the guarantees. It would have excused run E's leak in another kind of cut. | The edit must have been made before the partition ended. |
+| `leaks.py` at first took a removed device's entry into a later epoch for its return, and had no forgery. | It takes a committed add. Two more forgeries cover it and void runs. |
 
-Runs D and E were checked again with both, and their verdicts stayed.
+Runs D and E were checked again with all four, and their verdicts stayed. Run A kept no history, so its three excused leaks now count against it.
+Each arrived before its partition ended, so the new rule would excuse them too.
