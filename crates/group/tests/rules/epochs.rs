@@ -51,6 +51,18 @@ fn a_key_update_carries_over_epochs_and_a_restart() {
 }
 
 #[test]
+fn a_key_update_is_void_once_its_author_has_committed_and_a_new_one_is_taken() {
+    let mut world = World::with(&[Editor, Editor, Editor]);
+    let slow = world.update(3);
+    let other = world.update(2);
+    world.commit(3, &[other]);
+    let refused = Outcome::Refused(Reason::BadKeyUpdate);
+    assert_eq!(world.commit(FOUNDER, &[slow]), [refused]);
+    let again = world.update(3);
+    assert_eq!(world.commit(FOUNDER, &[again]), [COMMITTED]);
+}
+
+#[test]
 fn any_of_several_proposals_can_be_chosen_after_a_restart() {
     let mut world = World::with(&[Editor, Editor]);
     let intents = [world.remove(FOUNDER, 2)];
