@@ -63,3 +63,10 @@ Instead repeats stay among the waiting records for as long as the merged copy is
 This and a fence that a relay showed and then lost in a power cut are the two causes that we know for the lab's one
 `same_board` finding. No history of that run exists, so neither is proven. Moving a shard is not a third: it is a
 lost disk to the protocol, and pledges and confirmation treat it as one.
+
+## An edit sent both alone and merged
+
+In seed 94214 a viewer took the merged record to supply a missing dependency and the writer the small one, and only writers republish what they take.
+Choosing the record that ends first is not enough, since the small one may arrive later, and having writers republish every
+overlapping record would let a removed device keep writing. So a viewer also keeps such a record in doubt, and rebuilds its
+board once another edit or epoch arrives, or after a restart (`tests/edits/overlaps.rs`).

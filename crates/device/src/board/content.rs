@@ -8,7 +8,7 @@ use tessellate_wire::{GroupId, Set, Time, Topic};
 
 use super::journal::Journal;
 use super::kept::Kept;
-use super::replica::{Accepted, Opened, Replica, stream_of};
+use super::replica::{Accepted, Replica, stream_of};
 use crate::context::{Core, Standing};
 use crate::cursor::{Arrival, Cursor};
 use crate::document::apply_all;
@@ -37,7 +37,17 @@ pub(super) struct Content<D> {
     /// Whether anything has arrived since doubtful records were last searched for a missing dependency.
     may_need_doubtful: bool,
     /// Doubtful records that were merged for that reason.
-    borrowed: Set<EditId>,
+    borrowed: Set<(EditId, u64)>,
+    /// How far a viewer had read when it borrowed a record of several edits, with nothing else in doubt.
+    borrowed_at: Option<Progress>,
+}
+
+/// Changes whenever reading the board afresh might give another result.
+#[derive(PartialEq)]
+struct Progress {
+    epoch: Option<u64>,
+    merged: u64,
+    waiting: usize,
 }
 
 impl<D: Document> Content<D> {
@@ -60,6 +70,7 @@ impl<D: Document> Content<D> {
             checkpoint_at: None,
             may_need_doubtful: true,
             borrowed: Set::default(),
+            borrowed_at: None,
         };
         content.replica.recallable = content.kept.first_sequences();
         apply_all(&mut content.document, &updates.iter().map(|update| &update[..]).collect::<Vec<_>>());
@@ -149,7 +160,7 @@ impl<D: Document> Content<D> {
             if !is_stuck || self.unapplied_bytes > GATHER_BYTES {
                 self.apply(core);
             }
-            if is_behind || !is_synced || !self.take_needed(core, outbox) {
+            if is_behind || !is_synced || !self.take_needed(core, outbox, cursor) {
                 return;
             }
         }
@@ -167,7 +178,7 @@ impl<D: Document> Content<D> {
         if give_up_at.is_some_and(|at| core.context.is_due(Topic::Board(self.group), at)) {
             match core.standing(self.group) {
                 Standing::Writer => self.republish(core, outbox),
-                Standing::Reader => self.is_tainted |= is_synced,
+                Standing::Reader => self.is_tainted |= is_synced && !self.would_borrow_again(core),
                 _ => {}
             }
         }
@@ -216,25 +227,50 @@ impl<D: Document> Content<D> {
 
     /// A doubtful record counts if an edit that counts builds on it. Returns whether there was one.
     /// It may hold more than was built on, which other members need not merge, so a writer republishes it.
-    fn take_needed<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) -> bool {
+    /// A viewer cannot, so it keeps a record of several edits in doubt.
+    fn take_needed<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, cursor: &Cursor) -> bool {
         if !std::mem::take(&mut self.may_need_doubtful)
             || self.replica.pending.waiting.is_empty()
             || !self.document.is_missing_dependencies()
         {
             return false;
         }
-        for Opened { edits, epoch, update, .. } in
+        for Accepted { edits, epoch, update, arrival } in
             self.replica.needed(core, |update| self.document.supplies_missing(update))
         {
-            if self.borrowed.insert(edits.first) {
-                if core.standing(self.group) == Standing::Writer && !update.is_empty() {
+            if self.borrowed.insert((edits.first, edits.count)) {
+                let is_writer = core.standing(self.group) == Standing::Writer;
+                if is_writer && !update.is_empty() {
                     self.publish(core, outbox, update.clone());
+                } else if !is_writer && edits.count > 1 {
+                    self.keep_in_doubt(core, cursor, arrival);
                 }
                 self.queue(edits, epoch, update);
                 self.may_need_doubtful = true;
             }
         }
         self.may_need_doubtful
+    }
+
+    fn keep_in_doubt<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor, arrival: Arrival) {
+        if !self.kept.has_doubts() {
+            self.borrowed_at = Some(self.progress(core));
+        }
+        self.kept.push(cursor, arrival);
+        self.kept.review_authors(core);
+    }
+
+    /// Whether rebuilding is pointless for now, since nothing has arrived that could replace what was borrowed.
+    fn would_borrow_again<S: Store>(&self, core: &Core<S>) -> bool {
+        !self.kept.has_orphans() && self.borrowed_at.as_ref().is_some_and(|then| *then == self.progress(core))
+    }
+
+    fn progress<S: Store>(&self, core: &Core<S>) -> Progress {
+        Progress {
+            epoch: core.epoch(self.group),
+            merged: self.replica.streams.values().copied().fold(0, u64::wrapping_add),
+            waiting: self.replica.pending.waiting.len(),
+        }
     }
 
     /// Makes lost records count, by sending their updates as an own edit.

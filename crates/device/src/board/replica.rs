@@ -72,10 +72,10 @@ pub(super) struct Accepted {
     pub arrival: Arrival,
 }
 
-pub(super) struct Opened {
-    pub edits: Edits,
-    pub epoch: u64,
-    pub update: Bytes,
+struct Opened {
+    edits: Edits,
+    epoch: u64,
+    update: Bytes,
     spends: Option<BlobId>,
 }
 
@@ -293,19 +293,30 @@ impl Replica {
 
     /// Finds a doubtful record that a counting edit builds on, and returns its stream up to there.
     /// They stay waiting, so that the streams depend on the logs alone and are equal on every device.
-    pub fn needed<S: Store>(&mut self, core: &mut Core<S>, is_needed: impl Fn(&[u8]) -> bool) -> Vec<Opened> {
-        let mut chain: Vec<Opened> = Vec::new();
-        for ((stream, sequence, _), waiting) in self.pending.waiting.clone() {
+    /// An edit may have been sent both alone and merged with later ones. The record that ends first is chosen.
+    pub fn needed<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        is_needed: impl Fn(&[u8]) -> bool,
+    ) -> Vec<Accepted> {
+        let mut candidates: Vec<_> = self.pending.waiting.clone().into_iter().collect();
+        candidates.sort_by_cached_key(|((stream, ..), waiting)| {
+            (*stream, parse_edit(&waiting.record).map(|(_, edits)| edits.sequences().end))
+        });
+        let mut chain: Vec<Accepted> = Vec::new();
+        for ((stream, sequence, digest), waiting) in candidates {
             chain.retain(|link| stream_of(&link.edits) == stream);
             let next = chain.last().map_or(self.next(&stream), |link| link.edits.sequences().end);
             if sequence <= next
+                && let Some(&place) = waiting.places.last()
                 && let Some((record, edits)) = parse_edit(&waiting.record)
                 && edits.sequences().end > next
                 && matches!(core.authority(self.group, &record.header), Authority::LostIn(_))
-                && let Some(opened) = self.open(core, &record, edits)
+                && let Some(Opened { epoch, update, .. }) = self.open(core, &record, edits)
             {
-                let ends_chain = is_needed(&opened.update);
-                chain.push(opened);
+                let ends_chain = is_needed(&update);
+                let arrival = Arrival { record: waiting.record, digest, place };
+                chain.push(Accepted { edits, epoch, update, arrival });
                 if ends_chain {
                     return chain;
                 }

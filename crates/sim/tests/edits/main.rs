@@ -6,6 +6,7 @@ mod evidence;
 mod guests;
 mod liars;
 mod outbox;
+mod overlaps;
 mod reading;
 mod removal;
 mod restarts;

@@ -1,0 +1,104 @@
+//! A saved edit builds on a removed writer's edit that was sent both alone and merged with a later one.
+
+use std::time::Duration;
+
+use tessellate_device::Event;
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Fate, World, relay};
+use tessellate_wire::GroupId;
+use tessellate_wire::device::Request;
+use tessellate_wire::record::Record;
+
+use crate::{await_key, count_events, cut_from_peers, move_to, pin, request_from, team};
+
+/// Only relay 4 gets Eve's first edit alone, and Bob merges it there. Only relay 3 gets it merged with her second.
+/// Bob's edit of `key` is then saved, and no writer is left running. Cat is a viewer.
+fn build_on_an_edit_sent_twice(seed: u64, key: &str) -> (World, [Dev; 3], GroupId) {
+    let mut world = World::new(seed);
+    let ([ann, bob, cat, eve], group) = team(&mut world);
+    world.commit(ann, group, Change::SetRole { user: world.user(cat), role: Role::Viewer });
+    [bob, eve].into_iter().for_each(|device| move_to(&mut world, device, relay(4)));
+    world.run_for(Duration::from_secs(2));
+    [3, 4].into_iter().for_each(|seat| cut_from_peers(&mut world, relay(seat)));
+    [bob, eve].into_iter().for_each(|device| pin(&mut world, device, relay(4)));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.power_off(ann);
+    world.set(eve, group, "first", "eve");
+    await_key(&mut world, bob, group, "first");
+    world.cut(eve, relay(4));
+    world.set(eve, group, "second", "eve");
+    world.run_for(Duration::from_secs(1));
+    world.power_off(eve);
+
+    world.heal();
+    [3, 4].into_iter().for_each(|seat| cut_from_peers(&mut world, relay(seat)));
+    pin(&mut world, bob, relay(4));
+    pin(&mut world, eve, relay(3));
+    world.start(eve);
+    world.run_for(Duration::from_secs(10));
+    world.destroy(eve);
+    if !world.board(bob, group).contains_key(key) {
+        world.heal();
+        [3, 4].into_iter().for_each(|seat| cut_from_peers(&mut world, relay(seat)));
+        pin(&mut world, bob, relay(3));
+        await_key(&mut world, bob, group, key);
+    }
+
+    // What Bob hands in is lost, so the others get the small record only from relay 4.
+    let author = world.device(bob).id();
+    let is_foreign = move |record: &[u8]| matches!(Record::parse(record), Ok(Record::Authored(record)) if record.header.author != author);
+    world.tamper(move |packet| match request_from(packet, bob) {
+        Some(Request::Submit { records, .. }) if records.iter().any(is_foreign) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.heal();
+    cut_from_peers(&mut world, relay(4));
+    pin(&mut world, bob, relay(1));
+    let edit = world.set(bob, group, key, "bob");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.power_off(bob);
+    world.stop_tampering();
+    (world, [ann, bob, cat], group)
+}
+
+#[test]
+fn a_viewer_sheds_the_rest_of_a_merged_record_once_a_writer_republishes_the_part_built_on() {
+    for restarts in [false, true] {
+        let (mut world, [_, bob, cat], group) = build_on_an_edit_sent_twice(1, "first");
+        await_key(&mut world, cat, group, "second");
+        world.run_for(Duration::from_secs(60));
+        assert_eq!(world.board(cat, group)["first"], "bob");
+        assert_eq!(count_events(&world, cat, |event| matches!(event, Event::Rebuilt { .. })), 0);
+        if restarts {
+            world.power_off(cat);
+        }
+        world.heal();
+        world.start(bob);
+        world.run_for(Duration::from_secs(30));
+        world.settle();
+        assert_eq!(world.board(cat, group)["first"], "bob");
+        assert!(!world.board(cat, group).contains_key("second"));
+    }
+}
+
+#[test]
+fn a_viewer_ends_with_the_smaller_record_though_no_writer_is_running() {
+    for seed in 0..6 {
+        let (mut world, [_, _, cat], group) = build_on_an_edit_sent_twice(seed, "first");
+        await_key(&mut world, cat, group, "second");
+        world.heal();
+        world.run_for(Duration::from_secs(60));
+        assert_eq!(world.board(cat, group)["first"], "bob");
+        assert!(!world.board(cat, group).contains_key("second"));
+        world.settle();
+    }
+}
+
+#[test]
+fn a_viewer_goes_on_to_the_merged_record_if_its_later_edit_is_built_on() {
+    let (mut world, [_, _, cat], group) = build_on_an_edit_sent_twice(2, "second");
+    world.heal();
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(world.board(cat, group)["second"], "bob");
+    world.settle();
+}
