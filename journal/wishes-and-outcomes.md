@@ -58,3 +58,21 @@ device that has been away relies on it, and can leave it.
 - **"Nothing here" from a minority was taken as final.** With only two relays up, both of which had missed a user's keys or an add,
   the device refused the add or said that it was no member. The independent audit found it; none of our tests had a minority that
   was also behind. Absence now needs signed heads from a majority, and otherwise the request waits.
+
+## A seat that its device never heard of
+
+Once relays refused revoked devices their inbox, seeds 29703 and 39827 failed. In both, two devices revoked each other, both
+fell in the directory, and one kept its seat in the group. It then linked a third device and seated it. The directory disowned
+that one too, so it never read the invitation.
+
+| Option | Verdict |
+|---|---|
+| A device that knows itself revoked seats none that it links | Taken. In both seeds the linker knew, but this misses a link made before the news. |
+| Two revocations that name each other's signers bar only those two from the inbox | Taken. A thief who gets its answer in can read groups' ids through a device that it links, until the recovery key is used. A new group takes both revocations, so it gets no seat. |
+| Let those two read the inbox as well | Not built. A device keeps its own revocation even if relays refused it, so it would see a dispute where they see none, and ask for ever. |
+| The group's winner removes the seats that the directory disowns | Not built. A revoked thief with one lying relay could then have honest devices removed from every group, for good. |
+
+The scripted test found one more fault: a device that had stopped reading its inbox did not start again when a later record let it in.
+
+A seat can still go unknown when relays refuse the revocation that the group commits first, or when the seat is one of the two rivals' own.
+Mending that needs a way to tell a device of its seats that does not go through the inbox.

@@ -44,7 +44,7 @@ impl Mailbox {
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>) {
         let topic = self.feed.topic;
         // Relays refuse a revoked device its user's invitations.
-        if matches!(topic, Topic::Inbox(_)) && core.membership.is_revoked() {
+        if matches!(topic, Topic::Inbox(_)) && core.membership.is_refused_inbox() {
             return core.membership.handle_mail_read(topic);
         }
         if self.witnesses.advance(core, &mut self.feed, true) {
@@ -59,8 +59,12 @@ impl Mailbox {
     }
 
     fn deliver<S: Store>(&self, core: &mut Core<S>, arrivals: &[Arrival]) {
+        let was_refused = core.membership.is_refused_inbox();
         for arrival in arrivals {
             core.membership.handle_mail(&mut core.context, self.feed.topic, &arrival.record);
+        }
+        if was_refused && !core.membership.is_refused_inbox() {
+            core.context.agenda.touch(Topic::Inbox(core.membership.identity().user()));
         }
     }
 }

@@ -1,6 +1,6 @@
 //! What a user's `Keys` and `Inbox` topics hold.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -79,6 +79,16 @@ impl Directory {
         credential.user == self.user && self.revoked.trusts(&chain(credential))
     }
 
+    /// Whether the device may read its user's invitations. One that has published no packages may not.
+    ///
+    /// When two devices revoke each other, one of them keeps its seat in each group, with the devices that it
+    /// linked. Those must still find their groups, so a revocation that is answered in kind bars only its target.
+    pub fn opens_inbox_to(&self, device: DeviceId) -> bool {
+        let Some(list) = self.lists.get(&device).filter(|list| list.is_of_device()) else { return false };
+        let chain = chain(&list.packages[0].credential);
+        self.revoked.trusts(&chain) || (self.revoked.trusts(&[device]) && self.undisputed().trusts(&chain))
+    }
+
     pub fn revocations(&self) -> Vec<Revocation> {
         self.standing_revocations().map(|(revocation, _)| revocation.clone()).collect()
     }
@@ -136,13 +146,22 @@ impl Directory {
         self.revocations.values().filter(move |(revocation, _)| by_user.trusts(&chain(&revocation.signer)))
     }
 
+    /// Leaves out each pair of revocations in which two devices name each other.
+    fn undisputed(&self) -> Revoked {
+        let standing = || self.standing_revocations().map(|(revocation, _)| revocation);
+        let parties = |revocation: &Revocation| Some((chain(&revocation.signer).pop()?, revocation.device));
+        let pairs: BTreeSet<_> = standing().filter_map(parties).collect();
+        let is_answered = |(signer, target)| pairs.contains(&(target, signer));
+        standing().filter(|revocation| !parties(revocation).is_some_and(is_answered)).collect()
+    }
+
     fn trusted_lists(&self) -> impl Iterator<Item = (DeviceId, &List)> {
         let lists = self.lists.iter().map(|(device, list)| (*device, list));
         lists.filter(|(_, list)| self.trusts(&list.packages[0].credential))
     }
 
     fn device_lists(&self) -> impl Iterator<Item = (DeviceId, &List)> {
-        self.trusted_lists().filter(|(_, list)| list.packages[0].kind != PackageKind::Recovery)
+        self.trusted_lists().filter(|(_, list)| list.is_of_device())
     }
 
     fn packages_of_kind(&self, kind: PackageKind) -> impl Iterator<Item = KeyPackage> {
@@ -152,6 +171,10 @@ impl Directory {
 }
 
 impl List {
+    fn is_of_device(&self) -> bool {
+        self.packages[0].kind != PackageKind::Recovery
+    }
+
     /// At random, since relays cannot agree on who took which. If none is usable, the outcome says why.
     fn pick(&self, unix_s: u64, rng: &mut Rng) -> &KeyPackage {
         const MARGIN_S: u64 = 24 * 60 * 60;

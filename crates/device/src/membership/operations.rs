@@ -103,6 +103,10 @@ impl Membership {
     /// Also seats the new device in this one's groups. Once they are settled, it needs nobody online.
     pub fn link_device(&mut self, host: &mut impl Host) -> Result<LinkCode, Error> {
         let code = self.shared.account.link_device(host)?;
+        // The new device is disowned too. Relays may refuse it the invitations, so it would never find a seat.
+        if self.is_revoked() {
+            return Ok(code);
+        }
         let (context, package) = (&mut self.shared.with(host), code.keyring().last_resort().clone());
         for group in self.groups.touch_where(Group::is_seated) {
             group.wish(context, Goal::Act(Action::AddDevice(package.clone())), None);

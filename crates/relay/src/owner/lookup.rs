@@ -67,7 +67,7 @@ impl Lookup {
         // Only a device's own list shows who linked it. A new one publishes that first, and asks again.
         let is_trusted = || {
             records().all(|record| revocation_in(record).is_none())
-                || fold().devices().contains(&self.asked.caller.device)
+                || fold().opens_inbox_to(self.asked.caller.device)
         };
         let answer = match self.asked.purpose {
             Purpose::Directory => Ok(fold().records().into_iter().collect()),
