@@ -120,7 +120,7 @@ edits, about when it healed. They fit the case that the guarantees list as not c
 ## The fourth
 
 It repeated the third's runs on the fixes, with the same faults, times, seeds and load. The client's machine had eight cores
-this time, which let the command line make about a quarter more calls. Each run was played once.
+this time, so the command line made more calls. Each run was played once.
 
 ### On f2f42af
 
@@ -152,6 +152,45 @@ the node shared one core with two others.
 were removed within about a second of their last edits. Those were never reported as saved. One member got such an edit after 211 s, and
 three got eleven after 46 to 51 s. The boards ended equal, so no promise is broken. It shows only in the `seen` column, which has no limit.
 
+### On b5eddfb
+
+| Run | Faults | Command-line calls | Failed on | Longest stall with one relay harmed |
+|---|---|---|---|---|
+| F | As C | 19,800 | **The load ended during the eighteenth fault**, as in run C. | 2.98 s |
+| G | As A | 28,000 | Nothing | 1.7 s |
+
+No answer was wrong in either. The other 15 rules held in F, all 16 held in G, and the checker caught 18 of 18 forgeries.
+G does not clear run E's leak. No fix was made for it, and it needs a removal in the second after a heal.
+
+In F the shard move's two steps took 8 and 39 s, against 4 and 11 s in run C. The new operator caught up in 40 s, against 60 s.
+Meanwhile 22 of the command line's 32 changes timed out, against 3 of 113, and all committed later. The new nodes share the spare's one core,
+so the audit cannot say how much of this a machine of their own would remove.
+
+So neither D nor F had the lab's load on its last faults. Their stalls are not known, though the command line's record covers them.
+
+### Stalls, before and after
+
+In seconds. The lab made 1% of its edits 90 to 115 ms late, and processors differ between machines, so read these to a few tenths.
+
+| Fault | Held | 909fb12 | f2f42af | b5eddfb |
+|---|---|---|---|---|
+| One relay killed; without power | 6; 13 | 0.2; 1.1 | 0.2; 1.1 | 0.2; 0.9 |
+| One relay silent; silent one way | 14 | **3.5**; 2.4 | 1.4; 1.4 | 1.5; 1.5 |
+| One relay paused, just after all five rebooted | 12 | **5.2, 5.4** | 1.5 | 1.5 |
+| An empty disk, just after a pause of three | 1 | **16.4, 9.2** | 1.7 | 1.6 |
+| An old disk | | 0.8, 1.3 | 0.6 | 0.3 |
+| Growing from one node to four | | 0.5, 0.2 | 2.6 | 0.9 |
+| Rolling restarts | | up to 2.1 | up to 1.4 | up to 1.2 |
+| Adding a node and draining the old one | | 2.8, 1.9 | 2.7, in part | 2.98 |
+| A new operator | | 2.3, **5.7** | not measured | 2.1, in part |
+| Two relays killed; paused | 12 | up to 0.9; 7.6 | 0.3; 2.1 | 0.3; 2.2 |
+| All five without power; killed and then rebooted | 2 to 3 | up to 7.5; 15.6 | 5.1; 3.5 | 5.0; 4.6 |
+| One relay cut from its peers; two; two, one way | 14 | 3.3; 11.9; 15.9 | 1.4; 0.7; 0.8 | 1.5; 0.5; 1.3 |
+| No majority anywhere | 14 | 21.5 | 14.7 | 14.2 |
+| Clients with two relays; with one | 14 | 7.7; 49.5 | 3.3; 18.2 | 3.3; 17.4 |
+
+With no majority anywhere, every device could still reach two relays that reached each other, yet some edits took 7 to 8 s to be saved.
+
 ### Changes to the checker
 
 A second model checked the exception for partitions. It found these gaps. Each change only adds ways to fail.
@@ -163,5 +202,5 @@ A second model checked the exception for partitions. It found these gaps. Each c
 | The exception lasted until 3 s after a partition, which is wider than the guarantees. It would have excused run E's leak in another kind of cut. | The edit must have been made before the partition ended. |
 | `leaks.py` at first took a removed device's entry into a later epoch for its return, and had no forgery. | It takes a committed add. Two more forgeries cover it and void runs. |
 
-Runs D and E were checked again with all four, and their verdicts stayed. Run A kept no history, so its three excused leaks now count against it.
+Runs D to G were checked again with all four, and their verdicts stayed. Run A kept no history, so its three excused leaks now count against it.
 Each arrived before its partition ended, so the new rule would excuse them too.
