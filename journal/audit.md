@@ -168,28 +168,53 @@ so the audit cannot say how much of this a machine of their own would remove.
 
 So neither D nor F had the lab's load on its last faults. Their stalls are not known, though the command line's record covers them.
 
+### On af30ac4
+
+This came after two more fixes to devices. Both runs failed, and nothing that they found has been mended.
+
+| Run | Faults | Command-line calls | Failed on | Longest stall with one relay harmed |
+|---|---|---|---|---|
+| H | As A | 29,700 | **A removed device was handed one late edit.** | 1.8 s |
+| I | As C | 20,200 | **A member was told that it is not one. A new node took over 60 s to catch up.** | 2.1 s |
+
+Fifteen rules held in H and thirteen in I. No saved edit was lost, and the checker caught 18 of 18 forgeries.
+
+**The leak of run E came again,** as the three-way partition healed. The edit was made 4 ms after the admin was told of the removal,
+and handed over 75 ms later. One trunk was still down for another half second. So two of the three runs of these faults showed it.
+
+The machines' network also failed twice by itself in run H. Two links were down for 9 s, which cut the last fault's record from 14 s to 4.
+One was down for 1.3 s after the load, which the checker reports as a fault that outlasted it.
+
+**A newcomer was refused on the word of stale relays.** In run I an add was confirmed 0.1 s before the three relays that knew of it
+went down, and one returned with an old disk. The newcomer's `show` rightly exited with 3. Its `board set` then exited with 1 and
+"this device is not a member of the group", a second before its removal was asked for. That breaks `faults_cost_only_time`.
+
+**The shard move's second step took 77 s.** The new node's trunks dropped again and again, and one node of another relay also failed
+`status --wait 60`. That breaks `nodes_recover`. The move outlasted the load, and the last two faults were not played.
+This step took about 11 s in both runs on 909fb12, and 45, 39 and 77 s since. The client's extra cores added some load, so the comparison is not exact.
+
 ### Stalls, before and after
 
 In seconds. The lab made 1% of its edits 90 to 115 ms late, and processors differ between machines, so read these to a few tenths.
 
-| Fault | Held | 909fb12 | f2f42af | b5eddfb |
-|---|---|---|---|---|
-| One relay killed; without power | 6; 13 | 0.2; 1.1 | 0.2; 1.1 | 0.2; 0.9 |
-| One relay silent; silent one way | 14 | **3.5**; 2.4 | 1.4; 1.4 | 1.5; 1.5 |
-| One relay paused, just after all five rebooted | 12 | **5.2, 5.4** | 1.5 | 1.5 |
-| An empty disk, just after a pause of three | 1 | **16.4, 9.2** | 1.7 | 1.6 |
-| An old disk | | 0.8, 1.3 | 0.6 | 0.3 |
-| Growing from one node to four | | 0.5, 0.2 | 2.6 | 0.9 |
-| Rolling restarts | | up to 2.1 | up to 1.4 | up to 1.2 |
-| Adding a node and draining the old one | | 2.8, 1.9 | 2.7, in part | 2.98 |
-| A new operator | | 2.3, **5.7** | not measured | 2.1, in part |
-| Two relays killed; paused | 12 | up to 0.9; 7.6 | 0.3; 2.1 | 0.3; 2.2 |
-| All five without power; killed and then rebooted | 2 to 3 | up to 7.5; 15.6 | 5.1; 3.5 | 5.0; 4.6 |
-| One relay cut from its peers; two; two, one way | 14 | 3.3; 11.9; 15.9 | 1.4; 0.7; 0.8 | 1.5; 0.5; 1.3 |
-| No majority anywhere | 14 | 21.5 | 14.7 | 14.2 |
-| Clients with two relays; with one | 14 | 7.7; 49.5 | 3.3; 18.2 | 3.3; 17.4 |
+| Fault | Held | 909fb12 | f2f42af | b5eddfb | af30ac4 |
+|---|---|---|---|---|---|
+| One relay killed; without power | 6; 13 | 0.2; 1.1 | 0.2; 1.1 | 0.2; 0.9 | 0.5; 0.9 |
+| One relay silent; silent one way | 14 | **3.5**; 2.4 | 1.4; 1.4 | 1.5; 1.5 | 1.5; 1.8 |
+| One relay paused, just after all five rebooted | 12 | **5.2, 5.4** | 1.5 | 1.5 | 1.7 |
+| An empty disk, just after a pause of three | 1 | **16.4, 9.2** | 1.7 | 1.6 | 1.2 |
+| An old disk | | 0.8, 1.3 | 0.6 | 0.3 | 0.3 |
+| Growing from one node to four | | 0.5, 0.2 | 2.6 | 0.9 | 1.6 |
+| Rolling restarts | | up to 2.1 | up to 1.4 | up to 1.2 | 0.6 |
+| Adding a node and draining the old one | | 2.8, 1.9 | 2.7, in part | 2.98 | 2.1, in part |
+| A new operator | | 2.3, **5.7** | not measured | 2.1, in part | not played |
+| Two relays killed; paused | 12 | up to 0.9; 7.6 | 0.3; 2.1 | 0.3; 2.2 | 0.3; 1.7 |
+| All five without power; killed and then rebooted | 2 to 3 | up to 7.5; 15.6 | 5.1; 3.5 | 5.0; 4.6 | 4.9; 3.7 |
+| One relay cut from its peers; two; two, one way | 14 | 3.3; 11.9; 15.9 | 1.4; 0.7; 0.8 | 1.5; 0.5; 1.3 | 1.5; 0.2; 0.9 |
+| No majority anywhere | 14 | 21.5 | 14.7 | 14.2 | 13.9 |
+| Clients with two relays; with one | 14 | 7.7; 49.5 | 3.3; 18.2 | 3.3; 17.4 | 2.8; 17.2 |
 
-With no majority anywhere, every device could still reach two relays that reached each other, yet some edits took 7 to 8 s to be saved.
+With no majority anywhere, every device could still reach two relays that reached each other, yet some edits took 7 to 9 s to be saved.
 
 ### Changes to the checker
 
@@ -202,5 +227,5 @@ A second model checked the exception for partitions. It found these gaps. Each c
 | The exception lasted until 3 s after a partition, which is wider than the guarantees. It would have excused run E's leak in another kind of cut. | The edit must have been made before the partition ended. |
 | `leaks.py` at first took a removed device's entry into a later epoch for its return, and had no forgery. | It takes a committed add. Two more forgeries cover it and void runs. |
 
-Runs D to G were checked again with all four, and their verdicts stayed. Run A kept no history, so its three excused leaks now count against it.
+Runs D to G were checked again with all four, and their verdicts stayed. H and I had them from the start. Run A kept no history, so its three excused leaks now count against it.
 Each arrived before its partition ended, so the new rule would excuse them too.
