@@ -88,6 +88,7 @@ impl Session {
     pub async fn prepare(&self, group: GroupId) -> anyhow::Result<Group> {
         let group = self.client.group(group);
         self.wait_until(self.halfway(), sync_and_flush(&group)).await?;
+        self.await_membership(&group).await?;
         Ok(group)
     }
 
@@ -102,6 +103,7 @@ impl Session {
             }
         };
         self.wait_until(self.halfway(), caught_up).await?;
+        self.await_membership(board.group()).await?;
         Ok(board)
     }
 
@@ -168,6 +170,16 @@ impl Session {
                 bail!("the relays refuse this device: {}", notices.reason_shut_out().expect("just seen"))
             }
         }
+    }
+
+    /// A device that has yet to find its Welcome must not report that it is no member.
+    async fn await_membership(&self, group: &Group) -> anyhow::Result<()> {
+        let is_unknown = group.info()?.is_none_or(|info| info.status == Status::Joining);
+        if is_unknown && self.wait_until(self.deadline, group.sync()).await?.is_none() {
+            let reason = self.reason_for_delay()?;
+            bail!("cannot tell yet whether this device is in the group, so nothing was changed: {reason}");
+        }
+        Ok(())
     }
 
     /// Without a majority no sync can end, and the device's own relay has all that can be had.

@@ -53,6 +53,23 @@ fn without_a_majority_edits_are_saved_and_changes_wait() {
 }
 
 #[test]
+fn a_newcomer_that_reaches_only_stale_relays_is_not_told_that_it_is_no_member() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[]);
+    relays.kill(0..2);
+    alice.ok(&["group", "add", &group, &bob.user]);
+    relays.kill(2..5);
+    relays.restart(0..2);
+    bob.refused(&["board", "set", &group, "a", "early", "--timeout", "3"], "cannot tell yet");
+    bob.refused(&["group", "rotate", &group, "--timeout", "3"], "cannot tell yet");
+
+    relays.restart(2..5);
+    bob.set(&group, "b", "later");
+    assert_eq!(alice.board(&group), json!({ "b": "later" }));
+}
+
+#[test]
 fn a_change_that_had_to_wait_can_be_retried_and_its_refusal_is_reported() {
     let mut relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));
