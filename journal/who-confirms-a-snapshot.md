@@ -42,3 +42,9 @@ about 43 bytes of head for each crash of a node that took edits for the board. N
 `cargo bench -p tessellate --bench long_history -- 1000000 1000 alone`, on a busy machine: a relay's table ends at 1.3 MB for a
 board of 1.0 MB, and a newcomer takes 0.17 s. But one that came at the very end of the burst of edits took 16 s, where with both
 boards open it takes 0.2 s. The checker has to verify every record since its last visit, and falls behind a writer at full speed.
+
+## A board that falls quiet
+
+Under load, 8 of 16 runs of the closed-board test had not trimmed after 50 s. Only a new record or subscriber made a relay look
+at a board again. So if the edits outran the snapshot being made and then stopped, or a question went unanswered, nobody
+was asked again. Every question now sets a timer for another look, and 28 of 28 runs then passed within 24 s.

@@ -30,7 +30,7 @@ const CONFIRMED_WITHIN: Duration = Duration::from_secs(4);
 /// A proposal and its confirmation.
 const NOTICES: u64 = 2;
 
-/// Boards whose snapshot no live writer here can confirm, by when to look at them again.
+/// Boards whose snapshot has yet to be taken or confirmed, by when to look at them again.
 #[derive(Default)]
 pub struct Unconfirmed(BTreeSet<(Time, GroupId)>);
 
@@ -204,17 +204,25 @@ impl<S: Store> Owner<S> {
         if is_due && watch.asked_at.is_none_or(|asked| now - asked >= ASK_AGAIN_AFTER) {
             self.ask_for_snapshot(group, unconfirmed.as_ref());
         }
+        // The question may go unanswered, and no more edits may come to prompt another look.
+        if let Some(asked) = self.topic(&board).snapshots.asked_at.filter(|_| is_due) {
+            self.unconfirmed.0.insert((asked + ASK_AGAIN_AFTER, group));
+        }
     }
 
-    /// Turns to writers that are connected with the board closed, where nobody else has confirmed a snapshot.
+    /// Asks again where nothing has come of it. To confirm, a writer with the board closed will now do.
     pub(super) fn ask_absent_writers(&mut self) {
         let now = self.cx.now();
         while let Some(&(_, group)) = self.unconfirmed.0.first().filter(|(at, _)| *at <= now) {
             self.unconfirmed.0.pop_first();
             let watch = &mut self.topic(&Topic::Board(group)).snapshots;
             (watch.is_waiting, watch.asked_at) = (false, None);
-            if let (_, Some(snapshot)) = self.weigh_snapshots(group) {
-                self.ask_a_writer(group, Some(&snapshot), |seat| seat != Seat::Waiting);
+            match self.weigh_snapshots(group) {
+                (_, Some(snapshot)) => {
+                    self.ask_a_writer(group, Some(&snapshot), |seat| seat != Seat::Waiting)
+                }
+                (0, None) => self.ask_a_writer(group, None, |seat| seat == Seat::Live),
+                _ => {}
             }
         }
     }
@@ -258,8 +266,8 @@ impl<S: Store> Owner<S> {
     }
 
     fn ask_for_snapshot(&mut self, group: GroupId, unconfirmed: Option<&Snapshot>) {
-        if !self.ask_a_writer(group, unconfirmed, |seat| seat == Seat::Live)
-            && let Some(snapshot) = unconfirmed
+        self.ask_a_writer(group, unconfirmed, |seat| seat == Seat::Live);
+        if let Some(snapshot) = unconfirmed
             && !std::mem::replace(&mut self.topic(&Topic::Board(group)).snapshots.is_waiting, true)
         {
             // A writer at another relay may be checking it, at about a megabyte a second.
@@ -270,13 +278,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// Returns whether there was one to ask.
-    fn ask_a_writer(
-        &mut self,
-        group: GroupId,
-        unconfirmed: Option<&Snapshot>,
-        is_fit: fn(Seat) -> bool,
-    ) -> bool {
+    fn ask_a_writer(&mut self, group: GroupId, unconfirmed: Option<&Snapshot>, is_fit: fn(Seat) -> bool) {
         let board = Topic::Board(group);
         let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.writers == 1);
         let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
@@ -284,12 +286,11 @@ impl<S: Store> Owner<S> {
         let mut callers: Vec<_> = fit.map(|(caller, _)| *caller).collect();
         callers.retain(|caller| is_alone || author.is_none_or(|(author, _)| *author != caller.device));
         callers.retain(|caller| self.access(group, caller.device) == Access::Write);
-        let Some(caller) = callers.choose(&mut self.cx.rng) else { return false };
+        let Some(caller) = callers.choose(&mut self.cx.rng) else { return };
         let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
         self.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { group, confirm });
         let now = self.cx.now();
         let watch = &mut self.topic(&board).snapshots;
         (watch.asked_at, watch.is_quiet) = (Some(now), watch.is_quiet || unconfirmed.is_none());
-        true
     }
 }
