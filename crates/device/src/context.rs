@@ -43,7 +43,7 @@ pub struct Context<S> {
     pub(crate) backstage: Option<Backstage>,
 }
 
-/// A board that the device has opened by itself, to check a snapshot. The app sees nothing of it.
+/// A board that the device has opened by itself. The app sees nothing of it.
 pub(crate) struct Backstage {
     pub group: GroupId,
     /// The signed notice, until the check begins.

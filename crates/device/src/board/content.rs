@@ -8,6 +8,7 @@ use tessellate_wire::{GroupId, Set, Time, Topic};
 
 use super::journal::Journal;
 use super::kept::Kept;
+use super::premises::Premises;
 use super::replica::{Accepted, Replica, stream_of};
 use crate::context::{Core, Standing};
 use crate::cursor::{Arrival, Cursor};
@@ -28,6 +29,7 @@ pub(super) struct Content<D> {
     pub document: D,
     pub replica: Replica,
     pub kept: Kept,
+    pub premises: Premises,
     /// The document holds edits that no other member will merge.
     pub is_tainted: bool,
     journal: Journal,
@@ -58,11 +60,13 @@ impl<D: Document> Content<D> {
         document: D,
     ) -> (Content<D>, Cursor) {
         let (journal, cursor, replica, updates) = Journal::load(&core.context.rows, group);
+        let kept = Kept::load(core, group, &cursor);
         let mut content = Content {
             group,
             document,
             replica,
-            kept: Kept::load(core, group, &cursor),
+            premises: Premises::new(&kept, outbox.held_back(group)),
+            kept,
             is_tainted: core.context.rows.get_bytes(&Table::Tainted.of_group(group)).is_some(),
             journal,
             unapplied: Vec::new(),
@@ -208,6 +212,7 @@ impl<D: Document> Content<D> {
     }
 
     fn queue(&mut self, edits: Edits, epoch: u64, update: Bytes) {
+        self.premises.note_merged(&update);
         self.journal.push(update.clone());
         self.unapplied_bytes += update.len();
         self.unapplied.push((edits, epoch, update));
@@ -220,6 +225,9 @@ impl<D: Document> Content<D> {
             &mut self.document,
             &unapplied.iter().map(|(_, _, update)| &update[..]).collect::<Vec<_>>(),
         );
+        if self.premises.awaits_whole() && self.is_whole() {
+            self.premises.note_whole(&self.kept);
+        }
         for (edits, epoch, update) in unapplied {
             core.context.emit(Event::Merged { group: self.group, edits, epoch, update });
         }
@@ -300,6 +308,7 @@ impl<D: Document> Content<D> {
         let (edits, blob) = outbox.push_edit(core, self.group, update.clone());
         blob.into_iter().for_each(|blob| self.replica.spend_on_echo(edits.first, blob));
         self.note_own(&edits, update);
+        self.premises.note_republished(edits.first);
         core.context.emit(Event::Republished { group: self.group, edits });
     }
 }

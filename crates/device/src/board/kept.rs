@@ -104,6 +104,20 @@ impl Kept {
         firsts
     }
 
+    /// The serial number of the next record.
+    pub fn mark(&self) -> u64 {
+        self.next_serial
+    }
+
+    /// The serial number of the first record from `start` on that is an orphan or fails the test.
+    pub fn first_unless(&self, start: u64, passes: impl Fn(Place) -> bool) -> u64 {
+        let mut later = self.records.range(self.records.partition_point(|merged| merged.serial < start)..);
+        let fails = |merged: &&Merged| {
+            self.orphans.contains_key(&merged.digest) || !merged.place.is_some_and(&passes)
+        };
+        later.find(fails).map_or(self.next_serial, |merged| merged.serial)
+    }
+
     pub fn places(&self) -> impl Iterator<Item = Place> {
         self.records.iter().filter_map(|merged| merged.place)
     }

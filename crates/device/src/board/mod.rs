@@ -8,6 +8,7 @@ mod journal;
 mod kept;
 #[cfg(feature = "light")]
 mod light;
+mod premises;
 mod presence;
 mod replica;
 mod signatures;
@@ -86,6 +87,7 @@ impl<D: Document> Board<D> {
 
     pub fn note_own(&mut self, edits: &Edits, update: Bytes, spends: Option<BlobId>) {
         if let Some(full) = &mut self.full {
+            full.content.premises.note_own(&full.content.kept, edits.first, &update);
             full.content.note_own(edits, update);
             spends.into_iter().for_each(|blob| full.content.replica.spend_on_echo(edits.first, blob));
         }
@@ -113,6 +115,13 @@ impl<D: Document> Board<D> {
 
     pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>) {
         self.full.iter_mut().for_each(|full| full.content.checkpoint(core, &self.feed.cursor));
+    }
+
+    /// Stores what the next opening needs. An edit from this very turn may have yet to be held back.
+    pub fn close<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
+        self.full.iter_mut().for_each(|full| full.advance_premises(core, outbox, &self.feed));
+        self.checkpoint(core);
+        core.context.agenda.touch(self.feed.topic);
     }
 
     /// `None` until the board knows which of the records that it has merged the relay lacks.
@@ -174,7 +183,13 @@ impl<D: Document> Board<D> {
     }
 
     pub fn handle_witness<S: Store>(&mut self, core: &mut Core<S>, witness: Witness) {
-        self.witnesses.handle_witness(core, witness, self.full.is_none());
+        if !self
+            .full
+            .as_mut()
+            .is_some_and(|full| full.content.premises.handle_witness(&core.context, &witness))
+        {
+            self.witnesses.handle_witness(core, witness, self.full.is_none());
+        }
     }
 
     pub fn handle_witnesses_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {

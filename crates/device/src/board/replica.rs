@@ -13,6 +13,7 @@ use super::signatures::are_all_signed;
 use crate::blob::{self, Availability};
 use crate::context::Core;
 use crate::cursor::{Arrival, Cursor, Place};
+use crate::document::outline;
 use crate::membership::{Authority, ContentKey};
 use crate::sealing::{Payload, edits_of, parse_authored, unseal};
 use crate::{EditId, Edits, Store};
@@ -344,7 +345,7 @@ impl Replica {
     /// The update of a record that was merged earlier, unless it came in a blob.
     pub fn open_inline<S: Store>(&self, core: &mut Core<S>, record: &Authored) -> Option<Bytes> {
         match self.payload(record, &core.content_key(self.group, record.header.epoch)?) {
-            Some(Payload::Update(update)) => Some(update),
+            Some(Payload::Update(update)) => Some(unless_malformed(update)),
             Some(Payload::Blob(_)) => None,
             Some(Payload::Release(_)) | None => Some(Bytes::new()),
         }
@@ -413,7 +414,7 @@ impl Replica {
                 }
             }
         };
-        Some(Opened { edits, epoch, update, spends })
+        Some(Opened { edits, epoch, update: unless_malformed(update), spends })
     }
 
     fn accept<S: Store>(&mut self, core: &mut Core<S>, opened: Opened, arrival: Arrival) -> Accepted {
@@ -459,6 +460,11 @@ impl Replica {
         self.has_pending_changed = true;
         self.pending.waiting.remove(key)
     }
+}
+
+/// Every member skips such an update alike, and no app gets to see it.
+fn unless_malformed(update: Bytes) -> Bytes {
+    if outline::check(&update).is_ok() { update } else { Bytes::new() }
 }
 
 fn end_of(stream: StreamKey) -> WaitingKey {

@@ -1,4 +1,4 @@
-//! Opening a board that the app has closed, only to check another writer's snapshot.
+//! Opening a board that the app has closed, to check another writer's snapshot or what own edits build on.
 //!
 //! Relays trim nothing on one writer's word. Without this, a board that the other writers seldom open would
 //! grow with its age.
@@ -16,6 +16,7 @@ use crate::{Document, Event, Store};
 
 /// What was read by then is stored, so the next attempt goes on from there.
 const LONGEST: Duration = Duration::from_secs(300);
+const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn handle_snapshot_wanted(&mut self, group: GroupId, confirm: Option<Bytes>) {
@@ -28,17 +29,31 @@ impl<S: Store, D: Document> Device<S, D> {
             backstage.notice = confirm.or(backstage.notice.take());
         } else if let Some(board) = self.boards.get_mut(&group) {
             board.handle_snapshot_wanted(&self.outbox, confirm.as_deref());
-        } else if confirm.is_some()
-            && context.backstage.is_none()
+        } else if confirm.is_some() {
+            self.open_backstage(group, confirm);
+        }
+    }
+
+    /// Only an open board can find out that relays hold what its edits build on.
+    pub(super) fn open_if_held_back(&mut self, group: GroupId) {
+        if self.outbox.held_back(group).is_some() && !self.open_backstage(group, None) {
+            self.core.context.agenda.wake(Topic::Board(group), self.core.context.now() + TRY_AGAIN_AFTER);
+        }
+    }
+
+    /// Returns whether it could.
+    fn open_backstage(&mut self, group: GroupId, notice: Option<Bytes>) -> bool {
+        let can_open = self.core.context.backstage.is_none()
             && !self.outbox.light.contains(&group)
-            && self.core.standing(group) == Standing::Writer
-        {
+            && self.core.standing(group) == Standing::Writer;
+        if can_open {
             let context = &mut self.core.context;
-            context.backstage = Some(Backstage { group, notice: confirm, until: context.now() + LONGEST });
+            context.backstage = Some(Backstage { group, notice, until: context.now() + LONGEST });
             let document = D::empty(context.rng.random());
             let board = Board::open(&mut self.core, &self.outbox, group, document);
             self.follow_live(group, board);
         }
+        can_open
     }
 
     /// Checks the snapshot once the board is read, and closes the board after that.
@@ -50,7 +65,9 @@ impl<S: Store, D: Document> Device<S, D> {
             board.handle_snapshot_wanted(&self.outbox, Some(&notice));
             context.agenda.touch(Topic::Board(group));
         }
-        let (is_done, until) = (backstage.notice.is_none() && !board.is_auditing(), backstage.until);
+        let is_done =
+            backstage.notice.is_none() && !board.is_auditing() && self.outbox.held_back(group).is_none();
+        let until = backstage.until;
         if is_done || context.is_due(Topic::Board(group), until) {
             self.leave_backstage(group);
         }

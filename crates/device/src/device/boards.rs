@@ -18,7 +18,10 @@ impl<S: Store, D: Document> Device<S, D> {
     /// A board may be opened before the device has joined its group.
     pub fn open_board(&mut self, group: GroupId, document: D) -> Result<(), Error> {
         self.core.context.backstage.take_if(|backstage| backstage.group == group);
-        self.boards.get_mut(&group).into_iter().for_each(|board| board.checkpoint(&mut self.core));
+        self.boards
+            .get_mut(&group)
+            .into_iter()
+            .for_each(|board| board.close(&mut self.core, &mut self.outbox));
         let board = Board::open(&mut self.core, &self.outbox, group, document);
         self.core.context.rows.check()?;
         self.outbox.light.remove(&group);
@@ -42,7 +45,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn close_board(&mut self, group: GroupId) {
         self.core.context.backstage.take_if(|backstage| backstage.group == group);
         if let Some(mut board) = self.boards.remove(&group) {
-            board.checkpoint(&mut self.core);
+            board.close(&mut self.core, &mut self.outbox);
             self.subscriptions.set_live(&mut self.core.context, Topic::Board(group), false);
             self.refocus();
         }
@@ -105,10 +108,10 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let update = Bytes::from(update);
         let (edits, blob) = self.outbox.push_edit(&mut self.core, group, update.clone());
-        self.boards
-            .get_mut(&group)
-            .into_iter()
-            .for_each(|board| board.note_own(&edits, update.clone(), blob));
+        match self.boards.get_mut(&group) {
+            Some(board) => board.note_own(&edits, update, blob),
+            None => self.hold_back_unchecked(group, edits.first),
+        }
         Ok(edits.first)
     }
 
@@ -198,6 +201,16 @@ impl<S: Store, D: Document> Device<S, D> {
             |group| membership.members(context, group).iter().map(|member| member.devices.len()).sum();
         let small = only.filter(|group| (1..=SMALL_GROUP_DEVICES).contains(&seats(**group)));
         context.link.focus_on(small.map(|group| group.shard()), context.clock.now, &mut context.rng);
+    }
+
+    /// An edit of a closed board may build on any record that is kept for it.
+    fn hold_back_unchecked(&mut self, group: GroupId, edit: EditId) {
+        if !self.outbox.light.contains(&group)
+            && self.outbox.held_back(group).is_none()
+            && !Board::<D>::stored_kept(&self.core.context.rows, group).is_empty()
+        {
+            self.outbox.hold_back(&mut self.core.context, group, Some(edit));
+        }
     }
 
     fn refused(&self, group: GroupId) -> Result<Vec<(Edits, Bytes)>, Error> {

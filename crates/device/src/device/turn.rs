@@ -186,7 +186,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn attend_to_board(&mut self, group: GroupId) {
-        let Some(board) = self.boards.get_mut(&group) else { return };
+        let Some(board) = self.boards.get_mut(&group) else { return self.open_if_held_back(group) };
         if board.advance(&mut self.core, &mut self.outbox) {
             self.subscriptions.renew(&mut self.core.context, Topic::Board(group));
         }

@@ -1,9 +1,8 @@
 //! The CRDT behind a board. Updates are in Yjs's version 1 encoding.
 
 #[cfg(feature = "yrs")]
-mod bounded;
-#[cfg(feature = "yrs")]
 mod native;
+pub(crate) mod outline;
 
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;

@@ -2,10 +2,10 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use yrs::updates::decoder::Decode;
 use yrs::{ClientID, Doc, ID, Options, ReadTxn, StateVector, Transact, TransactionMut, Update, WriteTxn};
 
-use super::bounded::decode_update;
-use super::{BadUpdate, Document, apply_all};
+use super::{BadUpdate, Document, apply_all, outline};
 
 #[derive(Debug, Clone)]
 pub struct YrsDocument {
@@ -64,7 +64,7 @@ impl Document for YrsDocument {
     }
 
     fn supplies_missing(&self, update: &[u8]) -> bool {
-        let Ok(inserted) = guarded(|| decode_update(update).map(|update| update.insertions(true))) else {
+        let Ok(inserted) = guarded(|| decode(update).map(|update| update.insertions(true))) else {
             return false;
         };
         let transaction = self.doc.transact();
@@ -112,7 +112,8 @@ impl BadUpdate {
 }
 
 fn decode(update: &[u8]) -> Result<Update, BadUpdate> {
-    guarded(|| decode_update(update))
+    outline::check(update)?;
+    guarded(|| Update::decode_v1(update))
 }
 
 /// `yrs` can panic on corrupt input, which any member could send.
@@ -171,11 +172,19 @@ mod tests {
     }
 
     #[test]
-    fn a_clock_that_wraps_round_spoils_the_document_and_nothing_else() {
+    fn a_clock_that_wraps_round_is_refused() {
         let mut document = YrsDocument::new(2);
         let update = [&[1, 3, 0, 1, 0, 1, 4, 0, 0, 0, 0, 0][..], &[255; 8], &[154, 0, 0, 64, 0]].concat();
-        // Only a build with overflow checks refuses it.
-        assert!(document.apply(&update).is_err() || document.encode_state().is_none());
+        assert!(document.apply(&update).is_err() && document.encode_state().is_some());
+    }
+
+    #[test]
+    fn an_update_on_which_the_library_loops_for_ever_is_refused() {
+        let mut document = YrsDocument::new(2);
+        document.apply(&set(&YrsDocument::new(1), "a")).unwrap();
+        let refusal = document.apply(include_bytes!("never-ends.bin"));
+        assert_eq!(refusal, outline::check(include_bytes!("never-ends.bin")));
+        assert!(refusal.is_err());
     }
 
     #[test]

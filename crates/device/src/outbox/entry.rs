@@ -14,7 +14,7 @@ use crate::context::Core;
 use crate::membership::ContentKey;
 use crate::rows::Ticket;
 use crate::sealing::Payload;
-use crate::{Edits, Store};
+use crate::{EditId, Edits, Store};
 
 /// The outbox holds plaintext, so that each attempt can be sealed in the newest epoch.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -81,6 +81,10 @@ impl Entry {
             Cargo::Edits { edits, .. } => Some(edits),
             _ => None,
         }
+    }
+
+    pub fn has_edit(&self, edit: EditId) -> bool {
+        self.edits().is_some_and(|edits| edits.contains(edit))
     }
 
     pub fn is_verbatim(&self) -> bool {

@@ -1,6 +1,7 @@
 //! Everything that the device has written and three relays have yet to sign for.
 
 mod entry;
+mod gate;
 mod queue;
 mod receipts;
 mod refusals;
@@ -56,6 +57,7 @@ impl Outbox {
         for (topic, row, cargo) in context.rows.scan(&Table::Outbox.key()) {
             outbox.enqueue(context, topic, row, cargo);
         }
+        outbox.load_gates(context);
         outbox.load_proofs(context);
         outbox
     }

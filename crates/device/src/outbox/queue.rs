@@ -15,7 +15,7 @@ use crate::context::{Context, Core};
 use crate::membership::{ContentKey, Host};
 use crate::rows::{Table, Ticket};
 use crate::sealing::PLAINTEXT_BYTES;
-use crate::{Document, EditState, Edits, Event, Store};
+use crate::{Document, EditId, EditState, Edits, Event, Store};
 
 const PROBE_AFTER: Duration = Duration::from_millis(800);
 const RESEND_AFTER: Duration = Duration::from_secs(2);
@@ -45,6 +45,8 @@ pub(super) struct Queue {
     sent: usize,
     /// Entries before this index are saved.
     pub saved: usize,
+    /// The first edit that receipts alone do not save.
+    pub gate: Option<EditId>,
     /// Rows before this number have been reported as local.
     reported: u64,
     starts_pass: bool,
@@ -75,6 +77,7 @@ impl Queue {
             has_backlog: false,
             sent: 0,
             saved: 0,
+            gate: None,
             reported: 0,
             starts_pass: true,
             progress_at: Time(0),
@@ -91,14 +94,20 @@ impl Queue {
     }
 
     pub fn first_unsaved(&self) -> Option<&Entry> {
-        self.entries.get(self.saved)
+        self.entries.get(self.signed())
+    }
+
+    /// Entries before this index have their receipts. They are saved too, unless they wait behind the gate.
+    fn signed(&self) -> usize {
+        self.saved + self.entries.range(self.saved..).take_while(|entry| entry.has_receipts).count()
     }
 
     /// The row at which a stream begins while an earlier one is unsaved. It builds on that one, and readers
     /// cannot tell. So it waits, or a relay could swallow the earlier one and leave every board with a gap.
     pub fn next_stream(&self) -> Option<u64> {
         let stream = |entry: &Entry| entry.edits().map(|edits| edits.first.stream);
-        let unsaved = || self.entries.range(self.saved..);
+        let signed = self.signed();
+        let unsaved = || self.entries.range(signed..);
         let first =
             unsaved().find_map(stream).filter(|first| unsaved().rev().find_map(stream) != Some(*first))?;
         unsaved()
@@ -159,7 +168,9 @@ impl Queue {
     /// An edit is saved only once all before it are. A relay could swallow those and pass on this one,
     /// which no reader could then merge.
     pub fn report_saved<S: Store>(&mut self, context: &mut Context<S>) {
-        while let Some(entry) = self.entries.get(self.saved).filter(|entry| entry.has_receipts) {
+        let is_saved =
+            |entry: &&Entry| entry.has_receipts && self.gate.is_none_or(|gate| !entry.has_edit(gate));
+        while let Some(entry) = self.entries.get(self.saved).filter(is_saved) {
             if let (Topic::Board(group), Some(edits)) = (self.topic, entry.edits()) {
                 context.emit(Event::Edits { group, edits, state: EditState::Saved });
             }
@@ -169,7 +180,7 @@ impl Queue {
 
     /// Only from the front, so that what a crash leaves of a stream has no holes.
     pub fn drop_settled<S: Store>(&mut self, context: &mut Context<S>, awaited: &mut Awaited) {
-        while let Some(entry) = self.entries.pop_front_if(|entry| entry.is_settled()) {
+        while let Some(entry) = self.entries.pop_front_if(|entry| self.saved > 0 && entry.is_settled()) {
             self.forget(context, awaited, &entry, true);
             (self.sent, self.saved) = (self.sent.saturating_sub(1), self.saved.saturating_sub(1));
         }
@@ -196,7 +207,7 @@ impl Queue {
 
     /// Starts a new pass if receipts are overdue, and leaves a relay that keeps failing to bring them.
     pub fn check_receipts<S: Store>(&mut self, context: &mut Context<S>) {
-        let Some(oldest) = self.entries.front().filter(|_| self.sent > 0) else { return };
+        let Some(oldest) = self.entries.range(..self.sent).find(|entry| !entry.is_settled()) else { return };
         let reachable = context.link.reachable().len();
         let mut is_overdue = context
             .is_due(self.topic, oldest.sent_at + doubled(context.patience(SETTLE_WITHIN), self.failures));
@@ -204,7 +215,7 @@ impl Queue {
             is_overdue = false;
             context.agenda.wake(self.topic, context.now() + SETTLE_WITHIN);
         }
-        if let Some(unsaved) = self.first_unsaved().filter(|_| self.saved < self.sent) {
+        if let Some(unsaved) = self.first_unsaved().filter(|_| self.signed() < self.sent) {
             let since = unsaved.sent_at.max(self.progress_at);
             context.link.expect_answer(context.clock.now);
             if context.is_due(self.topic, since + context.patience(PROBE_AFTER)) {
@@ -290,6 +301,9 @@ impl Queue {
                 break;
             }
             self.sent += 1;
+            if entry.is_settled() {
+                continue;
+            }
             entry.sent_at = core.context.now();
             if let Some(parcel) = entry.repack(core, &self.topic, clearance.key.as_ref()) {
                 clearance.awaited.insert(parcel.digest, (self.topic, entry.rows.start));

@@ -5,6 +5,7 @@ mod connection;
 mod evidence;
 mod guests;
 mod liars;
+mod lone_copies;
 mod outbox;
 mod overlaps;
 mod reading;

@@ -1,18 +1,18 @@
-//! A saved edit builds on a removed writer's edit that was sent both alone and merged with a later one.
+//! An edit builds on a removed writer's edit that was sent both alone and merged with a later one.
 
 use std::time::Duration;
 
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, Fate, World, relay};
+use tessellate_sim::{Dev, Fate, World, ms, relay};
 use tessellate_wire::GroupId;
-use tessellate_wire::device::Request;
+use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::record::Record;
 
-use crate::{await_key, count_events, cut_from_peers, move_to, pin, request_from, team};
+use crate::{await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, request_from, team};
 
 /// Only relay 4 gets Eve's first edit alone, and Bob merges it there. Only relay 3 gets it merged with her second.
-/// Bob's edit of `key` is then saved, and no writer is left running. Cat is a viewer.
+/// Two relays then sign for Bob's edit of `key`, and no writer is left running. Cat is a viewer.
 fn build_on_an_edit_sent_twice(seed: u64, key: &str) -> (World, [Dev; 3], GroupId) {
     let mut world = World::new(seed);
     let ([ann, bob, cat, eve], group) = team(&mut world);
@@ -54,8 +54,13 @@ fn build_on_an_edit_sent_twice(seed: u64, key: &str) -> (World, [Dev; 3], GroupI
     world.heal();
     cut_from_peers(&mut world, relay(4));
     pin(&mut world, bob, relay(1));
-    let edit = world.set(bob, group, key, "bob");
-    world.run_until("it is saved", |world| world.is_saved(edit));
+    let proofs = meter(&mut world, move |packet| {
+        usize::from(matches!(message_to(packet, bob), Some(ToDevice::Saved(_))))
+    });
+    world.set(bob, group, key, "bob");
+    world.run_until("two relays have signed for it", |_| proofs.get() > 0);
+    // Bob stores the receipts, and with them his epoch.
+    world.run_for(ms(100));
     world.power_off(bob);
     world.stop_tampering();
     (world, [ann, bob, cat], group)

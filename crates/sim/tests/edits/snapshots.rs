@@ -25,12 +25,14 @@ pub fn write(world: &mut World, device: Dev, group: GroupId, count: usize) {
     }
 }
 
+pub fn trimmed_at(world: &mut World, relay: RelayId, group: GroupId) -> u64 {
+    let owner = world.federation().owner(relay, group.shard());
+    world.store(owner).logs(&Topic::Board(group)).iter().map(|span| span.base.position).sum()
+}
+
 /// The fewest records that any relay has trimmed, and the most.
 fn trimmed(world: &mut World, group: GroupId) -> (u64, u64) {
-    let counts = RelayId::ALL.map(|relay| {
-        let owner = world.federation().owner(relay, group.shard());
-        world.store(owner).logs(&Topic::Board(group)).iter().map(|span| span.base.position).sum::<u64>()
-    });
+    let counts = RelayId::ALL.map(|relay| trimmed_at(world, relay, group));
     (counts.into_iter().min().unwrap(), counts.into_iter().max().unwrap())
 }
 

@@ -1,0 +1,38 @@
+//! Edits that are not saved by their receipts alone, since too few relays are known to hold what they build on.
+
+use tessellate_wire::{GroupId, Topic};
+
+use super::Outbox;
+use crate::context::Context;
+use crate::rows::Table;
+use crate::{EditId, Store};
+
+impl Outbox {
+    /// Calls nothing saved from this edit on. That outlasts a restart.
+    pub fn hold_back<S: Store>(&mut self, context: &mut Context<S>, group: GroupId, from: Option<EditId>) {
+        let topic = Topic::Board(group);
+        let Some(queue) = self.queues.get_mut(&topic).filter(|queue| queue.gate != from) else { return };
+        match from {
+            Some(edit) => context.rows.put(Table::Gate.of_topic(topic), &edit),
+            None => context.rows.delete(Table::Gate.of_topic(topic)),
+        }
+        queue.gate = from;
+        queue.report_saved(context);
+    }
+
+    pub fn held_back(&self, group: GroupId) -> Option<EditId> {
+        let gate = self.queues.get(&Topic::Board(group))?.gate?;
+        self.own_edits(group).any(|(edits, ..)| edits.contains(gate)).then_some(gate)
+    }
+
+    pub fn lacks_receipts(&self, group: GroupId, edit: EditId) -> bool {
+        let mut entries = self.queues.get(&Topic::Board(group)).into_iter().flat_map(|queue| &queue.entries);
+        entries.any(|entry| entry.has_edit(edit) && !entry.has_receipts)
+    }
+
+    pub(super) fn load_gates<S: Store>(&mut self, context: &Context<S>) {
+        for queue in self.queues.values_mut() {
+            queue.gate = context.rows.get(&Table::Gate.of_topic(queue.topic));
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! A saved edit outlives its author, although a lying relay has arranged for few others to hold it.
+
+use std::time::Duration;
+
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_wire::log::Head;
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::record::Header;
+use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{GroupId, Topic};
+
+use crate::snapshots::{await_trim, trimmed_at, world, write};
+use crate::{await_key, move_to, team};
+
+/// Relay 1 shows Eve's edit to Bob alone, and passes on Bob's as if they built on nothing. Eve is then gone.
+fn show_only_to_bob(seed: u64) -> (World, [Dev; 2], GroupId) {
+    let mut world = World::new(seed);
+    let ([ann, bob, eve], group) = team(&mut world);
+    move_to(&mut world, eve, relay(1));
+    world.distrust(relay(1));
+    let hidden = world.device_id(eve);
+    world.tamper(move |packet| match &mut packet.message {
+        _ if packet.from.relay() != Some(relay(1)) => Fate::Deliver,
+        Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. })) => Fate::Drop,
+        Message::Peer(PeerMessage::Batch(batch)) => {
+            for entry in batch.entries.iter_mut().filter(|entry| entry.topic == Topic::Board(group)) {
+                if entry.run.records.iter().filter_map(Header::of).any(|header| header.author == hidden) {
+                    return Fate::Drop;
+                }
+                entry.run.log.run ^= entry.run.after.position;
+                (entry.run.after, entry.builds_on) = (Head::START, Default::default());
+            }
+            Fate::Deliver
+        }
+        _ => Fate::Deliver,
+    });
+    world.set(eve, group, "key", "eve");
+    await_key(&mut world, bob, group, "key");
+    world.destroy(eve);
+    (world, [ann, bob], group)
+}
+
+#[test]
+fn an_edit_is_not_saved_before_what_it_builds_on() {
+    let interruptions: [fn(&mut World, Dev, GroupId); 4] = [
+        |_, _, _| {},
+        |world, bob, _| world.restart(bob),
+        |world, bob, group| world.close(bob, group),
+        |world, bob, group| {
+            world.close(bob, group);
+            world.restart(bob)
+        },
+    ];
+    for (seed, interrupt) in (0..).zip(interruptions) {
+        let (mut world, [ann, bob], group) = show_only_to_bob(seed);
+        let edit = world.set(bob, group, "key", "bob");
+        world.run_for(ms(50));
+        interrupt(&mut world, bob, group);
+        world.run_until("it is saved", |world| world.is_saved(edit));
+        world.destroy(bob);
+        await_key(&mut world, ann, group, "key");
+        world.run_until("Ann has Bob's edit", |world| world.board(ann, group)["key"] == "bob");
+    }
+}
+
+#[test]
+fn an_edit_that_builds_on_nothing_recent_waits_for_nothing() {
+    use yrs::{Map, WriteTxn};
+    let (mut world, [_, bob], group) = show_only_to_bob(4);
+    let edit = world.act(bob, |core| {
+        let board = core.document(group).unwrap();
+        let (_, update) = board.edit(|edit| edit.get_or_insert_map("map").insert(edit, "other", "1"));
+        core.submit_edit(group, update.unwrap()).unwrap()
+    });
+    world.run_for(ms(500));
+    assert_eq!(world.device(bob).edit_state(group, edit), Ok(tessellate_device::EditState::Saved));
+}
+
+#[test]
+fn a_returning_relay_keeps_a_saved_edit_whose_place_the_others_have_trimmed() {
+    // The other story is trimmed far beyond the edit. In the second case the signer has restarted meanwhile.
+    for restarts in [false, true] {
+        let mut world = world(5, 20);
+        let ([ann, bob, _, dan, eve], group) = team(&mut world);
+        write(&mut world, eve, group, 2);
+        world.run_for(Duration::from_secs(2));
+        let liar = world.federation().owner(relay(4), group.shard());
+        world.distrust(relay(4));
+        world.shut_down(liar);
+        let earlier = world.copy_disk(liar);
+        world.start(liar);
+        world.run_for(Duration::from_secs(20));
+        [(ann, 1), (eve, 4)].into_iter().for_each(|(device, seat)| move_to(&mut world, device, relay(seat)));
+
+        for other in [1, 2, 3].map(relay) {
+            [0, 4].into_iter().for_each(|signer| world.cut(relay(signer), other));
+        }
+        let edit = world.set(eve, group, "saved", "1");
+        world.run_until("it is saved", |world| world.is_saved(edit));
+        world.destroy(eve);
+        world.heal();
+        world.isolate(relay(0));
+        world.restore_disk_unnoticed(liar, earlier);
+        world.start(liar);
+        move_to(&mut world, dan, relay(4));
+        write(&mut world, dan, group, 40);
+        world.run_until("the others have trimmed", |world| {
+            (1..5).all(|seat| trimmed_at(world, relay(seat), group) > 10)
+        });
+        if restarts {
+            world.restart(relay(0));
+        }
+        world.heal();
+        await_trim(&mut world, group);
+        await_key(&mut world, bob, group, "saved");
+        world.settle();
+    }
+}
