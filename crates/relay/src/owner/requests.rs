@@ -79,7 +79,7 @@ impl<S: Store> Owner<S> {
                 if !self.audiences.stays_blocked(&topic, caller.session, resend) {
                     self.check_submission(caller, topic, &records)?;
                     let records = if resend { self.without_repeats(caller, topic, records) } else { records };
-                    self.take_all(topic, records, caller.session);
+                    self.take_all(topic, records, Some(caller.session));
                 }
             }
             Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
@@ -247,14 +247,14 @@ impl<S: Store> Owner<S> {
         records.iter().filter(is_news).collect()
     }
 
-    fn take_all(&mut self, topic: Topic, mut records: Records, session: u64) {
+    pub(super) fn take_all(&mut self, topic: Topic, mut records: Records, session: Option<u64>) {
         while records.iter().nth(MAX_BATCH_RECORDS).is_some() {
             let (first, rest) = records.split_at(MAX_BATCH_RECORDS);
-            self.take(topic, first, Some(session));
+            self.take(topic, first, session);
             records = rest;
         }
         if !records.0.is_empty() {
-            self.take(topic, records, Some(session));
+            self.take(topic, records, session);
         }
     }
 }

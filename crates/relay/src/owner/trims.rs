@@ -65,6 +65,9 @@ impl<S: Store> Owner<S> {
             if self.peek(&topic, |state, store| state.holds(store, &topic, log, base)) {
                 continue;
             }
+            if self.is_under_snapshot(topic, log, base) {
+                self.rescue_pledged(group, log);
+            }
             let state = self.topic(&topic);
             let is_behind = match state.span(log) {
                 // If the origin has lied, what is here may be another story and not the start of this one.

@@ -4,6 +4,7 @@
 //! then each signer has the other's signature on its own disk. Those rows normally go within half a second.
 //! The rest wait for a review, which publishes them for authors that have lost the right to write.
 
+mod rescue;
 mod review;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -19,6 +20,7 @@ use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{DeviceId, GroupId, Hash, Map, NodeId, RelayId, RelaySet, RelaySigned};
 use tessellate_wire::{Set, Time, Topic};
 
+use self::rescue::PledgeIndex;
 use self::review::Review;
 use super::Owner;
 use super::rows::Table;
@@ -43,6 +45,7 @@ pub struct Pledges {
     covered: BTreeMap<NodeId, Vec<Hash>>,
     told_at: Time,
     review: Option<Review>,
+    index: PledgeIndex,
 }
 
 /// A recent batch that too few relays are known to cover.
@@ -173,6 +176,9 @@ impl<S: Store> Owner<S> {
             }
         }
         self.review_pledges();
+        if self.pledges.review.is_none() {
+            self.pledges.index = PledgeIndex::default();
+        }
     }
 
     /// Numbers are reserved in blocks, so that a start knows where the rows from before it end.
@@ -189,6 +195,10 @@ impl<S: Store> Owner<S> {
 
 fn row_id(number: u64, row: u16) -> Vec<u8> {
     [&number.to_be_bytes()[..], &row.to_be_bytes()].concat()
+}
+
+fn number_of(key: &[u8]) -> u64 {
+    u64::from_be_bytes(*key[1..].first_chunk().expect("a key holds its batch's number"))
 }
 
 /// The edits that the origin vouches for.

@@ -12,7 +12,7 @@ use tessellate_wire::receipt::{Pledge, Receipt};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, NodeId, RelayId, Time, Topic, decode, encode};
 
-use super::{BatchRow, EditLeaves, OTHER_HOLDERS, row_id};
+use super::{BatchRow, EditLeaves, OTHER_HOLDERS, number_of, row_id};
 use crate::owner::Owner;
 use crate::owner::rows::Table;
 
@@ -72,7 +72,7 @@ impl<S: Store> Owner<S> {
             let Some((key, first)) = self.pledge_rows(numbers.clone(), 1).pop() else {
                 return numbers.start = numbers.end;
             };
-            let number = u64::from_be_bytes(*key[1..].first_chunk().expect("a key holds its batch's number"));
+            let number = number_of(&key);
             let batch: BatchRow = decode(&first).expect("a batch's rows are written and deleted together");
             let rows = self.pledge_rows(number..number + 1, usize::MAX);
             let receipts: Vec<Receipt> = rows[1..].iter().filter_map(|(_, row)| decode(row).ok()).collect();
@@ -111,7 +111,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    fn pledge_rows(&self, numbers: Range<u64>, limit: usize) -> Vec<(Bytes, Bytes)> {
+    pub(super) fn pledge_rows(&self, numbers: Range<u64>, limit: usize) -> Vec<(Bytes, Bytes)> {
         let [start, end] = [numbers.start, numbers.end].map(|number| Table::Pledges.key(&row_id(number, 0)));
         self.store.scan(&start[..]..&end[..], limit)
     }

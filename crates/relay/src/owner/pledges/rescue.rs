@@ -1,0 +1,77 @@
+//! Saving what this node has signed for from a trim that may follow another story.
+//!
+//! A node that returns to find a log trimmed beyond its own copy cannot check that the snapshot began with that
+//! copy. If the origin lied, a record that only the two of them signed for is in no snapshot. So the node takes
+//! such records again, in its own log. Usually they are repeats, which readers drop.
+
+use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::log::{LogId, Records};
+use tessellate_wire::record::{Header, Kind, Record};
+use tessellate_wire::{GroupId, Hash, Map, Set, Topic, decode};
+
+use super::{BatchRow, number_of, row_id};
+use crate::owner::Owner;
+use crate::owner::absorb::branches_of;
+use crate::owner::rows::Table;
+
+const READ_BYTES: usize = 128 * 1024;
+
+/// The batches of each board that await a review. It is built only when a trim calls for it.
+#[derive(Default)]
+pub struct PledgeIndex {
+    numbers: Map<GroupId, Vec<u64>>,
+    next_number: u64,
+}
+
+impl<S: Store> Owner<S> {
+    /// Call it before a peer's trim replaces this node's copy of a log.
+    pub(in crate::owner) fn rescue_pledged(&mut self, group: GroupId, log: LogId) {
+        let board = Topic::Board(group);
+        let state = self.topic(&board);
+        let Some(LogSpan { base, .. }) = state.span(log).copied().filter(|span| span.head != span.base)
+        else {
+            return;
+        };
+        // After a known lie the whole copy is in doubt. Otherwise it is from the first pledged record on.
+        let mut is_in_doubt = branches_of(state, log.relay) > 0;
+        let (pledged, mut position) = (self.pledged_digests(group), base.position);
+        while let Some(run) = (is_in_doubt || !pledged.is_empty())
+            .then(|| self.store.read(&board, log, position, READ_BYTES))
+            .flatten()
+        {
+            position += run.records.iter().count() as u64;
+            let handed_in = &mut self.topic(&board).handed_in;
+            let is_rescued = |record: &&[u8]| {
+                let digest = Record::digest(&board, record);
+                is_in_doubt |= pledged.contains(&digest);
+                is_in_doubt
+                    && Header::of(record).is_some_and(|header| header.kind == Kind::Edit)
+                    && handed_in.insert(digest)
+            };
+            let rescued: Records = run.records.iter().filter(is_rescued).collect();
+            self.take_all(board, rescued, None);
+        }
+    }
+
+    fn pledged_digests(&mut self, group: GroupId) -> Set<Hash> {
+        self.extend_pledge_index();
+        let numbers = self.pledges.index.numbers.get(&group).into_iter().flatten();
+        let rows = numbers.filter_map(|number| Table::Pledges.get(&self.store, &row_id(*number, 0)));
+        rows.flat_map(|row: BatchRow| row.digests).collect()
+    }
+
+    fn extend_pledge_index(&mut self) {
+        let numbers = self.pledges.index.next_number..self.pledges.next_number;
+        self.pledges.index.next_number = numbers.end;
+        for (key, row) in self.pledge_rows(numbers, usize::MAX) {
+            let number = number_of(&key);
+            if key[1..] == row_id(number, 0) {
+                let batch: BatchRow = decode(&row).expect("the store returns rows as they were written");
+                for edits in batch.edits {
+                    let numbers = self.pledges.index.numbers.entry(edits.group).or_default();
+                    numbers.extend(Some(number).filter(|number| numbers.last() != Some(number)));
+                }
+            }
+        }
+    }
+}
