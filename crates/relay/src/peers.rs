@@ -11,6 +11,8 @@ const SILENCE: Duration = Duration::from_millis(1200);
 const LONGEST_TICK: Duration = Duration::from_millis(500);
 /// Time to dial the furthest peer and hear back.
 const FIRST_CONTACT: Duration = Duration::from_millis(2500);
+/// Links that are mended together come back up to this far apart, since each end redials on its own timer.
+const RETURN_SPREAD: Duration = Duration::from_millis(1500);
 
 #[derive(Default)]
 pub struct Peers(BTreeMap<NodeId, Peer>);
@@ -26,6 +28,9 @@ pub struct Peer {
     pub silence: Duration,
     checked_at: Option<Time>,
     answered_at: Time,
+    /// When any message last came, and when one last ended a silence.
+    heard_at: Option<Time>,
+    returned_at: Option<Time>,
     round_trip: Duration,
 }
 
@@ -71,6 +76,22 @@ impl Peers {
         let is_reachable =
             |relay: &RelayId| *relay == own || is_unknown || self.nearest_round_trip(*relay).is_some();
         RelayId::ALL.into_iter().filter(is_reachable).collect()
+    }
+
+    /// A message has come from the node. Returns whether it is a peer.
+    pub fn note_heard(&mut self, from: NodeId, now: Time) -> bool {
+        let Some(peer) = self.0.get_mut(&from) else { return false };
+        if peer.heard_at.replace(now).is_some_and(|at| now - at > SILENCE) {
+            peer.returned_at = Some(now);
+        }
+        true
+    }
+
+    /// Wider than being up, which takes a ping and its answer. While a partition heals, it holds of every peer.
+    pub fn is_in_touch(&self, node: NodeId, now: Time) -> bool {
+        let is_within = |time: Option<Time>, span| time.is_some_and(|at| now - at <= span);
+        self.get(node).is_some_and(|peer| peer.is_up || is_within(peer.heard_at, SILENCE))
+            || self.0.values().any(|peer| is_within(peer.returned_at, RETURN_SPREAD))
     }
 
     /// Whether the peer had been silent.

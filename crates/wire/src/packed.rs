@@ -22,6 +22,7 @@ struct Entry<'a> {
     log: u32,
     after: Head,
     builds_on: SmallVec<[(u32, u64); 4]>,
+    revoked: u64,
     #[serde(with = "serde_bytes")]
     records: &'a [u8],
 }
@@ -31,13 +32,14 @@ pub fn serialize<S: Serializer>(entries: &[BatchEntry], serializer: S) -> Result
     let mut place = |log| logs.insert_full(log).0 as u32;
     let mut bytes =
         Vec::with_capacity(entries.iter().map(|entry| entry.run.records.0.len() + FIELD_BYTES).sum());
-    for BatchEntry { topic, run, builds_on } in entries {
+    for BatchEntry { topic, run, builds_on, revoked } in entries {
         let builds_on = builds_on.iter().map(|&(log, position)| (place(log), position)).collect();
         let entry = Entry {
             topic: *topic,
             log: place(run.log),
             after: run.after,
             builds_on,
+            revoked: *revoked,
             records: &run.records.0,
         };
         codec::encode_into(&entry, &mut bytes);
@@ -71,7 +73,7 @@ fn unpack(logs: &[LogId], bytes: &Bytes) -> Result<Vec<BatchEntry>, Malformed> {
             after: entry.after,
             records: Records(bytes.slice_ref(entry.records)),
         };
-        entries.push(BatchEntry { topic: entry.topic, run, builds_on });
+        entries.push(BatchEntry { topic: entry.topic, run, builds_on, revoked: entry.revoked });
     }
     Ok(entries)
 }

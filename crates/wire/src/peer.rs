@@ -58,6 +58,8 @@ pub enum PeerMessage {
     Presence {
         group: GroupId,
         record: Bytes,
+        /// See [`BatchEntry::revoked`].
+        revoked: u64,
     },
     Repair(RepairMessage),
     Up(LinkFrame<Up>),
@@ -106,4 +108,6 @@ pub struct BatchEntry {
     pub run: Run,
     /// How much of the topic's other logs the origin held. The run may build on any of it.
     pub builds_on: SmallVec<[(LogId, u64); 4]>,
+    /// The last epoch known to the sender that took rights away, or zero. A relay without it must not take the run.
+    pub revoked: u64,
 }

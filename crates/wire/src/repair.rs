@@ -69,4 +69,6 @@ pub struct TopicPage {
     pub trimmed: Heads,
     pub snapshots: Records,
     pub runs: Vec<Run>,
+    /// See [`crate::peer::BatchEntry::revoked`].
+    pub revoked: u64,
 }

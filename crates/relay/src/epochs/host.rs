@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessellate_storage::Store;
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
-use tessellate_wire::{Clock, DeviceId, Federation, GroupId, NodeId, RelaySigner, Rng, UserId};
+use tessellate_wire::{Clock, DeviceId, Federation, GroupId, NodeId, RelaySet, RelaySigner, Rng, UserId};
 
 use super::Job;
 use crate::Limits;
@@ -33,6 +33,8 @@ pub trait Host {
     fn round_trip(&self, peer: NodeId) -> Option<Duration>;
     /// How long this node has been running without a heartbeat that says that the peer can vote.
     fn silence(&self, peer: NodeId) -> Duration;
+    /// The other relays whose owner of the group has been heard lately, or is likely to be soon.
+    fn relays_in_touch(&self, group: GroupId) -> RelaySet;
     /// May be lost, repeated or reordered.
     fn send(&mut self, to: NodeId, message: EpochPeerMessage);
     /// Leaves once everything written so far is durable. Sending to this node itself is allowed, and

@@ -8,7 +8,7 @@ use tessellate_consensus::{Tally, is_certified, is_fork};
 use tessellate_group::{Access, Observer};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{Certificate, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
-use tessellate_wire::{GroupId, Hash, NodeId, RelayId, Time};
+use tessellate_wire::{GroupId, Hash, NodeId, RelayId, RelaySet, Time};
 
 use super::busy::Group;
 use super::inquiry::Inquiry;
@@ -50,7 +50,8 @@ impl Learner {
 
 pub fn tell_holds(host: &mut impl Host, to: NodeId, group: GroupId, epoch: u64) {
     if let Some(certificate) = rows::CERTIFICATES.get(host.store(), group, &epoch) {
-        host.send_when_synced(to, EpochPeerMessage::Holds { group, epoch, value: certificate.choice.value });
+        let (value, hears) = (certificate.choice.value, host.relays_in_touch(group));
+        host.send_when_synced(to, EpochPeerMessage::Holds { group, epoch, value, hears });
     }
 }
 
@@ -68,8 +69,9 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    pub fn handle_holds(&mut self, from: NodeId, epoch: u64, value: Hash) {
+    pub fn handle_holds(&mut self, from: NodeId, epoch: u64, value: Hash, hears: RelaySet) {
         self.note_holder(from.relay, epoch);
+        self.audience.note_heard_by(from.relay, hears);
         self.expect(from, epoch.saturating_add(1));
         if self.certificate(epoch).is_some_and(|own| own.choice.value != value) {
             self.host.send(from, EpochPeerMessage::Fetch { group: self.id, from: epoch });
@@ -286,8 +288,9 @@ impl<H: Host> Group<'_, H> {
         learner.tally.forget_below(slot);
         self.voter.close_slot();
         self.inquiry = Inquiry::default();
+        let hears = self.host.relays_in_touch(id);
         for peer in self.peers() {
-            let holds = EpochPeerMessage::Holds { group: id, epoch: newest.slot, value: newest.value };
+            let holds = EpochPeerMessage::Holds { group: id, epoch: newest.slot, value: newest.value, hears };
             self.host.send_when_synced(peer, holds);
         }
         self.review_pool();

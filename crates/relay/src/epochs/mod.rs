@@ -162,8 +162,8 @@ impl Epochs {
             Message::Vote(vote) => {
                 self.visit(host, vote.statement.choice.group, |group| group.handle_vote(from, vote))
             }
-            Message::Holds { group, epoch, value } => {
-                self.visit(host, group, |group| group.handle_holds(from, epoch, value));
+            Message::Holds { group, epoch, value, hears } => {
+                self.visit(host, group, |group| group.handle_holds(from, epoch, value, hears));
             }
             Message::Vacated { group, ballot } => {
                 self.visit(host, group, |group| group.handle_vacated(from, ballot))
@@ -226,6 +226,11 @@ impl Epochs {
             None if self.busy.len() < MAX_PROBED_GROUPS => self.visit(host, group, |group| group.probe()),
             None => {}
         }
+    }
+
+    /// Like [`Epochs::catch_up`], but nothing is done or learned before the end of the node's turn.
+    pub fn expect_soon(&mut self, host: &mut impl Host, group: GroupId, peer: NodeId, epoch: u64) {
+        self.visit_lazily(host, group, |group| group.expect(peer, epoch.saturating_add(1)));
     }
 
     /// A record sealed in the newest epoch has arrived, so some device has been told of that epoch.

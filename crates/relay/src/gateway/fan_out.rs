@@ -30,8 +30,9 @@ impl Gateway {
             Down::Join { session, topic } => {
                 if let Some((id, _)) = session_named(session).filter(|(_, s)| s.subscribed.contains(&topic)) {
                     let audience = self.audiences.entry(topic).or_default();
-                    if !audience.contains(&id) {
-                        audience.push(id);
+                    match audience.iter_mut().find(|(member, _)| *member == id) {
+                        Some((_, owner)) => *owner = from,
+                        None => audience.push((id, from)),
                     }
                 }
             }
@@ -54,7 +55,7 @@ impl Gateway {
 
     pub(super) fn leave(&mut self, id: SessionId, topic: &Topic) {
         let Some(audience) = self.audiences.get_mut(topic) else { return };
-        audience.retain(|member| *member != id);
+        audience.retain(|(member, _)| *member != id);
         if audience.is_empty() {
             self.audiences.remove(topic);
         }
@@ -76,7 +77,9 @@ impl Gateway {
         message: &Bytes,
     ) {
         let mut slow = Vec::new();
-        for &id in self.audiences.get(&topic).into_iter().flatten() {
+        // Two owners may stand in for one that is down, and only one of them know of a removal.
+        let audience = self.audiences.get(&topic).into_iter().flatten();
+        for &(id, _) in audience.filter(|(_, seated_by)| *seated_by == owner) {
             let is_author = Some(id) == author;
             let pace = if is_author && pace != Pace::Droppable { Pace::Lazy } else { pace };
             if pace == Pace::Droppable {

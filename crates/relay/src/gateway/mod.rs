@@ -20,7 +20,7 @@ use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::limits::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
 use tessellate_wire::link::{Pace, Up};
-use tessellate_wire::{DeviceId, Map, Refusal, Topic, codec};
+use tessellate_wire::{DeviceId, Map, NodeId, Refusal, Topic, codec};
 use uplinks::Uplinks;
 
 use crate::context::Context;
@@ -39,8 +39,8 @@ pub struct Gateway {
     pub sessions: Sessions,
     pub uplinks: Uplinks,
     pub is_draining: bool,
-    /// The sessions that get each topic's live records.
-    audiences: Map<Topic, Vec<SessionId>>,
+    /// The sessions that get each topic's live records, each with the owner that let it.
+    audiences: Map<Topic, Vec<(SessionId, NodeId)>>,
     sessions_of: Map<DeviceId, usize>,
     last_session: u64,
     outlook: Outlook,

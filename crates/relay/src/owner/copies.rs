@@ -16,7 +16,7 @@ use tessellate_wire::peer::{Batch, BatchEntry, Lane, PeerMessage};
 use tessellate_wire::receipt::Stored;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{Hash, Map, NodeId, Time, Topic};
+use tessellate_wire::{GroupId, Hash, Map, NodeId, Time, Topic};
 
 use super::Owner;
 use super::absorb::{Absorbed, chain};
@@ -42,6 +42,8 @@ pub struct Copies {
     pub patience: Patience,
     /// What witnesses hold beyond this node, and when to pull whatever has not come.
     witnessed: VecDeque<(Time, NodeId, Holding)>,
+    /// Groups whose entries may have waited for an epoch that has just come.
+    pub newly_revoked: Vec<GroupId>,
     to_pull: VecDeque<(Time, Hash)>,
     to_drop: VecDeque<(Time, Hash)>,
 }
@@ -144,7 +146,11 @@ impl<S: Store> Owner<S> {
         copy.bytes = batch.entries.iter().map(|entry| size(entry) + size_of::<Waiting>()).sum();
         let mut topics = Vec::new();
         for (index, waiting) in copy.waiting().enumerate() {
-            self.topic(&waiting.entry.topic).parked.insert(Slot { need: waiting.need, root, index });
+            self.topic(&waiting.need.parked_on(waiting.entry.topic)).parked.insert(Slot {
+                need: waiting.need,
+                root,
+                index,
+            });
             topics.push(waiting.entry.topic);
         }
         self.copies.pending_bytes += copy.bytes;
@@ -161,9 +167,20 @@ impl<S: Store> Owner<S> {
         while !self.topic(&topic).parked.is_empty() {
             let appended = self.cx.counters.records_copied;
             let state = self.topic(&topic);
-            state.parked.take_ready(&state.logs).into_iter().for_each(|slot| self.retry(slot));
+            state.parked.take_ready(&state.logs).into_iter().for_each(|slot| _ = self.retry(slot));
             if self.cx.counters.records_copied == appended {
                 return;
+            }
+        }
+    }
+
+    pub(super) fn retry_revoked(&mut self) {
+        while let Some(group) = self.copies.newly_revoked.pop() {
+            for slot in self.topic(&Topic::Board(group)).parked.take_awaiting_revocation() {
+                let Some(topic) = self.retry(slot) else { continue };
+                self.retry_parked(topic);
+                // No pull was made for it so far, since the answer would have had to wait as well.
+                self.copies.to_pull.push_back((self.cx.now(), slot.root));
             }
         }
     }
@@ -249,24 +266,32 @@ impl<S: Store> Owner<S> {
         self.copies.pending_bytes -= copy.bytes;
         for (index, waiting) in copy.waiting.iter().enumerate() {
             if let Some(Waiting { entry, need, .. }) = waiting {
-                self.topic(&entry.topic).parked.remove(&Slot { need: *need, root: *root, index });
+                self.topic(&need.parked_on(entry.topic)).parked.remove(&Slot {
+                    need: *need,
+                    root: *root,
+                    index,
+                });
             }
         }
     }
 
-    fn retry(&mut self, slot: Slot) {
-        let Some(mut copy) = self.copies.pending.remove(&slot.root) else { return };
-        if let Some(mut waiting) = copy.waiting.get_mut(slot.index).and_then(Option::take) {
+    /// Returns the entry's topic, if it was still waiting.
+    fn retry(&mut self, slot: Slot) -> Option<Topic> {
+        let mut copy = self.copies.pending.remove(&slot.root)?;
+        let waiting = copy.waiting.get_mut(slot.index).and_then(Option::take);
+        let topic = waiting.as_ref().map(|waiting| waiting.entry.topic);
+        if let Some(mut waiting) = waiting {
             if let Some(need) =
                 self.try_cover(&mut copy, &waiting.entry, &waiting.leaves, &mut waiting.is_held)
             {
-                self.topic(&waiting.entry.topic).parked.insert(Slot { need, ..slot });
+                self.topic(&need.parked_on(waiting.entry.topic)).parked.insert(Slot { need, ..slot });
                 copy.waiting[slot.index] = Some(Waiting { need, ..waiting });
             } else if !std::mem::replace(&mut copy.is_improved, true) {
                 self.copies.note_improved(slot.root, copy.haste);
             }
         }
         self.copies.pending.insert(slot.root, copy);
+        topic
     }
 
     /// Viewers get a run as soon as it continues its log. A receipt also needs all that the run builds on.
@@ -274,11 +299,14 @@ impl<S: Store> Owner<S> {
     fn try_cover(
         &mut self,
         copy: &mut Copy,
-        BatchEntry { topic, run, builds_on }: &BatchEntry,
+        BatchEntry { topic, run, builds_on, revoked }: &BatchEntry,
         leaves: &Range<u16>,
         is_held: &mut bool,
     ) -> Option<Need> {
         if !*is_held {
+            if self.awaits_revocation(copy.from, topic, *revoked) {
+                return Some(Need::Revocation);
+            }
             let copied = self.cx.counters.records_copied;
             match self.absorb(*topic, run, copy.digests(leaves)) {
                 Absorbed::Held => {
@@ -317,7 +345,8 @@ impl<S: Store> Owner<S> {
     }
 
     fn pull_for(&mut self, copy: &Copy) {
-        for Waiting { entry, leaves, .. } in copy.waiting() {
+        for Waiting { entry, leaves, .. } in copy.waiting().filter(|waiting| waiting.need != Need::Revocation)
+        {
             let end = chain(entry.run.after, copy.digests(leaves));
             let positions =
                 entry.builds_on.iter().map(|&(log, position)| (log, Head { position, hash: Hash::ZERO }));

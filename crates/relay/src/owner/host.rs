@@ -10,7 +10,9 @@ use tessellate_wire::link::Pace;
 use tessellate_wire::log::Records;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::{Fence, Record};
-use tessellate_wire::{Clock, Federation, GroupId, NodeId, Refusal, RelaySigner, Rng, Topic, encode};
+use tessellate_wire::{
+    Clock, Federation, GroupId, NodeId, Refusal, RelayId, RelaySet, RelaySigner, Rng, Topic, encode,
+};
 
 use super::Owner;
 use super::audiences::{Audiences, Seat};
@@ -53,6 +55,7 @@ impl<S: Store> Owner<S> {
         if standing.is_deleted || (standing.epoch > 0 && standing.last_revocation == standing.epoch) {
             self.topic(&board).access.clear();
             self.evict_removed(group, standing.epoch);
+            self.copies.newly_revoked.push(group);
             if standing.is_deleted {
                 self.erase_group(group);
             } else {
@@ -122,6 +125,16 @@ impl<S: Store> Host for OwnerHost<'_, S> {
 
     fn silence(&self, peer: NodeId) -> Duration {
         self.cx.peers.get(peer).map_or(Duration::ZERO, |peer| peer.silence)
+    }
+
+    fn relays_in_touch(&self, group: GroupId) -> RelaySet {
+        let owner = |relay: &RelayId| self.cx.federation.owner(*relay, group.shard());
+        self.cx
+            .id
+            .relay
+            .others()
+            .filter(|relay| self.cx.peers.is_in_touch(owner(relay), self.cx.now()))
+            .collect()
     }
 
     fn send(&mut self, to: NodeId, message: EpochPeerMessage) {

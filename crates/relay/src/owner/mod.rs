@@ -25,6 +25,7 @@ mod pledges;
 mod presence;
 mod pulls;
 mod requests;
+mod revocations;
 mod snapshots;
 mod topics;
 mod trims;
@@ -147,7 +148,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub fn handle_peer(&mut self, from: NodeId, message: PeerMessage) {
-        let shares_shards = from == self.cx.id || self.cx.peers.get(from).is_some();
+        let shares_shards = from == self.cx.id || self.cx.peers.note_heard(from, self.cx.clock.now);
         match message {
             PeerMessage::Moved(charter) => self.handle_moved(&charter),
             PeerMessage::Ping { sent_us, shards, map_version } => {
@@ -183,7 +184,11 @@ impl<S: Store> Owner<S> {
             }
             PeerMessage::AskWitness { asker, topic, nonce } => self.bear_witness(from, asker, topic, nonce),
             PeerMessage::Witness { asker, witness } => self.handle_witness(from, asker, witness),
-            PeerMessage::Presence { group, record } => self.show_presence(group, record, None),
+            PeerMessage::Presence { group, record, revoked } => {
+                if !self.awaits_revocation(from, &Topic::Board(group), revoked) {
+                    self.show_presence(group, record, None)
+                }
+            }
             PeerMessage::Repair(message) => self.handle_repair(from, message),
             PeerMessage::Down(_) | PeerMessage::Unlinked { .. } => {}
         }
@@ -199,6 +204,7 @@ impl<S: Store> Owner<S> {
         if self.epochs.deadline().is_some_and(|due| due <= self.cx.now()) {
             self.run_epochs(|epochs, host| epochs.handle_timeout(host));
         }
+        self.retry_revoked();
         self.expire_copies();
         self.start_pulls();
         self.serve_fetches();

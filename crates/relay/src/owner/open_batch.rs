@@ -60,6 +60,7 @@ impl OpenBatch {
             Some(earlier) => {
                 earlier.later.push(entry.run.records);
                 (earlier.end, earlier.entry.builds_on) = (end, entry.builds_on);
+                earlier.entry.revoked = entry.revoked;
             }
             None => {
                 *index = self.entries.len();

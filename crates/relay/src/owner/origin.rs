@@ -115,8 +115,9 @@ impl<S: Store> Owner<S> {
             is_excepted: except.contains(&leaf),
             is_stale: stale.contains(&leaf),
         });
+        let entry = BatchEntry { topic, run: run.clone(), builds_on, revoked: self.last_revocation(&topic) };
         let index = self.batch_with_room(topic, digests.len());
-        self.origin.open[index].push(BatchEntry { topic, run: run.clone(), builds_on }, head, leaves);
+        self.origin.open[index].push(entry, head, leaves);
         self.cx.counters.records_taken += head.position - run.after.position;
         self.append(topic, &run, head, session);
     }

@@ -6,8 +6,8 @@
 use std::collections::BTreeSet;
 
 use tessellate_storage::LogSpan;
-use tessellate_wire::Hash;
 use tessellate_wire::log::LogId;
+use tessellate_wire::{Hash, Topic};
 
 const MAX_PARKED: usize = 4096;
 
@@ -27,12 +27,19 @@ pub struct Slot {
 pub enum Need {
     /// A branch may grow here under any name.
     AnyGrowth,
+    /// An epoch that the entry's origin knew.
+    Revocation,
     Position(LogId, u64),
 }
 
 impl Need {
     pub fn of(log: LogId, position: u64) -> Need {
         if log.is_branch() { Need::AnyGrowth } else { Need::Position(log, position) }
+    }
+
+    /// The topic that keeps the slot of an entry of `topic`. Only a board hears of new epochs.
+    pub fn parked_on(self, topic: Topic) -> Topic {
+        topic.group().filter(|_| self == Need::Revocation).map_or(topic, Topic::Board)
     }
 }
 
@@ -50,6 +57,10 @@ impl Parked {
 
     pub fn remove(&mut self, slot: &Slot) {
         self.0.remove(slot);
+    }
+
+    pub fn take_awaiting_revocation(&mut self) -> Vec<Slot> {
+        self.0.extract_if(.., |slot| slot.need == Need::Revocation).collect()
     }
 
     /// Takes out those that are worth another try, now that the topic has these logs.

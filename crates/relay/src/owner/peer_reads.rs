@@ -99,7 +99,8 @@ impl<S: Store> Owner<S> {
         let snapshots = self.snapshot_notices(&topic);
         pull.bytes += page.bytes + snapshots.0.len() + size_of_val(&holding.heads[..]);
         *spent += page.bytes + LOOKUP_BYTES;
-        pull.pages.push(TopicPage { holding, trimmed, snapshots, runs: page.runs });
+        let revoked = self.last_revocation(&topic);
+        pull.pages.push(TopicPage { holding, trimmed, snapshots, runs: page.runs, revoked });
         Some(pull)
     }
 }

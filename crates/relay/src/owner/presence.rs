@@ -50,10 +50,15 @@ impl<S: Store> Owner<S> {
         }
         self.presence.sent_at = self.cx.now();
         for ((group, session), record) in std::mem::take(&mut self.presence.newest) {
+            let revoked = self.last_revocation(&Topic::Board(group));
             for relay in self.cx.id.relay.others() {
                 let owner = self.cx.federation.owner(relay, group.shard());
                 if self.cx.peers.round_trip(owner).is_some() {
-                    self.cx.send(owner, Lane::Live, &PeerMessage::Presence { group, record: record.clone() });
+                    self.cx.send(
+                        owner,
+                        Lane::Live,
+                        &PeerMessage::Presence { group, record: record.clone(), revoked },
+                    );
                 }
             }
             self.show_presence(group, record, Some(session));

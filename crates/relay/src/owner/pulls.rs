@@ -130,6 +130,14 @@ impl<S: Store> Owner<S> {
         for page in pages {
             let topic = page.holding.topic;
             let Some(asked) = pull.holdings.iter_mut().find(|asked| asked.topic == topic) else { continue };
+            if self.awaits_revocation(from, &topic, page.revoked) {
+                // The claim moves to where it waits for the epochs.
+                let heads = std::mem::take(&mut asked.heads);
+                if let Some(source) = self.repair.sources.get_mut(&from) {
+                    source.awaiting_epochs.push((Holding { topic, epoch: Some(page.revoked), heads }, now));
+                }
+                continue;
+            }
             let copied = self.cx.counters.records_copied;
             self.adopt_snapshots(topic, from.relay, &page);
             let had = pull.had.get(&topic).cloned().unwrap_or_default();

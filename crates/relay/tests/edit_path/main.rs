@@ -186,6 +186,7 @@ fn both_stories_of_a_lying_origin_reach_every_relay() {
                 topic,
                 run: Run { log: span.log, after: span.head, records },
                 builds_on: Default::default(),
+                revoked: 0,
             };
             let frame = encode(&PeerMessage::Batch(Batch {
                 entries: vec![entry],

@@ -9,7 +9,7 @@ use tessellate_relay::epochs::{Caller, Epochs, Host, Job};
 use tessellate_storage::{MemoryStore, Store};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
-use tessellate_wire::{Clock, Federation, GroupId, NodeId, RelayId, RelaySigner, Rng, Time};
+use tessellate_wire::{Clock, Federation, GroupId, NodeId, RelayId, RelaySet, RelaySigner, Rng, Time};
 
 pub struct Relay {
     pub epochs: Epochs,
@@ -70,6 +70,10 @@ impl Host for Surroundings {
 
     fn silence(&self, peer: NodeId) -> Duration {
         self.clock.now - self.heard_at[&peer.relay]
+    }
+
+    fn relays_in_touch(&self, _: GroupId) -> RelaySet {
+        self.answering.iter().map(|peer| peer.relay).collect()
     }
 
     fn send(&mut self, to: NodeId, message: EpochPeerMessage) {

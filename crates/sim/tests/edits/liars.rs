@@ -24,7 +24,7 @@ fn tell(world: &mut World, peer: RelayId, group: GroupId, run: Run) {
     let root = Tree::new(run.records.iter().map(|record| Record::digest(&topic, record)).collect()).root();
     let taken = world.signer(liar).sign(Taken { root, except: Vec::new() });
     let batch = Batch {
-        entries: vec![BatchEntry { topic, run, builds_on: Default::default() }],
+        entries: vec![BatchEntry { topic, run, builds_on: Default::default(), revoked: 0 }],
         taken,
         hurried: Default::default(),
     };

@@ -4,6 +4,7 @@ mod blobs;
 mod connection;
 mod evidence;
 mod guests;
+mod late_relays;
 mod liars;
 mod lone_copies;
 mod outbox;

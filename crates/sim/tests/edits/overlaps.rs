@@ -68,8 +68,8 @@ fn build_on_an_edit_sent_twice(seed: u64, key: &str) -> (World, [Dev; 3], GroupI
 
 #[test]
 fn a_viewer_sheds_the_rest_of_a_merged_record_once_a_writer_republishes_the_part_built_on() {
-    for restarts in [false, true] {
-        let (mut world, [_, bob, cat], group) = build_on_an_edit_sent_twice(1, "first");
+    for (seed, restarts) in (0..6).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let (mut world, [_, bob, cat], group) = build_on_an_edit_sent_twice(seed, "first");
         await_key(&mut world, cat, group, "second");
         world.run_for(Duration::from_secs(60));
         assert_eq!(world.board(cat, group)["first"], "bob");
@@ -78,6 +78,8 @@ fn a_viewer_sheds_the_rest_of_a_merged_record_once_a_writer_republishes_the_part
             world.power_off(cat);
         }
         world.heal();
+        // Bob may have forgotten the removal. At relay 4 he would then merge the second edit, and rightly keep it.
+        world.cut(bob, relay(4));
         world.start(bob);
         world.run_for(Duration::from_secs(30));
         world.settle();

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Accept, Ballot, Certificate, Claim, Epoch, Incarnation, Prepare, Promise, Proposal, RoundMark};
 use super::{Value, Vote};
-use crate::{GroupId, Hash, RelaySigned, Signable};
+use crate::{GroupId, Hash, RelaySet, RelaySigned, Signable};
 
 /// Between the owners of a shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,8 @@ pub enum EpochPeerMessage {
         group: GroupId,
         epoch: u64,
         value: Hash,
+        /// The relays that may be in touch with the sender. A removal is withheld until they hold it too.
+        hears: RelaySet,
     },
     /// The ballot's holder has left the sender, so there is no point in waiting for it.
     Vacated {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use tessellate_group::Access;
 use tessellate_wire::epoch::{Denial, Epoch, EpochPeerMessage, EpochReply, EpochRequest, LeafProof, Seating};
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::{DeviceId, Set, Time};
+use tessellate_wire::{DeviceId, RelayId, RelaySet, Set, Time};
 
 use super::busy::Group;
 use super::rows::{self, SeatRow, Welcomes};
@@ -24,6 +24,8 @@ pub struct Audience {
     in_use: Option<u64>,
     /// The newest epoch that each peer has said it holds.
     holders: [Option<u64>; RELAYS],
+    /// The relays that each peer was in touch with when it said so.
+    heard_by: [RelaySet; RELAYS],
     /// Sessions that are owed epochs, subscribed or not: the first, and the end of what they may read.
     followers: BTreeMap<u64, (u64, u64)>,
     /// Each epoch whose Welcome is owed, with the session.
@@ -52,6 +54,7 @@ impl Audience {
             unreleased: VecDeque::new(),
             in_use: None,
             holders: [None; RELAYS],
+            heard_by: Default::default(),
             followers: BTreeMap::new(),
             joiners: BTreeSet::new(),
             unwelcomed: BTreeSet::new(),
@@ -63,6 +66,10 @@ impl Audience {
 
     pub fn note_in_use(&mut self, epoch: u64) {
         self.in_use = self.in_use.max(Some(epoch));
+    }
+
+    pub fn note_heard_by(&mut self, holder: RelayId, relays: RelaySet) {
+        self.heard_by[holder.index()] = relays;
     }
 
     pub fn withholds(&self, epoch: u64) -> bool {

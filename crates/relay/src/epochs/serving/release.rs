@@ -1,7 +1,7 @@
 //! When devices are told of an epoch.
 //!
-//! An epoch that takes rights away is withheld until every relay that answers holds it. Whatever a device
-//! sends after hearing of a removal then meets only relays that enforce it.
+//! An epoch that takes rights away is withheld until every relay holds it that is in touch with this one, or
+//! with another holder. Whatever a device sends afterwards then meets only relays that enforce it.
 
 use std::time::Duration;
 
@@ -98,14 +98,17 @@ impl<H: Host> Group<'_, H> {
         let Some(next) = self.audience.unreleased.front() else { return false };
         let epoch = Some(self.audience.released);
         let waited = self.now - next.learned_at;
-        let lags = |peer: &tessellate_wire::NodeId| {
-            self.audience.holders[peer.relay.index()] < epoch
-                && (next.is_resumed || self.host.round_trip(*peer).is_some())
+        let holds = |relay: &RelayId| self.audience.holders[relay.index()] >= epoch;
+        let (peers, in_touch) = (|| self.host.id().relay.others(), self.host.relays_in_touch(self.id));
+        let is_awaited = |relay: RelayId| {
+            next.is_resumed
+                || in_touch.contains(relay)
+                || peers().filter(holds).any(|holder| self.audience.heard_by[holder.index()].contains(relay))
         };
         let may_release = !next.revokes
             || self.audience.in_use >= epoch
             || waited >= LONGEST_WITHHOLDING
-            || !self.peers().iter().any(lags);
+            || peers().all(|relay| holds(&relay) || !is_awaited(relay));
         if !may_release {
             self.wake_by(self.now + WITHHOLDING_POLL);
             if waited >= ASK_AGAIN_AFTER {

@@ -1,0 +1,194 @@
+//! The removed device's relay is the last to hear of the removal.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessellate_device::membership::Change;
+use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::log::Run;
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::record::Header;
+use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{GroupId, RelayId, Topic};
+
+use crate::{await_key, cut_from_peers, message_to, meter, move_to, pin, team};
+
+/// Ann is the admin, at relay 0. The others can reach only relay 4.
+fn with_eve_at_relay_4(seed: u64) -> (World, [Dev; 3], GroupId) {
+    let mut world = World::new(seed);
+    let ([ann, bob, eve], group) = team(&mut world);
+    for device in [bob, eve] {
+        move_to(&mut world, device, relay(4));
+        pin(&mut world, device, relay(4));
+    }
+    world.run_for(Duration::from_secs(2));
+    (world, [ann, bob, eve], group)
+}
+
+fn is_epoch_news_for(packet: &Packet, relay: RelayId) -> bool {
+    packet.to.relay() == Some(relay) && matches!(packet.message, Message::Peer(PeerMessage::Epoch(_)))
+}
+
+/// Counts what devices have written and this one is sent, from now on.
+fn handed_to(world: &mut World, device: Dev) -> Rc<Cell<usize>> {
+    let authored = |run: &Run| run.records.iter().filter_map(Header::of).count();
+    meter(world, move |packet| match message_to(packet, device) {
+        Some(ToDevice::Presence { .. }) => 1,
+        Some(ToDevice::Run { topic: Topic::Board(_), run }) => authored(run),
+        Some(ToDevice::Page { topic, runs, .. }) if topic.group().is_some() => {
+            runs.iter().map(authored).sum()
+        }
+        _ => 0,
+    })
+}
+
+/// Relay 4 gets everything but the removal itself, and whatever else `is_lost`.
+fn remove_behind_relay_4(is_lost: fn(&Packet) -> bool, send: impl FnOnce(&mut World, [Dev; 3], GroupId)) {
+    let (mut world, [ann, bob, eve], group) = with_eve_at_relay_4(1);
+    let is_late = Rc::new(Cell::new(true));
+    let is_still_late = is_late.clone();
+    world.tamper(move |packet| {
+        let is_lost = is_lost(packet) || is_epoch_news_for(packet, relay(4));
+        if is_lost && is_still_late.get() { Fate::Drop } else { Fate::Deliver }
+    });
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    let handed = handed_to(&mut world, eve);
+    send(&mut world, [ann, bob, eve], group);
+    world.run_for(Duration::from_secs(15));
+    is_late.set(false);
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(handed.get(), 0);
+    assert_eq!(world.board(bob, group), world.board(ann, group));
+    world.settle();
+}
+
+#[test]
+fn live_edits_do_not_overtake_a_removal() {
+    remove_behind_relay_4(|_| false, |world, [ann, ..], group| _ = world.set(ann, group, "secret", "1"));
+}
+
+#[test]
+fn repair_does_not_overtake_a_removal() {
+    let is_batch_for_4 = |packet: &Packet| {
+        packet.to.relay() == Some(relay(4)) && matches!(packet.message, Message::Peer(PeerMessage::Batch(_)))
+    };
+    remove_behind_relay_4(is_batch_for_4, |world, [ann, _, eve], group| {
+        world.set(ann, group, "secret", "1");
+        world.run_for(Duration::from_secs(1));
+        // The witnesses' answers make relay 4 pull at once.
+        world.act(eve, |core| core.sync_board(group));
+    });
+}
+
+#[test]
+fn presence_does_not_overtake_a_removal() {
+    remove_behind_relay_4(
+        |_| false,
+        |world, [ann, ..], group| world.act(ann, |core| core.set_presence(group, vec![1])).unwrap(),
+    );
+}
+
+#[test]
+fn an_attachment_does_not_overtake_a_removal() {
+    remove_behind_relay_4(
+        |_| false,
+        |world, [ann, _, eve], group| {
+            let blob = world.act(ann, |core| core.add_attachment(group, &[1; 1000])).unwrap();
+            world.run_for(Duration::from_secs(2));
+            world.act(eve, |core| core.attachment(group, blob)).unwrap();
+        },
+    );
+}
+
+#[test]
+fn an_edit_that_waited_for_a_removal_is_delivered_without_repair() {
+    let (mut world, [ann, bob, eve], group) = with_eve_at_relay_4(2);
+    let drop_repair = |packet: &mut Packet| match packet.message {
+        Message::Peer(PeerMessage::Repair(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    };
+    world.tamper(drop_repair);
+    world.tamper(|packet| if is_epoch_news_for(packet, relay(4)) { Fate::Drop } else { Fate::Deliver });
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.set(ann, group, "secret", "1");
+    world.run_for(ms(500));
+    world.stop_tampering();
+    world.tamper(drop_repair);
+    assert!(world.run_within(ms(2000), |world| world.board(bob, group).contains_key("secret")));
+}
+
+/// Bob edits, in the old epoch if he can, as soon as Ann has been told of an epoch after `earlier`.
+fn assert_bobs_next_edit_is_kept_from_eve(
+    mut world: World,
+    [ann, bob, eve]: [Dev; 3],
+    group: GroupId,
+    earlier: u64,
+) {
+    world.run_until("Ann is told", |world| world.group(ann, group).unwrap().epoch > earlier);
+    world.set(bob, group, "secret", "1");
+    world.run_for(Duration::from_secs(1));
+    world.stop_tampering();
+    world.settle();
+    assert!(world.board(ann, group).contains_key("secret") && world.board(eve, group).is_empty());
+}
+
+#[test]
+fn a_removal_waits_for_a_relay_that_only_others_hear() {
+    let (mut world, [ann, bob, eve], group) = with_eve_at_relay_4(3);
+    world.cut(relay(0), relay(4));
+    world.run_for(Duration::from_secs(5));
+    world.tamper(
+        |packet| if is_epoch_news_for(packet, relay(4)) { Fate::Delay(ms(400)) } else { Fate::Deliver },
+    );
+    let earlier = world.group(ann, group).unwrap().epoch;
+    world.change(ann, group, Change::Remove { user: world.user(eve) });
+    assert_bobs_next_edit_is_kept_from_eve(world, [ann, bob, eve], group, earlier);
+}
+
+#[test]
+fn a_removal_waits_for_a_relay_whose_links_are_the_last_to_come_back() {
+    let (mut world, [ann, bob, eve], group) = with_eve_at_relay_4(4);
+    let mend_all_but = |world: &mut World, seats: &[usize]| {
+        world.heal();
+        [bob, eve].into_iter().for_each(|device| pin(world, device, relay(4)));
+        seats.iter().for_each(|seat| cut_from_peers(world, relay(*seat)));
+    };
+    mend_all_but(&mut world, &[3, 4]);
+    world.run_for(Duration::from_secs(10));
+    mend_all_but(&mut world, &[4]);
+    world.run_for(ms(300));
+    let earlier = world.group(ann, group).unwrap().epoch;
+    world.change(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_within(ms(900), |world| world.group(ann, group).unwrap().epoch > earlier);
+    mend_all_but(&mut world, &[]);
+    assert_bobs_next_edit_is_kept_from_eve(world, [ann, bob, eve], group, earlier);
+}
+
+#[test]
+fn a_relay_that_claims_a_removal_holds_up_only_its_own_records() {
+    let mut world = World::new(5);
+    let ([ann, bob, cat], group) = team(&mut world);
+    world.tamper(|packet| {
+        match &mut packet.message {
+            _ if packet.from.relay() != Some(relay(2)) => {}
+            Message::Peer(PeerMessage::Batch(batch)) => {
+                batch.entries.iter_mut().for_each(|entry| entry.revoked = u64::MAX)
+            }
+            Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) => {
+                pages.iter_mut().for_each(|page| page.revoked = u64::MAX)
+            }
+            _ => {}
+        }
+        Fate::Deliver
+    });
+    world.set(cat, group, "cat", "1");
+    for round in 0..20 {
+        let key = round.to_string();
+        let edit = world.set(ann, group, &key, "1");
+        world.run_for(ms(300));
+        assert!(world.is_saved(edit) && world.board(bob, group).contains_key(&key), "edit {key} was late");
+    }
+    await_key(&mut world, ann, group, "cat");
+}
