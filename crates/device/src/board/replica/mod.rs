@@ -1,0 +1,253 @@
+//! Turns a board's records, in any order and with repeats, into each stream's updates in order, once.
+
+mod opening;
+mod waiting;
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::record::{Authored, Kind, Record};
+use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Map, Set, StreamId, Topic};
+
+use self::opening::Opened;
+use super::evidence::{Evidence, Hearsay, names_unknown_key};
+use super::signatures::are_all_signed;
+use crate::context::Core;
+use crate::cursor::{Arrival, Cursor, Place};
+use crate::membership::Authority;
+use crate::sealing::{edits_of, parse_authored};
+use crate::{EditId, Edits, Store, blob};
+
+pub(super) type StreamKey = (DeviceId, StreamId);
+type WaitingKey = (StreamKey, u64, Hash);
+
+/// Evidence waits under this stream until the device has the charter with its signer's key.
+const UNKNOWN_SIGNER: StreamKey = (DeviceId([0; 32]), StreamId([0; 8]));
+
+pub(super) struct Replica {
+    group: GroupId,
+    /// Each stream's next sequence number.
+    pub streams: Map<StreamKey, u64>,
+    pub pending: Pending,
+    pub hearsay: Vec<Hearsay>,
+    /// For each stream, the first merged record that may yet be taken back. Repeats of those go on waiting,
+    /// since a repeat may count where the first copy does not.
+    pub recallable: Map<StreamKey, u64>,
+    /// What has changed since the last checkpoint.
+    pub changed_streams: Set<StreamKey>,
+    pub has_pending_changed: bool,
+    /// Whether a record that counts is waiting for a key or a blob. Removing the author of a blob that
+    /// does not exist ends that.
+    pub is_blocked: bool,
+    /// Whether one is waiting for a blob that relays no longer have.
+    pub lacks_blob: bool,
+    /// The device's epoch, and the bytes of records from later ones that have arrived during it.
+    early: (Option<u64>, usize),
+}
+
+/// What a reader carries besides the document and the streams.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Pending {
+    /// Signed records that are read but not merged.
+    pub waiting: BTreeMap<WaitingKey, Waiting>,
+    pub evidence: Evidence,
+    /// Blobs that records which are read and merged have made redundant. A snapshot may release only these,
+    /// since one that replaces it is sure to include the records under it, and nothing else.
+    pub spent: Vec<BlobId>,
+    /// Those of own edits that have yet to come back from a relay.
+    unechoed: Vec<(EditId, BlobId)>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Waiting {
+    record: Bytes,
+    places: Vec<Place>,
+}
+
+/// A record whose turn has come.
+pub(super) struct Accepted {
+    pub edits: Edits,
+    pub epoch: u64,
+    /// Empty if the body was of no use. Every member skips it alike.
+    pub update: Bytes,
+    pub arrival: Arrival,
+}
+
+pub(super) fn stream_of(edits: &Edits) -> StreamKey {
+    (edits.first.author, edits.first.stream)
+}
+
+impl Replica {
+    pub fn new(group: GroupId) -> Replica {
+        let (streams, pending, changed_streams) = Default::default();
+        let (has_pending_changed, is_blocked, lacks_blob, early) = Default::default();
+        Replica {
+            group,
+            streams,
+            pending,
+            hearsay: Vec::new(),
+            recallable: Map::default(),
+            changed_streams,
+            has_pending_changed,
+            is_blocked,
+            lacks_blob,
+            early,
+        }
+    }
+
+    pub fn next(&self, stream: &StreamKey) -> u64 {
+        self.streams.get(stream).copied().unwrap_or(0)
+    }
+
+    /// Nothing can be checked about the authors of these, so a relay could make up any amount.
+    pub fn early_bytes<S: Store>(&self, core: &Core<S>) -> usize {
+        if self.early.0 == core.epoch(self.group) { self.early.1 } else { 0 }
+    }
+
+    /// Own edits are in the document before they come back from a relay.
+    pub fn note_own(&mut self, edits: &Edits) {
+        if edits.first.sequence <= self.next(&stream_of(edits)) {
+            self.advance_stream(stream_of(edits), edits.sequences().end);
+        }
+    }
+
+    pub fn absorb(&mut self, streams: &[(StreamKey, u64)], other: Pending) {
+        streams.iter().for_each(|(stream, next)| self.advance_stream(*stream, *next));
+        for (key, waiting) in other.waiting {
+            waiting.places.iter().for_each(|place| self.hold(key, &waiting.record, *place));
+        }
+        self.pending.evidence.absorb(other.evidence);
+        other.spent.into_iter().for_each(|blob| self.spend(blob));
+        self.has_pending_changed = true;
+    }
+
+    pub fn spend_on_echo(&mut self, edit: EditId, blob: BlobId) {
+        self.pending.unechoed.push((edit, blob));
+        self.has_pending_changed = true;
+    }
+
+    fn spend(&mut self, blob: BlobId) {
+        if !self.pending.spent.contains(&blob) {
+            self.pending.spent.push(blob);
+            self.has_pending_changed = true;
+        }
+    }
+
+    pub fn locate_fences(&mut self, cursor: &Cursor) {
+        self.has_pending_changed |= self.pending.evidence.locate(cursor);
+        self.hearsay.iter_mut().for_each(|hearsay| _ = hearsay.evidence.locate(cursor));
+    }
+
+    /// Admits the evidence that a majority holds, and every member will therefore get. Returns whether there was any.
+    pub fn admit_confirmed(&mut self, cursor: &Cursor) -> bool {
+        let confirmed = self.hearsay.extract_if(.., |hearsay| cursor.is_confirmed(hearsay.place));
+        let admitted = confirmed.map(|hearsay| self.pending.evidence.absorb(hearsay.evidence)).count() > 0;
+        self.has_pending_changed |= admitted;
+        admitted
+    }
+
+    /// Returns the records that can be merged at once. The others may come out of [`Replica::retry`].
+    /// `was_checked` knows the digests of some records whose signatures were good. After an outage, writers
+    /// send everything again that only two relays hold.
+    pub fn offer<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        arrivals: Vec<Arrival>,
+        was_checked: impl Fn(&Hash) -> bool,
+    ) -> Vec<Accepted> {
+        let (mut unchecked, mut checks) = (Vec::new(), Vec::with_capacity(arrivals.len()));
+        for arrival in &arrivals {
+            let edit = parse_edit(&arrival.record);
+            let is_repeat = |edits: &Edits| edits.sequences().end <= self.next(&stream_of(edits));
+            let edit = edit.filter(|(_, edits)| !self.is_final(edits));
+            let was_good =
+                edit.as_ref().is_some_and(|(_, edits)| is_repeat(edits) && was_checked(&arrival.digest));
+            checks.push((was_good, edit.is_some()));
+            unchecked.extend(edit.filter(|_| !was_good).map(|(record, _)| record));
+        }
+        let are_signed = are_all_signed(&Topic::Board(self.group), &unchecked);
+        let offers = arrivals.into_iter().zip(checks);
+        offers
+            .filter_map(|(arrival, (was_good, is_batched))| {
+                self.offer_one(core, arrival, was_good || (is_batched && are_signed))
+            })
+            .collect()
+    }
+
+    fn offer_one<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        arrival: Arrival,
+        is_signed: bool,
+    ) -> Option<Accepted> {
+        match Record::parse(&arrival.record).ok()? {
+            Record::Authored(record) if record.header.kind == Kind::Edit => {
+                let edits = edits_of(&record)?;
+                let (stream, sequence) = (stream_of(&edits), edits.first.sequence);
+                let next = self.next(&stream);
+                if let Some(index) = self.pending.unechoed.iter().position(|(edit, _)| *edit == edits.first)
+                    && record.is_signed_for(&Topic::Board(self.group))
+                {
+                    let (_, blob) = self.pending.unechoed.swap_remove(index);
+                    self.spend(blob);
+                }
+                let is_fresh = edits.sequences().end > next;
+                if self.is_final(&edits) || !(is_signed || record.is_signed_for(&Topic::Board(self.group))) {
+                    return None;
+                }
+                match core.authority(self.group, &record.header) {
+                    Authority::Never => return None,
+                    Authority::Unknown => {
+                        core.hear_of_epoch(self.group, record.header.epoch);
+                        self.early = (core.epoch(self.group), self.early_bytes(core) + arrival.record.len());
+                    }
+                    Authority::Holds if is_fresh && sequence <= next => {
+                        if let Some(opened) = self.open(core, &record, edits) {
+                            return Some(self.accept(core, opened, arrival));
+                        }
+                    }
+                    Authority::Holds | Authority::LostIn(_) => {}
+                }
+                self.hold((stream, sequence, arrival.digest), &arrival.record, arrival.place);
+            }
+            other if names_unknown_key(&other, &core.context.config.federation) => {
+                self.hold((UNKNOWN_SIGNER, 0, arrival.digest), &arrival.record, arrival.place);
+            }
+            other => {
+                let evidence = Evidence::in_record(other, self.group, &core.context.config.federation)?;
+                self.hearsay.push(Hearsay { evidence, place: arrival.place, heard_at: core.context.now() });
+            }
+        }
+        None
+    }
+
+    /// Whether these edits are merged, and will stay so.
+    fn is_final(&self, edits: &Edits) -> bool {
+        let (stream, end) = (stream_of(edits), edits.sequences().end);
+        end <= self.next(&stream) && self.recallable.get(&stream).is_none_or(|first| end <= *first)
+    }
+
+    fn accept<S: Store>(&mut self, core: &mut Core<S>, opened: Opened, arrival: Arrival) -> Accepted {
+        let Opened { edits, epoch, update, spends } = opened;
+        self.recallable.entry(stream_of(&edits)).or_insert(edits.first.sequence);
+        let edits = edits.starting_at(self.next(&stream_of(&edits)));
+        self.advance_stream(stream_of(&edits), edits.sequences().end);
+        if let Some(blob) = spends {
+            blob::delete(&mut core.context.rows, Topic::Blob(self.group, blob));
+            self.spend(blob);
+        }
+        Accepted { edits, epoch, update, arrival }
+    }
+
+    fn advance_stream(&mut self, stream: StreamKey, next: u64) {
+        let known = self.streams.entry(stream).or_default();
+        *known = next.max(*known);
+        self.changed_streams.insert(stream);
+    }
+}
+
+fn parse_edit(record: &[u8]) -> Option<(Authored<'_>, Edits)> {
+    let record = parse_authored(record)?;
+    edits_of(&record).map(|edits| (record, edits))
+}

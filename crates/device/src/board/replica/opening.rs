@@ -1,0 +1,76 @@
+//! Getting the update out of a record, which takes its epoch's key and perhaps a blob.
+
+use bytes::Bytes;
+use tessellate_wire::record::Authored;
+use tessellate_wire::{BlobId, Topic, decode};
+
+use super::Replica;
+use crate::blob::{self, Availability};
+use crate::context::Core;
+use crate::document::outline;
+use crate::membership::{Authority, ContentKey};
+use crate::sealing::{Payload, parse_authored, unseal};
+use crate::{Edits, Store};
+
+pub(super) struct Opened {
+    pub edits: Edits,
+    pub epoch: u64,
+    pub update: Bytes,
+    pub spends: Option<BlobId>,
+}
+
+impl Replica {
+    /// Whether a waiting record's update may be in a blob. A snapshot must not carry such a record, since
+    /// another snapshot may release the blob.
+    pub fn awaits_blob<S: Store>(&self, core: &mut Core<S>) -> bool {
+        let mut records = self.pending.waiting.values().filter_map(|waiting| parse_authored(&waiting.record));
+        records.any(|record| self.open_inline(core, &record).is_none())
+    }
+
+    /// The update of a record that was merged earlier, unless it came in a blob.
+    pub fn open_inline<S: Store>(&self, core: &mut Core<S>, record: &Authored) -> Option<Bytes> {
+        match self.payload(record, &core.content_key(self.group, record.header.epoch)?) {
+            Some(Payload::Update(update)) => Some(unless_malformed(update)),
+            Some(Payload::Blob(_)) => None,
+            Some(Payload::Release(_)) | None => Some(Bytes::new()),
+        }
+    }
+
+    /// `None` while the key or the blob is missing.
+    pub(super) fn open<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        record: &Authored,
+        edits: Edits,
+    ) -> Option<Opened> {
+        let epoch = record.header.epoch;
+        let key = core.content_key(self.group, epoch);
+        self.is_blocked |= key.is_none();
+        let (update, spends) = match self.payload(record, &key?) {
+            None => (Bytes::new(), None),
+            Some(Payload::Update(update)) => (update, None),
+            Some(Payload::Release(blob)) => (Bytes::new(), Some(blob)),
+            Some(Payload::Blob(blob)) => {
+                match blob::request(&mut core.context, Topic::Blob(self.group, blob)) {
+                    Availability::Stored(update) => (update.into(), Some(blob)),
+                    absence => {
+                        self.is_blocked |= matches!(absence, Availability::Fetching)
+                            || core.authority(self.group, &record.header) == Authority::Holds;
+                        self.lacks_blob |= matches!(absence, Availability::NotFound);
+                        return None;
+                    }
+                }
+            }
+        };
+        Some(Opened { edits, epoch, update: unless_malformed(update), spends })
+    }
+
+    fn payload(&self, record: &Authored, key: &ContentKey) -> Option<Payload> {
+        decode(&unseal(&Topic::Board(self.group), record, key)?).ok()
+    }
+}
+
+/// Every member skips such an update alike, and no app gets to see it.
+fn unless_malformed(update: Bytes) -> Bytes {
+    if outline::check(&update).is_ok() { update } else { Bytes::new() }
+}

@@ -1,0 +1,187 @@
+//! Records that are read and not merged: when their turn comes, and when a merged one must wait again.
+
+use std::ops::Bound;
+
+use bytes::Bytes;
+use tessellate_wire::Hash;
+use tessellate_wire::record::Record;
+
+use super::opening::Opened;
+use super::{Accepted, Replica, StreamKey, UNKNOWN_SIGNER, Waiting, WaitingKey, parse_edit, stream_of};
+use crate::Store;
+use crate::board::evidence::{Evidence, Hearsay, names_unknown_key};
+use crate::context::Core;
+use crate::cursor::{Arrival, Cursor, Place};
+use crate::membership::Authority;
+use crate::sealing::parse_authored;
+
+impl Replica {
+    /// Accepts the waiting records whose predecessor, epoch, key, blob or evidence has arrived.
+    pub fn retry<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) -> Vec<Accepted> {
+        (self.is_blocked, self.lacks_blob) = (false, false);
+        let (mut accepted, mut after) = (Vec::new(), Bound::Unbounded);
+        while let Some((&key, waiting)) = self.pending.waiting.range((after, Bound::Unbounded)).next() {
+            let (stream, sequence, digest) = key;
+            let next = self.next(&stream);
+            if sequence > next {
+                after = Bound::Excluded(end_of(stream));
+                continue;
+            }
+            after = Bound::Excluded(key);
+            let Waiting { record: bytes, places } = waiting.clone();
+            if stream == UNKNOWN_SIGNER {
+                self.retry_evidence(core, cursor, &key, &bytes, &places);
+                continue;
+            }
+            let Some((record, edits)) = parse_edit(&bytes).filter(|(_, edits)| !self.is_final(edits)) else {
+                self.release(&key);
+                continue;
+            };
+            if edits.sequences().end <= next {
+                continue;
+            }
+            let counts = match core.authority(self.group, &record.header) {
+                Authority::Holds => true,
+                Authority::LostIn(epoch) => {
+                    self.pending.evidence.vouches_for(cursor, &digest, &places, epoch)
+                        || self.is_continued(core, stream)
+                }
+                Authority::Unknown => false,
+                Authority::Never => {
+                    self.release(&key);
+                    false
+                }
+            };
+            if counts && let Some(opened) = self.open(core, &record, edits) {
+                accepted.extend(self.accept_waiting(core, &key, opened));
+            }
+        }
+        accepted
+    }
+
+    /// Finds a doubtful record that a counting edit builds on, and returns its stream up to there.
+    /// They stay waiting, so that the streams depend on the logs alone and are equal on every device.
+    /// An edit may have been sent both alone and merged with later ones. The record that ends first is chosen.
+    pub fn needed<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        is_needed: impl Fn(&[u8]) -> bool,
+    ) -> Vec<Accepted> {
+        let mut candidates: Vec<_> = self.pending.waiting.clone().into_iter().collect();
+        candidates.sort_by_cached_key(|((stream, ..), waiting)| {
+            (*stream, parse_edit(&waiting.record).map(|(_, edits)| edits.sequences().end))
+        });
+        let mut chain: Vec<Accepted> = Vec::new();
+        for ((stream, sequence, digest), waiting) in candidates {
+            chain.retain(|link| stream_of(&link.edits) == stream);
+            let next = chain.last().map_or(self.next(&stream), |link| link.edits.sequences().end);
+            if sequence <= next
+                && let Some(&place) = waiting.places.last()
+                && let Some((record, edits)) = parse_edit(&waiting.record)
+                && edits.sequences().end > next
+                && matches!(core.authority(self.group, &record.header), Authority::LostIn(_))
+                && let Some(Opened { epoch, update, .. }) = self.open(core, &record, edits)
+            {
+                let ends_chain = is_needed(&update);
+                let arrival = Arrival { record: waiting.record, digest, place };
+                chain.push(Accepted { edits, epoch, update, arrival });
+                if ends_chain {
+                    return chain;
+                }
+            }
+        }
+        Vec::new()
+    }
+
+    /// Makes a stream's last merged record wait again, as it does on devices that never merged it.
+    /// Any other stays merged, as does one that is in no log: the stream would have a hole for good.
+    pub fn take_back(&mut self, digest: Hash, record: &[u8], place: Option<Place>) {
+        let (Some((_, edits)), Some(place)) = (parse_edit(record), place) else { return };
+        let (stream, sequence) = (stream_of(&edits), edits.first.sequence);
+        if self.next(&stream) > edits.sequences().end {
+            return;
+        }
+        match sequence.min(self.next(&stream)) {
+            0 => self.streams.remove(&stream),
+            next => self.streams.insert(stream, next),
+        };
+        self.changed_streams.insert(stream);
+        self.hold((stream, sequence, digest), record, place);
+    }
+
+    /// Drops what lies beyond a cursor that has stepped back. Those places may yet hold other records.
+    pub fn forget_unread(&mut self, cursor: &Cursor) {
+        self.hearsay.retain(|hearsay| cursor.has_read(hearsay.place));
+        self.has_pending_changed |= !self.pending.waiting.is_empty();
+        self.pending.waiting.retain(|_, waiting| {
+            waiting.places.retain(|place| cursor.has_read(*place));
+            !waiting.places.is_empty()
+        });
+    }
+
+    pub fn waiting_places(&self) -> impl Iterator<Item = Place> {
+        self.pending.waiting.values().flat_map(|waiting| waiting.places.iter().copied())
+    }
+
+    pub(super) fn hold(&mut self, key: WaitingKey, record: &[u8], place: Place) {
+        let new = || Waiting { record: Bytes::copy_from_slice(record), places: Vec::new() };
+        let places = &mut self.pending.waiting.entry(key).or_insert_with(new).places;
+        if !places.contains(&place) {
+            places.push(place);
+            self.has_pending_changed = true;
+        }
+    }
+
+    /// Whether the stream's author may write again and has gone on with it, building on what is in doubt.
+    fn is_continued<S: Store>(&self, core: &mut Core<S>, stream: StreamKey) -> bool {
+        let last = self.pending.waiting.range((stream, 0, Hash::ZERO)..=end_of(stream)).next_back();
+        let last = last.and_then(|(_, waiting)| parse_authored(&waiting.record));
+        last.is_some_and(|record| core.authority(self.group, &record.header) == Authority::Holds)
+    }
+
+    fn retry_evidence<S: Store>(
+        &mut self,
+        core: &Core<S>,
+        cursor: &Cursor,
+        key: &WaitingKey,
+        record: &[u8],
+        places: &[Place],
+    ) {
+        let (record, federation) = (Record::parse(record).ok(), &core.context.config.federation);
+        if record.as_ref().is_some_and(|record| names_unknown_key(record, federation)) {
+            return;
+        }
+        self.release(key);
+        if let Some(evidence) = record.and_then(|record| Evidence::in_record(record, self.group, federation))
+        {
+            let heard_at = core.context.now();
+            self.hearsay.extend(places.iter().map(|&place| Hearsay {
+                evidence: evidence.clone(),
+                place,
+                heard_at,
+            }));
+            self.admit_confirmed(cursor);
+        }
+    }
+
+    fn accept_waiting<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        key: &WaitingKey,
+        opened: Opened,
+    ) -> Option<Accepted> {
+        let Waiting { record, places } = self.release(key)?;
+        let (&place, others) = places.split_last()?;
+        others.iter().for_each(|other| self.hold(*key, &record, *other));
+        Some(self.accept(core, opened, Arrival { record, digest: key.2, place }))
+    }
+
+    fn release(&mut self, key: &WaitingKey) -> Option<Waiting> {
+        self.has_pending_changed = true;
+        self.pending.waiting.remove(key)
+    }
+}
+
+fn end_of(stream: StreamKey) -> WaitingKey {
+    (stream, u64::MAX, Hash([u8::MAX; 32]))
+}
