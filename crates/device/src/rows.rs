@@ -40,6 +40,8 @@ pub(crate) enum Table {
     Gate = b'g',
     /// Merged records that few relays may hold, by group and number.
     Kept = b'k',
+    /// By group: the kept records that begin with edits which count without them, and where the rest start.
+    Overlaps = b'l',
     /// How near each relay is.
     Distances = b'n',
     /// By topic and number.

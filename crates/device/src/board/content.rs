@@ -7,7 +7,7 @@ use rand::RngExt;
 use tessellate_wire::{GroupId, Set, Time, Topic};
 
 use super::journal::Journal;
-use super::kept::Kept;
+use super::kept::{Kept, Lost};
 use super::premises::Premises;
 use super::replica::{Accepted, Replica, stream_of};
 use crate::context::{Core, Standing};
@@ -122,8 +122,8 @@ impl<D: Document> Content<D> {
         self.checkpoint_at.get_or_insert(core.context.now() + CHECKPOINT_EVERY);
         self.may_need_doubtful = true;
         for accepted in self.replica.offer(core, arrivals, |digest| self.kept.has_lately_merged(digest)) {
-            let arrival = self.take(accepted);
-            self.kept.push(cursor, arrival);
+            let (sequence, arrival) = self.take(accepted);
+            self.kept.push(cursor, arrival, sequence);
         }
     }
 
@@ -151,13 +151,13 @@ impl<D: Document> Content<D> {
                 self.may_need_doubtful = true;
                 let is_behind_kept =
                     self.kept.has_doubts() && self.kept.has_stream(stream_of(&accepted.edits));
-                let arrival = self.take(accepted);
+                let (sequence, arrival) = self.take(accepted);
                 let authority =
                     parse_authored(&arrival.record).map(|record| core.authority(self.group, &record.header));
                 if is_behind_kept
                     || (authority == Some(Authority::Holds) && !cursor.is_confirmed(arrival.place))
                 {
-                    self.kept.push(cursor, arrival);
+                    self.kept.push(cursor, arrival, sequence);
                 }
             }
             let is_stuck = is_behind && self.document.is_missing_dependencies();
@@ -206,9 +206,9 @@ impl<D: Document> Content<D> {
         self.checkpoint_at = None;
     }
 
-    fn take(&mut self, Accepted { edits, epoch, update, arrival }: Accepted) -> Arrival {
+    fn take(&mut self, Accepted { edits, epoch, update, arrival }: Accepted) -> (u64, Arrival) {
         self.queue(edits, epoch, update);
-        arrival
+        (edits.first.sequence, arrival)
     }
 
     fn queue(&mut self, edits: Edits, epoch: u64, update: Bytes) {
@@ -264,7 +264,7 @@ impl<D: Document> Content<D> {
         if !self.kept.has_doubts() {
             self.borrowed_at = Some(self.progress(core));
         }
-        self.kept.push(cursor, arrival);
+        self.kept.push(cursor, arrival, 0);
         self.kept.review_authors(core);
     }
 
@@ -284,7 +284,7 @@ impl<D: Document> Content<D> {
     /// Makes lost records count, by sending their updates as an own edit.
     fn republish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
         let (lost, mut updates, mut has_all) = (self.kept.lost(core.context.now()), Vec::new(), true);
-        for (_, record, _) in &lost {
+        for Lost { record, .. } in &lost {
             let update = parse_authored(record).and_then(|record| self.replica.open_inline(core, &record));
             has_all &= update.is_some();
             updates.extend(update.filter(|update| !update.is_empty()));
@@ -298,8 +298,8 @@ impl<D: Document> Content<D> {
             }
             _ => return,
         };
-        self.kept.remove(&lost.iter().map(|(digest, ..)| *digest).collect());
-        lost.iter().rev().for_each(|(digest, record, place)| self.replica.take_back(*digest, record, *place));
+        self.kept.remove(&lost.iter().map(|lost| lost.digest).collect());
+        lost.iter().rev().for_each(|lost| self.replica.take_back(lost));
         self.publish(core, outbox, update);
         core.context.agenda.touch(Topic::Board(self.group));
     }

@@ -60,7 +60,9 @@ impl Journal {
     }
 
     pub fn erase<S: Store>(rows: &mut Rows<S>, group: GroupId) {
-        for table in [Table::Journal, Table::Cursor, Table::Waiting, Table::Kept, Table::Tainted] {
+        for table in
+            [Table::Journal, Table::Cursor, Table::Waiting, Table::Kept, Table::Overlaps, Table::Tainted]
+        {
             rows.delete_all(&table.of_group(group));
         }
     }

@@ -38,13 +38,16 @@ pub(super) struct Kept {
     next_serial: u64,
     /// Rows are named by the serial number after their last record.
     rows: VecDeque<u64>,
+    have_overlaps_changed: bool,
     pub bytes: usize,
 }
 
 struct Merged {
     serial: u64,
     stream: Option<StreamKey>,
+    /// How far its stream counts without it. That lies beyond its first edit if it `overlaps` another.
     sequence: u64,
+    overlaps: bool,
     record: Bytes,
     digest: Hash,
     /// Where it was last read. `None` if that log has turned out to tell another story.
@@ -52,15 +55,37 @@ struct Merged {
     lost_in: Option<u64>,
 }
 
+/// A merged record that other members may never merge.
+pub(super) struct Lost {
+    pub digest: Hash,
+    pub record: Bytes,
+    pub place: Option<Place>,
+    /// How far its stream counts without it.
+    pub sequence: u64,
+}
+
 impl Kept {
     pub fn load<S: Store>(core: &mut Core<S>, group: GroupId, cursor: &Cursor) -> Kept {
-        let (records, orphans, missed_at, doubted_at, rows) = Default::default();
-        let mut kept =
-            Kept { group, records, orphans, missed_at, doubted_at, next_serial: 0, rows, bytes: 0 };
+        let (records, orphans, missed_at, doubted_at, rows, have_overlaps_changed) = Default::default();
+        let mut kept = Kept {
+            group,
+            records,
+            orphans,
+            missed_at,
+            doubted_at,
+            next_serial: 0,
+            rows,
+            have_overlaps_changed,
+            bytes: 0,
+        };
+        let overlaps: Map<Hash, u64> =
+            core.context.rows.get(&Table::Overlaps.of_group(group)).unwrap_or_default();
         for (topic, end, row) in core.context.rows.scan::<Row>(&Table::Kept.of_group(group)) {
             kept.next_serial = end.saturating_sub(row.len() as u64);
-            row.into_iter()
-                .for_each(|(record, place)| kept.add(cursor, Record::digest(&topic, &record), record, place));
+            for (record, place) in row {
+                let digest = Record::digest(&topic, &record);
+                kept.add(cursor, digest, record, place, overlaps.get(&digest).copied().unwrap_or(0));
+            }
             kept.rows.push_back(end);
         }
         kept.review_authors(core);
@@ -122,8 +147,9 @@ impl Kept {
         self.records.iter().filter_map(|merged| merged.place)
     }
 
-    pub fn push(&mut self, cursor: &Cursor, arrival: Arrival) {
-        self.add(cursor, arrival.digest, arrival.record, Some(arrival.place));
+    /// `sequence` is that of the first edit which the record has added.
+    pub fn push(&mut self, cursor: &Cursor, arrival: Arrival, sequence: u64) {
+        self.add(cursor, arrival.digest, arrival.record, Some(arrival.place), sequence);
     }
 
     /// Looks no further back than takes less time than checking a signature.
@@ -201,8 +227,7 @@ impl Kept {
         self.doubted_at.map(|since| since + patience).into_iter().chain(copied_by).min()
     }
 
-    /// The records that other members may never merge.
-    pub fn lost(&self, now: Time) -> Vec<(Hash, Bytes, Option<Place>)> {
+    pub fn lost(&self, now: Time) -> Vec<Lost> {
         let are_orphans_lost = self.missed_at.is_some_and(|since| since + COPY_WITHIN <= now);
         let mut broken = Set::default();
         let lost = self.records.iter().filter(|merged| {
@@ -211,18 +236,26 @@ impl Kept {
             }
             broken.contains(&merged.stream)
         });
-        lost.map(|merged| {
-            (
-                merged.digest,
-                merged.record.clone(),
-                merged.place.filter(|_| !self.orphans.contains_key(&merged.digest)),
-            )
+        lost.map(|merged| Lost {
+            digest: merged.digest,
+            record: merged.record.clone(),
+            place: merged.place.filter(|_| !self.orphans.contains_key(&merged.digest)),
+            sequence: merged.sequence,
         })
         .collect()
     }
 
-    /// A snapshot has taken the cursor past records that will now not be delivered again.
-    pub fn handle_snapshot(&mut self, cursor: &Cursor) {
+    /// A snapshot has taken the cursor past records that will now not be delivered again. What its `streams`
+    /// include counts, though the evidence for that may be gone.
+    pub fn handle_snapshot(&mut self, cursor: &Cursor, streams: &[(StreamKey, u64)]) {
+        let streams: Map<StreamKey, u64> = streams.iter().copied().collect();
+        for merged in &mut self.records {
+            if let Some(&next) = merged.stream.and_then(|stream| streams.get(&stream))
+                && next > merged.sequence
+            {
+                (merged.sequence, merged.overlaps, self.have_overlaps_changed) = (next, true, true);
+            }
+        }
         self.retain(|merged, _| {
             merged.lost_in.is_some() || !merged.place.is_some_and(|place| cursor.is_confirmed(place))
         });
@@ -241,22 +274,31 @@ impl Kept {
             rows.put(Table::Kept.numbered(topic, self.next_serial), &row);
             self.rows.push_back(self.next_serial);
         }
+        if std::mem::take(&mut self.have_overlaps_changed) {
+            let overlapping = self.records.iter().filter(|merged| merged.overlaps);
+            let overlaps: Map<Hash, u64> =
+                overlapping.map(|merged| (merged.digest, merged.sequence)).collect();
+            rows.put(Table::Overlaps.of_topic(topic), &overlaps);
+        }
         let oldest = self.records.front().map_or(u64::MAX, |merged| merged.serial);
         while let Some(end) = self.rows.pop_front_if(|end| *end <= oldest) {
             rows.delete(Table::Kept.numbered(topic, end));
         }
     }
 
-    fn add(&mut self, cursor: &Cursor, digest: Hash, record: Bytes, place: Option<Place>) {
+    fn add(&mut self, cursor: &Cursor, digest: Hash, record: Bytes, place: Option<Place>, sequence: u64) {
         if !place.is_some_and(|place| cursor.has_read(place)) {
             self.orphans.insert(digest, self.next_serial);
         }
         self.bytes += record.len();
         let header = parse_authored(&record).map(|record| record.header);
+        let first = header.map_or(0, |header| header.sequence);
+        self.have_overlaps_changed |= sequence > first;
         self.records.push_back(Merged {
             serial: self.next_serial,
             stream: header.map(|header| (header.author, header.stream)),
-            sequence: header.map_or(0, |header| header.sequence),
+            sequence: sequence.max(first),
+            overlaps: sequence > first,
             record,
             digest,
             place,
@@ -276,6 +318,7 @@ impl Kept {
                 held_up.insert(merged.stream);
             } else {
                 self.bytes -= merged.record.len();
+                self.have_overlaps_changed |= merged.overlaps;
                 self.orphans.remove(&merged.digest);
             }
             stays

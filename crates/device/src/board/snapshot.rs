@@ -100,7 +100,7 @@ impl Snapshot {
         content.replica.absorb(&self.streams, self.pending);
         cursor.skip_to(&reach(&self.covers, trimmed));
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
-        content.kept.handle_snapshot(cursor);
+        content.kept.handle_snapshot(cursor, &self.streams);
         let streams = (self.streams.into_iter())
             .map(|((author, stream), count)| Edits { first: EditId { author, stream, sequence: 0 }, count });
         core.context.emit(Event::SnapshotMerged { group: content.group, streams: streams.collect() });

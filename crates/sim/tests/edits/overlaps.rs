@@ -9,6 +9,7 @@ use tessellate_wire::GroupId;
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::record::Record;
 
+use crate::snapshots::{ask_for_snapshot, ask_to_confirm, await_trim, notices_from, world, write};
 use crate::{await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, request_from, team};
 
 /// Only relay 4 gets Eve's first edit alone, and Bob merges it there. Only relay 3 gets it merged with her second.
@@ -108,4 +109,67 @@ fn a_viewer_goes_on_to_the_merged_record_if_its_later_edit_is_built_on() {
     world.run_for(Duration::from_secs(60));
     assert_eq!(world.board(cat, group)["second"], "bob");
     world.settle();
+}
+
+/// That needs both to agree on how far each stream counts.
+fn confirm_a_snapshot(world: &mut World, [taker, checker]: [Dev; 2], group: GroupId) {
+    world.run_until("the checker has republished", |world| {
+        count_events(world, checker, |event| matches!(event, Event::Republished { .. })) > 0
+    });
+    world.settle();
+    [(taker, 0), (checker, 1)].into_iter().for_each(|(device, seat)| move_to(world, device, relay(seat)));
+    let confirmations = meter(world, notices_from(checker));
+    ask_for_snapshot(world, taker, 0, group);
+    world.run_for(Duration::from_secs(3));
+    ask_to_confirm(world, checker, 1, group);
+    world.run_until("it is confirmed", |_| confirmations.get() > 0);
+}
+
+#[test]
+fn taking_back_a_merged_record_leaves_the_edit_in_it_that_counts() {
+    for restarts in [false, true] {
+        let mut world = World::new(3);
+        let ([ann, bob, eve], group) = team(&mut world);
+        [bob, eve].into_iter().for_each(|device| move_to(&mut world, device, relay(4)));
+        world.tamper(move |packet| match message_to(packet, eve) {
+            Some(ToDevice::Saved(_)) => Fate::Drop,
+            _ => Fate::Deliver,
+        });
+        world.set(eve, group, "first", "eve");
+        await_key(&mut world, ann, group, "first");
+        world.tamper(move |packet| if packet.from == eve.into() { Fate::Drop } else { Fate::Deliver });
+        world.set(eve, group, "second", "eve");
+        world.run_for(Duration::from_secs(30));
+        world.power_off(eve);
+        world.stop_tampering();
+
+        // Eve sends both again, as one record.
+        cut_from_peers(&mut world, relay(4));
+        [bob, eve].into_iter().for_each(|device| pin(&mut world, device, relay(4)));
+        world.commit(ann, group, Change::Remove { user: world.user(eve) });
+        world.start(eve);
+        await_key(&mut world, bob, group, "second");
+        world.destroy(eve);
+        if restarts {
+            world.run_for(Duration::from_secs(2));
+            world.restart(bob);
+        }
+        world.heal();
+        confirm_a_snapshot(&mut world, [ann, bob], group);
+    }
+}
+
+#[test]
+fn an_edit_that_a_snapshot_counts_is_not_taken_back() {
+    let mut world = world(4, 40);
+    let ([ann, bob, _, eve], group) = team(&mut world);
+    world.set(eve, group, "key", "eve");
+    await_key(&mut world, bob, group, "key");
+    world.isolate(bob);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_for(Duration::from_secs(30));
+    write(&mut world, ann, group, 45);
+    await_trim(&mut world, group);
+    world.heal();
+    confirm_a_snapshot(&mut world, [ann, bob], group);
 }

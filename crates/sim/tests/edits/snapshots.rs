@@ -55,7 +55,7 @@ fn open_from_snapshot(world: &mut World, device: Dev, group: GroupId) {
     assert!(count_events(world, device, |event| matches!(event, Event::SnapshotMerged { .. })) > 0);
 }
 
-fn ask_for_snapshot(world: &mut World, device: Dev, seat: usize, group: GroupId) {
+pub fn ask_for_snapshot(world: &mut World, device: Dev, seat: usize, group: GroupId) {
     let from = world.federation().owner(relay(seat), group.shard()).into();
     let message = Message::ToDevice(ToDevice::SnapshotWanted { group, confirm: None });
     world.inject(Packet { from, to: device.into(), message });
@@ -65,7 +65,7 @@ fn is_notice(record: &[u8]) -> bool {
     matches!(Record::parse(record), Ok(Record::Authored(record)) if record.header.kind == Kind::Snapshot)
 }
 
-fn notices_from(device: Dev) -> impl Fn(&Packet) -> usize {
+pub fn notices_from(device: Dev) -> impl Fn(&Packet) -> usize {
     move |packet| match request_from(packet, device) {
         Some(Request::Submit { records, .. }) => records.iter().filter(|record| is_notice(record)).count(),
         _ => 0,
@@ -105,7 +105,7 @@ fn a_saved_edit_that_the_snapshots_taker_has_not_seen_outlives_trimming() {
 }
 
 /// Has the device check the notices in its relay's logs, as a relay would ask it to.
-fn ask_to_confirm(world: &mut World, device: Dev, seat: usize, group: GroupId) {
+pub fn ask_to_confirm(world: &mut World, device: Dev, seat: usize, group: GroupId) {
     let (topic, owner) = (Topic::Board(group), world.federation().owner(relay(seat), group.shard()));
     let store = world.store(owner);
     let runs: Vec<_> = store

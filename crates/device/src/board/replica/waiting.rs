@@ -10,6 +10,7 @@ use super::opening::Opened;
 use super::{Accepted, Replica, StreamKey, UNKNOWN_SIGNER, Waiting, WaitingKey, parse_edit, stream_of};
 use crate::Store;
 use crate::board::evidence::{Evidence, Hearsay, names_unknown_key};
+use crate::board::kept::Lost;
 use crate::context::Core;
 use crate::cursor::{Arrival, Cursor, Place};
 use crate::membership::Authority;
@@ -95,18 +96,18 @@ impl Replica {
 
     /// Makes a stream's last merged record wait again, as it does on devices that never merged it.
     /// Any other stays merged, as does one that is in no log: the stream would have a hole for good.
-    pub fn take_back(&mut self, digest: Hash, record: &[u8], place: Option<Place>) {
-        let (Some((_, edits)), Some(place)) = (parse_edit(record), place) else { return };
-        let (stream, sequence) = (stream_of(&edits), edits.first.sequence);
-        if self.next(&stream) > edits.sequences().end {
+    pub fn take_back(&mut self, lost: &Lost) {
+        let (Some((_, edits)), Some(place)) = (parse_edit(&lost.record), lost.place) else { return };
+        let stream = stream_of(&edits);
+        if self.next(&stream) > edits.sequences().end || lost.sequence >= edits.sequences().end {
             return;
         }
-        match sequence.min(self.next(&stream)) {
+        match lost.sequence.min(self.next(&stream)) {
             0 => self.streams.remove(&stream),
             next => self.streams.insert(stream, next),
         };
         self.changed_streams.insert(stream);
-        self.hold((stream, sequence, digest), record, place);
+        self.hold((stream, edits.first.sequence, lost.digest), &lost.record, place);
     }
 
     /// Drops what lies beyond a cursor that has stepped back. Those places may yet hold other records.
