@@ -246,6 +246,10 @@ impl<S: Store, D: Document> Device<S, D> {
                     matches!(refusal, Refusal::NotMember { .. }) && topic.group().is_none_or(is_outsider);
                 self.subscriptions.handle_refused(&mut core.context, topic, &refusal, is_expected);
             }
+            // Sent unasked: the relay is leaving out other relays' records.
+            (Operation::Fetch, _) if refusal == Refusal::DiskFull => {
+                core.context.link.handle_disk_full(core.context.clock.now)
+            }
             (Operation::Fetch, Some(board)) => board.handle_fetch_refused(&mut core.context, &refusal),
             (Operation::Fetch, None) => {
                 if let Some(download) = self.downloads.get_mut(&topic) {

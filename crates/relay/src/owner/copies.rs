@@ -304,6 +304,10 @@ impl<S: Store> Owner<S> {
         is_held: &mut bool,
     ) -> Option<Need> {
         if !*is_held {
+            if self.turns_away(*topic) {
+                copy.statement.except.extend(leaves.clone());
+                return None;
+            }
             if self.awaits_revocation(copy.from, topic, *revoked) {
                 return Some(Need::Revocation);
             }

@@ -25,6 +25,7 @@ mod pledges;
 mod presence;
 mod pulls;
 mod requests;
+mod reserve;
 mod revocations;
 mod snapshots;
 mod topics;
@@ -50,6 +51,7 @@ use origin::Origin;
 use peer_reads::PeerReads;
 use pledges::Pledges;
 use presence::Presence;
+use reserve::Reserve;
 use snapshots::Unconfirmed;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::hashing::MapHasher;
@@ -92,6 +94,7 @@ pub struct Owner<S> {
     backfill: Backfill,
     peer_reads: PeerReads,
     presence: Presence,
+    reserve: Reserve,
     trims: Trims,
     unconfirmed: Unconfirmed,
     allowances: Allowances,
@@ -135,6 +138,7 @@ impl<S: Store> Owner<S> {
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
             presence: Presence::default(),
+            reserve: Reserve::default(),
             unconfirmed: Unconfirmed::default(),
             allowances: Allowances::default(),
             lookups: RunningLookups::default(),
@@ -144,7 +148,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub fn is_repaired(&self) -> bool {
-        self.repair.repairing_since.is_none() && self.epochs.is_recovered()
+        self.repair.repairing_since.is_none() && !self.reserve.has_left_gaps() && self.epochs.is_recovered()
     }
 
     pub fn handle_peer(&mut self, from: NodeId, message: PeerMessage) {
@@ -254,7 +258,11 @@ impl<S: Store> Owner<S> {
         self.expire_pulls();
         self.follow_feeds();
         self.tidy_backfill();
-        if self.has_just_returned(now) || self.repair.pulls.urgent_backlog() > BUSY_BACKLOG {
+        self.tend_reserve();
+        if self.has_just_returned(now)
+            || self.reserve.has_left_gaps()
+            || self.repair.pulls.urgent_backlog() > BUSY_BACKLOG
+        {
             self.cx.busy_until = self.cx.busy_until.max(now + BUSY_FOR);
         }
         self.prune_feed();

@@ -92,14 +92,14 @@ impl<S: Store> Owner<S> {
     /// A head whose hash is zero claims only its position.
     pub(super) fn want_now(&mut self, peer: NodeId, holding: Holding) {
         self.asks_for_epochs(peer, &holding);
-        if self.lacks(&holding) {
+        if self.lacks(&holding) && !self.turns_away(holding.topic) {
             self.repair.pulls.push_urgent(peer, holding);
             self.repair.pulls.has_work = true;
         }
     }
 
     pub(super) fn start_pulls(&mut self) {
-        if !std::mem::take(&mut self.repair.pulls.has_work) || self.is_disk_nearly_full {
+        if !std::mem::take(&mut self.repair.pulls.has_work) {
             return;
         }
         let is_up = |peer: &NodeId| self.cx.peers.round_trip(*peer).is_some();
@@ -111,7 +111,9 @@ impl<S: Store> Owner<S> {
         for is_urgent in [true, false] {
             let mut checks_left = CHECKS_PER_TURN;
             for &peer in &peers {
-                if self.repair.pulls.has_room(peer, is_urgent) && (is_urgent || !self.is_disk_behind) {
+                if self.repair.pulls.has_room(peer, is_urgent)
+                    && (is_urgent || !(self.is_disk_behind || self.is_disk_nearly_full))
+                {
                     self.start_pull(peer, is_urgent, &mut checks_left);
                 }
             }

@@ -3,6 +3,7 @@
 mod blobs;
 mod connection;
 mod evidence;
+mod full_disks;
 mod guests;
 mod late_relays;
 mod liars;

@@ -1,0 +1,44 @@
+//! Leaving the last of the disk to consensus. A node below its reserve copies no boards or blobs from its peers.
+
+use tessellate_storage::Store;
+use tessellate_wire::device::{Operation, ToDevice};
+use tessellate_wire::link::Pace;
+use tessellate_wire::{Refusal, Set, Time, Topic};
+
+use super::Owner;
+
+#[derive(Default)]
+pub struct Reserve {
+    /// When records were last turned away, until the node has caught up with them.
+    short_at: Option<Time>,
+    /// Boards whose readers have been told in this tick.
+    told: Set<Topic>,
+}
+
+impl Reserve {
+    pub fn has_left_gaps(&self) -> bool {
+        self.short_at.is_some()
+    }
+}
+
+impl<S: Store> Owner<S> {
+    /// Whether a peer's records of the topic must be left for later. Intents and mail are small, and membership
+    /// needs them. Readers are told, since nothing else would show them that they are missing edits.
+    pub(super) fn turns_away(&mut self, topic: Topic) -> bool {
+        if !self.is_disk_nearly_full || !matches!(topic, Topic::Board(_) | Topic::Blob(..)) {
+            return false;
+        }
+        self.reserve.short_at = Some(self.cx.now());
+        if self.reserve.told.insert(topic) {
+            let refused =
+                ToDevice::Refused { topic, operation: Operation::Fetch, refusal: Refusal::DiskFull };
+            self.audiences.fan_out(topic, Pace::Soon, None, &refused);
+        }
+        true
+    }
+
+    pub(super) fn tend_reserve(&mut self) {
+        self.reserve.told = Set::default();
+        self.reserve.short_at.take_if(|at| self.repair.has_caught_up_since(*at));
+    }
+}

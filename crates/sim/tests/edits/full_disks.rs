@@ -1,0 +1,50 @@
+//! Nodes whose free space is below the reserve.
+
+use std::time::Duration;
+
+use tessellate_device::membership::Change;
+use tessellate_sim::{World, relay};
+use tessellate_wire::{GroupId, Topic};
+
+use crate::{relay_of, team};
+
+fn set_full(world: &mut World, seat: usize, group: GroupId, is_full: bool) {
+    let owner = world.federation().owner(relay(seat), group.shard());
+    world.feed_node(owner, |core| core.set_disk_nearly_full(is_full));
+}
+
+#[test]
+fn a_full_node_copies_no_edits_and_catches_up_once_it_has_room() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    let full = world.federation().owner(relay(1), group.shard());
+    set_full(&mut world, 1, group, true);
+    let blob = world.act(ann, |core| core.add_attachment(group, &[1; 100_000])).unwrap();
+    world.set(ann, group, "key", "1");
+    let is_seen =
+        world.run_within(Duration::from_secs(3), |world| world.board(bob, group).contains_key("key"));
+    assert!(is_seen, "its reader was not sent elsewhere");
+
+    world.run_for(Duration::from_secs(30));
+    let topics = [Topic::Board(group), Topic::Blob(group, blob)];
+    assert!(topics.iter().all(|topic| world.store(full).logs(topic).is_empty()));
+    assert!(!world.status(full).unwrap().is_repaired && relay_of(&world, bob) != Some(relay(1)));
+
+    set_full(&mut world, 1, group, false);
+    world.run_until("it is repaired", |world| world.status(full).unwrap().is_repaired);
+    assert!(topics.iter().all(|topic| !world.store(full).logs(topic).is_empty()));
+    world.settle();
+}
+
+#[test]
+fn four_full_nodes_save_no_edit_and_still_commit_a_removal() {
+    let mut world = World::new(2);
+    let ([ann, bob, eve], group) = team(&mut world);
+    (1..5).for_each(|seat| set_full(&mut world, seat, group, true));
+    let edit = world.set(ann, group, "key", "1");
+    world.run_for(Duration::from_secs(5));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    assert!(!world.is_saved(edit));
+    world.settle();
+    assert!(world.is_saved(edit) && world.board(bob, group).contains_key("key"));
+}
