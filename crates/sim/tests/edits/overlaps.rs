@@ -79,8 +79,6 @@ fn a_viewer_sheds_the_rest_of_a_merged_record_once_a_writer_republishes_the_part
             world.power_off(cat);
         }
         world.heal();
-        // Bob may have forgotten the removal. At relay 4 he would then merge the second edit, and rightly keep it.
-        world.cut(bob, relay(4));
         world.start(bob);
         world.run_for(Duration::from_secs(30));
         world.settle();
