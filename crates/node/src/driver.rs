@@ -163,7 +163,8 @@ impl Driver {
         let is_shedding = self.backlogged_since.is_some_and(|since| now > since + LONG_BACKLOG);
         let mut charters = Vec::new();
         self.parts.trunks.receive(now, |arrival| match arrival {
-            Arrival::Frame(_, Lane::Live | Lane::Bulk, _) if is_shedding => {}
+            Arrival::Frame(_, Lane::Live | Lane::Bulk, _) | Arrival::LateFrame(..) if is_shedding => {}
+            Arrival::LateFrame(from, frame) => self.core.handle_late_peer_frame(from, frame),
             Arrival::Frame(from, _, frame) => self.core.handle_peer_frame(from, frame),
             Arrival::Charter(charter) => charters.push(charter),
         });

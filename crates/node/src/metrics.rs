@@ -37,6 +37,7 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("deliveries_total", "Live records handed to devices.", core.deliveries),
         ("backfill_bytes_total", "Bytes of history served to devices.", core.backfill_bytes),
         ("refusals_total", "Requests refused.", core.refusals),
+        ("late_frames_total", "Peers' frames left to repair, for lack of processor time.", core.late_frames),
         ("turns_total", "Turns of the main thread.", report.turns),
     ];
     let times = [

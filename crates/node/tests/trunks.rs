@@ -36,12 +36,14 @@ impl Pair {
     fn turn(&mut self) {
         let senders = [self.ends[1].id, self.ends[0].id];
         for ((end, arrived), sender) in self.ends.iter_mut().zip(&mut self.arrived).zip(senders) {
+            let mut note = |from, lane, frame: &[u8]| {
+                assert_eq!(from, sender);
+                assert!(frame.chunks(4).all(|word| frame.starts_with(word)), "a frame was damaged");
+                arrived.push((lane, u32::from_le_bytes(*frame.first_chunk().unwrap()), frame.len()));
+            };
             end.turn(Duration::from_millis(1), |arrival| match arrival {
-                Arrival::Frame(from, lane, frame) => {
-                    assert_eq!(from, sender);
-                    assert!(frame.chunks(4).all(|word| frame.starts_with(word)), "a frame was damaged");
-                    arrived.push((lane, u32::from_le_bytes(*frame.first_chunk().unwrap()), frame.len()));
-                }
+                Arrival::Frame(from, lane, frame) => note(from, lane, frame),
+                Arrival::LateFrame(from, frame) => note(from, Lane::Live, frame),
                 Arrival::Charter(charter) => self.charters.push(*charter),
             });
         }
@@ -196,4 +198,32 @@ fn a_retired_key_is_told_so_and_carries_no_frame() {
     });
     assert!(pair.charters.iter().all(|charter| *charter == newer));
     assert!(pair.arrived.iter().flatten().all(|(_, number, _)| *number == 0));
+}
+
+#[test]
+fn a_node_that_cannot_keep_up_takes_short_turns_and_goes_on_repairing() {
+    const FRAMES: usize = 1_000;
+    let wan = Wan::new(Conditions::clean(ROUND_TRIP));
+    let mut pair = Pair::new([wan.config(0), wan.config(1)]);
+    pair.reach(0, 0);
+    (0..FRAMES as u32).for_each(|number| pair.send(0, Lane::Live, number, 4));
+    (0..20).for_each(|number| pair.send(0, Lane::Bulk, number, 4));
+    let (mut live, mut late, mut bulk) = (0, 0, 0);
+    let [sender, slow] = &mut pair.ends;
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while live + late < FRAMES {
+        assert!(Instant::now() < deadline, "it never happened");
+        let before = live + bulk;
+        sender.turn(Duration::from_millis(1), |_| {});
+        slow.turn(Duration::from_millis(1), |arrival| match arrival {
+            Arrival::Frame(_, lane @ (Lane::Live | Lane::Bulk), _) => {
+                *(if lane == Lane::Live { &mut live } else { &mut bulk }) += 1;
+                std::thread::sleep(Duration::from_millis(5));
+            }
+            Arrival::LateFrame(..) => late += 1,
+            _ => {}
+        });
+        assert!(live + bulk - before <= 16, "one turn handled {} frames", live + bulk - before);
+    }
+    assert!(late > 0 && bulk > 0, "{live} live, {late} late and {bulk} bulk frames");
 }

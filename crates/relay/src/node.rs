@@ -9,7 +9,7 @@ use rand::SeedableRng;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::charter::Charter;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{Clock, NodeId, Rng, Time, codec};
+use tessellate_wire::{Clock, Malformed, NodeId, Rng, Time, codec};
 
 use crate::beats::{Beats, Haste, Work};
 use crate::context::Context;
@@ -27,6 +27,7 @@ const UPS_AT_ONCE: usize = 128;
 const SWEEP: Duration = Duration::from_secs(5);
 /// Long enough to reach the other relays, and to learn how far behind the boards in use are.
 const BUSY_AFTER_RESTART: Duration = Duration::from_secs(1);
+const BUSY_AFTER_OVERLOAD: Duration = Duration::from_secs(3);
 /// A turn that live work makes longer than this gets more catching up in proportion, so that it keeps a share.
 const LONG_TURN: Duration = Duration::from_millis(8);
 const MOST_STRETCH: f32 = 8.0;
@@ -115,10 +116,28 @@ impl<S: Store> Node<S> {
 
     /// The driver has authenticated `from.relay`.
     pub fn handle_peer_frame(&mut self, from: NodeId, frame: &[u8]) {
+        self.handle_peer_messages(from, codec::messages(frame));
+    }
+
+    /// For a frame that has waited because the node cannot keep up. Its batches are dropped: each costs two
+    /// signatures, and one pull fetches the records of hundreds.
+    pub fn handle_late_peer_frame(&mut self, from: NodeId, frame: &[u8]) {
+        let cx = &mut self.owner.cx;
+        cx.busy_until = cx.busy_until.max(cx.now() + BUSY_AFTER_OVERLOAD);
+        cx.counters.late_frames += 1;
+        let messages = codec::messages(frame).filter(|message| !matches!(message, Ok(PeerMessage::Batch(_))));
+        self.handle_peer_messages(from, messages);
+    }
+
+    fn handle_peer_messages(
+        &mut self,
+        from: NodeId,
+        messages: impl Iterator<Item = Result<PeerMessage, Malformed>>,
+    ) {
         if from == self.owner.cx.id || self.owner.cx.federation.node(from).is_none() {
             return;
         }
-        for message in codec::messages(frame) {
+        for message in messages {
             let cx = &mut self.owner.cx;
             match message {
                 Ok(PeerMessage::Down(frame)) => {

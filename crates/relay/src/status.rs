@@ -21,6 +21,8 @@ pub struct Status {
     pub deliveries: u64,
     pub backfill_bytes: u64,
     pub refusals: u64,
+    /// From peers, and too late for their batches to be taken.
+    pub late_frames: u64,
     pub peers: Vec<PeerStatus>,
 }
 

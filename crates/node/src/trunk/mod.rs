@@ -6,6 +6,7 @@
 mod burst;
 mod congestion;
 mod dial;
+mod intake;
 mod link;
 mod live;
 mod parity;
@@ -31,6 +32,7 @@ use tessellate_wire::{Charter, NodeId, SecretKey};
 use crate::cluster::node_name;
 use crate::report::TrunkReport;
 use dial::Dial;
+use intake::Intake;
 use link::{Heard, Link, LinkMessage};
 use socket::{Inbox, Socket};
 
@@ -39,9 +41,6 @@ const LINKS_PER_RELAY: usize = MAX_NODES + 64;
 const MAX_LINKS: usize = (RELAYS + 1) * LINKS_PER_RELAY;
 /// With more handshakes than this under way, a caller first has to prove its address.
 const UNPROVEN_HANDSHAKES: usize = 64;
-/// Enough to empty the socket's buffer. With fewer, a node whose turns grow long under load loses
-/// packets, and mending them makes its turns longer still.
-const READS_PER_TURN: usize = 256;
 
 pub struct TrunkConfig {
     pub id: NodeId,
@@ -54,6 +53,8 @@ pub struct TrunkConfig {
 
 pub enum Arrival<'a> {
     Frame(NodeId, Lane, &'a [u8]),
+    /// Of [`Lane::Live`], and kept waiting by a node that cannot keep up.
+    LateFrame(NodeId, &'a [u8]),
     /// Said to be newer than ours, and not verified.
     Charter(Box<Charter>),
 }
@@ -63,6 +64,7 @@ pub struct Trunks {
     endpoint: Endpoint,
     socket: Socket,
     inbox: Inbox,
+    intake: Intake,
     links: BTreeMap<usize, Link>,
     /// The link that carries each peer's frames.
     chosen: HashMap<NodeId, usize>,
@@ -79,6 +81,7 @@ impl Trunks {
             endpoint: Endpoint::new(settings::endpoint(&config), server, !socket.may_fragment(), None),
             socket,
             inbox: Inbox::new(),
+            intake: Intake::new(),
             config,
             links: BTreeMap::new(),
             chosen: HashMap::new(),
@@ -93,22 +96,26 @@ impl Trunks {
     }
 
     pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Arrival<'_>)) {
+        self.intake.begin_turn(&mut deliver);
         // Each read is passed on before the next, so frames keep roughly the order in which they came, and
         // are handled while the processor's cache still has them.
-        for _ in 0..READS_PER_TURN {
-            self.read_packets(now);
+        loop {
+            if self.intake.has_room() {
+                self.read_packets(now);
+            }
             self.poll_links(now, &mut deliver);
-            if !self.socket.is_readable {
+            if !(self.socket.is_readable && self.intake.has_room() && self.intake.has_time_to_read()) {
                 break;
             }
         }
+        self.intake.end_turn(&mut deliver);
     }
 
     fn poll_links(&mut self, now: Instant, deliver: &mut impl FnMut(Arrival<'_>)) {
         let mut messages = Vec::new();
         for (handle, link) in &mut self.links {
             link.poll(now, &mut self.endpoint, &mut |heard| match heard {
-                Heard::Frame(from, lane, frame) => deliver(Arrival::Frame(from, lane, frame)),
+                Heard::Frame(from, lane, frame) => self.intake.take(from, lane, frame, deliver),
                 Heard::Message(LinkMessage::Charter(charter)) => deliver(Arrival::Charter(charter)),
                 Heard::Message(message) => messages.push((*handle, Some(message))),
                 Heard::Connected => messages.push((*handle, None)),
@@ -151,7 +158,7 @@ impl Trunks {
     /// When the next turn is due, if no packet comes first.
     pub fn deadline(&self) -> Option<Instant> {
         let links = self.links.values().filter_map(Link::deadline);
-        let unread = self.socket.is_readable.then(Instant::now);
+        let unread = (self.socket.is_readable || !self.intake.is_empty()).then(Instant::now);
         links.chain(self.dials.values().map(Dial::deadline)).chain(unread).min()
     }
 

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use tessellate_wire::device::ToDevice;
+use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_wire::encode;
 
 use crate::rig::{keys, node};
 use crate::{rig, watch};
@@ -34,4 +35,20 @@ fn a_peer_that_is_seconds_behind_is_sent_each_batch_once() {
     rig.run_ms(3_000);
     assert_eq!(rig.stored(1, keys(1)), written);
     assert_eq!(rig.queued_records, written.len());
+}
+
+#[test]
+fn a_node_too_slow_for_batches_says_that_it_is_busy_and_gets_their_records_by_repair() {
+    let mut rig = rig([1; 5]);
+    let (writer, slow) = (rig.connect(node(0, 0), 1), node(1, 0));
+    let visitor = rig.connect(slow, 2);
+    rig.overloaded = Some(slow);
+    let written: BTreeSet<_> = (0..20).map(|_| rig.submit(writer, keys(1), 50, false)).collect();
+    rig.run_ms(15_000);
+    assert_eq!(rig.saved(writer, 3), written);
+    assert_eq!(rig.stored(1, keys(1)), written);
+    assert_eq!(rig.nodes[&slow].status().records_repaired, 20);
+    rig.send_frame(visitor, &encode(&ToRelay::Ping));
+    rig.run_ms(10);
+    assert!(matches!(rig.clients[visitor].got.last(), Some(ToDevice::Pong { is_busy: true, .. })));
 }

@@ -26,6 +26,8 @@ pub struct Rig {
     pub queue: Option<(NodeId, u64)>,
     /// In the batches that were held up so.
     pub queued_records: usize,
+    /// This node gets every frame too late for its batches.
+    pub overloaded: Option<NodeId>,
     pub limits: Limits,
     pub nodes: BTreeMap<NodeId, Node<MemoryStore>>,
     pub charter: Arc<Charter>,
@@ -91,6 +93,7 @@ impl Rig {
             cut: vec![],
             queue: None,
             queued_records: 0,
+            overloaded: None,
             limits,
             nodes: BTreeMap::new(),
             charter,
@@ -215,7 +218,11 @@ impl Rig {
             self.nodes.values_mut().for_each(|node| node.set_clock(Clock { now: self.now, unix_s: 0 }));
             while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 let (from, to, frame) = entry.remove();
-                self.nodes.get_mut(&to).into_iter().for_each(|node| node.handle_peer_frame(from, &frame));
+                match self.nodes.get_mut(&to) {
+                    Some(node) if self.overloaded == Some(to) => node.handle_late_peer_frame(from, &frame),
+                    Some(node) => node.handle_peer_frame(from, &frame),
+                    None => {}
+                }
             }
             self.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.turn(id));
         }
