@@ -27,6 +27,7 @@ mod pulls;
 mod requests;
 mod reserve;
 mod revocations;
+mod snapshot_questions;
 mod snapshots;
 mod topics;
 mod trims;
@@ -52,7 +53,7 @@ use peer_reads::PeerReads;
 use pledges::Pledges;
 use presence::Presence;
 use reserve::Reserve;
-use snapshots::Unconfirmed;
+use snapshot_questions::SnapshotQuestions;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::ids::MAJORITY;
@@ -96,7 +97,7 @@ pub struct Owner<S> {
     presence: Presence,
     reserve: Reserve,
     trims: Trims,
-    unconfirmed: Unconfirmed,
+    snapshot_questions: SnapshotQuestions,
     allowances: Allowances,
     lookups: RunningLookups,
 }
@@ -139,7 +140,7 @@ impl<S: Store> Owner<S> {
             peer_reads: PeerReads::default(),
             presence: Presence::default(),
             reserve: Reserve::default(),
-            unconfirmed: Unconfirmed::default(),
+            snapshot_questions: SnapshotQuestions::default(),
             allowances: Allowances::default(),
             lookups: RunningLookups::default(),
         };
@@ -267,7 +268,7 @@ impl<S: Store> Owner<S> {
         }
         self.prune_feed();
         self.trim_due();
-        self.ask_absent_writers();
+        self.repeat_snapshot_questions();
         if self.feed.is_era_over(now) {
             self.feed.end_era(&mut self.store, now);
         }

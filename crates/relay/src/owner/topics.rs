@@ -11,7 +11,8 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Map, Set, Topic};
 
 use super::Owner;
 use super::parked::Parked;
-use super::snapshots::SnapshotWatch;
+use super::snapshot_questions::SnapshotWatch;
+use super::usage::is_of_snapshot;
 use crate::budget::Budget;
 use crate::epochs::{Access, Standing};
 
@@ -169,6 +170,7 @@ impl<S: Store> Owner<S> {
                         self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record))
                     }
                 }
+                Topic::Blob(group, _) if is_of_snapshot(bytes) => self.handle_snapshot_chunk(group),
                 _ => break,
             }
         }

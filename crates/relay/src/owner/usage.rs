@@ -113,7 +113,7 @@ impl<S: Store> Owner<S> {
     }
 }
 
-fn is_of_snapshot(record: &[u8]) -> bool {
+pub fn is_of_snapshot(record: &[u8]) -> bool {
     let Ok(Record::Authored(Authored { header, .. })) = Record::parse(record) else { return false };
     header.kind == Kind::Snapshot
         || (header.kind == Kind::Chunk && header.stream.0.starts_with(SNAPSHOT_MARK))

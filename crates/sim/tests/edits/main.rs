@@ -13,6 +13,7 @@ mod overlaps;
 mod reading;
 mod removal;
 mod restarts;
+mod snapshot_questions;
 mod snapshots;
 mod stalls;
 

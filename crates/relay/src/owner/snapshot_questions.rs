@@ -1,0 +1,203 @@
+//! Asking a writer for a snapshot of a long board and a second to confirm it, until they do.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use rand::seq::IndexedRandom;
+use tessellate_storage::Store;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::link::Pace;
+use tessellate_wire::log::{Heads, head_of};
+use tessellate_wire::record::Kind;
+use tessellate_wire::{GroupId, Map, Time, Topic};
+
+use super::Owner;
+use super::audiences::Seat;
+use super::snapshots::{Snapshot, Snapshots};
+use crate::epochs::Access;
+
+/// A new snapshot must replace at least about its own size in records.
+const TYPICAL_RECORD_BYTES: u64 = 256;
+/// On a board that stays quiet it doubles with each repeat, a few times.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
+const MOST_DOUBLINGS: u32 = 4;
+/// Time for a writer that has the board open, at any relay, to confirm a small snapshot.
+const CONFIRMED_WITHIN: Duration = Duration::from_secs(4);
+/// A proposal and its confirmation.
+const NOTICES: u64 = 2;
+
+/// The boards for which a snapshot is being taken or confirmed. Each has one timer, which outlasts its cache entry.
+#[derive(Default)]
+pub struct SnapshotQuestions {
+    open: Map<GroupId, Question>,
+    timers: BTreeSet<(Time, GroupId)>,
+}
+
+#[derive(Clone, Copy)]
+struct Question {
+    /// Or when an answer was last seen to be under way.
+    asked_at: Time,
+    repeat_at: Time,
+    doublings: u32,
+}
+
+/// When a cached board next needs looking at.
+#[derive(Default)]
+pub struct SnapshotWatch {
+    /// Records to let pass first.
+    patience: u64,
+    /// Whether no edit has come since a new snapshot was last asked for. Notices alone could call for ever more.
+    is_quiet: bool,
+}
+
+impl SnapshotQuestions {
+    fn open(&mut self, group: GroupId, now: Time, wait: Duration, doublings: u32) {
+        self.close(group);
+        self.open.insert(group, Question { asked_at: now, repeat_at: now + wait, doublings });
+        self.timers.insert((now + wait, group));
+    }
+
+    fn close(&mut self, group: GroupId) -> Option<Question> {
+        self.open.remove(&group).inspect(|question| _ = self.timers.remove(&(question.repeat_at, group)))
+    }
+}
+
+impl SnapshotWatch {
+    pub fn look_again(&mut self) {
+        self.patience = 0;
+    }
+
+    /// Returns whether it is time for a look.
+    pub fn count(&mut self, record: Kind) -> bool {
+        let is_due = self.patience == 0;
+        self.patience = self.patience.saturating_sub(1);
+        self.is_quiet &= record != Kind::Edit;
+        is_due
+    }
+}
+
+impl<S: Store> Owner<S> {
+    pub(super) fn consider_snapshot(&mut self, group: GroupId) {
+        let (left, unconfirmed) = self.weigh_snapshots(group);
+        let is_due = left == 0 || unconfirmed.is_some();
+        let patience = if is_due { self.cx.limits.snapshot_after_records / 16 } else { left };
+        let is_over_quota = self.is_over_quota(group);
+        self.topic(&Topic::Board(group)).snapshots.patience = if is_over_quota { 0 } else { patience };
+        let question = self.snapshot_questions.open.get(&group);
+        if is_due && question.is_none_or(|question| self.cx.now() - question.asked_at >= ASK_AGAIN_AFTER) {
+            self.ask_open_boards(group, unconfirmed.as_ref());
+        }
+    }
+
+    /// So one is being made, whichever relay asked. A chunk that comes after its notice delays no confirmation.
+    pub(super) fn handle_snapshot_chunk(&mut self, group: GroupId) {
+        let question = self.snapshot_questions.open.get(&group);
+        if question.is_none_or(|question| question.repeat_at - question.asked_at >= ASK_AGAIN_AFTER)
+            && !self.audiences.listeners(&Topic::Board(group)).is_empty()
+        {
+            self.snapshot_questions.open(group, self.cx.now(), ASK_AGAIN_AFTER, 0);
+        }
+    }
+
+    /// Records may have piled up while it was made, and no more may come to prompt a look.
+    pub(super) fn handle_snapshot_confirmed(&mut self, group: GroupId) {
+        if self.topic(&Topic::Board(group)).snapshots.is_quiet {
+            self.snapshot_questions.open(group, self.cx.now(), ASK_AGAIN_AFTER, 0);
+        } else {
+            self.snapshot_questions.close(group);
+        }
+        self.consider_snapshot(group);
+    }
+
+    /// Asks a writer that has the board open to take a snapshot, or to confirm this one.
+    pub(super) fn ask_open_boards(&mut self, group: GroupId, unconfirmed: Option<&Snapshot>) {
+        let has_asked = self.ask_a_writer(group, unconfirmed, |seat| seat == Seat::Live);
+        if let Some(snapshot) = unconfirmed {
+            // A writer at another relay may be checking it, at about a megabyte a second.
+            let extra_s = self.rank(group) + (snapshot.notice.bytes >> 20).min(ASK_AGAIN_AFTER.as_secs());
+            let wait = CONFIRMED_WITHIN + Duration::from_secs(extra_s);
+            self.snapshot_questions.open(group, self.cx.now(), wait, 0);
+        } else if has_asked {
+            self.snapshot_questions.open(group, self.cx.now(), ASK_AGAIN_AFTER, 1);
+        }
+    }
+
+    /// To confirm, a writer with the board closed will now do. With nobody to ask, the next subscriber prompts a look.
+    pub(super) fn repeat_snapshot_questions(&mut self) {
+        let now = self.cx.now();
+        while let Some(&(_, group)) = self.snapshot_questions.timers.first().filter(|(at, _)| *at <= now) {
+            let doublings = self.snapshot_questions.close(group).map_or(0, |question| question.doublings);
+            let has_asked = match self.weigh_snapshots(group) {
+                (_, Some(snapshot)) => {
+                    self.ask_a_writer(group, Some(&snapshot), |seat| seat != Seat::Waiting)
+                }
+                (0, None) => self.ask_a_writer(group, None, |seat| seat == Seat::Live),
+                _ => false,
+            };
+            if has_asked {
+                let wait = ASK_AGAIN_AFTER * (1 << doublings);
+                self.snapshot_questions.open(group, now, wait, (doublings + 1).min(MOST_DOUBLINGS));
+            }
+        }
+    }
+
+    /// How many more records call for a new snapshot, and until then the one that awaits confirmation.
+    fn weigh_snapshots(&mut self, group: GroupId) -> (u64, Option<Snapshot>) {
+        let (least, rank) = (self.cx.limits.snapshot_after_records, self.rank(group));
+        let threshold = |records: u64| records + records * rank / 8;
+        let heads = self.topic(&Topic::Board(group)).heads();
+        let since = |covers: &Heads| -> u64 {
+            heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position)).sum()
+        };
+        let (total, is_over_quota) = (since(&Heads::new()), self.is_over_quota(group));
+        let snapshots =
+            if total < least && !is_over_quota { Snapshots::default() } else { self.snapshots_of(group) };
+        let uncovered =
+            snapshots.standing().map(|snapshot| since(&snapshot.notice.covers)).min().unwrap_or(total);
+        let remaining = |Snapshot { notice, is_confirmed, .. }: &Snapshot| {
+            let later = since(&notice.covers);
+            let usual = least.max(notice.bytes / TYPICAL_RECORD_BYTES);
+            let wanted = match is_confirmed {
+                // Only a snapshot frees what was deleted. One is under way at a time, and its notices are no news.
+                true if is_over_quota && !self.awaits_trim(group, notice.blob) => NOTICES + 1,
+                true => threshold(usual),
+                // Each that nobody confirms doubles the wait, so that they do not pile up.
+                false => threshold(usual).max(uncovered.saturating_sub(later)),
+            };
+            wanted.saturating_sub(later)
+        };
+        let first = if is_over_quota { 0 } else { threshold(least).saturating_sub(total) };
+        let credible = snapshots.0.into_iter().filter(|one| one.is_confirmed || !one.signers.is_empty());
+        match credible.map(|snapshot| (remaining(&snapshot), snapshot)).max_by_key(|(left, _)| *left) {
+            Some((left, snapshot)) => (left, Some(snapshot).filter(|one| left > 0 && !one.is_confirmed)),
+            None => (first, None),
+        }
+    }
+
+    /// Relays wait for different lengths, so that usually only one of them asks.
+    fn rank(&self, group: GroupId) -> u64 {
+        (self.cx.id.relay.index() as u64 + u64::from(group.0[31])) % RELAYS as u64
+    }
+
+    /// Returns whether there was one to ask.
+    fn ask_a_writer(
+        &mut self,
+        group: GroupId,
+        unconfirmed: Option<&Snapshot>,
+        is_fit: fn(Seat) -> bool,
+    ) -> bool {
+        let board = Topic::Board(group);
+        let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.writers == 1);
+        let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
+        let fit = self.audiences.listeners(&board).iter().filter(|(_, seat)| is_fit(*seat));
+        let mut callers: Vec<_> = fit.map(|(caller, _)| *caller).collect();
+        callers.retain(|caller| is_alone || author.is_none_or(|(author, _)| *author != caller.device));
+        callers.retain(|caller| self.access(group, caller.device) == Access::Write);
+        let Some(caller) = callers.choose(&mut self.cx.rng) else { return false };
+        let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
+        self.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { group, confirm });
+        self.topic(&board).snapshots.is_quiet |= unconfirmed.is_none();
+        true
+    }
+}
