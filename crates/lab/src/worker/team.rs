@@ -113,7 +113,8 @@ impl Team {
         let enrolment = link.unwrap_or_else(|| Enrolment::NewUser(generate_recovery_key()));
         let seed = derive_seed(self.plan.seed, "link", device);
         let is_reader = (self.plan.writers..self.plan.founders).contains(&device);
-        let is_timed = self.class().edits_per_s > 0.0 && self.plan.full_devices.contains(&device);
+        let is_full = (0..self.plan.groups.len()).any(|group| self.plan.is_full(group, device));
+        let is_timed = self.class().edits_per_s > 0.0 && is_full;
         let yields = self.class().readers_yield && is_reader && !is_timed;
         self.run.enrolling.pass(Device::enrol(&self.run, region, seed, enrolment, yields)).await
     }
