@@ -20,14 +20,17 @@ const SMALL_INBOX_RECORDS: u64 = 1_000;
 const FLOODED_INBOX_RECORDS: u64 = 200_000;
 const FLOODED_WEIGHT: u64 = 200;
 const MAX_INVITATION_BYTES: usize = 512;
+/// Most users write a little every few seconds, and looking one up again costs more than storing the edit.
+const KEPT_FOR_SWEEPS: u8 = 4;
 
-/// Users who have written since the last sweep.
+/// Users who have written lately.
 #[derive(Default)]
 pub struct Allowances(Map<UserId, Writing>);
 
 struct Writing {
     is_spent: bool,
     uncounted_bytes: u64,
+    idle_sweeps: u8,
 }
 
 #[derive(Clone, Copy)]
@@ -53,7 +56,7 @@ impl<S: Store> Owner<S> {
             self.charge_invitations(user, recipient, count.max(bytes.div_ceil(MAX_INVITATION_BYTES) as u64))?;
         }
         let writing = self.writing(user);
-        writing.uncounted_bytes += bytes as u64;
+        (writing.uncounted_bytes, writing.idle_sweeps) = (writing.uncounted_bytes + bytes as u64, 0);
         if writing.uncounted_bytes >= COUNTING_STEP_BYTES {
             let bytes = writing.uncounted_bytes;
             self.allowances.0.remove(&user);
@@ -71,9 +74,11 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn settle_allowances(&mut self) {
-        for (user, Writing { uncounted_bytes, .. }) in std::mem::take(&mut self.allowances.0) {
-            if uncounted_bytes >= NEGLIGIBLE_BYTES {
-                self.spend(user, Account::Bytes, uncounted_bytes);
+        for (user, writing) in std::mem::take(&mut self.allowances.0) {
+            if writing.uncounted_bytes >= NEGLIGIBLE_BYTES {
+                self.spend(user, Account::Bytes, writing.uncounted_bytes);
+            } else if !writing.is_spent && writing.idle_sweeps < KEPT_FOR_SWEEPS {
+                self.allowances.0.insert(user, Writing { idle_sweeps: writing.idle_sweeps + 1, ..writing });
             }
         }
     }
@@ -97,7 +102,7 @@ impl<S: Store> Owner<S> {
 
     fn writing(&mut self, user: UserId) -> &mut Writing {
         let is_spent = !self.allowances.0.contains_key(&user) && self.is_spent(user, Account::Bytes);
-        self.allowances.0.entry(user).or_insert(Writing { is_spent, uncounted_bytes: 0 })
+        self.allowances.0.entry(user).or_insert(Writing { is_spent, uncounted_bytes: 0, idle_sweeps: 0 })
     }
 
     fn is_spent(&self, user: UserId, account: Account) -> bool {
