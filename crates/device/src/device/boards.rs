@@ -11,7 +11,7 @@ use crate::rows::Table;
 use crate::{BoardStatus, Document, EditId, EditState, Edits, Error, Store};
 
 /// A larger audience is better spread over all of a relay's gateways.
-const SMALL_GROUP_DEVICES: usize = 64;
+const SMALL_GROUP_DEVICES: usize = 512;
 
 impl<S: Store, D: Document> Device<S, D> {
     /// Loads what the device has of the board into an empty `document`, and follows it live.
