@@ -146,15 +146,15 @@ impl Driver {
                 _ => self.devices.handle_event(&mut self.core, event),
             }
         }
-        let inputs: Vec<Input> = self.parts.inputs.try_iter().take(INPUTS_PER_TURN).collect();
-        self.has_unread_inputs = inputs.len() == INPUTS_PER_TURN;
-        inputs.into_iter().for_each(|input| self.handle_input(now, input));
-
         let is_backlogged = self.core.store_mut().is_backlogged();
         self.backlogged_since = is_backlogged.then(|| self.backlogged_since.unwrap_or(now));
         self.core.set_disk_behind(is_backlogged);
         self.read_trunks(now);
         self.devices.read(&mut self.core, now);
+        // Last, so that a sync which ended during the reads is answered in this turn.
+        let inputs: Vec<Input> = self.parts.inputs.try_iter().take(INPUTS_PER_TURN).collect();
+        self.has_unread_inputs = inputs.len() == INPUTS_PER_TURN;
+        inputs.into_iter().for_each(|input| self.handle_input(now, input));
         self.core.end_turn();
         self.carry_out(now);
     }

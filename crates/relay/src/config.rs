@@ -86,8 +86,8 @@ impl Default for Limits {
             backfill_bytes_per_s: 400 << 20,
             repair_bytes_per_s: 200 << 20,
             read_bytes_per_turn: 256 << 10,
-            batch_spacing_us: 8_000,
-            write_spacing_us: 8_000,
+            batch_spacing_us: 4_000,
+            write_spacing_us: 4_000,
             snapshot_after_records: 5_000,
             trim_grace_s: 120,
         }
