@@ -150,7 +150,7 @@ impl Driver {
         self.backlogged_since = is_backlogged.then(|| self.backlogged_since.unwrap_or(now));
         self.core.set_disk_behind(is_backlogged);
         self.read_trunks(now);
-        self.devices.read(&mut self.core, now);
+        self.devices.read(&mut self.core, now, self.parts.trunks.has_lagging_peer());
         // Last, so that a sync which ended during the reads is answered in this turn.
         let inputs: Vec<Input> = self.parts.inputs.try_iter().take(INPUTS_PER_TURN).collect();
         self.has_unread_inputs = inputs.len() == INPUTS_PER_TURN;

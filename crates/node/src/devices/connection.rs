@@ -22,6 +22,7 @@ pub struct Connection {
     pub is_unread: bool,
     pub is_blocked: bool,
     pub has_hung_up: bool,
+    pub last_read_bytes: usize,
     transport: Transport,
     /// `None` once the connection is closing.
     parser: Option<Parser>,
@@ -65,6 +66,7 @@ impl Connection {
             is_unread: false,
             is_blocked: false,
             has_hung_up: false,
+            last_read_bytes: 0,
             transport,
             parser: Some(Parser::default()),
             queued_bytes: 0,
@@ -95,6 +97,7 @@ impl Connection {
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
             _ => return Err(Ending::Gone),
         };
+        self.last_read_bytes = count;
         // A short read emptied the socket, which saves the call that would only say so.
         self.is_unread = count == READ_BYTES || (self.has_hung_up && count > 0);
         let Some(parser) = &mut self.parser else { return Ok(()) };

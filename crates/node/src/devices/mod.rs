@@ -2,6 +2,7 @@
 //!
 //! An idle connection holds its TLS keys and no buffer: all reading goes through two shared ones.
 
+mod brake;
 mod connection;
 pub mod listener;
 mod websocket;
@@ -16,6 +17,7 @@ use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::{Refusal, encode};
 
+use brake::Brake;
 use connection::{Connection, Ending, Scratch};
 pub use listener::Accepted;
 
@@ -30,6 +32,7 @@ const LINGER: Duration = Duration::from_secs(2);
 pub struct Devices {
     connections: HashMap<SessionId, Connection, foldhash::fast::RandomState>,
     unread: VecDeque<SessionId>,
+    brake: Brake,
     closing: VecDeque<(Instant, SessionId)>,
     unfinished_bytes: usize,
     scratch: Scratch,
@@ -40,6 +43,7 @@ impl Devices {
         Devices {
             connections: HashMap::default(),
             unread: VecDeque::new(),
+            brake: Brake::default(),
             closing: VecDeque::new(),
             unfinished_bytes: 0,
             scratch: Scratch::new(),
@@ -76,7 +80,8 @@ impl Devices {
     }
 
     /// Reads once from each connection that has something, so that none can crowd out the rest.
-    pub fn read<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
+    pub fn read<S: Store>(&mut self, core: &mut Node<S>, now: Instant, has_lagging_peer: bool) {
+        self.brake.release(now, has_lagging_peer, &mut self.unread);
         while let Some((_, session)) = self.closing.pop_front_if(|(deadline, _)| *deadline <= now) {
             self.remove(core, session);
         }
@@ -91,7 +96,9 @@ impl Devices {
             {
                 outcome = Err(Ending::Refused(Refusal::Later { retry_ms: 1_000 }));
             }
-            if connection.is_unread {
+            if self.brake.hold(now, session, connection.last_read_bytes) {
+                connection.is_unread = true;
+            } else if connection.is_unread {
                 self.unread.push_back(session);
             }
             match outcome {
@@ -129,7 +136,7 @@ impl Devices {
 
     pub fn deadline(&self) -> Option<Instant> {
         if self.unread.is_empty() {
-            self.closing.front().map(|(deadline, _)| *deadline)
+            self.closing.front().map(|(deadline, _)| *deadline).into_iter().chain(self.brake.deadline()).min()
         } else {
             Some(Instant::now())
         }

@@ -24,6 +24,10 @@ use crate::report::TrunkReport;
 /// A link that carries no frame for this long is closed, as is one left over from a failover.
 const UNUSED: Duration = Duration::from_secs(120);
 
+/// Live frames that may wait for a peer, on top of what a long link holds at the rate below.
+const LIVE_QUEUE_BYTES: f64 = 2e6;
+const LIVE_BYTES_PER_S: f64 = 32e6;
+
 const FAREWELL: Duration = Duration::from_secs(2);
 
 /// What the two ends say about the link itself, in order.
@@ -139,6 +143,13 @@ impl Link {
     /// Whether a frame's worth of session traffic waits behind a full stream.
     pub fn is_backed_up(&self) -> bool {
         self.writer.held_bytes(Channel::Lane(Lane::Sessions)) > MAX_FRAME_BYTES
+    }
+
+    /// Whether the peer takes live frames more slowly than they are sent.
+    pub fn is_lagging(&self) -> bool {
+        let on_the_way = LIVE_BYTES_PER_S * self.connection.min_rtt().as_secs_f64();
+        !self.is_over()
+            && self.writer.held_bytes(Channel::Lane(Lane::Live)) as f64 > LIVE_QUEUE_BYTES + on_the_way
     }
 
     pub fn is_drained(&self) -> bool {

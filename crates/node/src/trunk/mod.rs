@@ -155,6 +155,11 @@ impl Trunks {
         self.links.values().filter(|link| link.is_backed_up()).filter_map(Link::peer).collect()
     }
 
+    /// Whether any peer takes [`Lane::Live`] more slowly than it is sent. If that lane fills, frames are dropped.
+    pub fn has_lagging_peer(&self) -> bool {
+        self.links.values().any(Link::is_lagging)
+    }
+
     /// When the next turn is due, if no packet comes first.
     pub fn deadline(&self) -> Option<Instant> {
         let links = self.links.values().filter_map(Link::deadline);

@@ -26,13 +26,20 @@ pub enum Absorbed {
     Held,
     /// Earlier records of its story must come first.
     Gap,
-    /// It lies in a part that has been trimmed or erased, or its teller may start no log yet.
+    /// It lies in a part that has been trimmed or erased, its teller may start no log yet, or it is one repeat
+    /// too many.
     Unverifiable,
 }
 
 impl<S: Store> Owner<S> {
     /// Takes a run from its origin. `digests` are those of its records.
     pub(super) fn absorb(&mut self, topic: Topic, run: &Run, digests: &[Hash]) -> Absorbed {
+        let state = self.topic(&topic);
+        let end = run.after.position.saturating_add(digests.len() as u64);
+        let is_overtaken = !state.has_branches() && state.head(run.log).position > end;
+        if is_overtaken && !self.copies.patience.may_check_repeat(self.cx.now()) {
+            return Absorbed::Unverifiable;
+        }
         self.absorb_from(topic, run.log.relay, run, digests)
     }
 

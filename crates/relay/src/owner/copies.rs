@@ -216,7 +216,6 @@ impl<S: Store> Owner<S> {
     pub(super) fn expire_copies(&mut self) {
         let (now, wait) = (self.cx.now(), self.copies.patience.wait());
         while let Some((_, from, holding)) = self.copies.witnessed.pop_front_if(|(due, ..)| *due <= now) {
-            self.copies.patience.has_pulled = true;
             self.want_now(from, holding);
         }
         while let Some((_, root)) = self.copies.to_pull.pop_front_if(|(arrived, _)| *arrived + wait <= now) {
@@ -355,7 +354,6 @@ impl<S: Store> Owner<S> {
             let positions =
                 entry.builds_on.iter().map(|&(log, position)| (log, Head { position, hash: Hash::ZERO }));
             let heads = positions.chain([(entry.run.log, end)]).collect();
-            self.copies.patience.has_pulled = true;
             self.want_now(copy.from, Holding { topic: entry.topic, epoch: None, heads });
         }
     }

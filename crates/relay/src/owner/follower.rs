@@ -44,6 +44,8 @@ pub struct Source {
     pub awaiting_epochs: Vec<(Holding, Time)>,
     /// Listed by the feed, and held back until another pull of the same topic ends.
     pub deferred: usize,
+    /// Until then the backlog waits, since a routine listing names records that are still in batches.
+    pub pull_from: Time,
     stored: Option<Mark>,
     listed: Option<Mark>,
     /// What `caught_up_at` becomes once everything listed has been copied.
@@ -106,6 +108,9 @@ impl<S: Store> Owner<S> {
         let Some((_, asked_at)) = source.question.take_if(|(id, _)| *id == changes.id) else { return };
         let in_shards =
             changes.holdings.into_iter().filter(|holding| source.shards.contains(&holding.topic.shard().0));
+        if source.is_routine && source.backlog.is_empty() && changes.complete_age_us.is_some() {
+            source.pull_from = now + self.copies.patience.wait();
+        }
         source.backlog.extend(in_shards);
         source.listed = Some(changes.next);
         (source.is_routine, source.timeouts) = (true, 0);

@@ -5,9 +5,16 @@
 
 use std::time::Duration;
 
+use tessellate_wire::Time;
+
+use crate::budget::Budget;
+
 /// Long enough for mere reordering to sort itself out.
 const SHORTEST: Duration = Duration::from_millis(40);
 const LONGEST: Duration = Duration::from_secs(2);
+/// Each may read the table, so this is about a twentieth of the main thread.
+const REPEATS_CHECKED_PER_S: u64 = 1_000;
+const REPEATS_BURST: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Patience {
@@ -16,6 +23,7 @@ pub struct Patience {
     pub has_pulled: bool,
     /// Whether, since the last tick, a batch has brought records that were here already.
     pub has_repeats: bool,
+    repeat_checks: Budget,
 }
 
 impl Patience {
@@ -26,7 +34,13 @@ impl Patience {
     pub fn tick(&mut self) {
         let was_hasty = self.has_pulled && self.has_repeats;
         let wait = if was_hasty { LONGEST.min(self.wait() * 3) } else { self.wait() * 15 / 16 };
-        *self = Patience { extra: wait.saturating_sub(SHORTEST), ..Patience::default() };
+        (self.extra, self.has_pulled, self.has_repeats) = (wait.saturating_sub(SHORTEST), false, false);
+    }
+
+    /// Whether to compare a run with what is stored in its place. If not, the receipt leaves it out.
+    pub fn may_check_repeat(&mut self, now: Time) -> bool {
+        self.has_repeats = true;
+        self.repeat_checks.try_spend(now, 1, REPEATS_CHECKED_PER_S, REPEATS_BURST).is_ok()
     }
 }
 

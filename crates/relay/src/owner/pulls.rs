@@ -111,9 +111,10 @@ impl<S: Store> Owner<S> {
         for is_urgent in [true, false] {
             let mut checks_left = CHECKS_PER_TURN;
             for &peer in &peers {
-                if self.repair.pulls.has_room(peer, is_urgent)
-                    && (is_urgent || !(self.is_disk_behind || self.is_disk_nearly_full))
-                {
+                let must_wait = self.is_disk_behind
+                    || self.is_disk_nearly_full
+                    || self.cx.now() < self.source(peer).pull_from;
+                if self.repair.pulls.has_room(peer, is_urgent) && (is_urgent || !must_wait) {
                     self.start_pull(peer, is_urgent, &mut checks_left);
                 }
             }
@@ -213,6 +214,7 @@ impl<S: Store> Owner<S> {
             let id = self.cx.random();
             let lane = if is_urgent { Lane::Live } else { Lane::Bulk };
             self.cx.send(peer, lane, &PeerMessage::Repair(RepairMessage::Pull { id, is_urgent, cursors }));
+            self.copies.patience.has_pulled = true;
             self.repair.pulls.in_flight.insert(id, pull);
         }
     }

@@ -52,3 +52,21 @@ fn a_node_too_slow_for_batches_says_that_it_is_busy_and_gets_their_records_by_re
     rig.run_ms(10);
     assert!(matches!(rig.clients[visitor].got.last(), Some(ToDevice::Pong { is_busy: true, .. })));
 }
+
+#[test]
+fn a_flood_of_repeats_is_mostly_left_out_of_receipts_unread() {
+    let mut rig = rig([1; 5]);
+    let (origin, slow) = (node(0, 0), node(1, 0));
+    let writers: Vec<_> = (0..50).map(|user| rig.connect(origin, user)).collect();
+    rig.cut = (2..5).map(|relay| (origin, node(relay, 0))).collect();
+    // The last batch overtakes the rest, and has them pulled.
+    for step in 0..120 {
+        rig.queue = Some((slow, 2_500_000 - 10_000 * step)).filter(|_| step < 119);
+        (0..).zip(&writers).for_each(|(user, writer)| _ = rig.submit(*writer, keys(user), 50, false));
+        rig.run_ms(10);
+    }
+    rig.run_ms(2_000);
+    assert_eq!(rig.stored(1, keys(0)).len(), 120);
+    let signed_for: usize = writers.iter().map(|writer| rig.saved(*writer, 2).len()).sum();
+    assert!((2_000..5_000).contains(&signed_for), "{signed_for} of 6,000");
+}

@@ -28,6 +28,7 @@ use crate::beats::Haste;
 
 /// Longer than any relay gives or passes on receipts for a batch.
 const OPEN_FOR: Duration = Duration::from_secs(6);
+const MAX_HEARD: usize = 32_768;
 const TELL_EVERY: Duration = Duration::from_millis(40);
 /// With this relay they make a majority, and one of them is sure to keep what it has.
 const OTHER_HOLDERS: usize = SETTLED_RELAYS - 1;
@@ -36,6 +37,9 @@ const OTHER_HOLDERS: usize = SETTLED_RELAYS - 1;
 pub struct Pledges {
     open: Map<Hash, Open>,
     opened: VecDeque<(Time, Hash, u64)>,
+    /// Who has said that it covers a batch that is not open. A node that is behind hears that before the batch.
+    heard: Map<Hash, RelaySet>,
+    heard_order: VecDeque<(Time, Hash)>,
     /// Open batches whose records came again, under another origin's signature.
     replaced: Set<u64>,
     /// The numbers of batches that were left for a review lie in here.
@@ -94,7 +98,9 @@ impl<S: Store> Owner<S> {
         let number = self.next_pledge_number();
         let row = BatchRow { taken: taken.clone(), digests: digests.to_vec(), edits };
         Table::Pledges.put(&mut self.store, &row_id(number, 0), &row);
-        let open = Open { number, taken: row.taken, group, receipts: 0, covered_by: RelaySet::default() };
+        let is_own = taken.relay == self.cx.id.relay;
+        let covered_by = self.pledges.heard.remove(&root).filter(|_| !is_own).unwrap_or_default();
+        let open = Open { number, taken: row.taken, group, receipts: 0, covered_by };
         if let Some(replaced) = self.pledges.open.insert(root, open) {
             self.pledges.replaced.insert(replaced.number);
         }
@@ -116,12 +122,25 @@ impl<S: Store> Owner<S> {
             let peer = self.cx.federation.owner(relay, open.group.shard());
             self.pledges.covered.entry(peer).or_default().push(root);
         }
+        self.close_if_covered(&root);
     }
 
     pub(super) fn note_covered(&mut self, by: RelayId, root: &Hash) {
-        let Some(open) = self.pledges.open.get_mut(root) else { return };
-        open.covered_by.insert(by);
-        if open.covered_by.len() >= OTHER_HOLDERS {
+        let Pledges { open, heard, heard_order, .. } = &mut self.pledges;
+        if let Some(open) = open.get_mut(root) {
+            open.covered_by.insert(by);
+            self.close_if_covered(root);
+        } else if let Some(heard) = heard.get_mut(root) {
+            heard.insert(by);
+        } else if heard_order.len() < MAX_HEARD {
+            heard.insert(*root, [by].into_iter().collect());
+            heard_order.push_back((self.cx.now(), *root));
+        }
+    }
+
+    fn close_if_covered(&mut self, root: &Hash) {
+        if let Some(open) = self.pledges.open.get(root).filter(|open| open.covered_by.len() >= OTHER_HOLDERS)
+        {
             (0..=open.receipts)
                 .for_each(|row| Table::Pledges.delete(&mut self.store, &row_id(open.number, row)));
             self.pledges.open.remove(root);
@@ -167,8 +186,14 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn tend_pledges(&mut self) {
-        let (now, pledges) = (self.cx.now(), &mut self.pledges);
-        while let Some((_, root, number)) = pledges.opened.pop_front_if(|(at, ..)| now - *at > OPEN_FOR) {
+        let now = self.cx.now();
+        while let Some((_, root)) = self.pledges.heard_order.pop_front_if(|(at, _)| now - *at > OPEN_FOR) {
+            self.pledges.heard.remove(&root);
+        }
+        while let Some((_, root, number)) = self.pledges.opened.pop_front_if(|(at, ..)| now - *at > OPEN_FOR)
+        {
+            self.close_if_covered(&root);
+            let pledges = &mut self.pledges;
             let is_open = pledges.open.get(&root).is_some_and(|open| open.number == number);
             if (is_open && pledges.open.remove(&root).is_some()) || pledges.replaced.remove(&number) {
                 let start = if pledges.overdue.is_empty() { number } else { pledges.overdue.start };
