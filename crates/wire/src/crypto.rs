@@ -1,7 +1,7 @@
 //! Hashes (SHA-256) and signatures (Ed25519), each bound to a named purpose.
 
 pub mod deferred;
-pub(crate) mod in_pairs;
+pub(crate) mod side_by_side;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};

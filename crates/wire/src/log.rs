@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::crypto::side_by_side::Hashes;
 use crate::{Hash, RelayId, Rng, codec};
 
 /// A relay starts a new `run` whenever it might have lost something, so it never reuses a position.
@@ -65,7 +66,39 @@ impl Head {
     #[inline]
     #[must_use]
     pub fn next(self, digest: &Hash) -> Head {
-        let hash = Hash::of_parts(&[b"c", &self.hash.0, &digest.0]);
+        self.followed_by(Hash::of_parts(&self.parts_of_next(digest)))
+    }
+
+    #[must_use]
+    pub fn after(self, digests: &[Hash]) -> Head {
+        digests.iter().fold(self, |head, digest| head.next(digest))
+    }
+
+    /// [`Head::after`] for each, with the chains hashed side by side.
+    pub fn after_each<'a>(chains: impl Iterator<Item = (Head, &'a [Hash])>) -> Vec<Head> {
+        const FEW_CHAINS: usize = 8;
+        let (mut heads, rests): (Vec<Head>, Vec<&[Hash]>) = chains.unzip();
+        let mut rests: Vec<(usize, &[Hash])> = rests.into_iter().enumerate().collect();
+        loop {
+            rests.retain(|(_, rest)| !rest.is_empty());
+            if rests.len() < FEW_CHAINS {
+                rests.into_iter().for_each(|(index, rest)| heads[index] = heads[index].after(rest));
+                return heads;
+            }
+            let mut hashes = Hashes::with_capacity(rests.len());
+            rests.iter().for_each(|(index, rest)| hashes.push(&heads[*index].parts_of_next(&rest[0])));
+            for ((index, rest), hash) in rests.iter_mut().zip(hashes.finish()) {
+                (heads[*index], *rest) = (heads[*index].followed_by(hash), &rest[1..]);
+            }
+        }
+    }
+
+    #[inline]
+    fn parts_of_next<'a>(&'a self, digest: &'a Hash) -> [&'a [u8]; 3] {
+        [b"c", &self.hash.0, &digest.0]
+    }
+
+    fn followed_by(self, hash: Hash) -> Head {
         Head { position: self.position.saturating_add(1), hash }
     }
 }
@@ -133,5 +166,22 @@ impl<T: AsRef<[u8]>> FromIterator<T> for Records {
         let mut buffer = Vec::new();
         records.into_iter().for_each(|record| Records::push(&mut buffer, record.as_ref()));
         Records(buffer.into())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn chains_side_by_side_end_where_each_would(chains in vec(vec(any::<[u8; 32]>().prop_map(Hash), 0..6), 0..40)) {
+            let started = || (0..).zip(&chains).map(|(position, digests)| (Head { position, ..Head::START }, &digests[..]));
+            let expected: Vec<_> = started().map(|(head, digests)| head.after(digests)).collect();
+            prop_assert_eq!(Head::after_each(started()), expected);
+        }
     }
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
-use crate::crypto::in_pairs::Hashes;
+use crate::crypto::side_by_side::Hashes;
 
 pub struct Tree {
     /// Leaves first. A node without a sibling moves up unchanged.

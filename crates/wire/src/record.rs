@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::in_pairs::Hashes;
+use crate::crypto::side_by_side::Hashes;
 use crate::log::Heads;
 use crate::receipt::{Pledge, SavedProof};
 use crate::{BlobId, DeviceId, GroupId, Hash, Malformed, RelaySigned, SecretKey, Signable, Signature};
@@ -105,7 +105,7 @@ impl<'a> Record<'a> {
         Hash::of_parts(&[DIGEST_PREFIX, &topic.key(), bytes])
     }
 
-    /// The digest of each, in about 60% of the time.
+    /// The digest of each, hashed side by side.
     pub fn digests<'r>(records: impl Iterator<Item = (&'r Topic, &'r [u8])>) -> Vec<Hash> {
         let mut hashes = Hashes::with_capacity(records.size_hint().0);
         records.for_each(|(topic, bytes)| hashes.push(&[DIGEST_PREFIX, &topic.key(), bytes]));
