@@ -66,29 +66,29 @@ impl Head {
     #[inline]
     #[must_use]
     pub fn next(self, digest: &Hash) -> Head {
-        self.followed_by(Hash::of_parts(&self.parts_of_next(digest)))
+        self.advanced_to(Hash::of_parts(&self.parts_of_next(digest)))
     }
 
     #[must_use]
-    pub fn after(self, digests: &[Hash]) -> Head {
+    pub fn followed_by(self, digests: &[Hash]) -> Head {
         digests.iter().fold(self, |head, digest| head.next(digest))
     }
 
-    /// [`Head::after`] for each, with the chains hashed side by side.
-    pub fn after_each<'a>(chains: impl Iterator<Item = (Head, &'a [Hash])>) -> Vec<Head> {
+    /// [`Head::followed_by`] for each, with the chains hashed side by side.
+    pub fn ends_of<'a>(chains: impl Iterator<Item = (Head, &'a [Hash])>) -> Vec<Head> {
         const FEW_CHAINS: usize = 8;
         let (mut heads, rests): (Vec<Head>, Vec<&[Hash]>) = chains.unzip();
         let mut rests: Vec<(usize, &[Hash])> = rests.into_iter().enumerate().collect();
         loop {
             rests.retain(|(_, rest)| !rest.is_empty());
             if rests.len() < FEW_CHAINS {
-                rests.into_iter().for_each(|(index, rest)| heads[index] = heads[index].after(rest));
+                rests.into_iter().for_each(|(index, rest)| heads[index] = heads[index].followed_by(rest));
                 return heads;
             }
             let mut hashes = Hashes::with_capacity(rests.len());
             rests.iter().for_each(|(index, rest)| hashes.push(&heads[*index].parts_of_next(&rest[0])));
             for ((index, rest), hash) in rests.iter_mut().zip(hashes.finish()) {
-                (heads[*index], *rest) = (heads[*index].followed_by(hash), &rest[1..]);
+                (heads[*index], *rest) = (heads[*index].advanced_to(hash), &rest[1..]);
             }
         }
     }
@@ -98,7 +98,7 @@ impl Head {
         [b"c", &self.hash.0, &digest.0]
     }
 
-    fn followed_by(self, hash: Hash) -> Head {
+    fn advanced_to(self, hash: Hash) -> Head {
         Head { position: self.position.saturating_add(1), hash }
     }
 }
@@ -180,8 +180,8 @@ mod tests {
         #[test]
         fn chains_side_by_side_end_where_each_would(chains in vec(vec(any::<[u8; 32]>().prop_map(Hash), 0..6), 0..40)) {
             let started = || (0..).zip(&chains).map(|(position, digests)| (Head { position, ..Head::START }, &digests[..]));
-            let expected: Vec<_> = started().map(|(head, digests)| head.after(digests)).collect();
-            prop_assert_eq!(Head::after_each(started()), expected);
+            let expected: Vec<_> = started().map(|(head, digests)| head.followed_by(digests)).collect();
+            prop_assert_eq!(Head::ends_of(started()), expected);
         }
     }
 }

@@ -32,11 +32,17 @@ pub enum Absorbed {
 }
 
 impl<S: Store> Owner<S> {
-    /// Takes a run from its origin. `digests` are those of its records.
-    pub(super) fn absorb(&mut self, topic: Topic, run: &Run, digests: &[Hash]) -> Absorbed {
+    /// Takes a run from its origin. `digests` are those of its records, and `end` is where they lead.
+    pub(super) fn absorb(&mut self, topic: Topic, run: &Run, digests: &[Hash], end: Head) -> Absorbed {
         let state = self.topic(&topic);
-        let end = run.after.position.saturating_add(digests.len() as u64);
-        let is_overtaken = !state.has_branches() && state.head(run.log).position > end;
+        let (head, is_plain) = (state.head(run.log), !state.has_branches() && !state.is_gone());
+        if is_plain && head == run.after && head.position > 0 && digests.len() <= PIECE_RECORDS {
+            state.note_first_hand(run.log, end);
+            self.cx.counters.records_copied += digests.len() as u64;
+            self.append(topic, run, end, None);
+            return Absorbed::Held;
+        }
+        let is_overtaken = is_plain && head.position > end.position;
         if is_overtaken && !self.copies.patience.may_check_repeat(self.cx.now()) {
             return Absorbed::Unverifiable;
         }
@@ -53,7 +59,7 @@ impl<S: Store> Owner<S> {
     ) -> bool {
         let topic = page.holding.topic;
         let digests = Record::digests(run.records.iter().map(|record| (&topic, record)));
-        let (claimed, end) = (head_of(&page.holding.heads, run.log), chain(run.after, &digests));
+        let (claimed, end) = (head_of(&page.holding.heads, run.log), run.after.followed_by(&digests));
         // Keeping a run that contradicts its own teller would let a liar add a branch with every answer.
         if end.position >= claimed.position && end != claimed {
             return false;
@@ -93,7 +99,7 @@ impl<S: Store> Owner<S> {
         for span in kin {
             let Some(known) = span.head.position.checked_sub(run.after.position) else { continue };
             let known = digests.len().min(known as usize);
-            let meeting = chain(run.after, &digests[..known]);
+            let meeting = run.after.followed_by(&digests[..known]);
             match hash_at(&self.store, &topic, &span, meeting.position) {
                 None => is_trimmed |= span.log == run.log,
                 Some(hash) if hash != meeting.hash => {}
@@ -129,7 +135,7 @@ impl<S: Store> Owner<S> {
         let is_taken = is_own || state.span(run.log).is_some();
         let (logs, is_graft) = (state.logs.len(), run.after != Head::START);
         let rename = if is_graft { LogId::graft } else { LogId::branch };
-        let log = if is_taken { rename(run.log, &chain(run.after, digests).hash) } else { run.log };
+        let log = if is_taken { rename(run.log, &run.after.followed_by(digests).hash) } else { run.log };
         if state.span(log).is_some() || (is_graft && !self.is_under_snapshot(topic, log, run.after)) {
             return Absorbed::Unverifiable;
         }
@@ -167,7 +173,7 @@ impl<S: Store> Owner<S> {
         }
         let told = head_of(&state.first_hand, run.log);
         let hash = match told.position.checked_sub(run.after.position) {
-            Some(within) => digests.get(..within as usize).map(|digests| chain(run.after, digests).hash),
+            Some(within) => digests.get(..within as usize).map(|digests| run.after.followed_by(digests).hash),
             None => {
                 span.and_then(|span| hash_at(&self.store, &topic, &span, told.position)).or(Some(told.hash))
             }
@@ -191,20 +197,18 @@ impl<S: Store> Owner<S> {
         self.cx.counters.records_copied += (digests.len() - known) as u64;
         let mut head = meeting;
         if known == 0 && log == run.log && digests.len() <= PIECE_RECORDS {
-            head = chain(head, digests);
+            head = head.followed_by(digests);
             self.append(topic, run, head, None);
         } else {
             let mut rest = run.records.split_at(known).1;
             for digests in digests[known..].chunks(PIECE_RECORDS) {
                 let (after, (records, later)) = (head, rest.split_at(digests.len()));
-                (head, rest) = (chain(after, digests), later);
+                (head, rest) = (after.followed_by(digests), later);
                 self.append(topic, &Run { log, after, records }, head, None);
             }
         }
         if teller == run.log.relay {
-            let first_hand = &mut self.topic(&topic).first_hand;
-            first_hand.retain(|(name, _)| *name != run.log);
-            first_hand.push((run.log, head));
+            self.topic(&topic).note_first_hand(run.log, head);
         }
         Absorbed::Held
     }
@@ -212,8 +216,4 @@ impl<S: Store> Owner<S> {
 
 pub fn branches_of(state: &TopicState, origin: RelayId) -> usize {
     state.logs.iter().filter(|span| span.log.relay == origin && span.log.is_branch()).count()
-}
-
-pub fn chain(after: Head, digests: &[Hash]) -> Head {
-    digests.iter().fold(after, |head, digest| head.next(digest))
 }

@@ -19,7 +19,7 @@ use tessellate_wire::repair::Holding;
 use tessellate_wire::{GroupId, Hash, Map, NodeId, Time, Topic};
 
 use super::Owner;
-use super::absorb::{Absorbed, chain};
+use super::absorb::Absorbed;
 use super::parked::{Need, Slot};
 use super::patience::Patience;
 use crate::beats::Haste;
@@ -29,6 +29,8 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 /// Well within the time that a device gives its relay to deliver what a witness named.
 const PULL_WITNESSED_WITHIN: Duration = Duration::from_millis(700);
 const MAX_WITNESSED: usize = 16_384;
+/// Few enough that what is fetched for them stays in the processor's cache.
+const WARMED_ENTRIES: usize = 64;
 const MAX_PENDING_BYTES: usize = 128 << 20;
 
 #[derive(Default)]
@@ -62,6 +64,8 @@ struct Copy {
 struct Waiting {
     entry: BatchEntry,
     leaves: Range<u16>,
+    /// The log's head after the entry.
+    end: Head,
     /// Stored, but not yet everything that it builds on.
     is_held: bool,
     need: Need,
@@ -123,15 +127,21 @@ impl<S: Store> Owner<S> {
             Copy { from, digests, waiting: Vec::new(), statement, bytes: 0, is_improved: true, haste };
         // A resent batch starts afresh, since the same records may now sit at other positions.
         self.drop_copy(&root);
-        self.warm(&batch.entries.iter().map(|entry| (entry.topic, entry.run.log)).collect::<Vec<_>>());
-        for (entry, leaves) in batch.entries.iter().zip(leaves) {
+        let chains =
+            batch.entries.iter().zip(&leaves).map(|(entry, leaves)| (entry.run.after, copy.digests(leaves)));
+        let ends = Head::ends_of(chains);
+        for (index, ((entry, leaves), end)) in batch.entries.iter().zip(leaves).zip(ends).enumerate() {
+            if index % WARMED_ENTRIES == 0 {
+                let next = batch.entries[index..].iter().take(WARMED_ENTRIES);
+                self.warm(&next.map(|entry| (entry.topic, entry.run.log)).collect::<Vec<_>>());
+            }
             let mut is_held = false;
-            let need = self.try_cover(&mut copy, entry, &leaves, &mut is_held);
+            let need = self.try_cover(&mut copy, entry, &leaves, end, &mut is_held);
             if is_held {
                 self.retry_parked(entry.topic);
             }
             if let Some(need) = need {
-                copy.waiting.push(Some(Waiting { entry: entry.clone(), leaves, is_held, need }));
+                copy.waiting.push(Some(Waiting { entry: entry.clone(), leaves, end, is_held, need }));
             }
         }
         if copy.waiting.is_empty() {
@@ -281,7 +291,7 @@ impl<S: Store> Owner<S> {
         let topic = waiting.as_ref().map(|waiting| waiting.entry.topic);
         if let Some(mut waiting) = waiting {
             if let Some(need) =
-                self.try_cover(&mut copy, &waiting.entry, &waiting.leaves, &mut waiting.is_held)
+                self.try_cover(&mut copy, &waiting.entry, &waiting.leaves, waiting.end, &mut waiting.is_held)
             {
                 self.topic(&need.parked_on(waiting.entry.topic)).parked.insert(Slot { need, ..slot });
                 copy.waiting[slot.index] = Some(Waiting { need, ..waiting });
@@ -300,6 +310,7 @@ impl<S: Store> Owner<S> {
         copy: &mut Copy,
         BatchEntry { topic, run, builds_on, revoked }: &BatchEntry,
         leaves: &Range<u16>,
+        end: Head,
         is_held: &mut bool,
     ) -> Option<Need> {
         if !*is_held {
@@ -311,7 +322,7 @@ impl<S: Store> Owner<S> {
                 return Some(Need::Revocation);
             }
             let copied = self.cx.counters.records_copied;
-            match self.absorb(*topic, run, copy.digests(leaves)) {
+            match self.absorb(*topic, run, copy.digests(leaves), end) {
                 Absorbed::Held => {
                     self.copies.patience.has_repeats |= self.cx.counters.records_copied == copied;
                     *is_held = true;
@@ -348,12 +359,10 @@ impl<S: Store> Owner<S> {
     }
 
     fn pull_for(&mut self, copy: &Copy) {
-        for Waiting { entry, leaves, .. } in copy.waiting().filter(|waiting| waiting.need != Need::Revocation)
-        {
-            let end = chain(entry.run.after, copy.digests(leaves));
+        for Waiting { entry, end, .. } in copy.waiting().filter(|waiting| waiting.need != Need::Revocation) {
             let positions =
                 entry.builds_on.iter().map(|&(log, position)| (log, Head { position, hash: Hash::ZERO }));
-            let heads = positions.chain([(entry.run.log, end)]).collect();
+            let heads = positions.chain([(entry.run.log, *end)]).collect();
             self.want_now(copy.from, Holding { topic: entry.topic, epoch: None, heads });
         }
     }

@@ -18,7 +18,6 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{Federation, Hash, Map, NodeId, RelaySet, Time, Topic, encode};
 
 use super::Owner;
-use super::absorb::chain;
 use super::downlinks::Downlinks;
 use super::open_batch::{Leaf, OpenBatch};
 use crate::beats::{Haste, UNHURRIED_SYNC};
@@ -106,7 +105,7 @@ impl<S: Store> Owner<S> {
         let others =
             state.logs.iter().filter(|span| span.log != log && span.head.position > span.base.position);
         let builds_on = others.map(|span| (span.log, span.head.position)).collect();
-        let head = chain(run.after, &digests);
+        let head = run.after.followed_by(&digests);
 
         let (except, stale) = self.doubts(topic, &run.records, 0);
         let leaves = (0..).zip(&digests).map(|(leaf, digest)| Leaf {

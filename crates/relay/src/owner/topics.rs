@@ -59,6 +59,13 @@ impl TopicState {
         self.logs.iter().filter(|span| span.base.position > 0).map(|span| (span.log, span.base)).collect()
     }
 
+    pub fn note_first_hand(&mut self, log: LogId, head: Head) {
+        match self.first_hand.iter_mut().find(|(name, _)| *name == log) {
+            Some((_, told)) => *told = head,
+            None => self.first_hand.push((log, head)),
+        }
+    }
+
     pub fn epoch(&self) -> Option<u64> {
         self.standing.map(|standing| standing.epoch)
     }
@@ -122,10 +129,10 @@ impl<S: Store> Owner<S> {
                 state.parked.is_empty(),
             ));
         }
-        states
-            .iter()
-            .flat_map(|state| &state.logs)
-            .for_each(|span| _ = black_box((span.log, span.head.position)));
+        for state in &states {
+            state.logs.iter().for_each(|span| _ = black_box((span.log, span.head.position)));
+            state.first_hand.iter().for_each(|(log, _)| _ = black_box(*log));
+        }
         topics().for_each(|topic| _ = black_box(self.audiences.listeners(topic).len()));
         self.store.warm(logs);
     }

@@ -32,8 +32,7 @@ pub fn compress(states: &mut [State; 2], [first, second]: [&[Block]; 2]) {
 fn four_rounds<const STEP: usize>([abef, cdgh]: &mut [__m128i; 2], words: &mut [__m128i; 4]) {
     if STEP >= 4 {
         let ago = |steps: usize| words[(STEP + 4 - steps) % 4];
-        let sum =
-            _mm_add_epi32(_mm_sha256msg1_epu32(ago(4), ago(3)), _mm_alignr_epi8::<4>(ago(1), ago(2)));
+        let sum = _mm_add_epi32(_mm_sha256msg1_epu32(ago(4), ago(3)), _mm_alignr_epi8::<4>(ago(1), ago(2)));
         words[STEP % 4] = _mm_sha256msg2_epu32(sum, ago(1));
     }
     let inputs = _mm_add_epi32(words[STEP % 4], vector(ROUND_CONSTANTS[STEP]));
