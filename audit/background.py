@@ -19,6 +19,7 @@ class Background:
         self.out, self.report, self.seconds = out, out / "lab-report.json", seconds
         self.histories, federation = folder / "lab", folder / "formed/devices.toml"
         teams = Path(__file__).with_name("load.toml").read_text().split("[[phases]]")[0]
+        out.mkdir(parents=True, exist_ok=True)
         workload = out / "lab-workload.toml"
         workload.write_text(teams + "".join(f'[[phases]]\nname = "{n}"\nseconds = 1\n' for n in range(seconds)))
         command: list[str | Path] = [lab, "run", workload, "--federation", federation, "--report", self.report]

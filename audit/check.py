@@ -94,7 +94,8 @@ def removed_write_nothing(history: History, team: TeamHistory) -> Problems:
 
 def no_commit_without_majority(history: History, team: TeamHistory) -> Problems:
     for fault in (fault for fault in history.faults if len(fault["relays"]) >= 3):
-        needy = (*CHANGES, "show", "status", *(["set"] if len(fault["relays"]) > 3 else []))
+        needy = [] if fault["kind"] == "full" else [*CHANGES, "revoke", "link", "invite", "uninvite", "show", "status"]
+        needy += ["set", "attach"] if len(fault["relays"]) > 3 else []
         for call in team.of(*needy):
             if call["exit"] == 0 and is_within(call, fault):
                 yield f"{name(call)} exited with 0 during {fault['name']}"
@@ -107,6 +108,15 @@ def work_goes_on(history: History, team: TeamHistory) -> Problems:
             yield f"team {team.calls[0]['team']} saved no edit during {fault['name']}"
         if len(fault["relays"]) <= 2 and not done.intersection(CHANGES):
             yield f"team {team.calls[0]['team']} committed no change during {fault['name']}"
+
+
+def one_relay_carries_edits(history: History, team: TeamHistory) -> Problems:
+    watched = [call for call in team.of("watch") if call["device"] in team.roster]
+    for fault in (fault for fault in history.faults if fault["end"] - fault["start"] >= LONG_FAULT):
+        seen = {value for call in watched if is_within(call, fault) for value in call["changed"].values()}
+        made = {value for value, edit in team.edits.items() if edit["start"] > fault["start"]}
+        if len(fault["relays"]) <= 4 and not seen & made:
+            yield f"team {team.calls[0]['team']}'s live viewer printed no new edit during {fault['name']}"
 
 
 def answers_are_complete(history: History, team: TeamHistory) -> Problems:
@@ -130,18 +140,33 @@ def unconfirmed_goes_out(_: History, team: TeamHistory) -> Problems:
     for user, visit in team.visits.items():
         if visit.added == math.inf or visit.removal_asked < visit.removed == math.inf:
             yield f"a change to {user[:8]} never committed"
+    for device, visit in team.revocations.items():
+        if visit.removed == math.inf:
+            yield f"the revocation of {device} never ended"
 
 
 def faults_cost_only_time(_: History, team: TeamHistory) -> Problems:
     for call in team.calls:
         is_outsider = call["end"] > team.visit(call).removal_asked and call["op"] != "export"
-        if call["exit"] not in (0, 3) and not (call["exit"] == 1 and is_outsider):
+        if call["exit"] not in (0, 3) and not (call["exit"] == 1 and (is_outsider or call["op"] == "forbidden")):
             yield f"{name(call)} exited with {call['exit']}: {call['err']}"
     for op in ("show", "status"):
         answered = {call["device"] for call in team.of(op) if is_final(call)}
         yield from (f"{device} got no final {op}" for device in team.roster.keys() - answered)
     if not team.roster:
         yield "a team's record is cut short"
+
+
+def rights_are_enforced(_: History, team: TeamHistory) -> Problems:
+    """Other rules would see the effect, as a value that nobody wrote or as a wrong member."""
+    yield from (f"{name(call)} was allowed: {call['what']}" for call in team.of("forbidden") if call["exit"] == 0)
+
+
+def attachments_are_kept(_: History, team: TeamHistory) -> Problems:
+    fetched = {call["attachment"]: call["digest"] for call in team.of("fetch") if call["exit"] == 0}
+    for call in team.of("attach"):
+        if call["exit"] == 0 and fetched.get(call["out"]) != call["digest"]:
+            yield f"{name(call)} was saved, and a newcomer did not get the same bytes"
 
 
 def no_plaintext(history: History) -> Problems:
@@ -203,9 +228,12 @@ TEAM_CHECKS: list[Callable[[History, TeamHistory], Problems]] = [
     removed_write_nothing,
     no_commit_without_majority,
     work_goes_on,
+    one_relay_carries_edits,
     answers_are_complete,
     unconfirmed_goes_out,
     faults_cost_only_time,
+    rights_are_enforced,
+    attachments_are_kept,
 ]
 
 

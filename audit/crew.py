@@ -8,8 +8,8 @@ from pathlib import Path
 from typing import Any, TextIO
 
 # Machines 0 to 4 start with one relay each.
-SPARE, CLIENT = 5, 6
-MACHINES = range(7)
+SPARE, CLIENT, LAB = 5, 6, 7
+MACHINES = range(8)
 # Seconds that a machine waits for the others.
 PATIENCE = 180
 
@@ -40,14 +40,14 @@ class Crew:
 
 
 class Apart(Crew):
-    """One of seven machines. They meet at the client's."""
+    """One of eight machines. They meet at the client's."""
 
     def __init__(self, hosts: list[str], index: int, port: int) -> None:
         self.hosts, self.index = hosts, index
         if index == CLIENT:
             with socket.create_server((hosts[CLIENT], port)) as server:
                 server.settimeout(PATIENCE)
-                self._lines = [as_lines(server.accept()[0]) for _ in range(CLIENT)]
+                self._lines = [as_lines(server.accept()[0]) for _ in hosts[1:]]
         else:
             self._lines = [as_lines(dial(hosts[CLIENT], port))]
 

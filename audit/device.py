@@ -1,5 +1,6 @@
 """One device home, driven through the command line, with every call recorded."""
 
+import hashlib
 import json
 import random
 import subprocess
@@ -14,6 +15,10 @@ from common import RELAYS, Event, Journal
 HUNG_AFTER = 60
 
 
+def digest(text: str) -> str:
+    return hashlib.sha256(text.encode()).hexdigest()
+
+
 @dataclass
 class Setting:
     program: Path
@@ -24,7 +29,8 @@ class Setting:
 
 
 class Device:
-    def __init__(self, setting: Setting, name: str, team: int) -> None:
+    def __init__(self, setting: Setting, name: str, team: int, birth: list[str] | None = None) -> None:
+        """A new user, unless `birth` is another command that sets up a home."""
         self.setting, self.name, self.team = setting, name, team
         self.random = random.Random(name)
         self.phase = "setup"
@@ -32,7 +38,9 @@ class Device:
         self._board: dict[str, str] = {}
         self._edits = 0
         self._watch: tuple[subprocess.Popen[str], threading.Thread] | None = None
-        made = self.call("init", ["init", "--federation", str(setting.federation)])
+        self.recovery_key = setting.homes / f"{name}.key"
+        birth = birth or ["init", "--recovery-key-file", str(self.recovery_key)]
+        made = self.call("init", [*birth, "--federation", str(setting.federation)])
         self.user: str = made["out"]
         self.is_published: bool = made["exit"] == 0
 
@@ -51,16 +59,17 @@ class Device:
             code, out, err = done.returncode, done.stdout.strip(), done.stderr.strip()
         except subprocess.TimeoutExpired:
             code, out, err = -1, "", "hung"
-        is_secret = op == "init" and code in (0, 3)
-        event |= {"end": time.time(), "exit": code, "err": "" if is_secret else err}
+        event |= {"end": time.time(), "exit": code, "err": err}
         if out and op in ("show", "export"):
             event |= self._difference(out)
         elif out and op == "status":
             event["status"] = json.loads(out)
-        else:
+        elif op == "fetch":
+            event["digest"] = digest(out)
+        elif op not in ("link", "invite"):
             event["out"] = out
         self.setting.journal.write(event)
-        return event
+        return event | {"out": out}
 
     def edit(self, group: str, canary: str, key: str | None = None) -> Event:
         self._edits += 1

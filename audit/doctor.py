@@ -19,7 +19,7 @@ def saved_key(team: TeamHistory) -> str:
 
 
 def removed_guest(team: TeamHistory) -> Event:
-    return team.of("export")[0]
+    return next(call for call in team.of("export") if "-guest" in call["device"])
 
 
 def outage(seats: list[int], start: float, end: float) -> Event:
@@ -51,8 +51,12 @@ def one_board(_: History, team: TeamHistory) -> None:
 
 
 def removed_read_nothing(history: History, team: TeamHistory) -> None:
+    read_last_edit(history, team, removed_guest(team))
+
+
+def read_last_edit(history: History, team: TeamHistory, read: Event) -> None:
     edit = [edit for edit in team.edits.values() if "guest" not in edit["device"] and not history.is_partitioned(edit)]
-    removed_guest(team)["changed"][edit[-1]["key"]] = edit[-1]["value"]
+    read["changed"][edit[-1]["key"]] = edit[-1]["value"]
 
 
 def removed_write_nothing(history: History, team: TeamHistory) -> None:
@@ -70,6 +74,11 @@ def work_goes_on(history: History, team: TeamHistory) -> None:
     history.events.append(outage([0, 1, 2], end, end + 30))
 
 
+def one_relay_carries_edits(history: History, team: TeamHistory) -> None:
+    end = team.calls[-1]["end"]
+    history.events.append(outage([0, 1, 2, 3], end, end + 30))
+
+
 def answers_are_complete(history: History, team: TeamHistory) -> None:
     first = next(edit for edit in team.edits.values() if edit["exit"] == 0)
     reads = (call for call in team.of("show") if call["exit"] == 0 and not is_final(call) and "guest" in call["device"])
@@ -82,6 +91,18 @@ def unconfirmed_goes_out(history: History, team: TeamHistory) -> None:
 
 def faults_cost_only_time(_: History, team: TeamHistory) -> None:
     last(team, "set", "writer0")["exit"] = 1
+
+
+def rights_are_enforced(_: History, team: TeamHistory) -> None:
+    team.of("forbidden")[0]["exit"] = 0
+
+
+def attachments_are_kept(_: History, team: TeamHistory) -> None:
+    last(team, "attach", "steward")["digest"] = "other"
+
+
+def revoked_reads(history: History, team: TeamHistory) -> None:
+    read_last_edit(history, team, next(call for call in team.of("export") if call["device"] in team.revocations))
 
 
 def no_plaintext(history: History, _: TeamHistory) -> None:
@@ -132,6 +153,7 @@ def main() -> None:
     # Each rule has a forgery of the same name above.
     forgeries: list[tuple[str, Callable[[History, TeamHistory], None]]] = [(rule, globals()[rule]) for rule in honest]
     forgeries += [(lab_finds_nothing.__name__, forge) for forge in (void_run, leak_after_heal)]
+    forgeries += [(removed_read_nothing.__name__, revoked_reads)]
     for rule, forge in forgeries:
         history = History(json.loads(one_team))
         forge(history, history.teams[0])

@@ -12,12 +12,19 @@ from crew import SPARE
 from operators import Operators
 from relay import Node
 
+# Seconds that a node gets to see that a watched file has changed.
+NOTICE = 2
 QUICK = ["kill_two", "kill_all", "empty_disk_decides", "rolling_restart"]
 FULL = [
     *["kill_one", "kill_two", "kill_three", "kill_all", "reboot_all", "pause_one", "pause_two", "pause_three"],
     *["empty_disk", "old_disk", "empty_disk_decides", "old_disk_decides", "rolling_restart", "kill_often"],
     *["grow_relay", "rolling_restart", "move_shards", "replace_operator", "kill_two"],
 ]
+MORE = [
+    *["damaged_disk", "damaged_disk_decides", "slow_disk", "full_disk", "four_full_disks", "kill_four"],
+    *["reboot_decides", "restart_decides", "rotate_key", "replace_machine", "kill_two"],
+]
+PLAYS = sorted({*FULL, *MORE})
 
 
 class Faults:
@@ -44,6 +51,9 @@ class Faults:
 
     def kill_three(self) -> None:
         self.kill(self.pick(3), self.hold)
+
+    def kill_four(self) -> None:
+        self.kill(self.pick(4), self.hold)
 
     def kill_all(self) -> None:
         self.kill(self.pick(5), 2)
@@ -83,6 +93,34 @@ class Faults:
         self.recover()
         self.forgetful_majority(seats, Node.roll_back)
 
+    def damaged_disk(self) -> None:
+        self.kill(self.pick(1), 1, Node.damage)
+
+    def damaged_disk_decides(self) -> None:
+        self.forgetful_majority(self.pick(5), Node.damage)
+
+    def reboot_decides(self) -> None:
+        """A node cannot tell a reboot from a disk that went back in time."""
+        self.forgetful_majority(self.pick(5), Node.forget_memory)
+
+    def restart_decides(self) -> None:
+        """With two relays down, a third is killed and started. It must vote at once."""
+        restarted, *absent = self.pick(3)
+        self.each(absent, Node.stop)
+        self.kill([restarted], 0)
+        with self.window("down", absent):
+            time.sleep(self.hold)
+        self.each(absent, Node.start)
+
+    def slow_disk(self) -> None:
+        self.afflict("slow", self.pick(1), "sync_delay_ms = 500")
+
+    def full_disk(self) -> None:
+        self.afflict("full", self.pick(1), "full = true")
+
+    def four_full_disks(self) -> None:
+        self.afflict("full", self.pick(4), "full = true")
+
     def rolling_restart(self) -> None:
         crew = self.operators.crew
         for seat in self.pick(5):
@@ -111,6 +149,17 @@ class Faults:
         with self.repairing(seat):
             self.operators.replace(seat, endorsers, SPARE)
 
+    def rotate_key(self) -> None:
+        seat, *endorsers = self.pick(4)
+        with self.repairing(seat):
+            self.operators.rotate_key(seat, endorsers)
+
+    def replace_machine(self) -> None:
+        [seat] = self.pick(1)
+        self.each([seat], Node.stop)
+        with self.repairing(seat):
+            self.operators.replace_first_node(seat, SPARE)
+
     def forgetful_majority(self, seats: list[int], forget: Callable[[Node], None]) -> None:
         """Three relays work alone. Then one of them forgets, and is left with the two that missed it all."""
         forgetful, knowing, absent = seats[:1], seats[1:3], seats[3:]
@@ -138,6 +187,13 @@ class Faults:
         with self.window("down", seats):
             time.sleep(self.hold)
         self.each(seats, lambda node: node.send(signal.SIGCONT))
+
+    def afflict(self, kind: str, seats: list[int], setting: str) -> None:
+        self.each(seats, lambda node: node.afflict_disk(setting))
+        time.sleep(NOTICE)
+        with self.window(kind, seats):
+            time.sleep(self.hold)
+        self.each(seats, lambda node: node.afflict_disk(""))
 
     def recover(self) -> None:
         start = time.time()

@@ -36,12 +36,16 @@ class TeamHistory:
         for call in self.of("remove"):
             visit = self.visits[call["user"]]
             visit.removal_asked, visit.removed = call["start"], self._confirmation(call)
+        self.revocations = {
+            call["lost"]: Visit(removal_asked=call["start"], removed=self._settlement(call))
+            for call in self.of("revoke")
+        }
 
     def of(self, *ops: str) -> list[Event]:
         return [call for call in self.calls if call["op"] in ops]
 
     def visit(self, call: Event) -> Visit:
-        return self.visits.get(self.users[call["device"]], Visit())
+        return self.revocations.get(call["device"]) or self.visits.get(self.users[call["device"]], Visit())
 
     def boards(self) -> Iterator[tuple[Event, Board]]:
         """Each printed board in turn. A board is valid until the next is yielded."""
@@ -61,10 +65,16 @@ class TeamHistory:
         if change["exit"] == 0:
             return float(change["end"])
         for call in self.statuses:
-            is_later = call["device"] == change["device"] and call["start"] >= change["end"]
+            is_later = call["device"] == change.get("checker", change["device"]) and call["start"] >= change["end"]
             if is_later and (change["user"] in call["status"]["members"]) == (change["op"] == "add"):
                 return float(call["end"])
         return math.inf
+
+    def _settlement(self, change: Event) -> float:
+        """When the command, or a later `sync` of its device, exited with 0."""
+        syncs = (call for call in self.of("sync") if call["device"] == change["device"])
+        done = (call["end"] for call in (change, *syncs) if call["exit"] == 0 and call["end"] >= change["end"])
+        return min(done, default=math.inf)
 
 
 class History:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from common import Journal
 from crew import Crew
-from faults import FULL, QUICK, Faults
+from faults import FULL, MORE, PLAYS, QUICK, Faults
 from operators import Operators
 from relay import Node, scan
 
@@ -50,8 +50,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, default=Path("target/release/tessellate"))
     parser.add_argument("--dir", type=Path, required=True, help="a new folder, which is kept")
-    parser.add_argument("--full", action="store_true", help="play every fault, for about five minutes")
-    parser.add_argument("--faults", nargs="+", choices=sorted(set(FULL)), help="play just these")
+    parser.add_argument("--full", action="store_true", help="play the first list, for about five minutes")
+    parser.add_argument("--faults", nargs="+", choices=PLAYS, help="play just these")
+    parser.add_argument("--more", dest="faults", action="store_const", const=MORE, help="play the second list")
     parser.add_argument("--trim", action="store_true", help="take snapshots and trim boards often")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--teams", type=int, default=6)

@@ -1,33 +1,35 @@
-"""One machine's part in an audit on seven. Start the same step on all of them; README.md gives the order."""
+"""One machine's part in an audit on eight. Start the same step on all of them; README.md gives the order."""
 
 import argparse
+import contextlib
 import time
 from pathlib import Path
 
-from background import Background
+from background import COUNTDOWN, Background
 from common import Journal
-from crew import CLIENT, MACHINES, Apart
-from faults import FULL, Faults
+from crew import CLIENT, LAB, MACHINES, Apart
+from faults import FULL, MORE, PLAYS, Faults
 from local import recording, verdict
 from operators import Operators
 from relay import scan
 
 
 def load(args: argparse.Namespace, operators: Operators) -> None:
-    """Plays the faults while the client's machine makes load. With none, it leaves time for faults from outside."""
+    """Plays the faults while two machines make load. With none, it leaves time for faults from outside."""
     crew = operators.crew
-    if not crew.is_at(CLIENT):
+    crew.hand_over(CLIENT, operators.formed / "devices.toml", to=LAB)
+    with contextlib.ExitStack() as loads:
+        if crew.is_at(LAB):
+            loads.callback(Background(args.lab, args.dir, args.out, args.seconds).finish)
         crew.meet()
-        Faults(operators, Journal(args.dir / "faults.jsonl"), args.hold, args.seed).play_all(args.faults)
-        return
-    background = Background(args.lab, args.dir, args.out, args.seconds)
-    try:
-        with recording(args.program, args.dir, args.out, args.teams):
-            crew.meet()
-            Faults(operators, Journal(args.out / "faults.jsonl"), args.hold, args.seed).play_all(args.faults)
-            time.sleep(max(0, background.start + args.seconds - time.time()))
-    finally:
-        background.finish()
+        end = time.time() + COUNTDOWN + args.seconds
+        if crew.is_at(CLIENT):
+            loads.enter_context(recording(args.program, args.dir, args.out, args.teams))
+        crew.meet()
+        journal = Journal((args.out if crew.is_at(CLIENT) else args.dir) / "faults.jsonl")
+        Faults(operators, journal, args.hold, args.seed).play_all(args.faults)
+        if crew.is_at(CLIENT):
+            time.sleep(max(0, end - time.time()))
 
 
 def judge(args: argparse.Namespace, operators: Operators) -> None:
@@ -48,15 +50,16 @@ def judge(args: argparse.Namespace, operators: Operators) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("step", choices=["run", "judge"])
-    parser.add_argument("--hosts", nargs=7, required=True, help="five relays, the spare and the client")
+    parser.add_argument("--hosts", nargs=len(MACHINES), required=True, help="five relays, spare, client and lab")
     parser.add_argument("--index", type=int, choices=MACHINES, required=True, help="this machine's place among them")
     parser.add_argument("--port", type=int, default=7300, help="where they meet, on the client's machine")
     parser.add_argument("--program", type=Path, required=True, help="the tessellate binary")
     parser.add_argument("--lab", type=Path, required=True, help="the tessellate-lab binary")
     parser.add_argument("--dir", type=Path, required=True, help="a new folder for nodes or devices")
     parser.add_argument("--out", type=Path, required=True, help="a folder for records, which a power loss spares")
-    parser.add_argument("--faults", nargs="*", choices=sorted(set(FULL)), default=FULL)
-    parser.add_argument("--seconds", type=int, default=270, help="length of the load, which must outlast the faults")
+    parser.add_argument("--faults", nargs="*", choices=PLAYS, default=FULL)
+    parser.add_argument("--more", dest="faults", action="store_const", const=MORE, help="play the second list")
+    parser.add_argument("--seconds", type=int, default=280, help="length of the load, which must outlast the faults")
     parser.add_argument("--hold", type=float, default=12, help="seconds that a fault lasts")
     parser.add_argument("--seed", type=int, default=0, help="chooses the relays")
     parser.add_argument("--teams", type=int, default=4)

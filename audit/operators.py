@@ -60,26 +60,48 @@ class Operators:
     def add_node(self, seat: int, machine: int) -> None:
         number = max(post.number for post in self.seats[seat]) + 1
         self.change_map(seat, self.seats[seat], "add-node", "--node", self.address(machine))
-        self.crew.hand_over(self.desks[seat], self.keys[seat], to=machine)
-        self.seats[seat].append(self.launch(f"{self.keys[seat].stem}-{number}", seat, machine, number))
+        self.settle_in(seat, machine, number)
 
     def drain_first_node(self, seat: int) -> None:
         self.change_map(seat, self.seats[seat][:1], "drain-node", "--number", str(self.seats[seat][0].number))
         self.expect_exit(self.seats[seat].pop(0))
 
+    def replace_first_node(self, seat: int, machine: int) -> None:
+        """Its machine is gone."""
+        number = max(post.number for post in self.seats[seat]) + 1
+        gone = self.seats[seat].pop(0)
+        self.change_map(seat, [], "replace-node", "--number", str(gone.number), "--node", self.address(machine))
+        self.settle_in(seat, machine, number)
+
+    def settle_in(self, seat: int, machine: int, number: int) -> None:
+        self.crew.hand_over(self.desks[seat], self.keys[seat], to=machine)
+        self.seats[seat].append(self.launch(f"{self.keys[seat].stem}-{number}", seat, machine, number))
+
     def replace(self, seat: int, endorsers: list[int], machine: int) -> None:
         self.keys[seat], self.desks[seat] = self.formed / f"after-{self.keys[seat].name}", machine
-        proposal, federation = self.formed / "proposal.toml", ("--federation", self.federation)
-        words = ("propose-operator", *federation, "--replace", RELAYS[seat], self.introduce(seat))
-        proposal.write_text(self.crew.at(machine, partial(operator, self.program, *words)))
-        for endorser in endorsers:
-            self.sign(endorser, "endorse", proposal)
-            self.crew.hand_over(self.desks[endorser], proposal)
-        self.crew.at(machine, partial(operator, self.program, "amend", *federation, proposal))
-        self.spread(seat)
+        self.amend(seat, endorsers, "propose-operator", "--replace", RELAYS[seat], self.introduce(seat))
         retired, self.seats[seat] = self.seats[seat], [self.launch(self.keys[seat].stem, seat, machine, 0)]
         for post in retired:
             self.expect_exit(post)
+
+    def rotate_key(self, seat: int, endorsers: list[int]) -> None:
+        desk, keys = self.desks[seat], self.keys[seat]
+        self.crew.at(desk, partial(operator, self.program, "keygen", "--add", "--keys", keys))
+        for post in self.seats[seat]:
+            self.crew.hand_over(desk, keys, to=post.machine)
+            self.crew.at(post.machine, partial(shutil.copy, keys, post.node.folder / "operator.keys"))
+        self.amend(seat, endorsers, "propose-key", "--keys", keys)
+        # The nodes restart themselves, and until then they report that all is well.
+        time.sleep(5)
+
+    def amend(self, seat: int, endorsers: list[int], command: str, *words: str | Path) -> None:
+        desk, proposal, federation = self.desks[seat], self.formed / "proposal.toml", ("--federation", self.federation)
+        proposal.write_text(self.crew.at(desk, partial(operator, self.program, command, *federation, *words)))
+        for endorser in endorsers:
+            self.sign(endorser, "endorse", proposal)
+            self.crew.hand_over(self.desks[endorser], proposal)
+        self.crew.at(desk, partial(operator, self.program, "amend", *federation, proposal))
+        self.spread(seat)
 
     def introduce(self, seat: int) -> Path:
         desk, keys = self.desks[seat], self.keys[seat]

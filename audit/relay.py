@@ -42,18 +42,20 @@ class Node:
         self.program, self.folder = program.resolve(), folder.resolve()
         self.config, self.data = self.folder / "node.toml", self.folder / "data"
         self.federation, self.old_data = self.folder / "federation.toml", self.folder / "old-data"
+        self.disk_faults = self.folder / "disk-faults.toml"
         # A folder of its own for the proof that the store is current, so that a reboot can be played.
         self.memory = Path("/dev/shm") / f"audit-{hashlib.sha256(bytes(self.folder)).hexdigest()[:16]}"
 
     def create(self, federation: Path, keys: Path, number: int = 0, first_boot: bool = False) -> None:
         self.folder.mkdir(parents=True, exist_ok=True)
         self.memory.mkdir(exist_ok=True)
+        self.disk_faults.touch()
         shutil.copy(federation, self.federation)
         keys = Path(shutil.copy(keys, self.folder / "operator.keys"))
         options = ["--number", str(number), "--dir", str(self.folder), *(["--first-boot"] * first_boot)]
         operator(self.program, "init-node", "--federation", self.federation, "--keys", keys, *options)
         with self.config.open("a") as config:
-            config.write(f'\n[disk]\nmemory = "{self.memory}"\n')
+            config.write(f'\n[disk]\nmemory = "{self.memory}"\nfaults_file = "{self.disk_faults}"\n')
             config.write(federation.with_name("limits.toml").read_text())
         subprocess.run(["sync", "--file-system", self.folder], check=True)
 
@@ -91,6 +93,20 @@ class Node:
 
     def wipe(self) -> None:
         shutil.rmtree(self.data)
+
+    def damage(self) -> None:
+        """Inverts one byte in every 4 KiB of each file's first 16 MiB."""
+        for path in (path for path in self.data.rglob("*") if path.is_file()):
+            with path.open("r+b") as file:
+                start = bytearray(file.read(16 << 20))
+                start[4000::4096] = bytes(byte ^ 0xFF for byte in start[4000::4096])
+                file.seek(0)
+                file.write(start)
+
+    def afflict_disk(self, setting: str) -> None:
+        draft = self.disk_faults.with_suffix(".new")
+        draft.write_text(setting)
+        draft.rename(self.disk_faults)
 
     def back_up(self) -> None:
         shutil.rmtree(self.old_data, ignore_errors=True)
