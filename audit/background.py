@@ -5,6 +5,7 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from typing import NamedTuple
 
 from common import Journal, read_events
 from leaks import leaks
@@ -13,17 +14,32 @@ from leaks import leaks
 COUNTDOWN = 1
 
 
+class Share(NamedTuple):
+    """One of several equal parts of the load."""
+
+    number: int
+    parts: int
+
+
 class Background:
-    def __init__(self, lab: Path, folder: Path, out: Path, seconds: int) -> None:
+    def __init__(self, lab: Path, folder: Path, out: Path, seconds: int, share: Share) -> None:
         """Returns once the load is about to begin."""
         self.out, self.report, self.seconds = out, out / "lab-report.json", seconds
         self.histories, federation = folder / "lab", folder / "formed/devices.toml"
         teams = Path(__file__).with_name("load.toml").read_text().split("[[phases]]")[0]
-        out.mkdir(parents=True, exist_ok=True)
+        self.journal = Journal(out / f"lab-{share.number}.jsonl")
         workload = out / "lab-workload.toml"
         workload.write_text(teams + "".join(f'[[phases]]\nname = "{n}"\nseconds = 1\n' for n in range(seconds)))
         command: list[str | Path] = [lab, "run", workload, "--federation", federation, "--report", self.report]
-        command += ["--dir", self.histories, "--history"]
+        command += [
+            "--dir",
+            self.histories,
+            "--history",
+            "--scale",
+            str(1 / share.parts),
+            "--seed",
+            str(1 + share.number),
+        ]
         self.process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
         assert self.process.stderr
         for line in self.process.stderr:
@@ -36,14 +52,13 @@ class Background:
     def finish(self) -> None:
         sys.stderr.write(self.process.communicate()[1])
         verdict = {"op": "lab", "exit": self.process.returncode, "start": self.start, "end": self.start + self.seconds}
-        journal = Journal(self.out / "lab.jsonl")
         if not self.report.exists():
-            journal.write(
+            self.journal.write(
                 verdict | {"violations": [{"promise": "progress", "detail": "no report"}], "violation_count": 1}
             )
             return
         report = json.loads(self.report.read_text())
-        journal.write(
+        self.journal.write(
             verdict
             | {
                 key: report[key]
@@ -54,9 +69,9 @@ class Background:
         for second, phase in report["phases"].items():
             waits = {key: phase[f"{key}_ms"]["max"] / 1000 for key in ("saved", "seen", "commit")}
             waits["stall"] = phase["longest_stall_ms"] / 1000
-            journal.write({"op": "waits", "start": self.start + int(second), "longest": waits})
+            self.journal.write({"op": "waits", "start": self.start + int(second), "longest": waits})
         found = [leak for group in read_events(self.out / "lab-histories.txt") for leak in leaks(group)]
-        journal.write({"op": "leaks", "start": self.start, "violations": found})
+        self.journal.write({"op": "leaks", "start": self.start, "violations": found})
 
     def keep_evidence(self, groups: set[str]) -> None:
         """All the histories come to hundreds of megabytes. Each line is one group's."""

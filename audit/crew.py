@@ -7,9 +7,8 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TextIO
 
-# Machines 0 to 4 start with one relay each.
-SPARE, CLIENT, LAB = 5, 6, 7
-MACHINES = range(8)
+# Machines 0 to 4 start with one relay each. Those after the client's share the lab's load.
+SPARE, CLIENT = 5, 6
 # Seconds that a machine waits for the others.
 PATIENCE = 180
 
@@ -18,7 +17,7 @@ class Crew:
     """One machine that plays every part."""
 
     def __init__(self) -> None:
-        self.hosts = ["127.0.0.1" for _ in MACHINES]
+        self.hosts = ["127.0.0.1" for _ in range(CLIENT + 1)]
 
     def is_at(self, machine: int) -> bool:
         return True
@@ -40,7 +39,7 @@ class Crew:
 
 
 class Apart(Crew):
-    """One of eight machines. They meet at the client's."""
+    """One of several machines. They meet at the client's."""
 
     def __init__(self, hosts: list[str], index: int, port: int) -> None:
         self.hosts, self.index = hosts, index

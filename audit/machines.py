@@ -1,13 +1,13 @@
-"""One machine's part in an audit on eight. Start the same step on all of them; README.md gives the order."""
+"""One machine's part in an audit on several. Start the same step on all of them; README.md gives the order."""
 
 import argparse
 import contextlib
 import time
 from pathlib import Path
 
-from background import COUNTDOWN, Background
+from background import COUNTDOWN, Background, Share
 from common import Journal
-from crew import CLIENT, LAB, MACHINES, Apart
+from crew import CLIENT, Apart
 from faults import FULL, MORE, PLAYS, Faults
 from local import recording, verdict
 from operators import Operators
@@ -15,12 +15,13 @@ from relay import scan
 
 
 def load(args: argparse.Namespace, operators: Operators) -> None:
-    """Plays the faults while two machines make load. With none, it leaves time for faults from outside."""
+    """Plays the faults while the client's machine and the lab's make load. With none, it leaves time for faults from outside."""
     crew = operators.crew
-    crew.hand_over(CLIENT, operators.formed / "devices.toml", to=LAB)
+    crew.hand_over(CLIENT, operators.formed / "devices.toml")
     with contextlib.ExitStack() as loads:
-        if crew.is_at(LAB):
-            loads.callback(Background(args.lab, args.dir, args.out, args.seconds).finish)
+        if args.index > CLIENT:
+            share = Share(args.index - CLIENT - 1, len(args.hosts) - CLIENT - 1)
+            loads.callback(Background(args.lab, args.dir, args.out, args.seconds, share).finish)
         crew.meet()
         end = time.time() + COUNTDOWN + args.seconds
         if crew.is_at(CLIENT):
@@ -50,8 +51,8 @@ def judge(args: argparse.Namespace, operators: Operators) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("step", choices=["run", "judge"])
-    parser.add_argument("--hosts", nargs=len(MACHINES), required=True, help="five relays, spare, client and lab")
-    parser.add_argument("--index", type=int, choices=MACHINES, required=True, help="this machine's place among them")
+    parser.add_argument("--hosts", nargs="+", required=True, help="five relays, the spare, the client, and the lab's")
+    parser.add_argument("--index", type=int, required=True, help="this machine's place among them")
     parser.add_argument("--port", type=int, default=7300, help="where they meet, on the client's machine")
     parser.add_argument("--program", type=Path, required=True, help="the tessellate binary")
     parser.add_argument("--lab", type=Path, required=True, help="the tessellate-lab binary")

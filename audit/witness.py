@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 from common import Event
-from crew import CLIENT, LAB, MACHINES
+from crew import CLIENT
 
 BEAT = 0.05
 # A shorter silence is not recorded.
@@ -57,7 +57,7 @@ def as_fault(episode: list[Event]) -> Event:
     cut = lost | {(to, sender) for sender, to in lost}
     sides = (set(side) for size in SEATS for side in itertools.combinations(SEATS, size + 1))
     largest = max((side for side in sides if cut.isdisjoint(itertools.combinations(side, 2))), key=len)
-    down = [seat for seat in SEATS if (seat, CLIENT) in cut or (seat, LAB) in cut]
+    down = sorted({seat for seat, other in cut if seat in SEATS and other >= CLIENT})
     kind, relays = ("down", down) if down else ("partition", sorted(set(SEATS) - largest))
     if any(silence["restarted"] for silence in episode):
         name = "power_loss"
@@ -70,9 +70,9 @@ def as_fault(episode: list[Event]) -> Event:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--hosts", nargs=len(MACHINES), required=True, help="as for machines.py")
-    parser.add_argument("--index", type=int, choices=[*SEATS, CLIENT, LAB], required=True)
-    parser.add_argument("--port", type=int, default=7310, help="the first of eight UDP ports")
+    parser.add_argument("--hosts", nargs="+", required=True, help="as for machines.py")
+    parser.add_argument("--index", type=int, required=True)
+    parser.add_argument("--port", type=int, default=7310, help="the first UDP port, of one for each machine")
     parser.add_argument("--dir", type=Path, required=True, help="for the record, on a disk that keeps it")
     parser.add_argument("--seconds", type=float, default=600)
     args = parser.parse_args()
