@@ -2,7 +2,6 @@
 
 import argparse
 import math
-import re
 from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -195,16 +194,10 @@ def lab_violations(history: History) -> Iterator[tuple[Event, bool]]:
             yield violation, False
 
 
-def is_slight_lag(void: str) -> bool:
-    """That spoils a benchmark, but leaves the load real and the stalls legible."""
-    lag = re.search(r"edits were made over ([\d.]+) ms late", void)
-    return bool(lag and float(lag[1]) / 1000 < LONGEST_STALL / 10)
-
-
 def lab_finds_nothing(history: History) -> Problems:
     yield from (str(violation) for violation, is_excused in lab_violations(history) if not is_excused)
     for lab in history.of("lab"):
-        yield from (f"the lab's run is void: {void}" for void in lab.get("void", []) if not is_slight_lag(void))
+        yield from (f"the lab's run is void: {void}" for void in lab.get("void", []))
         if lab["violation_count"] > len(lab["violations"]):
             yield "the lab's report does not list all its violations"
         yield from (f"{fault['name']} outlasted the load" for fault in history.faults if fault["end"] > lab["end"])
