@@ -55,10 +55,8 @@ class TeamWithErrands(Team):
         if not self.confirm(user.call("add", join, user=user.user), user):
             return
         self.forbid(user, "an editor removes a member", ["group", "remove", self.group, self.reader.user])
-        for invite in json.loads(self.steward.call("list", ["invite", "list", self.group, "--json"])["out"]):
-            revocation = self.steward.call("uninvite", ["invite", "revoke", self.group, invite["invite"]])
-            if self.settle(self.steward, revocation) and (stranger := self.welcome(f"{user.name}-stranger")):
-                self.forbid(stranger, "a stranger uses a revoked link", join)
+        if self.revoke_links() and (stranger := self.welcome(f"{user.name}-stranger")):
+            self.forbid(stranger, "a stranger uses a revoked link", join)
         self.visit(user, partial(self.commit, self.steward, "remove", user))
 
     def look_on(self, user: Device) -> None:
@@ -79,6 +77,11 @@ class TeamWithErrands(Team):
     def admit(self, user: Device, role: str = "editor") -> bool:
         add = self.steward.call("add", ["group", "add", self.group, user.user, "--role", role], user=user.user)
         return self.confirm(add, self.steward) and self.read_board(user)
+
+    def revoke_links(self) -> bool:
+        links = json.loads(self.steward.call("list", ["invite", "list", self.group, "--json"])["out"])
+        requests = (self.steward.call("uninvite", ["invite", "revoke", self.group, link["invite"]]) for link in links)
+        return bool(links) and all(self.settle(self.steward, request) for request in requests)
 
     def leave(self, user: Device) -> bool:
         request = user.call("remove", ["group", "leave", self.group], user=user.user, checker=self.steward.name)
