@@ -1,6 +1,6 @@
 //! Hashes (SHA-256) and signatures (Ed25519), each bound to a named purpose.
 
-pub mod deferred;
+pub mod batch;
 pub(crate) mod side_by_side;
 
 use serde::{Deserialize, Serialize};
@@ -90,7 +90,7 @@ impl PublicKey {
     pub fn verifies(&self, statement: &impl Signable, signature: &Signature) -> bool {
         let hash = statement.signed_hash();
         signature_memo::was_made(&(*self, hash, *signature))
-            || deferred::defer(*self, &hash.0, *signature)
+            || batch::defer(*self, &hash.0, *signature)
             || ed25519::verify(&self.0, &hash.0, &signature.0)
     }
 }

@@ -1,48 +1,61 @@
 //! Checking signatures, which is most of the cost of joining a group or following a burst.
 //!
 //! Whether a value is valid is decided one signature at a time, and MLS's by one verifier on every platform,
-//! since Ed25519 libraries disagree about crafted signatures. A batch also passes some that only the key's
-//! holder could craft, so it serves only for what relays have certified.
+//! since Ed25519 libraries disagree about crafted signatures.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 
-use ed25519_dalek::{Signature, VerifyingKey};
-use tessellate_wire::crypto::deferred::{self, Unchecked};
-use tessellate_wire::{Hash, PublicKey, Set};
+use tessellate_wire::crypto::batch;
+use tessellate_wire::{Hash, PublicKey, Set, Signature};
 
 use super::has_label;
-use crate::error::require;
 use crate::{Error, MAX_SEATS};
 
 const MAX_REMEMBERED: usize = 4 * MAX_SEATS;
 
+/// Those of MLS's signatures that another signature by the same key covers.
+#[derive(Clone, Copy)]
+enum Covered {
+    None,
+    Leaves,
+    All,
+}
+
 thread_local! {
     /// New leaves are checked one by one so that a bad one fails alone, then again by mls-rs.
     static VERIFIED: RefCell<Set<Hash>> = RefCell::default();
+    static COVERED: Cell<Covered> = const { Cell::new(Covered::None) };
 }
 
-/// Checks all of the call's signatures together when it ends, in under half the time.
+/// Only for what relays have certified.
 pub fn in_batch<T>(call: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-    batch(call, |_| true)
+    batch::checked(call, Error::Invalid("a signature is wrong"))
 }
 
 /// Like [`in_batch`], but leaves out the signature inside each new leaf. The same key signed the key package,
 /// intent or header that the leaf came in.
 pub fn in_batch_but_for_leaves<T>(call: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-    batch(call, |unchecked| !has_label(&unchecked.message, "LeafNodeTBS"))
+    skipping(Covered::Leaves, || in_batch(call))
 }
 
 /// For a member's own tree, or a commit whose value has been checked. Its committer signed all of that in the
 /// header, and each new leaf's key signed that leaf, so MLS's own checks would prove nothing more.
-pub fn without_checks<T>(call: impl FnOnce() -> T) -> T {
-    deferred::collect(call).0
+pub(super) fn without_checks<T>(call: impl FnOnce() -> T) -> T {
+    skipping(Covered::All, call)
 }
 
 #[must_use]
 pub fn verifies(key: &[u8], signature: &[u8], message: &[u8]) -> bool {
-    let (Ok(key), Ok(signature)) = (key.try_into(), signature.try_into()) else { return false };
-    deferred::defer(PublicKey(key), message, tessellate_wire::Signature(signature))
-        || verifies_now(&key, &signature, message)
+    let (Ok(key), Ok(signature)) = (key.try_into().map(PublicKey), signature.try_into().map(Signature))
+    else {
+        return false;
+    };
+    let is_covered = match COVERED.get() {
+        Covered::None => false,
+        Covered::Leaves => has_label(message, "LeafNodeTBS"),
+        Covered::All => true,
+    };
+    is_covered || batch::defer(key, message, signature) || verifies_now(key, message, signature)
 }
 
 /// Called when a commit has been built or processed.
@@ -50,15 +63,13 @@ pub fn forget() {
     VERIFIED.take();
 }
 
-fn verifies_now(key: &[u8; 32], signature: &[u8; 64], message: &[u8]) -> bool {
-    let claim = Hash::of_parts(&[key, signature, message]);
+fn verifies_now(key: PublicKey, message: &[u8], signature: Signature) -> bool {
+    let claim = Hash::of_parts(&[&key.0, &signature.0, message]);
     VERIFIED.with_borrow_mut(|verified| {
         if verified.len() >= MAX_REMEMBERED {
             verified.clear();
         }
-        let holds = verified.contains(&claim)
-            || VerifyingKey::from_bytes(key)
-                .is_ok_and(|key| key.verify_strict(message, &signature.into()).is_ok());
+        let holds = verified.contains(&claim) || batch::holds_alone(key, message, signature);
         if holds {
             verified.insert(claim);
         }
@@ -66,23 +77,18 @@ fn verifies_now(key: &[u8; 32], signature: &[u8; 64], message: &[u8]) -> bool {
     })
 }
 
-fn batch<T>(
-    call: impl FnOnce() -> Result<T, Error>,
-    is_needed: impl Fn(&Unchecked) -> bool,
-) -> Result<T, Error> {
-    let (result, mut unchecked) = deferred::collect(call);
-    let result = result?;
-    unchecked.retain(is_needed);
-    require(all_hold(&unchecked), "a signature is wrong").map(|()| result)
+fn skipping<T>(covered: Covered, call: impl FnOnce() -> T) -> T {
+    let _ends = Skipping(COVERED.replace(covered));
+    call()
 }
 
-fn all_hold(all: &[Unchecked]) -> bool {
-    let messages: Vec<_> = all.iter().map(|each| &each.message[..]).collect();
-    let signatures: Vec<_> = all.iter().map(|each| Signature::from(&each.signature.0)).collect();
-    let keys: Result<Vec<_>, _> = all.iter().map(|each| VerifyingKey::from_bytes(&each.key.0)).collect();
-    // A batch also fails some crafted signatures that are valid alone.
-    keys.and_then(|keys| ed25519_dalek::verify_batch(&messages, &signatures, &keys)).is_ok()
-        || all.iter().all(|each| verifies_now(&each.key.0, &each.signature.0, &each.message))
+/// Restores the earlier setting after a panic too.
+struct Skipping(Covered);
+
+impl Drop for Skipping {
+    fn drop(&mut self) {
+        COVERED.set(self.0);
+    }
 }
 
 #[cfg(test)]
@@ -120,6 +126,7 @@ mod tests {
         assert!(in_batch(|| Ok(check(b"true") && check(b"false"))).is_err());
         assert!(in_batch(|| Err::<(), _>(Error::LockedOut)).is_err());
         assert!(std::panic::catch_unwind(|| without_checks(|| panic!("in a call"))).is_err());
+        assert!(std::panic::catch_unwind(|| in_batch::<()>(|| panic!("in a call"))).is_err());
         assert!(check(b"true") && !check(b"false"));
     }
 }

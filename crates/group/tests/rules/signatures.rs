@@ -4,7 +4,7 @@ use ed25519_dalek::{Signer, SigningKey};
 use mls_rs::mls_rs_codec::MlsEncode;
 use tessellate_group::Role::*;
 use tessellate_group::*;
-use tessellate_wire::crypto::deferred;
+use tessellate_wire::crypto::batch;
 
 use crate::world::*;
 
@@ -29,6 +29,13 @@ fn package_with_bad_leaf(world: &World, who: Who) -> KeyPackage {
     KeyPackage { mls: mls.into(), ..package }
 }
 
+/// What a party that checks nothing would make.
+fn with_forgery_passing<T>(call: impl FnOnce() -> T) -> T {
+    let mut made = None;
+    _ = batch::checked(|| Ok(made.replace(call())), ());
+    made.unwrap()
+}
+
 fn add_with(world: &mut World, package: KeyPackage) -> Intent {
     let (user, packages) = (package.credential.user, vec![package]);
     world.ask(FOUNDER, Action::Add { user, role: Editor, packages, revocations: Vec::new() })
@@ -45,10 +52,10 @@ fn members_refuse_a_forgery_that_the_committer_and_the_relays_let_through() {
     let mut forged_removal = world.remove(FOUNDER, 2).record().to_vec();
     let target = forged_removal.windows(32).position(|bytes| bytes == world.user(2).0).unwrap();
     forged_removal[target] ^= 1;
-    let forged_removal = deferred::collect(|| Intent::parse(world.group(), &forged_removal)).0.unwrap();
+    let forged_removal = with_forgery_passing(|| Intent::parse(world.group(), &forged_removal).unwrap());
 
     for intent in [add_with(&mut world, uncertified), add_with(&mut world, unsigned), forged_removal] {
-        let value = deferred::collect(|| world.propose(1, &[intent])).0.unwrap();
+        let value = with_forgery_passing(|| world.propose(1, &[intent]).unwrap());
         assert!(world.relay.validate(&value).is_err());
         let Device { keyring, member, .. } = &mut world.devices[2];
         assert!(matches!(member.as_mut().unwrap().process(keyring, &value), Err(Error::Invalid(_))));
