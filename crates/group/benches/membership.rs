@@ -147,8 +147,8 @@ impl Group {
         self.choose(value);
     }
 
-    fn measure_storage(&self, size: usize) {
-        let (member, save) = fastest(|| (), |()| self.founder.to_bytes());
+    fn measure_storage(&mut self, size: usize) {
+        let (member, save) = fastest(|| (), |()| self.founder.encode());
         let (_, load) = fastest(|| (), |()| Member::from_bytes(&self.devices[0].0, &member).unwrap());
         println!(
             "{size} members: a member is {:.1} KB, saved in {save:.2} ms, loaded in {load:.2} ms",

@@ -197,8 +197,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn refocus(&mut self) {
         let Core { context, membership, .. } = &mut self.core;
         let only = self.boards.keys().next().filter(|_| self.boards.len() == 1);
-        let mut seats =
-            |group| membership.members(context, group).iter().map(|member| member.devices.len()).sum();
+        let mut seats = |group| membership.count_devices(context, group, SMALL_GROUP_DEVICES + 1);
         let small = only.filter(|group| (1..=SMALL_GROUP_DEVICES).contains(&seats(**group)));
         context.link.focus_on(small.map(|group| group.shard()), context.clock.now, &mut context.rng);
     }

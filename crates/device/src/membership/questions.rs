@@ -29,6 +29,12 @@ impl Membership {
         members.into_values().collect()
     }
 
+    /// How many devices the group has, or `limit` if that is fewer.
+    pub fn count_devices(&mut self, host: &mut impl Host, group: GroupId, limit: usize) -> usize {
+        let seats = self.roster(host, group).into_iter().flat_map(Roster::seats);
+        seats.filter(|(_, seat)| seat.kind == SeatKind::Device).take(limit).count()
+    }
+
     pub fn invites(&mut self, host: &mut impl Host, group: GroupId) -> Vec<InviteInfo> {
         let invites = self.roster(host, group).into_iter().flat_map(Roster::invites);
         let described = invites.map(|(invite, terms)| InviteInfo {

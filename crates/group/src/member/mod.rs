@@ -101,9 +101,9 @@ impl Member {
     }
 
     /// Holds secrets.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        let mls = match &self.mls {
-            Mls::Keyed(keyed) => StoredMls::Keyed(keyed.to_bytes().into()),
+    pub fn encode(&mut self) -> Vec<u8> {
+        let mls = match &mut self.mls {
+            Mls::Keyed(keyed) => StoredMls::Keyed(keyed.encode().into()),
             Mls::Public(public) => StoredMls::Public(public.to_bytes().into()),
             Mls::Gone => StoredMls::Gone,
         };

@@ -202,12 +202,13 @@ impl Keyed {
         without_checks(|| Public::observe(&self.group_info(true)?, None))
     }
 
-    pub fn to_bytes(&self) -> Vec<u8> {
+    /// Changes nothing, but mls-rs writes only a group that it may change.
+    pub fn encode(&mut self) -> Vec<u8> {
+        self.group.write_to_storage().expect("writing to memory cannot fail");
         let id = self.group.group_id();
-        self.group.clone().write_to_storage().expect("writing to memory cannot fail");
         let Ok(Some(state)) = self.storage.state(id) else { unreachable!("it was just written") };
         self.storage.delete_group(id);
-        encode(&(Bytes::copy_from_slice(id), Bytes::copy_from_slice(&state)))
+        encode(&(Bytes::copy_from_slice(id), Bytes::from_owner(state)))
     }
 
     pub fn from_bytes(identity: &Identity, bytes: &[u8]) -> Result<Keyed, Error> {

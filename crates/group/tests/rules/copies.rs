@@ -111,7 +111,7 @@ fn offers_that_release_0_1_0_left_undecided_are_still_followed() {
     assert_eq!(values.len(), 2);
     for value in &values {
         member.process(&keyring, value).unwrap();
-        member = Member::from_bytes(&identity, &member.to_bytes()).unwrap();
+        member = Member::from_bytes(&identity, &member.encode()).unwrap();
         assert_eq!(member.status(), Status::Active);
     }
 }

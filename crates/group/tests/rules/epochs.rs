@@ -90,7 +90,12 @@ fn one_seed_gives_the_same_bytes() {
         world.commit(FOUNDER, &adds);
         let changes = [world.update(a), world.remove(FOUNDER, b)];
         world.commit(FOUNDER, &changes);
-        (world.member(a).to_bytes(), world.member(FOUNDER).to_bytes(), world.relay.to_bytes(), world.chosen)
+        (
+            world.member(a).clone().encode(),
+            world.member(FOUNDER).clone().encode(),
+            world.relay.to_bytes(),
+            world.chosen,
+        )
     };
     assert!(run(7) == run(7));
     assert!(run(7) != run(8));

@@ -198,6 +198,6 @@ impl World {
     pub fn restart(&mut self, who: Who) {
         let Device { identity, keyring, member } = &mut self.devices[who];
         *keyring = Keyring::from_bytes(&keyring.to_bytes()).unwrap();
-        *member = member.as_ref().map(|member| Member::from_bytes(identity, &member.to_bytes()).unwrap());
+        *member = member.as_mut().map(|member| Member::from_bytes(identity, &member.encode()).unwrap());
     }
 }

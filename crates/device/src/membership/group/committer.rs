@@ -161,8 +161,9 @@ impl Committer {
         }
     }
 
-    /// Call once the group's rows are written. The commit may rest on the seed of a key update among them.
-    pub fn send_accept(&mut self, host: &mut dyn Host) {
+    /// Call once the group's rows are written. The commit may hold an intent of the device's own, and rest on its
+    /// seed, that are not yet durable. Nothing else in it needs the disk.
+    pub fn send_accept(&mut self, host: &mut dyn Host, are_own_intents_durable: bool) {
         let Some(accept) = self.unsent.take() else { return };
         let own = self.offered.as_ref().map(|(_, value)| value);
         let value = own.filter(|value| value.hash() == accept.proposal.choice.value).cloned();
@@ -171,10 +172,8 @@ impl Committer {
             return;
         }
         self.uploaded = value.as_ref().map(|value| (choice, now + TIME_PER_BYTE * value.size() as u32));
-        host.send_when_durable(Request::Epoch {
-            group: self.group,
-            request: EpochRequest::Accept { accept, value },
-        });
+        let request = Request::Epoch { group: self.group, request: EpochRequest::Accept { accept, value } };
+        if are_own_intents_durable { host.send(request) } else { host.send_when_durable(request) }
     }
 }
 

@@ -19,10 +19,6 @@ impl Group {
         });
     }
 
-    pub(super) fn note_leaving(&mut self) {
-        self.summary.info.is_leaving = self.wishes.values().any(Wish::is_leave);
-    }
-
     /// How many wishes wait for nothing but another member.
     pub fn lodged_wishes(&self) -> usize {
         self.wishes.values().filter(|wish| self.is_leave_lodged && wish.is_leave()).count()

@@ -278,8 +278,10 @@ impl Group {
         } else if !std::mem::replace(&mut self.is_summary_stored, true) {
             host.rows_mut().put(Table::Groups.of(&group), &self.summary);
         }
+        // An intent goes to relays only once it is durable here.
+        let are_durable = self.wishes.values().all(|wish| wish.intent.is_none() || wish.is_saved);
         if let Some(replica) = self.acting_replica() {
-            replica.committer.send_accept(host);
+            replica.committer.send_accept(host, are_durable);
         }
     }
 

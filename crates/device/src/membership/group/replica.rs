@@ -92,8 +92,7 @@ impl Replica {
     pub fn store(&mut self, host: &mut dyn Host) {
         let epoch = self.member.epoch();
         if self.checkpoint.is_none_or(|stored| epoch >= stored + CHECKPOINT_EPOCHS) {
-            host.rows_mut()
-                .put_bytes(Table::Members.of(&self.member.roster().group()), self.member.to_bytes());
+            host.rows_mut().put_bytes(Table::Members.of(&self.member.roster().group()), self.member.encode());
             self.checkpoint = Some(epoch);
         }
     }

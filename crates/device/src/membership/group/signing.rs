@@ -97,6 +97,7 @@ impl Group {
         let Some(wish) = self.wishes.get_mut(&id) else { return };
         let intent = Intent::sign(context.account.identity(), group, epoch, action, context.host.rng());
         (wish.record, wish.intent) = (Some(intent.record().clone()), Some(intent));
+        wish.note_digest(group);
         context.host.rows_mut().put(Table::Wishes.of(&(group, id)), wish);
         wish.post(context.host, group);
         self.nudge.get_or_insert_with(|| Nudge::for_wish(context.host));

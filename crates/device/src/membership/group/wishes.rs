@@ -43,6 +43,9 @@ pub(in crate::membership) struct Wish {
     remakes: u8,
     #[serde(skip)]
     pub(super) intent: Option<Intent>,
+    /// What the outbox calls the record.
+    #[serde(skip)]
+    digest: Option<Hash>,
     /// Whether the relay has been asked since the store was opened, and has not refused.
     #[serde(skip)]
     pub(super) is_posted: bool,
@@ -63,19 +66,28 @@ impl Group {
     pub fn wish(&mut self, context: &mut Context, goal: Goal, change: Option<ChangeId>) {
         let id = context.changes.next_id(context.host);
         change.into_iter().for_each(|change| context.changes.add_part(context.host, change));
-        let wish =
-            Wish { goal, change, record: None, remakes: 0, intent: None, is_posted: false, is_saved: false };
+        let wish = Wish {
+            goal,
+            change,
+            record: None,
+            remakes: 0,
+            intent: None,
+            digest: None,
+            is_posted: false,
+            is_saved: false,
+        };
         context.host.rows_mut().put(Table::Wishes.of(&(self.id(), id)), &wish);
+        self.summary.info.is_leaving |= wish.is_leave();
         self.wishes.insert(id, wish);
-        self.note_leaving();
         // Wishes are read back through their group's row.
         self.is_summary_stored = false;
     }
 
     pub fn restore_wish(&mut self, id: u64, mut wish: Wish) {
         wish.intent = wish.record.as_ref().and_then(|record| Intent::parse(self.id(), record).ok());
+        wish.note_digest(self.id());
+        self.summary.info.is_leaving |= wish.is_leave();
         self.wishes.insert(id, wish);
-        self.note_leaving();
     }
 
     pub(super) fn advance_wishes(&mut self, context: &mut Context) -> Option<Time> {
@@ -188,11 +200,7 @@ impl Group {
         digest: Hash,
         result: Result<(), Refusal>,
     ) {
-        let topic = Topic::Intents(self.id());
-        let names = |record: &Bytes| Record::digest(&topic, record) == digest;
-        let Some((&id, wish)) =
-            self.wishes.iter_mut().find(|(_, wish)| wish.record.as_ref().is_some_and(names))
-        else {
+        let Some((&id, wish)) = self.wishes.iter_mut().find(|(_, wish)| wish.digest == Some(digest)) else {
             return;
         };
         match result {
@@ -217,7 +225,9 @@ impl Group {
 
     pub(super) fn end_wish(&mut self, context: &mut Context, id: u64, part: Part) {
         let Some(wish) = self.wishes.remove(&id) else { return };
-        self.note_leaving();
+        if wish.is_leave() {
+            self.summary.info.is_leaving = self.wishes.values().any(Wish::is_leave);
+        }
         wish.withdraw(context.host, self.id());
         context.host.rows_mut().delete(Table::Wishes.of(&(self.id(), id)));
         context
@@ -233,6 +243,10 @@ impl Wish {
         matches!(self.intent.as_ref().map(Intent::action), Some(Action::Add { packages, .. }) if !packages.iter().any(is_device))
     }
 
+    pub(super) fn note_digest(&mut self, group: GroupId) {
+        self.digest = self.record.as_ref().map(|record| Record::digest(&Topic::Intents(group), record));
+    }
+
     pub(super) fn post(&mut self, host: &mut dyn Host, group: GroupId) {
         if let Some(record) = &self.record {
             // The outbox may still hold it from before a restart.
@@ -243,13 +257,12 @@ impl Wish {
     }
 
     fn withdraw(&self, host: &mut dyn Host, group: GroupId) {
-        let topic = Topic::Intents(group);
-        self.record.iter().for_each(|record| host.withdraw(topic, Record::digest(&topic, record)));
+        self.digest.into_iter().for_each(|digest| host.withdraw(Topic::Intents(group), digest));
     }
 
     fn unsign(&mut self, host: &mut dyn Host, group: GroupId, id: u64) {
         self.withdraw(host, group);
-        (self.record, self.intent, self.is_saved) = (None, None, false);
+        (self.record, self.intent, self.digest, self.is_saved) = (None, None, None, false);
         host.rows_mut().put(Table::Wishes.of(&(group, id)), self);
     }
 }
