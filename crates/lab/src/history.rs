@@ -44,6 +44,8 @@ pub struct Seat {
     pub arrivals: Option<Vec<Arrival>>,
     /// From coming online until the board was complete.
     pub catch_ups: Vec<Span>,
+    /// From the request to add it until the edit that it made on joining was saved.
+    pub first_edit: Option<Span>,
     /// A digest of a full device's board at the end.
     pub board: Option<Hash>,
 }
@@ -134,6 +136,7 @@ impl Seat {
             got: Map::default(),
             arrivals: None,
             catch_ups: Vec::new(),
+            first_edit: None,
             board: None,
         }
     }

@@ -36,6 +36,9 @@ impl Measurer<'_> {
             if seat.is_full {
                 self.views(teams, &group, device, seat);
             }
+            if let Some(span) = &seat.first_edit {
+                self.record(Wait::FirstEdit, seat.region, span.start, span.end);
+            }
             for span in &seat.catch_ups {
                 self.record(Wait::CatchUp, seat.region, span.start, span.end);
                 self.needs(&group, device, seat, span.start);

@@ -53,6 +53,7 @@ pub enum Wait {
     SavedExcess,
     Commit,
     Join,
+    FirstEdit,
     CatchUp,
     Repair,
     GeneratorLag,
@@ -208,13 +209,14 @@ impl NodeUsage {
 }
 
 impl Wait {
-    pub const ALL: [Wait; 9] = [
+    pub const ALL: [Wait; 10] = [
         Wait::Seen,
         Wait::Saved,
         Wait::SeenExcess,
         Wait::SavedExcess,
         Wait::Commit,
         Wait::Join,
+        Wait::FirstEdit,
         Wait::CatchUp,
         Wait::Repair,
         Wait::GeneratorLag,

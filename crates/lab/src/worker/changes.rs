@@ -10,12 +10,15 @@ use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
 use tessellate_sdk::{MemberInfo, Pending, Role};
 
-use super::lock;
 use super::team::{Team, TeamGroup};
+use super::{edits, lock};
 use crate::history::{Change, ChangeKind, Outcome};
 use crate::plan::{Arrivals, derive_seed};
 use crate::time::{self, Micros, NEVER};
 use crate::workload::Action;
+
+/// Of an event's newcomers, one in this many edits at once. Each such edit goes to every member.
+const NEWCOMERS_PER_FIRST_EDIT: usize = 10;
 
 /// Where there are guests, two changes in three add or remove one. The rest update keys.
 pub async fn churn(team: Arc<Team>) {
@@ -50,7 +53,7 @@ pub async fn stage_events(team: Arc<Team>) {
             Action::Burst { each, kill_committer } => burst(&team, at, within, each, kill_committer).await,
             Action::Onboard {} => {
                 clock.sleep_until(at).await;
-                tokio::spawn(ask(&team, 0, 0, ChangeKind::Add(plan.founders..plan.regions.len()), at));
+                tokio::spawn(ask_in_event(&team, 0, ChangeKind::Add(plan.founders..plan.regions.len()), at));
             }
             Action::Revoke {} => {
                 clock.sleep_until(at).await;
@@ -85,6 +88,21 @@ pub fn ask(
         let outcome = async { anyhow::Ok(pending?.await?.epoch) }.await;
         conclude(&group, entry, outcome, clock.now());
     }
+}
+
+fn ask_in_event(
+    team: &Arc<Team>,
+    asker: usize,
+    kind: ChangeKind,
+    due: Micros,
+) -> impl Future<Output = ()> + use<> {
+    let outcome = ask(team, 0, asker, kind.clone(), due);
+    if let ChangeKind::Add(newcomers) = kind {
+        for device in newcomers.filter(|device| device.is_multiple_of(NEWCOMERS_PER_FIRST_EDIT)) {
+            tokio::spawn(edits::write_on_joining(team.clone(), device, due));
+        }
+    }
+    outcome
 }
 
 fn request(team: &Team, group: usize, asker: usize, kind: ChangeKind) -> Result<Pending> {
@@ -150,7 +168,7 @@ async fn burst(team: &Arc<Team>, at: Micros, within: Micros, each: usize, kill_c
         let team = team.clone();
         let asked = tokio::spawn(async move {
             team.run.clock.sleep_until(due).await;
-            ask(&team, 0, asker, kind, due).await;
+            ask_in_event(&team, asker, kind, due).await;
         });
         asked.map(move |_| asker)
     });

@@ -9,12 +9,13 @@ use rand::{RngExt, SeedableRng};
 use tessellate_sdk::yrs::{
     Doc, GetString, Map as _, ReadTxn, Text, Transact, Transaction, TransactionMut, WriteTxn,
 };
-use tessellate_sdk::{Board, EditId};
+use tessellate_sdk::{Board, EditId, Status};
 use tessellate_wire::{Hash, Map};
+use tokio::sync::broadcast::error::RecvError;
 
 use super::team::Team;
 use crate::plan::{Arrivals, derive_seed};
-use crate::time::Micros;
+use crate::time::{Micros, NEVER};
 use crate::workload::EditMix;
 
 const NOTES: &str = "notes";
@@ -43,8 +44,7 @@ enum Gesture {
 pub async fn write(team: Arc<Team>, device: usize) {
     let (run, class) = (&team.run, team.class());
     let seed = derive_seed(team.plan.seed, "edits", device);
-    let mut writer =
-        Writer { team: team.clone(), device, rng: SmallRng::seed_from_u64(!seed), drafts: Map::default() };
+    let mut writer = Writer::new(team.clone(), device, !seed);
     if let Some(window) = class.window {
         return writer.saturate(window as i64).await;
     }
@@ -54,6 +54,25 @@ pub async fn write(team: Arc<Team>, device: usize) {
         run.clock.sleep_until(due).await;
         writer.edit(due);
     }
+}
+
+/// A newcomer that edits as soon as it is a member. Its add was asked for at `asked`.
+pub async fn write_on_joining(team: Arc<Team>, device: usize, asked: Micros) -> Option<()> {
+    let (clock, newcomer, group) = (&team.run.clock, &team.devices[device], team.groups[0].id);
+    let note = |saved| newcomer.recorder.with_seat(group, |seat| seat.first_edit = Some(asked..saved));
+    note(NEVER);
+    // Waiting with `joined` would make it press the relay, as the other newcomers do not.
+    let mut events = newcomer.client.events();
+    while newcomer.client.group(group).info().ok()?.is_none_or(|info| info.status != Status::Member) {
+        if let Err(RecvError::Closed) = events.recv().await {
+            return None;
+        }
+    }
+    let mut writer = Writer::new(team.clone(), device, derive_seed(team.plan.seed, "first edit", device));
+    let edit = writer.edit_in(0, clock.now())?;
+    newcomer.board(group)?.saved(edit).await.ok()?;
+    note(clock.now());
+    Some(())
 }
 
 /// Of the logical state, since equal documents need not encode alike.
@@ -66,6 +85,10 @@ pub fn digest(transaction: &Transaction) -> Hash {
 }
 
 impl Writer {
+    fn new(team: Arc<Team>, device: usize, seed: u64) -> Writer {
+        Writer { team, device, rng: SmallRng::seed_from_u64(seed), drafts: Map::default() }
+    }
+
     async fn saturate(&mut self, window: i64) {
         let team = self.team.clone();
         let (clock, recorder) = (&team.run.clock, &team.devices[self.device].recorder);
@@ -85,20 +108,27 @@ impl Writer {
         }
     }
 
-    /// A guest that is out of the group skips its turn.
     fn edit(&mut self, due: Micros) {
-        let (team, index) = (self.team.clone(), self.team.weights.pick(&mut self.rng));
+        let index = self.team.weights.pick(&mut self.rng);
+        self.edit_in(index, due);
+    }
+
+    /// A guest that is out of the group skips its turn.
+    fn edit_in(&mut self, index: usize, due: Micros) -> Option<EditId> {
+        let team = self.team.clone();
         let (device, group) = (&team.devices[self.device], team.groups[index].id);
-        let Some(board) = device.board(group).filter(|_| !device.is_cut_off()) else { return };
+        let board = device.board(group).filter(|_| !device.is_cut_off())?;
         let made = team.run.clock.now();
-        let Ok((Some(EditId { stream, sequence, .. }), bytes)) = self.make(&board, index) else {
-            return device.recorder.with_seat(group, |seat| seat.edits_turned_down.push(made));
+        let Ok((Some(edit @ EditId { stream, sequence, .. }), bytes)) = self.make(&board, index) else {
+            device.recorder.with_seat(group, |seat| seat.edits_turned_down.push(made));
+            return None;
         };
         device.recorder.unsaved.fetch_add(1, Relaxed);
         device.recorder.with_seat(group, |seat| {
             let sent = &mut seat.sent_mut(stream, sequence as u32..sequence as u32 + 1, made)[0];
             (sent.due, sent.made, sent.bytes) = (due, made, bytes as u32);
         });
+        Some(edit)
     }
 
     /// Also returns the size of the update, which for a real document is only typical.
