@@ -1,7 +1,7 @@
 //! Following one of the user's own topics: its keys or its invitations.
 
-use tessellate_wire::Topic;
 use tessellate_wire::log::Run;
+use tessellate_wire::{Refusal, Topic};
 
 use crate::Store;
 use crate::context::{Context, Core};
@@ -13,12 +13,15 @@ use crate::witnesses::Witnesses;
 pub(crate) struct Mailbox {
     pub feed: Feed,
     pub witnesses: Witnesses,
+    /// Whether the relay has said, since it named its heads, which invitations a revoked device may have.
+    is_sifted: bool,
 }
 
 impl Mailbox {
     pub fn open<S: Store>(context: &Context<S>, topic: Topic) -> Mailbox {
         let cursor = Cursor::at(context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default(), true);
-        let mut mailbox = Mailbox { feed: Feed::new(topic, cursor), witnesses: Witnesses::default() };
+        let mut mailbox =
+            Mailbox { feed: Feed::new(topic, cursor), witnesses: Witnesses::default(), is_sifted: false };
         mailbox.resync();
         mailbox
     }
@@ -27,6 +30,22 @@ impl Mailbox {
     pub fn resync(&mut self) {
         self.feed.restart();
         self.witnesses.resync();
+        self.is_sifted = false;
+    }
+
+    /// The user's keys have changed, and with them perhaps what a revoked device may read.
+    pub fn sift_again<S: Store>(&mut self, core: &mut Core<S>) {
+        if std::mem::take(&mut self.is_sifted) {
+            core.context.agenda.touch(self.feed.topic);
+        }
+    }
+
+    /// The relay has answered a fetch with a refusal, or with a list of invitations in place of a page.
+    pub fn handle_no_page<S: Store>(&mut self, core: &mut Core<S>, refusal: Option<&Refusal>) {
+        let is_final = refusal.is_none_or(|refusal| *refusal == Refusal::BadCredential);
+        self.is_sifted = is_final && self.feed.is_subscribed() && core.membership.is_revoked();
+        self.feed.end_fetch(&mut core.context, self.is_sifted, refusal);
+        core.context.agenda.touch(self.feed.topic);
     }
 
     pub fn handle_run<S: Store>(&mut self, core: &mut Core<S>, run: Run) {
@@ -43,9 +62,14 @@ impl Mailbox {
 
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>) {
         let topic = self.feed.topic;
-        // Relays refuse a revoked device its user's invitations.
-        if matches!(topic, Topic::Inbox(_)) && core.membership.is_refused_inbox() {
-            return core.membership.handle_mail_read(topic);
+        // Relays hand a revoked device only some of its user's invitations, so no witness can vouch for those.
+        if matches!(topic, Topic::Inbox(_)) && core.membership.is_revoked() {
+            if self.is_sifted || self.feed.is_caught_up() {
+                core.membership.handle_mail_read(topic);
+            } else if self.feed.is_behind() {
+                self.feed.fetch(&mut core.context, None);
+            }
+            return;
         }
         if self.witnesses.advance(core, &mut self.feed, true) {
             core.context.rows.put(Table::Cursor.of_topic(topic), &self.feed.cursor.confirmed());
@@ -59,11 +83,11 @@ impl Mailbox {
     }
 
     fn deliver<S: Store>(&self, core: &mut Core<S>, arrivals: &[Arrival]) {
-        let was_refused = core.membership.is_refused_inbox();
+        let was_revoked = core.membership.is_revoked();
         for arrival in arrivals {
             core.membership.handle_mail(&mut core.context, self.feed.topic, &arrival.record);
         }
-        if was_refused && !core.membership.is_refused_inbox() {
+        if was_revoked != core.membership.is_revoked() {
             core.context.agenda.touch(Topic::Inbox(core.membership.identity().user()));
         }
     }

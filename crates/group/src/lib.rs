@@ -32,7 +32,7 @@ pub use error::Error;
 pub use identity::Identity;
 pub use intent::{Action, Intent, IntentId, KeyUpdate, Outcome, Reason, Role};
 pub use invite::InviteLink;
-pub use mailbox::{Directory, Mail};
+pub use mailbox::{Directory, InboxAccess, Mail};
 pub use member::{Member, Status};
 pub use observer::Observer;
 pub use package::{KeyPackage, Keyring, PackageKind};

@@ -1,6 +1,6 @@
 //! What a user's `Keys` and `Inbox` topics hold.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -22,6 +22,18 @@ pub enum Mail {
     Revocation(Revocation),
     /// Inbox: the user has been added to this group, or is about to be.
     Invitation(GroupId),
+    /// Inbox: the same, from a writer who knew that these devices of the user are revoked.
+    InvitationWithout(GroupId, Vec<DeviceId>),
+}
+
+/// Which of its user's invitations a device may read.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum InboxAccess {
+    Whole,
+    /// Those whose writer knew of the revocation of none of these devices, and so may have given it a seat.
+    /// When two devices revoke each other, one keeps its seat in each group, with the devices that it linked.
+    Before(Vec<DeviceId>),
+    None,
 }
 
 /// The fold of a user's `Keys` topic. The order of the records does not matter.
@@ -42,6 +54,29 @@ struct List {
     record: Bytes,
 }
 
+impl Mail {
+    /// The mail in an encoded record. Its signature is not checked.
+    pub fn in_record(record: &[u8]) -> Option<Mail> {
+        let Ok(Record::Authored(authored)) = Record::parse(record) else { return None };
+        decode(authored.body).ok()
+    }
+
+    pub fn invitation(group: GroupId, revoked: Vec<DeviceId>) -> Mail {
+        if revoked.is_empty() { Mail::Invitation(group) } else { Mail::InvitationWithout(group, revoked) }
+    }
+
+    /// The group that an invitation is to, unless its writer knew that one of `devices` is revoked.
+    pub fn invites(&self, devices: &[DeviceId]) -> Option<GroupId> {
+        match self {
+            Mail::Invitation(group) => Some(*group),
+            Mail::InvitationWithout(group, revoked) => {
+                Some(*group).filter(|_| !revoked.iter().any(|device| devices.contains(device)))
+            }
+            Mail::Packages { .. } | Mail::Revocation(_) => None,
+        }
+    }
+}
+
 impl Directory {
     pub fn new(user: UserId) -> Directory {
         Directory { user, lists: BTreeMap::new(), revocations: BTreeMap::new(), revoked: Revoked::default() }
@@ -59,7 +94,7 @@ impl Directory {
                 self.insert_list(authored.header.author, List { generation, packages, record })
             }
             Ok(Mail::Revocation(revocation)) => self.insert_revocation(revocation, record),
-            Ok(Mail::Invitation(_)) | Err(_) => false,
+            Ok(Mail::Invitation(_) | Mail::InvitationWithout(..)) | Err(_) => false,
         }
     }
 
@@ -79,14 +114,31 @@ impl Directory {
         credential.user == self.user && self.revoked.trusts(&chain(credential))
     }
 
-    /// Whether the device may read its user's invitations. One that has published no packages may not.
-    ///
-    /// When two devices revoke each other, one of them keeps its seat in each group, with the devices that it
-    /// linked. Those must still find their groups, so a revocation that is answered in kind bars only its target.
-    pub fn opens_inbox_to(&self, device: DeviceId) -> bool {
-        let Some(list) = self.lists.get(&device).filter(|list| list.is_of_device()) else { return false };
+    /// A device that has published no packages may read nothing.
+    pub fn inbox_access(&self, device: DeviceId) -> InboxAccess {
+        let Some(list) = self.lists.get(&device).filter(|list| list.is_of_device()) else {
+            return InboxAccess::None;
+        };
         let chain = chain(&list.packages[0].credential);
-        self.revoked.trusts(&chain) || (self.revoked.trusts(&[device]) && self.undisputed().trusts(&chain))
+        if self.revoked.trusts(&chain) {
+            InboxAccess::Whole
+        } else if self.undisputed().trusts(&chain) {
+            InboxAccess::Before(self.revoked.disowners(&chain).collect())
+        } else {
+            InboxAccess::None
+        }
+    }
+
+    /// Those that revocations name.
+    pub fn revoked_devices(&self) -> Vec<DeviceId> {
+        self.revoked.devices()
+    }
+
+    /// Forgets a revocation that relays have refused, by its record's digest.
+    pub fn withdraw(&mut self, digest: Hash) {
+        let topic = Topic::Keys(self.user);
+        self.revocations.retain(|_, (_, record)| Record::digest(&topic, record) != digest);
+        self.revoked = self.standing_revocations().map(|(revocation, _)| revocation).collect();
     }
 
     pub fn revocations(&self) -> Vec<Revocation> {
@@ -146,13 +198,10 @@ impl Directory {
         self.revocations.values().filter(move |(revocation, _)| by_user.trusts(&chain(&revocation.signer)))
     }
 
-    /// Leaves out each pair of revocations in which two devices name each other.
+    /// Leaves out the revocations whose signer is revoked too, which a group may have refused.
     fn undisputed(&self) -> Revoked {
-        let standing = || self.standing_revocations().map(|(revocation, _)| revocation);
-        let parties = |revocation: &Revocation| Some((chain(&revocation.signer).pop()?, revocation.device));
-        let pairs: BTreeSet<_> = standing().filter_map(parties).collect();
-        let is_answered = |(signer, target)| pairs.contains(&(target, signer));
-        standing().filter(|revocation| !parties(revocation).is_some_and(is_answered)).collect()
+        let standing = self.standing_revocations().map(|(revocation, _)| revocation);
+        standing.filter(|revocation| self.trusts(&revocation.signer)).collect()
     }
 
     fn trusted_lists(&self) -> impl Iterator<Item = (DeviceId, &List)> {

@@ -70,10 +70,19 @@ impl Revoked {
 
     /// Whether a chain of devices, each linked by the one before, ends in a device that is still trusted.
     pub fn trusts(&self, chain: &[DeviceId]) -> bool {
-        chain.iter().enumerate().all(|(index, device)| {
-            let descendants = &chain[index + 1..];
-            self.0.get(device).is_none_or(|spared| descendants.iter().any(|later| spared.contains(later)))
+        self.disowners(chain).next().is_none()
+    }
+
+    /// The devices in the chain whose revocation disowns its last.
+    pub fn disowners(&self, chain: &[DeviceId]) -> impl Iterator<Item = DeviceId> {
+        chain.iter().enumerate().filter_map(|(index, device)| {
+            let spared = self.0.get(device)?;
+            Some(*device).filter(|_| !chain[index + 1..].iter().any(|later| spared.contains(later)))
         })
+    }
+
+    pub fn devices(&self) -> Vec<DeviceId> {
+        self.0.keys().copied().collect()
     }
 }
 

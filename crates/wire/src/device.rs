@@ -173,6 +173,8 @@ pub enum ToDevice {
     },
     /// Many devices are ahead of this one. Its requests are queued, and asking again or elsewhere only adds work.
     Crowded,
+    /// Answers a `Fetch` of the inbox by a device whose revocation is in dispute: the groups that may have seated it.
+    Invitations(Vec<GroupId>),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -138,6 +138,13 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Directory { user, records } => {
                 core.membership.handle_directory(&mut core.context, user, records)
             }
+            ToDevice::Invitations(groups) => {
+                groups
+                    .into_iter()
+                    .for_each(|group| core.membership.handle_invitation(&mut core.context, group));
+                let inbox = self.mailboxes.get_mut(&Topic::Inbox(core.membership.identity().user()));
+                inbox.into_iter().for_each(|inbox| inbox.handle_no_page(core, None));
+            }
             ToDevice::Epoch { group, reply } => {
                 core.membership.handle_reply(&mut core.context, group, reply);
                 core.context.agenda.touch(Topic::Board(group));
@@ -192,6 +199,15 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.agenda.touch(topic);
         if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
             mailbox.handle_run(&mut self.core, run);
+            self.note_mail(topic);
+        }
+    }
+
+    fn note_mail(&mut self, topic: Topic) {
+        if let Topic::Keys(user) = topic
+            && let Some(inbox) = self.mailboxes.get_mut(&Topic::Inbox(user))
+        {
+            inbox.sift_again(&mut self.core);
         }
     }
 
@@ -211,7 +227,11 @@ impl<S: Store, D: Document> Device<S, D> {
                     .for_each(|download| download.handle_page(core, group, runs));
             }
             _ => {
-                self.mailboxes.get_mut(&topic).into_iter().for_each(|mailbox| mailbox.handle_page(core, runs))
+                self.mailboxes
+                    .get_mut(&topic)
+                    .into_iter()
+                    .for_each(|mailbox| mailbox.handle_page(core, runs));
+                self.note_mail(topic);
             }
         }
     }
@@ -255,7 +275,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 if let Some(download) = self.downloads.get_mut(&topic) {
                     download.handle_refused(&mut core.context, &refusal);
                 } else if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
-                    mailbox.feed.end_fetch(&mut core.context, false, Some(&refusal));
+                    mailbox.handle_no_page(core, Some(&refusal));
                 }
             }
             (Operation::Epoch, _) if matches!(refusal, Refusal::Quota(_)) => {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_group::{Directory, Identity, Keyring, Mail, Revocation};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::record::{Header, Kind, Record};
-use tessellate_wire::{DeviceId, SecretKey, StreamId, Time, Topic, encode};
+use tessellate_wire::{DeviceId, Hash, SecretKey, StreamId, Time, Topic, encode};
 
 use super::changes::Changes;
 use super::{DeviceInfo, Enrolment, Error, Host, LinkCode};
@@ -129,6 +129,12 @@ impl Account {
             host.rows_mut().put(Table::Directory.key(), &self.directory.records());
         }
         is_news
+    }
+
+    /// Relays have refused a record of this device's, since it is revoked.
+    pub fn withdraw(&mut self, host: &mut dyn Host, digest: Hash) {
+        self.directory.withdraw(digest);
+        host.rows_mut().put(Table::Directory.key(), &self.directory.records());
     }
 
     pub fn publish(

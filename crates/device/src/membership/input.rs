@@ -5,8 +5,7 @@ use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, Hash, Refusal, Topic, UserId, decode};
+use tessellate_wire::{GroupId, Hash, Refusal, Topic, UserId};
 
 use super::group::Group;
 use super::{Event, Host, Membership};
@@ -43,12 +42,14 @@ impl Membership {
     pub fn handle_mail(&mut self, host: &mut impl Host, topic: Topic, record: &[u8]) {
         if topic == self.shared.account.keys_topic() {
             self.handle_keys(host, record);
-        } else if let Ok(Record::Authored(authored)) = Record::parse(record)
-            // An invitation only says where to look, so it does not matter who wrote it.
-            && let Ok(Mail::Invitation(group)) = decode(authored.body)
-        {
-            self.groups.invite(group, host.clock().unix_s);
+        } else if let Some(group) = Mail::in_record(record).and_then(|mail| mail.invites(&[])) {
+            self.handle_invitation(host, group);
         }
+    }
+
+    /// An invitation only says where to look, so it does not matter who wrote it.
+    pub fn handle_invitation(&mut self, host: &mut impl Host, group: GroupId) {
+        self.groups.invite(group, host.clock().unix_s);
     }
 
     /// The device has all that a majority of relays held of a followed topic.
@@ -64,6 +65,13 @@ impl Membership {
         digest: Hash,
         result: Result<(), Refusal>,
     ) {
+        if topic == self.shared.account.keys_topic() {
+            if result == Err(Refusal::BadCredential) {
+                self.shared.account.withdraw(host, digest);
+                self.shared.events.push_back(Event::Devices);
+            }
+            self.groups.touch_where(Group::is_revoking).for_each(drop);
+        }
         let Topic::Intents(group) = topic else {
             return self.shared.events.extend(self.shared.changes.handle_posted(host, digest, result));
         };

@@ -37,14 +37,14 @@ impl Membership {
         }
         let context = &mut self.shared.with(host);
         let (mut group, unseated) = Group::create(context, title, members)?;
-        let (id, user) = (group.id(), context.account.identity().user());
+        let id = group.id();
         let change = context.changes.start(context.host, Some(id));
         group.wish(context, Goal::Create, Some(change));
         if !title.is_empty() {
             group.wish(context, Goal::SetTitle(title.into()), Some(change));
         }
         unseated.into_iter().for_each(|goal| group.wish(context, goal, Some(change)));
-        context.invite(user, id, Some(change));
+        context.invite_own_user(id, Some(change));
         self.groups.insert(group);
         Ok((id, change))
     }
@@ -103,7 +103,7 @@ impl Membership {
     /// Also seats the new device in this one's groups. Once they are settled, it needs nobody online.
     pub fn link_device(&mut self, host: &mut impl Host) -> Result<LinkCode, Error> {
         let code = self.shared.account.link_device(host)?;
-        // The new device is disowned too. Relays may refuse it the invitations, so it would never find a seat.
+        // The new device is disowned too, and relays may refuse it the invitations.
         if self.is_revoked() {
             return Ok(code);
         }

@@ -100,10 +100,6 @@ impl Membership {
         !self.shared.account.directory.trusts(&self.identity().credential)
     }
 
-    pub(crate) fn is_refused_inbox(&self) -> bool {
-        self.is_revoked() && !self.shared.account.directory.opens_inbox_to(self.identity().device())
-    }
-
     /// Whether the device has read its user's mail from a majority of relays, and its key packages and revocations are saved.
     pub fn is_account_settled(&self) -> bool {
         self.shared.unread.is_empty() && !self.shared.changes.is_posting_to(self.shared.account.keys_topic())

@@ -21,6 +21,8 @@ impl Outbox {
         let is_lasting = match refusal {
             Refusal::NotMember { epoch } => epoch.is_some() && epoch >= own_epoch,
             Refusal::ReadOnly { epoch } => Some(epoch) >= own_epoch,
+            // Otherwise one relay could stop a revocation by saying that its signer is revoked.
+            Refusal::BadCredential if matches!(topic, Topic::Keys(_)) => core.membership.is_revoked(),
             Refusal::Malformed(_) | Refusal::TooLarge { .. } | Refusal::Quota(_) | Refusal::BadCredential => {
                 true
             }

@@ -158,6 +158,10 @@ impl Roster {
         self.last_revocation
     }
 
+    pub fn revoked_devices(&self, user: UserId) -> Vec<DeviceId> {
+        self.revoked.get(&user).map_or_else(Vec::new, Revoked::devices)
+    }
+
     pub fn users(&self) -> impl Iterator<Item = (UserId, Role)> {
         self.users.iter().map(|(user, role)| (*user, *role))
     }

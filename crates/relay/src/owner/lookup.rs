@@ -1,14 +1,13 @@
 //! Answering a lookup of a user's devices, and keeping revoked ones out of its inbox.
 //! Folding checks signatures, so it runs as a job.
 
-use tessellate_group::{Directory, Mail, Revocation};
+use tessellate_group::{Directory, InboxAccess, Mail, Revocation};
 use tessellate_storage::Store;
 use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Heads, Records, Run};
-use tessellate_wire::record::Record;
-use tessellate_wire::{Refusal, Topic, UserId, decode};
+use tessellate_wire::{DeviceId, Refusal, Topic, UserId};
 
 use super::Owner;
 use super::backfill::{Page, read_page};
@@ -20,6 +19,8 @@ const MAX_RUNNING: usize = 8192;
 /// While running lookups hold this much, only small ones may start.
 const CROWDED_BYTES: usize = 16 << 20;
 const SMALL_BYTES: usize = 64 << 10;
+/// About 10,000 invitations.
+const SIFTED_BYTES: usize = 2 << 20;
 /// Leaves room for the other messages of its frame.
 const MAX_DIRECTORY_BYTES: usize = MAX_FRAME_BYTES - (1 << 20);
 
@@ -39,7 +40,9 @@ pub struct Lookup {
 pub struct Found {
     asked: Asked,
     /// The directory's records, if they were asked for.
-    answer: Result<Records, Refusal>,
+    records: Records,
+    /// The caller's, if it is fetching from the inbox.
+    access: InboxAccess,
 }
 
 #[derive(Debug)]
@@ -65,15 +68,15 @@ impl Lookup {
             directory
         };
         // Only a device's own list shows who linked it. A new one publishes that first, and asks again.
-        let is_trusted = || {
-            records().all(|record| revocation_in(record).is_none())
-                || fold().opens_inbox_to(self.asked.caller.device)
+        let access = || match records().any(|record| revocation_in(record).is_some()) {
+            true => fold().inbox_access(self.asked.caller.device),
+            false => InboxAccess::Whole,
         };
-        let answer = match self.asked.purpose {
-            Purpose::Directory => Ok(fold().records().into_iter().collect()),
-            Purpose::InboxFetch { .. } => is_trusted().then(Records::default).ok_or(Refusal::BadCredential),
+        let (records, access) = match self.asked.purpose {
+            Purpose::Directory => (fold().records().into_iter().collect(), InboxAccess::None),
+            Purpose::InboxFetch { .. } => (Records::default(), access()),
         };
-        Found { asked: self.asked, answer }
+        Found { asked: self.asked, records, access }
     }
 }
 
@@ -111,22 +114,22 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    pub fn handle_found(&mut self, Found { asked, answer }: Found) {
+    pub fn handle_found(&mut self, Found { asked, records, access }: Found) {
         let Asked { caller, user, purpose, read_bytes } = asked;
         self.lookups.count -= 1;
         self.lookups.bytes -= read_bytes;
         let (topic, operation, served) = match purpose {
             Purpose::Directory => {
-                let sent = answer.and_then(|records| self.send_directory(caller.session, user, records));
-                (Topic::Keys(user), Operation::Lookup, sent)
+                (Topic::Keys(user), Operation::Lookup, self.send_directory(caller.session, user, records))
             }
             Purpose::InboxFetch { cursor, max_bytes } => {
                 let topic = Topic::Inbox(user);
-                (
-                    topic,
-                    Operation::Fetch,
-                    answer.and_then(|_| self.queue_fetch(caller, topic, cursor, max_bytes)),
-                )
+                let served = match access {
+                    InboxAccess::Whole => self.queue_fetch(caller, topic, cursor, max_bytes),
+                    InboxAccess::Before(revoked) => self.send_invitations(caller, &cursor, &revoked),
+                    InboxAccess::None => Err(Refusal::BadCredential),
+                };
+                (topic, Operation::Fetch, served)
             }
         };
         if let Err(refusal) = served {
@@ -146,6 +149,23 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
+    /// A page cannot leave records out, so this is a list.
+    fn send_invitations(
+        &mut self,
+        caller: Caller,
+        cursor: &Heads,
+        revoked: &[DeviceId],
+    ) -> Result<(), Refusal> {
+        self.audiences.links.check_room(caller.session)?;
+        let topic = Topic::Inbox(caller.user);
+        let page =
+            self.peek(&topic, |state, store| read_page(store, &topic, &state.logs, cursor, SIFTED_BYTES));
+        let records = page.runs.iter().flat_map(|run| run.records.iter());
+        let groups = records.filter_map(|record| Mail::in_record(record)?.invites(revoked)).collect();
+        self.audiences.links.reply(caller.session, Pace::Now, &ToDevice::Invitations(groups));
+        Ok(())
+    }
+
     /// Records have no order, so a lost device must not get to revoke the one that revoked it.
     pub(super) fn check_keys_mail(&mut self, user: UserId, record: &[u8]) -> Result<(), Refusal> {
         let Some(revocation) = revocation_in(record) else { return Ok(()) };
@@ -156,7 +176,8 @@ impl<S: Store> Owner<S> {
         {
             directory.insert(earlier);
         }
-        if directory.trusts(&revocation.signer) { Ok(()) } else { Err(Refusal::BadCredential) }
+        let is_resent = directory.revocations().contains(&revocation);
+        if is_resent || directory.trusts(&revocation.signer) { Ok(()) } else { Err(Refusal::BadCredential) }
     }
 
     fn read_keys(&mut self, user: UserId, max_bytes: usize) -> Page {
@@ -166,6 +187,5 @@ impl<S: Store> Owner<S> {
 }
 
 fn revocation_in(record: &[u8]) -> Option<Revocation> {
-    let Ok(Record::Authored(authored)) = Record::parse(record) else { return None };
-    if let Ok(Mail::Revocation(revocation)) = decode(authored.body) { Some(revocation) } else { None }
+    if let Mail::Revocation(revocation) = Mail::in_record(record)? { Some(revocation) } else { None }
 }

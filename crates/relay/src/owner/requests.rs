@@ -162,7 +162,7 @@ impl<S: Store> Owner<S> {
     }
 
     fn check_submission(&mut self, caller: Caller, topic: Topic, records: &Records) -> Result<(), Refusal> {
-        if self.is_disk_nearly_full && !matches!(topic, Topic::Intents(_)) {
+        if self.is_disk_nearly_full && !matches!(topic, Topic::Intents(_) | Topic::Keys(_)) {
             return Err(Refusal::DiskFull);
         }
         if self.origin.is_saturated() || self.is_disk_behind || !self.when_synced.has_synced() {

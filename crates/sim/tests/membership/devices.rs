@@ -1,12 +1,11 @@
 //! A user's several devices: linking, revoking and recovering.
 
 use tessellate_device::membership::{Change, ChangeId, Enrolment, Role, Status};
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
-use tessellate_wire::device::ToRelay;
+use tessellate_sim::{Dev, World, ms};
 
 use crate::support::{Membership, seconds};
 
-fn revoke(world: &mut World, by: Dev, lost: Dev) -> ChangeId {
+pub fn revoke(world: &mut World, by: Dev, lost: Dev) -> ChangeId {
     let lost = world.device_id(lost);
     world
         .act(by, |core| core.with_membership(|membership, host| membership.revoke_device(host, lost)))
@@ -76,88 +75,6 @@ fn a_revoked_device_cannot_revoke_the_one_that_revoked_it() {
     assert!(world.await_outcome(lost, revenge).is_err());
     let later = world.group_of(bob, &[kept]);
     [group, later].into_iter().for_each(|group| world.assert_members(group, &[kept, bob]));
-}
-
-#[test]
-fn a_device_that_was_seated_by_one_of_two_that_revoke_each_other_finds_its_group() {
-    let mut world = World::new(1);
-    let (first, key) = world.add_user();
-    let [bob] = world.add_users();
-    let rivals = [first, world.link_device(first)];
-    let group = world.group_of(bob, &[first]);
-    world.assert_members(group, &[rivals[0], rivals[1], bob]);
-    world.save(bob, group, "old");
-    // Neither knows of the other's code, so neither spares it.
-    let codes = rivals.map(|rival| {
-        world.act(rival, |core| core.with_membership(|membership, host| membership.link_device(host)))
-    });
-    world.prefer_relay(rivals[0], relay(0));
-    world.prefer_relay(rivals[1], relay(4));
-    world.run_for(seconds(20));
-
-    revoke(&mut world, rivals[0], rivals[1]);
-    revoke(&mut world, rivals[1], rivals[0]);
-    world.run_for(seconds(10));
-    let linked = codes.map(|code| world.add_device(Enrolment::Link(code.unwrap())));
-    world.settle();
-    assert!(linked.iter().all(|device| world.device(*device).membership().is_revoked()));
-    let winner = usize::from(world.is_member(rivals[1], group));
-    world.assert_members(group, &[rivals[winner], linked[winner], bob]);
-    world.await_key(linked[winner], group, "old");
-    assert!(!world.is_member(linked[1 - winner], group));
-
-    // The two themselves hear of no new group, and nobody gets a seat by the dispute.
-    let during = world.group_of(bob, &[]);
-    world.commit(bob, during, world.adding(&[first]));
-    world.run_for(seconds(30));
-    assert!(rivals.iter().all(|rival| world.group(*rival, during).is_none()));
-    assert!(linked.iter().all(|device| !world.is_member(*device, during)));
-
-    // The recovery key ends it, and with it the invitations for what the lost device linked.
-    let found = world.add_device(Enrolment::Recover(key));
-    world.await_accounts(&[found]);
-    let change = revoke(&mut world, found, rivals[1]);
-    world.await_outcome(found, change).unwrap();
-    world.run_for(seconds(2));
-    assert!(world.group(rivals[0], during).is_some(), "a device that is trusted again reads on at once");
-    let later = world.group_of(bob, &[found]);
-    world.run_for(seconds(30));
-    assert!(world.group(linked[1], later).is_none());
-}
-
-#[test]
-fn a_revoked_device_that_prevailed_in_a_group_seats_no_device_there() {
-    let mut world = World::new(1);
-    let [lost, bob] = world.add_users();
-    let kept = world.link_device(lost);
-    let group = world.group_of(bob, &[lost]);
-    world.assert_members(group, &[lost, kept, bob]);
-    world.run_for(seconds(1));
-
-    // One revocation reaches only the directory, and the other only the group.
-    world.isolate(lost);
-    world.tamper(move |packet| match &packet.message {
-        Message::ToRelay(ToRelay::Request(request))
-            if packet.from == kept.into() && request.topic().group().is_some() =>
-        {
-            Fate::Drop
-        }
-        _ => Fate::Deliver,
-    });
-    revoke(&mut world, kept, lost);
-    world.run_for(seconds(2));
-    world.kill(kept);
-    world.stop_tampering();
-    revoke(&mut world, lost, kept);
-    world.heal();
-    world.run_for(seconds(20));
-    assert!(world.device(lost).membership().is_revoked() && world.is_member(lost, group));
-
-    let planted = world.link_device(lost);
-    world.run_for(seconds(5));
-    world.settle();
-    assert_eq!(world.members(group), [lost, bob]);
-    assert!(world.group(planted, group).is_none());
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod conflicts;
 mod copies;
 mod crashes;
 mod devices;
+mod disputes;
 mod faulty;
 mod founding;
 mod invites;

@@ -6,7 +6,7 @@ use tessellate_consensus::is_certified;
 use tessellate_group::{Action, MAX_INTENT_BYTES_PER_EPOCH, Member, Role, Roster};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Epoch, EpochRequest};
-use tessellate_wire::{Map, Time, UserId, encode};
+use tessellate_wire::{Map, Time, encode};
 
 use super::replica::{Replica, keep_epoch};
 use super::{Context, Goal, Group};
@@ -78,11 +78,10 @@ impl Group {
     pub(super) fn invite_founders(&mut self, context: &mut Context, change: Option<ChangeId>) {
         let (group, own_user) = (self.id(), context.account.identity().user());
         let Some(replica) = &self.replica else { return };
-        let users: Vec<UserId> = replica.member.roster().users().map(|(user, _)| user).collect();
-        users
-            .into_iter()
-            .filter(|user| *user != own_user)
-            .for_each(|user| context.invite(user, group, change));
+        let roster = replica.member.roster();
+        for (user, _) in roster.users().filter(|(user, _)| *user != own_user) {
+            context.invite(user, roster.revoked_devices(user), group, change);
+        }
     }
 }
 

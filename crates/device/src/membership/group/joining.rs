@@ -217,7 +217,8 @@ impl Group {
         if seeking.is_urgent || has_link || seeking.guest.as_ref().is_some_and(Guest::is_seated) {
             seeking.retry.answered(context.host, FIRST_URGENT_RETRY, LONGEST_URGENT_RETRY);
         }
-        if let Some(epoch) = epoch.filter(|_| is_first_answer && is_time && !has_link) {
+        let is_trusted = context.account.directory.trusts(&context.account.identity().credential);
+        if let Some(epoch) = epoch.filter(|_| is_first_answer && is_time && is_trusted && !has_link) {
             seeking.knock(context, group, epoch);
         }
     }

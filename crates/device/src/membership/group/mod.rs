@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_group::{ContentKey, Directory, Mail, Member};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Denial, EpochReply, EpochRequest};
-use tessellate_wire::{GroupId, Hash, Refusal, Time, Topic, UserId};
+use tessellate_wire::{DeviceId, GroupId, Hash, Refusal, Time, Topic, UserId};
 use upkeep::Upkeep;
 pub(super) use wishes::Goal;
 use wishes::Wish;
@@ -310,11 +310,15 @@ impl Group {
 }
 
 impl Context<'_> {
-    /// Tells the user's devices to look at the group.
-    pub fn invite(&mut self, user: UserId, group: GroupId, change: Option<ChangeId>) {
+    /// Tells the user's devices to look at the group, but for those known to be `revoked`.
+    pub fn invite(&mut self, user: UserId, revoked: Vec<DeviceId>, group: GroupId, change: Option<ChangeId>) {
         let topic = Topic::Inbox(user);
-        let record = sign_mail(self.host, self.account.identity(), topic, &Mail::Invitation(group));
+        let record = sign_mail(self.host, self.account.identity(), topic, &Mail::invitation(group, revoked));
         self.changes.post(self.host, topic, record, change);
+    }
+
+    pub fn invite_own_user(&mut self, group: GroupId, change: Option<ChangeId>) {
+        self.invite(self.account.identity().user(), self.account.directory.revoked_devices(), group, change);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Turning wishes into intents, each as soon as it has what it needs and no earlier wish is in its way.
 
-use tessellate_group::{Action, Intent};
+use tessellate_group::{Action, Intent, Reason};
 use tessellate_wire::{Set, UserId};
 
 use super::nudge::Nudge;
@@ -68,13 +68,24 @@ impl Group {
         let group = self.id();
         let title = match &self.wishes[&id] {
             Wish { goal: Goal::Create | Goal::Join(_), .. } => return Ok(None),
+            // The directory decides first, so that no group takes a revocation that relays refuse.
+            Wish { goal: Goal::Act(Action::Revoke(_)), .. }
+                if context.changes.is_posting_to(context.account.keys_topic()) =>
+            {
+                return Ok(None);
+            }
+            Wish { goal: Goal::Act(Action::Revoke(revocation)), .. }
+                if !context.account.directory.revocations().contains(revocation) =>
+            {
+                return Err(Reason::BadRevocation.into());
+            }
             Wish { goal: Goal::Act(action), .. } => return Ok(Some(action.clone())),
             Wish { goal: Goal::Add { user, role }, change, .. } => {
                 let Some(directory) = self.directories.remove(user) else { return Ok(None) };
                 if directory.records().is_empty() {
                     return Err(Refused(format!("no user {user} has published keys")));
                 }
-                context.invite(*user, group, *change);
+                context.invite(*user, directory.revoked_devices(), group, *change);
                 return Ok(Some(directory.add(*role, context.host.clock().unix_s, context.host.rng())));
             }
             _ if self.summary.key.is_none() => return Ok(None),

@@ -106,7 +106,7 @@ impl Group {
         for id in self.wish_ids(|wish| matches!(wish.goal, Goal::Create | Goal::Join(_))) {
             match self.wishes[&id] {
                 Wish { goal: Goal::Create, change, .. } => self.invite_founders(context, change),
-                Wish { change, .. } => context.invite(context.account.identity().user(), group, change),
+                Wish { change, .. } => context.invite_own_user(group, change),
             }
             self.end_wish(context, id, Part::Committed { epoch });
         }
@@ -159,7 +159,7 @@ impl Group {
                     ) {
                         (Some(reason), Goal::Add { user, .. }) => {
                             // No Welcome will wake these devices, and they can now seat themselves.
-                            context.invite(*user, group, None);
+                            context.invite(*user, roster.revoked_devices(*user), group, None);
                             Part::PartlyAdded { epoch, user: *user, why: reason.into() }
                         }
                         _ => Part::Committed { epoch },
@@ -213,6 +213,10 @@ impl Group {
             // Only an epoch can end the wish. The next nudge fetches it, and sends the record again.
             Err(_) => wish.is_posted = false,
         }
+    }
+
+    pub fn is_revoking(&self) -> bool {
+        self.wishes.values().any(|wish| matches!(wish.goal, Goal::Act(Action::Revoke(_))))
     }
 
     pub(super) fn rejoin_wish(&self) -> Option<&Wish> {

@@ -1,0 +1,174 @@
+//! Two devices of one user revoke each other.
+
+use tessellate_device::membership::Enrolment;
+use tessellate_sim::{Dev, Fate, Message, Packet, World, relay};
+use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
+use tessellate_wire::{GroupId, Refusal, Topic};
+
+use crate::devices::revoke;
+use crate::support::{Membership, seconds};
+
+/// Loses those of the devices' requests that are about such topics.
+fn drop_requests(world: &mut World, devices: Vec<Dev>, is_lost: fn(Topic) -> bool) {
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(request))
+            if devices.iter().any(|device| packet.from == (*device).into()) && is_lost(request.topic()) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+}
+
+/// Far apart, so that their revocations cross.
+fn part(world: &mut World, rivals: [Dev; 2]) {
+    world.prefer_relay(rivals[0], relay(0));
+    world.prefer_relay(rivals[1], relay(4));
+    world.run_for(seconds(20));
+}
+
+/// A group of Bob's, with the first two devices, which are one user's.
+fn shared_group(world: &mut World) -> ([Dev; 3], GroupId) {
+    let [lost, bob] = world.add_users();
+    let kept = world.link_device(lost);
+    let group = world.group_of(bob, &[lost]);
+    world.assert_members(group, &[lost, kept, bob]);
+    world.run_for(seconds(1));
+    ([lost, kept, bob], group)
+}
+
+#[test]
+fn a_device_that_was_seated_by_one_of_two_that_revoke_each_other_finds_its_group() {
+    let mut world = World::new(1);
+    let (first, key) = world.add_user();
+    let [bob] = world.add_users();
+    let rivals = [first, world.link_device(first)];
+    let group = world.group_of(bob, &[first]);
+    world.assert_members(group, &[rivals[0], rivals[1], bob]);
+    world.save(bob, group, "old");
+    // Neither knows of the other's code, so neither spares it.
+    let codes = rivals.map(|rival| {
+        world.act(rival, |core| core.with_membership(|membership, host| membership.link_device(host)))
+    });
+    part(&mut world, rivals);
+
+    revoke(&mut world, rivals[0], rivals[1]);
+    revoke(&mut world, rivals[1], rivals[0]);
+    world.run_for(seconds(10));
+    let linked = codes.map(|code| world.add_device(Enrolment::Link(code.unwrap())));
+    world.settle();
+    assert!(linked.iter().all(|device| world.device(*device).membership().is_revoked()));
+    let winner = usize::from(world.is_member(rivals[1], group));
+    world.assert_members(group, &[rivals[winner], linked[winner], bob]);
+    world.await_key(linked[winner], group, "old");
+    assert!(!world.is_member(linked[1 - winner], group));
+
+    // None of them hears of a new group.
+    let during = world.group_of(bob, &[]);
+    world.commit(bob, during, world.adding(&[first]));
+    world.run_for(seconds(30));
+    assert!(rivals.iter().chain(&linked).all(|device| world.group(*device, during).is_none()));
+
+    // The recovery key ends it, and with it the invitations for what the lost device linked.
+    let found = world.add_device(Enrolment::Recover(key));
+    world.await_accounts(&[found]);
+    let change = revoke(&mut world, found, rivals[1]);
+    world.await_outcome(found, change).unwrap();
+    world.run_for(seconds(2));
+    assert!(world.group(rivals[0], during).is_some(), "a device that is trusted again reads on at once");
+    let later = world.group_of(bob, &[found]);
+    world.run_for(seconds(30));
+    assert!(world.group(linked[1], later).is_none());
+}
+
+#[test]
+fn a_revoked_device_that_prevailed_in_a_group_seats_no_device_there() {
+    let mut world = World::new(1);
+    let ([lost, kept, bob], group) = shared_group(&mut world);
+    part(&mut world, [lost, kept]);
+
+    // Both revocations reach the directory, and only one the group.
+    drop_requests(&mut world, vec![kept], |topic| topic.group().is_some());
+    revoke(&mut world, kept, lost);
+    revoke(&mut world, lost, kept);
+    world.run_until("it has prevailed", |world| !world.members(group).contains(&kept));
+    world.stop_tampering();
+    world.run_for(seconds(20));
+    assert!(world.device(lost).membership().is_revoked() && world.is_member(lost, group));
+
+    let planted = world.link_device(lost);
+    world.run_for(seconds(60));
+    world.settle();
+    assert_eq!(world.members(group), [lost, bob]);
+    assert!(!world.is_member(planted, group));
+}
+
+#[test]
+fn a_revocation_that_relays_refuse_reaches_no_group() {
+    let mut world = World::new(1);
+    let ([lost, kept, bob], group) = shared_group(&mut world);
+
+    // The first revocation reaches only the directory, so the group would take the second.
+    world.isolate(lost);
+    drop_requests(&mut world, vec![kept], |topic| topic.group().is_some());
+    revoke(&mut world, kept, lost);
+    world.run_for(seconds(2));
+    world.kill(kept);
+    world.stop_tampering();
+    let code = world.act(lost, |core| core.with_membership(|membership, host| membership.link_device(host)));
+    let revenge = revoke(&mut world, lost, kept);
+    world.heal();
+    assert!(world.await_outcome(lost, revenge).is_err());
+    let planted = world.add_device(Enrolment::Link(code.unwrap()));
+    world.run_for(seconds(20));
+
+    world.settle();
+    assert_eq!(world.members(group), [bob, kept]);
+    assert!(world.group(planted, group).is_none());
+}
+
+#[test]
+fn two_devices_that_are_seated_as_they_revoke_each_other_find_the_group_and_one_loses_it() {
+    let mut world = World::new(1);
+    let [first, bob] = world.add_users();
+    let rivals = [first, world.link_device(first)];
+    let group = world.group_of(bob, &[]);
+    part(&mut world, rivals);
+
+    drop_requests(&mut world, rivals.to_vec(), |topic| matches!(topic, Topic::Inbox(_)));
+    world.commit(bob, group, world.adding(&[first]));
+    revoke(&mut world, rivals[0], rivals[1]);
+    revoke(&mut world, rivals[1], rivals[0]);
+    world.run_for(seconds(2));
+    world.stop_tampering();
+    assert!(rivals.iter().all(|rival| world.device(*rival).membership().is_revoked()));
+    assert!(rivals.iter().all(|rival| world.group(*rival, group).is_none()));
+
+    world.run_for(seconds(30));
+    world.settle();
+    assert_eq!(rivals.iter().filter(|rival| world.is_member(**rival, group)).count(), 1);
+}
+
+#[test]
+fn one_relay_cannot_stop_a_revocation_by_calling_its_signer_revoked() {
+    let mut world = World::new(1);
+    let ([lost, kept, bob], group) = shared_group(&mut world);
+    part(&mut world, [kept, lost]);
+    world.tamper(|packet| match packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Submit { topic: topic @ Topic::Keys(_), .. }))
+            if packet.to.relay() == Some(relay(0)) =>
+        {
+            let refused =
+                ToDevice::Refused { topic, operation: Operation::Submit, refusal: Refusal::BadCredential };
+            Fate::Replace(vec![Packet {
+                from: packet.to,
+                to: packet.from,
+                message: Message::ToDevice(refused),
+            }])
+        }
+        _ => Fate::Deliver,
+    });
+    let change = revoke(&mut world, kept, lost);
+    world.await_outcome(kept, change).unwrap();
+    world.assert_members(group, &[kept, bob]);
+}
