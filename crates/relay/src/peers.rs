@@ -28,7 +28,7 @@ pub struct Peer {
     pub silence: Duration,
     checked_at: Option<Time>,
     answered_at: Time,
-    /// When any message last came, and when one last ended a silence.
+    /// When any message last came, and when one last ended a silence or was the first.
     heard_at: Option<Time>,
     returned_at: Option<Time>,
     round_trip: Duration,
@@ -81,7 +81,7 @@ impl Peers {
     /// A message has come from the node. Returns whether it is a peer.
     pub fn note_heard(&mut self, from: NodeId, now: Time) -> bool {
         let Some(peer) = self.0.get_mut(&from) else { return false };
-        if peer.heard_at.replace(now).is_some_and(|at| now - at > SILENCE) {
+        if peer.heard_at.replace(now).is_none_or(|at| now - at > SILENCE) {
             peer.returned_at = Some(now);
         }
         true

@@ -5,13 +5,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::Change;
-use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::Header;
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{GroupId, RelayId, Topic};
+use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
 use crate::{await_key, cut_from_peers, message_to, meter, move_to, pin, team};
 
@@ -164,6 +165,50 @@ fn a_removal_waits_for_a_relay_whose_links_are_the_last_to_come_back() {
     world.run_within(ms(900), |world| world.group(ann, group).unwrap().epoch > earlier);
     mend_all_but(&mut world, &[]);
     assert_bobs_next_edit_is_kept_from_eve(world, [ann, bob, eve], group, earlier);
+}
+
+#[test]
+fn relays_that_have_just_started_wait_for_one_that_they_have_yet_to_hear() {
+    let (mut world, [ann, bob, eve], group) = with_eve_at_relay_4(6);
+    cut_from_peers(&mut world, relay(4));
+    world.run_for(Duration::from_secs(5));
+    (1..4).for_each(|seat| world.restart(relay(seat)));
+    world.run_for(ms(300));
+    let earlier = world.group(ann, group).unwrap().epoch;
+    world.change(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_within(ms(900), |world| world.group(ann, group).unwrap().epoch > earlier);
+    world.heal();
+    [bob, eve].into_iter().for_each(|device| pin(&mut world, device, relay(4)));
+    assert_bobs_next_edit_is_kept_from_eve(world, [ann, bob, eve], group, earlier);
+}
+
+/// As when two owners stand in for one that is down, and only the other knows of a removal.
+#[test]
+fn a_gateway_passes_an_owners_records_only_to_the_sessions_that_it_seated() {
+    let mut world =
+        World::with(Setup { owners: [4, 1, 1, 1, 1], gateways: [1, 0, 0, 0, 0], ..Setup::new(7) });
+    let ([eve], group) = team(&mut world);
+    let (owner, sent) = (world.federation().owner(relay(0), group.shard()), Rc::new(Cell::new(0)));
+    let counted = sent.clone();
+    world.tamper(move |packet| {
+        if let Message::Peer(PeerMessage::Down(frame)) = &mut packet.message
+            && packet.from != owner.into()
+        {
+            let message = encode(&ToDevice::Presence { group, record: vec![1].into() }).into();
+            frame.messages.push(Down::FanOut {
+                topic: Topic::Board(group),
+                pace: Pace::Soon,
+                author: None,
+                message,
+            });
+            counted.set(counted.get() + 1);
+        }
+        Fate::Deliver
+    });
+    let handed = handed_to(&mut world, eve);
+    world.run_for(Duration::from_secs(2));
+    assert!(sent.get() > 0);
+    assert_eq!(handed.get(), 0);
 }
 
 #[test]

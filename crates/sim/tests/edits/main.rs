@@ -10,6 +10,7 @@ mod liars;
 mod lone_copies;
 mod outbox;
 mod overlaps;
+mod pending;
 mod reading;
 mod removal;
 mod restarts;

@@ -1,0 +1,73 @@
+//! How long connected members can differ over a removed writer's unsaved edits.
+
+use std::time::Duration;
+
+use rand::{RngExt, SeedableRng};
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, World, ms, relay};
+use tessellate_wire::{GroupId, RelayId, Rng};
+
+use crate::{cut_from_peers, move_to, team};
+
+/// Runs for `span`, and returns the longest stretch in which the members' boards were not all the same.
+fn longest_difference(world: &mut World, members: &[Dev], group: GroupId, span: Duration) -> Duration {
+    const STEP: Duration = Duration::from_millis(250);
+    let (mut longest, mut current) = (Duration::ZERO, Duration::ZERO);
+    for _ in 0..span.as_millis() / STEP.as_millis() {
+        world.run_for(STEP);
+        let first = world.board(members[0], group);
+        let differ = members.iter().any(|member| world.board(*member, group) != first);
+        current = if differ { current + STEP } else { Duration::ZERO };
+        longest = longest.max(current);
+    }
+    longest
+}
+
+/// Eve edits while her relay is cut off and she is removed, and perhaps every relay then loses power.
+/// Minutes later she is added and removed once more.
+fn longest_difference_over_a_guest(seed: u64) -> Duration {
+    let (mut world, mut rng) = (World::new(seed), Rng::seed_from_u64(seed));
+    let ([ann, bob, cat, dan, eve], group) = team(&mut world);
+    let (members, user) = ([ann, bob, cat, dan], world.user(eve));
+    for member in [bob, cat] {
+        if rng.random() {
+            world.commit(ann, group, Change::SetRole { user: world.user(member), role: Role::Viewer });
+        }
+        if rng.random() {
+            move_to(&mut world, member, relay(4));
+        }
+    }
+    world.run_for(Duration::from_secs(2));
+    let mut longest = Duration::ZERO;
+    for round in 0..2 {
+        let cut_at = rng.random_range(0..20);
+        let removal = world.change(ann, group, Change::Remove { user });
+        for step in 0..20 {
+            if step == cut_at {
+                cut_from_peers(&mut world, relay(4));
+            }
+            _ = world.try_set(eve, group, &format!("{round} {step}"), "eve");
+            world.run_for(ms(rng.random_range(1..60)));
+        }
+        if rng.random() {
+            RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+            world.run_for(Duration::from_secs(2));
+        }
+        world.end_faults();
+        longest = longest.max(longest_difference(&mut world, &members, group, Duration::from_secs(100)));
+        assert!(world.outcome(ann, removal).is_some_and(|outcome| outcome.is_ok()));
+        if round == 0 {
+            world.commit(ann, group, Change::Add { users: vec![user], role: Role::Editor });
+            longest = longest.max(longest_difference(&mut world, &members, group, Duration::from_secs(100)));
+        }
+    }
+    world.settle();
+    longest
+}
+
+#[test]
+fn members_do_not_differ_for_long_over_a_guest_that_comes_and_goes() {
+    let longest = (0..12).map(longest_difference_over_a_guest).max().unwrap();
+    assert!(longest > Duration::from_secs(3), "no member merged an edit that did not count");
+    assert!(longest < Duration::from_secs(10), "boards differed for {longest:?}");
+}
