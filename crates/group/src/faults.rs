@@ -3,7 +3,7 @@
 use tessellate_wire::{decode, encode};
 
 use crate::value::{Body, part_hash};
-use crate::{EpochValue, Error, Identity, KeyUpdate};
+use crate::{EpochValue, Error, Identity};
 
 impl EpochValue {
     /// The same epoch with a commit that relays accept and that locks out every earlier member.
@@ -26,13 +26,6 @@ impl EpochValue {
         self.header.welcome = self.welcome.as_deref().map(part_hash);
         self.signature = committer.key.sign(&self.header);
         self
-    }
-}
-
-impl KeyUpdate {
-    /// The same leaf in other bytes, so that its own device does not know it and is locked out.
-    pub fn with_lost_secret(&self) -> KeyUpdate {
-        KeyUpdate([&self.0[..], &[0]].concat().into())
     }
 }
 

@@ -105,7 +105,7 @@ fn a_copy_of_a_removed_device_gets_no_later_key() {
 #[test]
 fn offers_that_release_0_1_0_left_undecided_are_still_followed() {
     let (identity, keyring, member, values): (Identity, Vec<u8>, Vec<u8>, Vec<EpochValue>) =
-        tessellate_wire::decode(include_bytes!("undecided-0.1.0.bin")).unwrap();
+        tessellate_wire::decode(include_bytes!("../fixtures/undecided-0.1.0.bin")).unwrap();
     let keyring = Keyring::from_bytes(&keyring).unwrap();
     let mut member = Member::from_bytes(&identity, &member).unwrap();
     assert_eq!(values.len(), 2);

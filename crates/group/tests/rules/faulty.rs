@@ -13,10 +13,12 @@ fn reset(world: &mut World, who: Who, others: &[Who], intents: &[Intent]) {
     world.choose(&value);
 }
 
-/// A key update is committed whose secret its device cannot derive.
+/// The device asks for a key update, and is restored from an earlier backup before that is committed.
 fn lose_an_update(world: &mut World, who: Who) {
-    let Action::UpdateKey(update) = world.update(who).action().clone() else { unreachable!() };
-    let update = world.ask(who, Action::UpdateKey(update.with_lost_secret()));
+    let backup = world.member(who).to_bytes();
+    let update = world.update(who);
+    let Device { identity, member, .. } = &mut world.devices[who];
+    *member = Some(Member::from_bytes(identity, &backup).unwrap());
     let value = world.propose(FOUNDER, &[update]).unwrap();
     world.choose(&value);
     assert_eq!(world.member(who).status(), Status::LockedOut);
