@@ -184,13 +184,20 @@ impl Acceptor {
     /// Incarnations are compared shard by shard, so a node may use a number again for other shards.
     fn sign_as(&mut self, node: NodeId, group: GroupId, incarnation: Incarnation) {
         let current = self.lives.last().map_or(Incarnation::default(), |(last, _)| *last);
-        if incarnation == current && !self.owes_incarnation {
-            return;
+        if incarnation != current || self.owes_incarnation {
+            self.begin_life(node, incarnation);
         }
+        assert!(
+            self.lives.last().is_none_or(|(_, shards)| shards.contains(&group.shard().0)),
+            "{:?} signs for {group:?} as {incarnation:?}, which it announced for other shards",
+            Place::from(node)
+        );
+    }
+
+    fn begin_life(&mut self, node: NodeId, incarnation: Incarnation) {
         let announced = self.announced.clone().unwrap_or(0..SHARDS);
         let is_spent = |(earlier, shards): &(Incarnation, Range<u16>)| {
-            *earlier >= incarnation
-                && (shards.contains(&group.shard().0) || !common_shards(shards, &announced).is_empty())
+            *earlier >= incarnation && !common_shards(shards, &announced).is_empty()
         };
         assert!(
             incarnation > Incarnation::default() && !self.lives.iter().any(is_spent),
