@@ -26,5 +26,5 @@ mod world;
 
 pub use liar::Lie;
 pub use runner::{Command, Violation, run_seeds};
-pub use seeded::run_seed;
+pub use seeded::{Outcome, run_seed};
 pub use world::{Dev, Fate, Message, Packet, Place, Setup, SimDevice, Weather, World, ms, relay};

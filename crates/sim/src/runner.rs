@@ -3,11 +3,11 @@
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::process::ExitCode;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 
-use crate::seeded::{Plan, run_seed};
+use crate::seeded::{Outcome, Plan, run_seed};
 
 /// Runs the deterministic simulator.
 #[derive(Debug, clap::Args)]
@@ -18,6 +18,12 @@ pub struct Command {
     /// Print every message, event and fault. Best with one seed.
     #[arg(long)]
     trace: bool,
+    /// Skip the seeds in which no relay lies.
+    #[arg(long)]
+    liars: bool,
+    /// Also name the seeds that pass, but take this long to come to rest. They show what will fail in a rarer seed.
+    #[arg(long, value_name = "SECONDS")]
+    slower_than: Option<u64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -28,33 +34,48 @@ pub struct Violation {
 
 /// The violations, in order of seed. A panic anywhere in the product counts as one.
 pub fn run_seeds(seeds: Range<u64>) -> Vec<Violation> {
-    seeds.into_par_iter().filter_map(|seed| check(seed, false)).collect()
+    seeds.into_par_iter().filter_map(|seed| check(seed, false).err()).collect()
 }
 
 impl Command {
     pub fn run(self) -> ExitCode {
-        let (count, began) = (self.seeds.end - self.seeds.start, Instant::now());
-        let violations = match self.trace {
-            true => self.seeds.filter_map(|seed| check(seed, true)).collect(),
+        let is_wanted = |seed: &u64| !self.liars || Plan::of(*seed).liar.is_some();
+        let seeds: Vec<u64> = self.seeds.clone().filter(is_wanted).collect();
+        let (count, began) = (seeds.len(), Instant::now());
+        let play = |seed: &u64| self.play(*seed);
+        let violations: Vec<Violation> = match self.trace {
+            true => seeds.iter().filter_map(play).collect(),
             false => {
                 std::panic::set_hook(Box::new(|_| {}));
-                run_seeds(self.seeds)
+                seeds.par_iter().filter_map(play).collect()
             }
         };
         violations.iter().for_each(|Violation { seed, what }| println!("seed {seed}: {what}"));
-        println!("{} of {count} seeds passed in {:.1?}", count - violations.len() as u64, began.elapsed());
+        println!("{} of {count} seeds passed in {:.1?}", count - violations.len(), began.elapsed());
         let Some(Violation { seed, .. }) = violations.first() else { return ExitCode::SUCCESS };
         eprintln!("to replay one: tessellate-lab sim --seeds {seed} --trace");
         ExitCode::FAILURE
     }
+
+    fn play(&self, seed: u64) -> Option<Violation> {
+        let outcome = check(seed, self.trace);
+        if let Some(least) = self.slower_than.map(Duration::from_secs) {
+            match &outcome {
+                Ok(Outcome { slowest_rest, .. }) if *slowest_rest <= least => {}
+                Ok(Outcome { slowest_rest, .. }) => println!("slow {seed}: at rest after {slowest_rest:.1?}"),
+                Err(_) => println!("slow {seed}: failed"),
+            }
+        }
+        outcome.err()
+    }
 }
 
-fn check(seed: u64, is_tracing: bool) -> Option<Violation> {
-    let panic = catch_unwind(|| run_seed(seed, is_tracing)).err()?;
-    let text = panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref().copied());
-    Some(Violation {
-        seed,
-        what: format!("{} [{:?}]", text.unwrap_or("a panic").replace('\n', " "), Plan::of(seed)),
+fn check(seed: u64, is_tracing: bool) -> Result<Outcome, Violation> {
+    catch_unwind(|| run_seed(seed, is_tracing)).map_err(|panic| {
+        let text =
+            panic.downcast_ref::<String>().map(String::as_str).or_else(|| panic.downcast_ref().copied());
+        let what = format!("{} [{:?}]", text.unwrap_or("a panic").replace('\n', " "), Plan::of(seed));
+        Violation { seed, what }
     })
 }
 

@@ -4,6 +4,8 @@ mod faults;
 mod plan;
 mod work;
 
+use std::time::Duration;
+
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tessellate_wire::Rng;
@@ -15,8 +17,16 @@ use crate::{Setup, World, ms};
 
 const STEPS: usize = 60;
 
-/// Plays the seed, and panics if a promise breaks. Returns [`World::history`].
-pub fn run_seed(seed: u64, is_tracing: bool) -> u64 {
+#[derive(Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// See [`World::history`].
+    pub history: u64,
+    /// The longest that the run took to come to rest, of the minute that it may.
+    pub slowest_rest: Duration,
+}
+
+/// Plays the seed, and panics if a promise breaks.
+pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let rng = &mut Rng::seed_from_u64(!seed);
     let plan = Plan::of(seed);
     let mut world = build_world(&plan, seed, is_tracing, rng);
@@ -34,7 +44,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> u64 {
     }
     world.settle();
     work.finish(&mut world);
-    world.history()
+    Outcome { history: world.history(), slowest_rest: world.slowest_rest }
 }
 
 fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World {

@@ -46,6 +46,7 @@ pub struct World {
     /// What nodes start with. Changes apply from a node's next start.
     pub limits: Limits,
     pub weather: Weather,
+    pub(crate) slowest_rest: Duration,
     now: Time,
     agenda: BTreeMap<(Time, u64), Step>,
     steps_scheduled: u64,
@@ -154,6 +155,7 @@ impl World {
             device_config,
             limits: setup.limits,
             weather: Weather::default(),
+            slowest_rest: Duration::ZERO,
             now: Time(0),
             agenda: BTreeMap::new(),
             steps_scheduled: 0,

@@ -17,9 +17,10 @@ impl World {
     #[track_caller]
     pub fn settle(&mut self) {
         self.end_faults();
-        let (end, frames) = (self.now + PATIENCE, self.network.frames);
+        let (began, end, frames) = (self.now, self.now + PATIENCE, self.network.frames);
         loop {
             self.run_for(ms(250));
+            self.slowest_rest = self.slowest_rest.max(self.now - began);
             // A store may have failed just before the faults ended.
             self.devices().into_iter().for_each(|device| self.start(device));
             match self.unmet() {
