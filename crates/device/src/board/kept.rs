@@ -65,9 +65,9 @@ pub(super) struct Lost {
 }
 
 impl Kept {
-    pub fn load<S: Store>(core: &mut Core<S>, group: GroupId, cursor: &Cursor) -> Kept {
+    fn new(group: GroupId) -> Kept {
         let (records, orphans, missed_at, doubted_at, rows, have_overlaps_changed) = Default::default();
-        let mut kept = Kept {
+        Kept {
             group,
             records,
             orphans,
@@ -77,7 +77,11 @@ impl Kept {
             rows,
             have_overlaps_changed,
             bytes: 0,
-        };
+        }
+    }
+
+    pub fn load<S: Store>(core: &mut Core<S>, group: GroupId, cursor: &Cursor) -> Kept {
+        let mut kept = Kept::new(group);
         let overlaps: Map<Hash, u64> =
             core.context.rows.get(&Table::Overlaps.of_group(group)).unwrap_or_default();
         for (topic, end, row) in core.context.rows.scan::<Row>(&Table::Kept.of_group(group)) {
@@ -261,8 +265,9 @@ impl Kept {
         });
     }
 
+    /// Drops these records, even if earlier ones of their streams stay.
     pub fn remove(&mut self, digests: &Set<Hash>) {
-        self.retain(|merged, _| !digests.contains(&merged.digest));
+        self.retain_exactly(|merged, _| !digests.contains(&merged.digest));
     }
 
     pub fn checkpoint<S: Store>(&mut self, rows: &mut Rows<S>) {
@@ -311,12 +316,19 @@ impl Kept {
     /// ahead of it in its stream, so it stays for as long as that does.
     fn retain(&mut self, stays: impl Fn(&Merged, bool) -> bool) {
         let mut held_up = Set::default();
-        self.records.retain(|merged| {
-            let stays =
-                held_up.contains(&merged.stream) || stays(merged, self.orphans.contains_key(&merged.digest));
+        self.retain_exactly(|merged, is_orphan| {
+            let stays = held_up.contains(&merged.stream) || stays(merged, is_orphan);
             if stays {
                 held_up.insert(merged.stream);
-            } else {
+            }
+            stays
+        });
+    }
+
+    fn retain_exactly(&mut self, mut stays: impl FnMut(&Merged, bool) -> bool) {
+        self.records.retain(|merged| {
+            let stays = stays(merged, self.orphans.contains_key(&merged.digest));
+            if !stays {
                 self.bytes -= merged.record.len();
                 self.have_overlaps_changed |= merged.overlaps;
                 self.orphans.remove(&merged.digest);
@@ -325,5 +337,32 @@ impl Kept {
         });
         self.records.shrink_to(2 * self.records.len());
         self.doubted_at.take_if(|_| self.records.iter().all(|merged| merged.lost_in.is_none()));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::RelayId;
+    use tessellate_wire::log::{Head, LogId};
+
+    use super::*;
+
+    /// Otherwise it stays lost, and is published again without end.
+    #[test]
+    fn a_lost_record_is_given_up_although_an_earlier_one_of_its_stream_is_kept() {
+        let (log, group) = (LogId { relay: RelayId::ALL[0], run: 1 }, GroupId([0; 32]));
+        let cursor = Cursor::at(vec![(log, Head { position: 1, ..Head::START })], true);
+        let mut kept = Kept::new(group);
+        for position in [1, 2] {
+            let digest = Hash([position; 32]);
+            kept.add(&cursor, digest, Bytes::new(), Some((log, position.into())), 0);
+        }
+        let give_up_at = kept.weigh(&cursor, &Replica::new(group), Time(0)).unwrap();
+        let lost: Set<Hash> = kept.lost(give_up_at).into_iter().map(|lost| lost.digest).collect();
+        assert_eq!(lost.len(), 1);
+
+        kept.remove(&lost);
+        assert_eq!(kept.weigh(&cursor, &Replica::new(group), give_up_at), None);
+        assert_eq!(kept.places().collect::<Vec<_>>(), [(log, 1)]);
     }
 }
