@@ -1,13 +1,21 @@
 //! Runs many seeds, one to a core.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::panic::catch_unwind;
 use std::process::ExitCode;
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 
 use crate::seeded::{Outcome, Plan, run_seed};
+
+/// A seed takes a fraction of a second. One that loops within a turn would go on until memory runs out.
+const LONGEST_RUN: Duration = Duration::from_secs(60);
+
+/// When each seed that is being played began.
+static RUNNING: Mutex<BTreeMap<u64, Instant>> = Mutex::new(BTreeMap::new());
 
 /// Runs the deterministic simulator.
 #[derive(Debug, clap::Args)]
@@ -47,6 +55,7 @@ impl Command {
             true => seeds.iter().filter_map(play).collect(),
             false => {
                 std::panic::set_hook(Box::new(|_| {}));
+                std::thread::spawn(exit_if_a_seed_hangs);
                 seeds.par_iter().filter_map(play).collect()
             }
         };
@@ -58,7 +67,9 @@ impl Command {
     }
 
     fn play(&self, seed: u64) -> Option<Violation> {
+        RUNNING.lock().expect("no holder panics").insert(seed, Instant::now());
         let outcome = check(seed, self.trace);
+        RUNNING.lock().expect("no holder panics").remove(&seed);
         if let Some(least) = self.slower_than.map(Duration::from_secs) {
             match &outcome {
                 Ok(Outcome { slowest_rest, .. }) if *slowest_rest <= least => {}
@@ -67,6 +78,17 @@ impl Command {
             }
         }
         outcome.err()
+    }
+}
+
+fn exit_if_a_seed_hangs() {
+    loop {
+        std::thread::sleep(Duration::from_secs(1));
+        let running = RUNNING.lock().expect("no holder panics");
+        if let Some((seed, _)) = running.iter().find(|(_, began)| began.elapsed() > LONGEST_RUN) {
+            println!("seed {seed}: still running after {LONGEST_RUN:?}, so the sweep stops");
+            std::process::exit(1);
+        }
     }
 }
 

@@ -207,7 +207,9 @@ impl World {
     /// Runs until `is_done`, and panics, naming `what`, if that takes a virtual minute.
     #[track_caller]
     pub fn run_until(&mut self, what: &str, is_done: impl FnMut(&mut World) -> bool) {
+        let began = self.now;
         assert!(self.run_within(PATIENCE, is_done), "no progress: waited {PATIENCE:?} until {what}");
+        self.slowest_rest = self.slowest_rest.max(self.now - began);
     }
 
     /// Runs until `is_done`, which is asked after every turn, and returns whether that came within `limit`.
