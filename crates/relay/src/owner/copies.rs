@@ -20,7 +20,7 @@ use tessellate_wire::{GroupId, Hash, Map, NodeId, Time, Topic};
 
 use super::Owner;
 use super::absorb::Absorbed;
-use super::parked::{Need, Slot};
+use super::parked::{BatchId, Need, Slot};
 use super::patience::Patience;
 use crate::beats::Haste;
 use crate::epochs::Access;
@@ -35,10 +35,10 @@ const MAX_PENDING_BYTES: usize = 128 << 20;
 
 #[derive(Default)]
 pub struct Copies {
-    pending: Map<Hash, Box<Copy>>,
+    pending: Map<BatchId, Box<Copy>>,
     pending_bytes: usize,
     /// Batches to sign for at the next beat. No receipt could leave sooner, and by then it may cover more.
-    improved: Vec<Hash>,
+    improved: Vec<BatchId>,
     /// The greatest among those.
     pub haste: Option<Haste>,
     pub patience: Patience,
@@ -46,8 +46,8 @@ pub struct Copies {
     witnessed: VecDeque<(Time, NodeId, Holding)>,
     /// Groups whose entries may have waited for an epoch that has just come.
     pub newly_revoked: Vec<GroupId>,
-    to_pull: VecDeque<(Time, Hash)>,
-    to_drop: VecDeque<(Time, Hash)>,
+    to_pull: VecDeque<(Time, BatchId)>,
+    to_drop: VecDeque<(Time, BatchId)>,
 }
 
 struct Copy {
@@ -77,8 +77,8 @@ impl Copies {
         pulls.into_iter().chain(self.witnessed.front().map(|(due, ..)| *due)).min()
     }
 
-    fn note_improved(&mut self, root: Hash, haste: Haste) {
-        self.improved.push(root);
+    fn note_improved(&mut self, batch: BatchId, haste: Haste) {
+        self.improved.push(batch);
         self.haste = self.haste.max(Some(haste));
     }
 }
@@ -125,8 +125,9 @@ impl<S: Store> Owner<S> {
         let haste = if batch.hurried.contains(self.cx.id.relay) { Haste::Hurried } else { Haste::Unhurried };
         let mut copy =
             Copy { from, digests, waiting: Vec::new(), statement, bytes: 0, is_improved: true, haste };
+        let id = (from.relay, root);
         // A resent batch starts afresh, since the same records may now sit at other positions.
-        self.drop_copy(&root);
+        self.drop_copy(&id);
         let chains =
             batch.entries.iter().zip(&leaves).map(|(entry, leaves)| (entry.run.after, copy.digests(leaves)));
         let ends = Head::ends_of(chains);
@@ -158,16 +159,16 @@ impl<S: Store> Owner<S> {
         for (index, waiting) in copy.waiting().enumerate() {
             self.topic(&waiting.need.parked_on(waiting.entry.topic)).parked.insert(Slot {
                 need: waiting.need,
-                root,
+                batch: id,
                 index,
             });
             topics.push(waiting.entry.topic);
         }
         self.copies.pending_bytes += copy.bytes;
-        self.copies.pending.insert(root, Box::new(copy));
-        self.copies.note_improved(root, haste);
-        self.copies.to_pull.push_back((self.cx.now(), root));
-        self.copies.to_drop.push_back((self.cx.now(), root));
+        self.copies.pending.insert(id, Box::new(copy));
+        self.copies.note_improved(id, haste);
+        self.copies.to_pull.push_back((self.cx.now(), id));
+        self.copies.to_drop.push_back((self.cx.now(), id));
         // Its own later entries may have set free what its earlier ones wait for.
         topics.into_iter().for_each(|topic| self.retry_parked(topic));
     }
@@ -190,20 +191,20 @@ impl<S: Store> Owner<S> {
                 let Some(topic) = self.retry(slot) else { continue };
                 self.retry_parked(topic);
                 // No pull was made for it so far, since the answer would have had to wait as well.
-                self.copies.to_pull.push_back((self.cx.now(), slot.root));
+                self.copies.to_pull.push_back((self.cx.now(), slot.batch));
             }
         }
     }
 
     pub(super) fn sign_improved_copies(&mut self) {
         self.copies.haste = None;
-        for root in std::mem::take(&mut self.copies.improved) {
-            let Some(mut copy) = self.copies.pending.remove(&root) else { continue };
+        for batch in std::mem::take(&mut self.copies.improved) {
+            let Some(mut copy) = self.copies.pending.remove(&batch) else { continue };
             if std::mem::take(&mut copy.is_improved) {
                 self.sign_for(&copy);
             }
             if copy.waiting().next().is_some() {
-                self.copies.pending.insert(root, copy);
+                self.copies.pending.insert(batch, copy);
             } else {
                 self.copies.pending_bytes -= copy.bytes;
             }
@@ -228,16 +229,16 @@ impl<S: Store> Owner<S> {
         while let Some((_, from, holding)) = self.copies.witnessed.pop_front_if(|(due, ..)| *due <= now) {
             self.want_now(from, holding);
         }
-        while let Some((_, root)) = self.copies.to_pull.pop_front_if(|(arrived, _)| *arrived + wait <= now) {
-            if let Some(copy) = self.copies.pending.remove(&root) {
+        while let Some((_, batch)) = self.copies.to_pull.pop_front_if(|(arrived, _)| *arrived + wait <= now) {
+            if let Some(copy) = self.copies.pending.remove(&batch) {
                 self.pull_for(&copy);
-                self.copies.pending.insert(root, copy);
+                self.copies.pending.insert(batch, copy);
             }
         }
-        while let Some((_, root)) =
+        while let Some((_, batch)) =
             self.copies.to_drop.pop_front_if(|(arrived, _)| *arrived + GIVE_UP_AFTER <= now)
         {
-            self.drop_copy(&root);
+            self.drop_copy(&batch);
         }
     }
 
@@ -270,14 +271,14 @@ impl<S: Store> Owner<S> {
         (except, stale)
     }
 
-    fn drop_copy(&mut self, root: &Hash) {
-        let Some(copy) = self.copies.pending.remove(root) else { return };
+    fn drop_copy(&mut self, batch: &BatchId) {
+        let Some(copy) = self.copies.pending.remove(batch) else { return };
         self.copies.pending_bytes -= copy.bytes;
         for (index, waiting) in copy.waiting.iter().enumerate() {
             if let Some(Waiting { entry, need, .. }) = waiting {
                 self.topic(&need.parked_on(entry.topic)).parked.remove(&Slot {
                     need: *need,
-                    root: *root,
+                    batch: *batch,
                     index,
                 });
             }
@@ -286,7 +287,7 @@ impl<S: Store> Owner<S> {
 
     /// Returns the entry's topic, if it was still waiting.
     fn retry(&mut self, slot: Slot) -> Option<Topic> {
-        let mut copy = self.copies.pending.remove(&slot.root)?;
+        let mut copy = self.copies.pending.remove(&slot.batch)?;
         let waiting = copy.waiting.get_mut(slot.index).and_then(Option::take);
         let topic = waiting.as_ref().map(|waiting| waiting.entry.topic);
         if let Some(mut waiting) = waiting {
@@ -296,10 +297,10 @@ impl<S: Store> Owner<S> {
                 self.topic(&need.parked_on(waiting.entry.topic)).parked.insert(Slot { need, ..slot });
                 copy.waiting[slot.index] = Some(Waiting { need, ..waiting });
             } else if !std::mem::replace(&mut copy.is_improved, true) {
-                self.copies.note_improved(slot.root, copy.haste);
+                self.copies.note_improved(slot.batch, copy.haste);
             }
         }
-        self.copies.pending.insert(slot.root, copy);
+        self.copies.pending.insert(slot.batch, copy);
         topic
     }
 

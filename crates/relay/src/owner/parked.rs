@@ -6,10 +6,14 @@
 use std::collections::BTreeSet;
 
 use tessellate_storage::LogSpan;
+use tessellate_wire::RelayId;
 use tessellate_wire::log::LogId;
 use tessellate_wire::{Hash, Topic};
 
 const MAX_PARKED: usize = 4096;
+
+/// The origin and the root. A device that moves may hand the same records to two relays.
+pub type BatchId = (RelayId, Hash);
 
 #[derive(Default)]
 pub struct Parked(BTreeSet<Slot>);
@@ -17,8 +21,7 @@ pub struct Parked(BTreeSet<Slot>);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Slot {
     pub need: Need,
-    /// Of the entry's batch.
-    pub root: Hash,
+    pub batch: BatchId,
     /// Among the batch's waiting entries.
     pub index: usize,
 }
@@ -68,7 +71,7 @@ impl Parked {
         if logs.iter().any(|span| span.log.is_branch()) {
             return std::mem::take(&mut self.0).into_iter().collect();
         }
-        let first = |need| Slot { need, root: Hash::ZERO, index: 0 };
+        let first = |need| Slot { need, batch: (RelayId::ALL[0], Hash::ZERO), index: 0 };
         let mut ready = Vec::new();
         while self.0.first().is_some_and(|slot| slot.need == Need::AnyGrowth) {
             ready.extend(self.0.pop_first());
@@ -88,7 +91,6 @@ impl Parked {
 
 #[cfg(test)]
 mod tests {
-    use tessellate_wire::RelayId;
     use tessellate_wire::log::Head;
 
     use super::*;
@@ -102,7 +104,7 @@ mod tests {
         for (index, (log, at)) in
             [(grown, 4), (grown, 5), (grown, 6), (other, 1), (branch, 9)].into_iter().enumerate()
         {
-            parked.insert(Slot { need: Need::of(log, at), root: Hash::ZERO, index });
+            parked.insert(Slot { need: Need::of(log, at), batch: (grown.relay, Hash::ZERO), index });
         }
         let mut woken =
             |logs: &[LogSpan]| parked.take_ready(logs).iter().map(|slot| slot.index).collect::<Vec<_>>();

@@ -183,3 +183,35 @@ fn a_device_goes_back_to_a_relay_that_withholds_only_once_in_a_minute() {
     }
     assert!(returns.get() <= 1 && relay_of(&world, bob) != Some(relay(1)), "{} returns", returns.get());
 }
+
+#[test]
+fn a_batch_that_has_to_wait_is_signed_for_although_another_relay_sends_the_same_records() {
+    let mut world = World::new(8);
+    let ([ann, bob], group) = team(&mut world);
+    world.run_for(Duration::from_secs(5));
+    world.distrust(relay(4));
+    let submitted = Rc::new(RefCell::new(Records::default()));
+    let copy = submitted.clone();
+    // Only relay 2 can save Ann's edit, and must first pull Bob's.
+    world.tamper(move |packet| {
+        if let Some(Request::Submit { records, .. }) = request_from(packet, ann) {
+            copy.replace(records.clone());
+        }
+        let [from, to] = [packet.from, packet.to].map(|place| place.relay().map(RelayId::index));
+        match (&packet.message, from, to) {
+            (Message::Peer(PeerMessage::Batch(_)), Some(1), Some(2)) => Fate::Drop,
+            (Message::Peer(PeerMessage::Receipt(_)), Some(1 | 3 | 4), Some(0)) => Fate::Drop,
+            (Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. })), _, Some(2)) => {
+                Fate::Delay(ms(500))
+            }
+            _ => Fate::Deliver,
+        }
+    });
+    world.set(bob, group, "bob", "1");
+    await_key(&mut world, ann, group, "bob");
+    let edit = world.set(ann, group, "ann", "1");
+    world.run_for(ms(200));
+    let run = Run { log: LogId { relay: relay(4), run: 1 }, after: Head::START, records: submitted.take() };
+    tell(&mut world, relay(2), group, run);
+    assert!(world.run_within(ms(1500), |world| world.is_saved(edit)), "it had to be sent again");
+}
