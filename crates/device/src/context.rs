@@ -101,7 +101,7 @@ impl<S: Store> Context<S> {
 
     /// A timeout, stretched while the system is under strain.
     pub(crate) fn patience(&self, usual: Duration) -> Duration {
-        self.link.strain.stretch(usual, self.clock.now)
+        self.link.patience(usual, self.clock.now)
     }
 
     pub(crate) fn leave_relay(&mut self) {

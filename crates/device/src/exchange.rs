@@ -46,6 +46,10 @@ impl Exchange {
         self.is_asked = true;
         self.due = context.now()
             + doubled(context.patience(TIMEOUT), self.failures / TIMEOUT_WEIGHT).min(LONGEST_TIMEOUT);
+        // A complaint that came too early is made again as soon as it counts.
+        if let Some(until) = context.link.excused_until(context.now()).filter(|_| self.failures >= PATIENCE) {
+            self.due = self.due.min(until);
+        }
         context.agenda.wake(topic, self.due);
         true
     }
@@ -66,7 +70,8 @@ impl Exchange {
 
     fn fail<S: Store>(&mut self, context: &mut Context<S>, weight: u32) {
         self.failures = self.failures.saturating_add(weight);
-        if self.failures >= PATIENCE || self.lost > 2 * ANSWERS_PER_TIMEOUT {
+        let patience = if context.link.is_on_probation(context.now()) { TIMEOUT_WEIGHT } else { PATIENCE };
+        if self.failures >= patience || self.lost > 2 * ANSWERS_PER_TIMEOUT {
             context.link.change_relay(context.clock.now);
         }
     }

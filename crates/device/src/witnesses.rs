@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use tessellate_wire::device::Request;
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{RelayId, RelaySet, Time, Topic};
 
@@ -126,7 +126,10 @@ impl Witnesses {
         let reachable = context.link.reachable();
         // Mail is in its sender's outbox until three relays have it, so any three will do for that.
         let will_any_do = self.is_synced || topic.group().is_none();
-        if will_any_do && self.failures == 0 && self.suspicions == 0 && reachable.len() >= MAJORITY {
+        // The own relay must not be blamed for the silence of one that it asks.
+        let may_be_blamed =
+            self.failures > 0 || self.suspicions > 0 || context.link.is_on_probation(context.now());
+        if will_any_do && !may_be_blamed && reachable.len() >= MAJORITY {
             others.retain(|relay| reachable.contains(*relay));
             others.shuffle(&mut context.rng);
             others.truncate(MAJORITY - 1);
@@ -144,7 +147,10 @@ impl Witnesses {
     /// A relay that stays behind in epochs enforces no removal, and never prompts this device to commit.
     /// One that keeps records from its peers gives this device a board that no other member has.
     fn press_suspect_relay<S: Store>(&mut self, context: &mut Context<S>) {
-        if self.suspicions > 1 {
+        if self.suspicions > 1 && context.link.reachable().len() == RELAYS {
+            context.leave_relay();
+        } else if self.suspicions > 1 {
+            // The few that are in reach may be the ones that are behind.
             context.link.change_relay(context.clock.now);
         }
         if self.suspicions > 0 {
@@ -203,7 +209,9 @@ impl Witnesses {
         }
         if is_expired {
             context.link.probe();
-            if reachable.len() >= MAJORITY && (uncovered > 1 || self.failures > 0) {
+            let has_failed_before = self.failures > 0
+                || (round.asked.len() == RELAYS && context.link.is_on_probation(context.now()));
+            if reachable.len() >= MAJORITY && (uncovered > 1 || has_failed_before) {
                 context.link.change_relay(context.clock.now);
             }
             let wait = doubled(STRAGGLERS_WITHIN / 2, self.failures);

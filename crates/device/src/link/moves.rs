@@ -16,6 +16,8 @@ use crate::{ConnectionId, Output};
 const SHUN: Duration = Duration::from_secs(15);
 /// The same once it has left one that misbehaved. It doubles each time.
 const SHUN_IF_USELESS: Duration = Duration::from_secs(60);
+/// For this long after a relay may be used again, it is given no second chance.
+const PROBATION: Duration = Duration::from_secs(60);
 /// Twice this under strain. Any longer, and a lying relay could hold a device for minutes.
 const SETTLE_IN: Duration = Duration::from_secs(10);
 const SEEK_HOME_AFTER: Duration = Duration::from_secs(3);
@@ -27,15 +29,35 @@ impl Link {
     /// The relay answers but does not help. The device leaves if any other answers.
     /// A relay that has just taken in the devices of a failed one is slow for that reason, and is given time.
     pub fn change_relay(&mut self, now: Time) {
-        if now >= self.settles_at {
+        if self.excused_until(now).is_none() {
             self.want_to_leave(now);
         }
     }
 
+    /// Until when complaints of slowness come to nothing.
+    pub fn excused_until(&self, now: Time) -> Option<Time> {
+        Some(self.settles_at).filter(|until| now < *until && !self.is_on_probation(now))
+    }
+
+    /// Whether the device has lately left this relay for one that did better, and it shows no sign of load now.
+    /// A device comes back within seconds, so a liar would otherwise hold it twice as long.
+    pub fn is_on_probation(&self, now: Time) -> bool {
+        !self.is_slow() && self.relay().is_some_and(|relay| now < self.probation_until[relay.index()])
+    }
+
+    /// A timeout, stretched while the system is under strain.
+    pub fn patience(&self, usual: Duration, now: Time) -> Duration {
+        if self.is_on_probation(now) { usual } else { self.strain.stretch(usual, now) }
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_unwanted)
+    }
+
     /// The same for a complaint that may not be repeated. It takes effect once the relay has had its time.
     pub fn change_relay_in_time(&mut self, now: Time) {
-        self.leaves_when_settled |=
-            now < self.settles_at && self.session.as_ref().is_some_and(|session| session.has_had_time(now));
+        self.leaves_when_settled |= self.excused_until(now).is_some()
+            && self.session.as_ref().is_some_and(|session| session.has_had_time(now));
         self.change_relay(now);
     }
 
@@ -222,7 +244,7 @@ impl Link {
                 self.lost = Some(old.node.relay);
             }
             // A relay that hung up, or that others miss too, has failed. Any other move may be down to load.
-            if old.is_suspect(now) || old.is_unwanted {
+            if old.is_suspect(now) || (old.is_unwanted && !old.has_misbehaved) {
                 self.strain.note_move(now);
             }
             if old.is_doubted(now) {
@@ -249,7 +271,9 @@ impl Link {
         // If the next relay is as slow, the last one was not to blame.
         if let Some(earlier) = self.left_as_slow.take().filter(|earlier| *earlier != relay && !has_misbehaved)
         {
-            (self.shunned_until[earlier.index()], self.let_downs[earlier.index()]) = (now, 0);
+            let earlier = earlier.index();
+            (self.shunned_until[earlier], self.probation_until[earlier], self.let_downs[earlier]) =
+                (now, now, 0);
         }
         let let_downs = &mut self.let_downs[relay.index()];
         let wait = match let_downs.checked_sub(u8::from(!has_misbehaved)) {
@@ -258,6 +282,7 @@ impl Link {
         };
         *let_downs = let_downs.saturating_add(1);
         self.shunned_until[relay.index()] = now + wait;
+        self.probation_until[relay.index()] = now + wait + PROBATION;
         self.left_as_slow = Some(relay).filter(|_| !has_misbehaved);
     }
 

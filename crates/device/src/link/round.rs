@@ -164,7 +164,8 @@ impl Link {
             // A handshake that met a busy moment must not make a near relay seem far.
             let distance = distance(relay).into_iter().chain(self.guesses[relay.index()]).min();
             let distance = distance.filter(|_| !scatters).unwrap_or(Duration::MAX);
-            (is_shunned(relay), Some(relay) != self.preferred, distance)
+            let has_let_down = self.session.is_some() && now < self.probation_until[relay.index()];
+            (is_shunned(relay), has_let_down, Some(relay) != self.preferred, distance)
         });
         let (mut at, patience) = (now, self.strain.factor(now));
         let mut dials = VecDeque::new();

@@ -21,6 +21,8 @@ const PROBE_AFTER: Duration = Duration::from_millis(800);
 const RESEND_AFTER: Duration = Duration::from_secs(2);
 /// Third receipts are lazy.
 const SETTLE_WITHIN: Duration = Duration::from_secs(8);
+/// Resending waits this long for a move to another relay.
+const MOVE_WITHIN: Duration = Duration::from_secs(1);
 const SUBMIT_BYTES: usize = 128 * 1024;
 
 /// Which entry each record in flight belongs to, by the number of its first row.
@@ -209,8 +211,10 @@ impl Queue {
     pub fn check_receipts<S: Store>(&mut self, context: &mut Context<S>) {
         let Some(oldest) = self.entries.range(..self.sent).find(|entry| !entry.is_settled()) else { return };
         let reachable = context.link.reachable().len();
-        let mut is_overdue = context
-            .is_due(self.topic, oldest.sent_at + doubled(context.patience(SETTLE_WITHIN), self.failures));
+        // At a relay that is quick to answer pings, the wait grows only once the device has tried to leave.
+        let doublings = self.failures.saturating_sub(u32::from(!context.link.is_slow()));
+        let mut is_overdue =
+            context.is_due(self.topic, oldest.sent_at + doubled(context.patience(SETTLE_WITHIN), doublings));
         if is_overdue && reachable < SETTLED_RELAYS {
             is_overdue = false;
             context.agenda.wake(self.topic, context.now() + SETTLE_WITHIN);
@@ -232,8 +236,13 @@ impl Queue {
             // A relay that is saving other records is more likely busy than broken.
             let is_working =
                 context.link.strain.answered_at.is_some_and(|at| context.now() - at < RESEND_AFTER);
-            if self.failures > if is_working { 2 } else { 0 } && reachable >= SAVED_RELAYS {
+            let failures = self.failures + u32::from(context.link.is_on_probation(context.now()));
+            if failures > if is_working { 2 } else { 0 } && reachable >= SAVED_RELAYS {
                 context.link.change_relay(context.clock.now);
+            }
+            // Every reader would have to get through what is sent to both relays twice.
+            if context.link.is_leaving() {
+                self.paused_until = self.paused_until.max(context.now() + MOVE_WITHIN);
             }
             self.failures = self.failures.saturating_add(1);
             self.rewind();

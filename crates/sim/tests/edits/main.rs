@@ -6,6 +6,7 @@ mod evidence;
 mod full_disks;
 mod guests;
 mod late_relays;
+mod leaving;
 mod liars;
 mod lone_copies;
 mod outbox;

@@ -30,8 +30,8 @@ const REMOVAL_KEPT_S: u64 = 24 * 3600;
 /// A relay may be a moment behind, so its "not a member" is believed only at this attempt.
 const ATTEMPTS_BELIEVED: u32 = 4;
 const ATTEMPTS_BEFORE_KNOCKING: u32 = 3;
-/// From half a minute to eight minutes. An invitation that no relay has honoured by then is probably idle.
-const ATTEMPTS_THAT_MOVE: RangeInclusive<u32> = 5..=9;
+/// From a quarter of a minute to eight minutes. An invitation that no relay has honoured by then is probably idle.
+const ATTEMPTS_THAT_MOVE: RangeInclusive<u32> = 4..=9;
 const UNANSWERED_ATTEMPTS: u32 = 2;
 /// Anyone can send invitations, so they move the device to another relay at most this often.
 const MOVE_INTERVAL: Duration = Duration::from_secs(30);

@@ -1,0 +1,93 @@
+//! A relay that answers pings and does not help can hold a device only so long.
+
+use std::time::Duration;
+
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Fate, Lie, Message, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::{RelayId, Topic};
+
+use crate::{message_to, meter, move_to, relay_of, request_from, team};
+
+/// Waits until the device is at the relay, and returns how long it stays.
+fn stay(world: &mut World, device: Dev, at: RelayId) -> Duration {
+    world.run_until("it has come", |world| relay_of(world, device) == Some(at));
+    let came = world.now();
+    world.run_until("it has left", |world| relay_of(world, device).is_some_and(|relay| relay != at));
+    world.now() - came
+}
+
+/// The relay gives the device none of the messages that `is_withheld` picks.
+fn withhold(world: &mut World, liar: RelayId, device: Dev, is_withheld: fn(&ToDevice) -> bool) {
+    world.distrust(liar);
+    world.tamper(move |packet| match message_to(packet, device) {
+        Some(message) if packet.from.relay() == Some(liar) && is_withheld(message) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+}
+
+#[test]
+fn a_relay_that_a_device_has_come_back_to_gets_no_second_chance() {
+    let mut world = World::new(1);
+    let ([ann, _], _) = team(&mut world);
+    withhold(&mut world, relay(2), ann, |message| matches!(message, ToDevice::Heads { .. }));
+    world.prefer_relay(ann, relay(2));
+    let [first, second] = [(); 2].map(|()| stay(&mut world, ann, relay(2)));
+    assert!(first > Duration::from_secs(8) && second < Duration::from_secs(4), "{first:?}, then {second:?}");
+}
+
+#[test]
+fn a_complaint_made_while_settling_in_counts_as_soon_as_that_is_over() {
+    let mut world = World::new(2);
+    let ([ann, _], _) = team(&mut world);
+    withhold(&mut world, relay(1), ann, |message| matches!(message, ToDevice::Heads { .. }));
+    world.run_for(Duration::from_secs(5));
+    world.kill(relay(0));
+    let stay = stay(&mut world, ann, relay(1));
+    assert!((ms(9_500)..ms(12_000)).contains(&stay), "{stay:?}");
+}
+
+#[test]
+fn a_device_stays_away_from_a_relay_that_kept_behind_in_epochs() {
+    let mut world = World::new(3);
+    let ([ann, bob], group) = team(&mut world);
+    world.make_liar(relay(4), &[Lie::IgnoreRemovals], 1.0);
+    world.commit(ann, group, Change::Rotate);
+    world.run_for(Duration::from_secs(2));
+    move_to(&mut world, bob, relay(4));
+    stay(&mut world, bob, relay(4));
+    assert!(!world.run_within(Duration::from_secs(50), |world| relay_of(world, bob) == Some(relay(4))));
+}
+
+#[test]
+fn a_relay_that_brings_no_third_receipt_is_left_without_being_sent_the_edit_once_more() {
+    let mut world = World::new(4);
+    let ([ann, _], group) = team(&mut world);
+    world.run_for(Duration::from_secs(5));
+    world.distrust(relay(0));
+    let submits = meter(&mut world, move |packet| {
+        let is_edit =
+            matches!(request_from(packet, ann), Some(Request::Submit { topic: Topic::Board(_), .. }));
+        usize::from(is_edit && packet.to.relay() == Some(relay(0)))
+    });
+    world.tamper(move |packet| match packet.message {
+        Message::ToDevice(ToDevice::Receipt(_)) if packet.from.relay() == Some(relay(0)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.set(ann, group, "key", "1");
+    let stay = stay(&mut world, ann, relay(0));
+    assert!(stay < Duration::from_secs(17), "{stay:?}");
+    assert_eq!(submits.get(), 2);
+}
+
+#[test]
+fn a_newcomer_whose_relay_hides_its_welcome_joins_within_twenty_seconds() {
+    let mut world = World::new(5);
+    let ([ann], group) = team(&mut world);
+    let [bob] = world.add_users();
+    move_to(&mut world, bob, relay(4));
+    world.run_for(ms(5_000));
+    world.make_liar(relay(4), &[Lie::IgnoreRemovals], 1.0);
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    assert!(world.run_within(Duration::from_secs(20), |world| world.is_member(bob, group)));
+}
