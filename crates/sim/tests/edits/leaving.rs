@@ -5,6 +5,7 @@ use std::time::Duration;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Lie, Message, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::epoch::{Denial, EpochReply};
 use tessellate_wire::{RelayId, Topic};
 
 use crate::{message_to, meter, move_to, relay_of, request_from, team};
@@ -87,7 +88,15 @@ fn a_newcomer_whose_relay_hides_its_welcome_joins_within_twenty_seconds() {
     let [bob] = world.add_users();
     move_to(&mut world, bob, relay(4));
     world.run_for(ms(5_000));
-    world.make_liar(relay(4), &[Lie::IgnoreRemovals], 1.0);
+    world.distrust(relay(4));
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Epoch { reply, .. }) = &mut packet.message
+            && (packet.from.relay(), packet.to) == (Some(relay(4)), bob.into())
+        {
+            *reply = EpochReply::Denied(Denial::NotMember { epoch: None });
+        }
+        Fate::Deliver
+    });
     world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
     assert!(world.run_within(Duration::from_secs(20), |world| world.is_member(bob, group)));
 }
