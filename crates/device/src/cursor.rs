@@ -135,19 +135,32 @@ impl Cursor {
 
     /// Confirms each log as far as `quorum` of these witnesses hold it.
     pub fn confirm(&mut self, witnessed: &[&Heads], quorum: usize) {
-        for log in &mut self.logs {
-            let furthest = |heads: &&Heads| {
-                let read = heads.iter().filter(|(_, head)| log.relation(*head) == Relation::Read);
-                read.map(|(_, head)| *head).max_by_key(|head| head.position)
-            };
-            let mut held: Vec<Head> = witnessed.iter().filter_map(furthest).collect();
+        let agreed = |log: &Log| {
+            let mut held: Vec<Head> =
+                witnessed.iter().filter_map(|heads| self.held_of(log.id, heads)).collect();
             held.sort_by_key(|head| std::cmp::Reverse(head.position));
-            if let Some(&head) = held.get(quorum - 1) {
-                log.trail.drain(..(head.position - log.confirmed.position) as usize);
-                log.trail.shrink_to(2 * log.trail.len());
-                log.confirmed = head;
-            }
+            held.get(quorum - 1).copied()
+        };
+        let agreed: Vec<Option<Head>> = self.logs.iter().map(agreed).collect();
+        for (log, head) in self.logs.iter_mut().zip(agreed).filter_map(|(log, head)| Some((log, head?))) {
+            log.trail.drain(..(head.position - log.confirmed.position) as usize);
+            log.trail.shrink_to(2 * log.trail.len());
+            log.confirmed = head;
         }
+    }
+
+    /// How much of what the device has read of a log is shown to be at a relay with these heads.
+    /// A witness does not name a story that lies inside another.
+    pub fn held_of(&self, log: LogId, heads: &Heads) -> Option<Head> {
+        let furthest = |log: &Log| {
+            let read =
+                heads.iter().map(|(_, head)| *head).filter(|head| log.relation(*head) == Relation::Read);
+            read.max_by_key(|head| head.position)
+        };
+        let end = self.log(log)?.head();
+        let stories = self.logs.iter().filter(|story| story.relation(end) == Relation::Read);
+        let held = stories.filter_map(furthest).max_by_key(|head| head.position)?;
+        if held.position >= end.position { Some(end) } else { furthest(self.log(log)?) }
     }
 
     /// Steps back to `heads`, but not into what is confirmed. Returns whether anything was unread.
@@ -207,5 +220,26 @@ impl Log {
             Some(hash) if *hash == head.hash => Relation::Read,
             Some(_) => Relation::Conflicts,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::{GroupId, RelayId};
+
+    use super::*;
+
+    #[test]
+    fn a_story_is_confirmed_with_a_longer_one_only_if_it_lies_inside_that() {
+        let (topic, mut cursor) = (Topic::Board(GroupId([0; 32])), Cursor::at(Vec::new(), true));
+        let [long, inner, parted] = [(1, "abc"), (2, "ab"), (3, "ax")].map(|(run, story)| {
+            let (log, records) =
+                (LogId { relay: RelayId::ALL[0], run }, story.bytes().map(|byte| [byte]).collect());
+            cursor.read(&topic, &Run { log, after: Head::START, records }, &mut Vec::new()).unwrap();
+            log
+        });
+        cursor.confirm(&[&cursor.heads()[..1].to_vec()], 1);
+        assert!(cursor.is_confirmed((long, 3)) && cursor.is_confirmed((inner, 2)));
+        assert!(!cursor.is_confirmed((parted, 2)));
     }
 }

@@ -16,7 +16,7 @@ use tessellate_wire::{GroupId, RelayId, RelaySet, Time, Topic};
 use super::kept::Kept;
 use crate::agenda::doubled;
 use crate::context::Context;
-use crate::cursor::{Cursor, Place, Relation};
+use crate::cursor::{Cursor, Place};
 use crate::document::outline::{Ids, Part, outline};
 use crate::feed::Feed;
 use crate::membership::Host;
@@ -176,10 +176,7 @@ impl Premises {
 
 impl Question {
     fn shows(&self, cursor: &Cursor, (log, position): Place) -> bool {
-        let holds = |heads: &&Heads| {
-            let mut beyond = heads.iter().filter(|(_, head)| head.position >= position);
-            beyond.any(|(_, head)| cursor.relation(log, *head) == Relation::Read)
-        };
+        let holds = |heads: &&Heads| cursor.held_of(log, heads).is_some_and(|head| head.position >= position);
         self.answers.values().filter(holds).count() >= SAVED_RELAYS
     }
 }
