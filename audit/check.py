@@ -24,10 +24,12 @@ def one_history(_: History, team: TeamHistory) -> Problems:
     reached: dict[str, int] = {}
     for call in team.statuses:
         status = call["status"]
-        epoch, view = status["epoch"], (status["fingerprint"], sorted(status["members"]))
+        # A device that is still joining prints no epoch.
+        epoch = -1 if status["epoch"] is None else status["epoch"]
+        view = (status["fingerprint"], sorted(status["members"]))
         if epochs.setdefault(epoch, view) != view:
             yield f"{name(call)} has another epoch {epoch}"
-        if epoch < reached.get(call["device"], 0):
+        if epoch < reached.get(call["device"], -1):
             yield f"{name(call)} went back to epoch {epoch}"
         reached[call["device"]] = epoch
 
