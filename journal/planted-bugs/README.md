@@ -19,6 +19,7 @@ Seeds shift as the code changes, so the numbers are from one run.
 | `seal-under-stale-epoch` | 0 | A member never got a saved edit |
 | `key-outlives-removal` | 3 | A removed device's disk held a later key |
 | `serve-a-removed-reader` | 149 | A removed device was handed a later edit |
+| `records-overtake-a-removal` | 166 | A relay that lacked a removal passed on a record from one that held it |
 | `send-plaintext` | 0 | Plaintext in a frame |
 | `skip-author-signature` | 18 | A device passed on a record that its key does not open |
 | `log-never-synced` | 4 | After power loss, relays could not vote again |

@@ -2,11 +2,12 @@
 
 mod edits;
 mod epochs;
+mod removal;
 mod secrecy;
 
 use std::sync::Arc;
 
-use tessellate_device::Event;
+use tessellate_device::{Event, membership};
 use tessellate_relay::Boot;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
@@ -16,6 +17,7 @@ use tessellate_wire::{Federation, NodeId, RelaySet};
 use self::edits::Edits;
 pub use self::edits::{MAP, TEXT, read_map, read_text};
 use self::epochs::Epochs;
+use self::removal::Removals;
 pub use self::secrecy::PLAINTEXT;
 use self::secrecy::Secrecy;
 use crate::world::Written;
@@ -26,12 +28,19 @@ pub struct Checks {
     pub epochs: Epochs,
     pub edits: Edits,
     pub secrecy: Secrecy,
+    pub removals: Removals,
 }
 
 impl Checks {
     pub fn new(federation: Arc<Federation>) -> Checks {
         let (epochs, liars) = (Epochs::new(federation), RelaySet::default());
-        Checks { liars, epochs, edits: Edits::default(), secrecy: Secrecy::default() }
+        Checks {
+            liars,
+            epochs,
+            edits: Edits::default(),
+            secrecy: Secrecy::default(),
+            removals: Removals::default(),
+        }
     }
 
     /// A message as its core sent it. Even a liar's core is honest.
@@ -65,6 +74,7 @@ impl Checks {
             },
             _ => {}
         }
+        self.removals.see(packet);
         self.see_forgery(packet);
     }
 
@@ -82,6 +92,9 @@ impl Checks {
 
     pub fn see_start(&mut self, node: NodeId, boot: Boot, contents: Vec<Written>) {
         self.epochs.see_start(node, boot);
+        if boot != Boot::Current {
+            self.removals.forget(node);
+        }
         self.see_synced(node, contents);
     }
 
@@ -112,6 +125,9 @@ impl Checks {
             Event::Membership(event) => {
                 self.epochs.see_event(device, event);
                 self.secrecy.see_event(device, core, event);
+                if let membership::Event::Epoch { group, .. } = event {
+                    self.removals.see_epoch_entered(core, *group);
+                }
             }
             _ => {}
         }

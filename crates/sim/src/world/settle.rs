@@ -182,7 +182,11 @@ impl World {
             contents.iter().for_each(|bytes| self.checks.secrecy.see_bytes(bytes, "a relay's disk"));
         }
         for group in self.checks.epochs.groups() {
+            let newest = self.checks.epochs.newest(group).unwrap_or(0);
             for device in self.devices() {
+                if self.checks.liars.is_empty() {
+                    self.checks.removals.check(device, self.device_id(device), group, newest);
+                }
                 if let Some(info) = self.group(device, group).filter(|info| info.status == Status::Removed) {
                     let removal =
                         self.checks.secrecy.removal(self.device_id(device), group).unwrap_or(info.epoch + 1);

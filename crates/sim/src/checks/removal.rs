@@ -1,0 +1,105 @@
+//! No honest relay hands a removed device a record that another took after it knew of the removal.
+
+use std::collections::BTreeMap;
+
+use tessellate_device::membership::Status;
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::epoch::EpochPeerMessage;
+use tessellate_wire::log::{LogId, Run};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::record::Record;
+use tessellate_wire::{DeviceId, GroupId, Hash, Map, NodeId, Set, Topic};
+
+use crate::{Dev, Message, Packet, Place, SimDevice};
+
+#[derive(Default)]
+pub struct Removals {
+    /// Counts packets, to tell which of two came first.
+    tick: u64,
+    /// When a device first sent each record.
+    submitted: Map<Hash, u64>,
+    /// The epochs that each node has said it holds, and when.
+    held: Map<(NodeId, GroupId), Vec<(u64, u64)>>,
+    /// The epoch that a record's origin held before the record was sent.
+    taken_in: Map<(LogId, Hash), u64>,
+    /// The latest of those among the records that each device was handed.
+    handed: BTreeMap<(Dev, GroupId), (u64, Hash)>,
+    /// The devices in each epoch, by a member's word.
+    seats: Map<(GroupId, u64), Set<DeviceId>>,
+}
+
+impl Removals {
+    pub fn see(&mut self, packet: &Packet) {
+        self.tick += 1;
+        match (&packet.message, packet.from, packet.to) {
+            (Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, .. })), ..) => {
+                for record in records.iter() {
+                    self.submitted.entry(Record::digest(topic, record)).or_insert(self.tick);
+                }
+            }
+            (Message::Peer(PeerMessage::Epoch(message)), Place::Node(node), _) => match *message {
+                EpochPeerMessage::Holds { group, epoch, .. } => {
+                    self.held.entry((node, group)).or_default().push((self.tick, epoch))
+                }
+                EpochPeerMessage::Recover { .. } => self.forget(node),
+                _ => {}
+            },
+            (Message::Peer(PeerMessage::Batch(batch)), Place::Node(node), _) => {
+                batch.entries.iter().for_each(|entry| self.see_taken(node, &entry.topic, &entry.run))
+            }
+            (Message::ToDevice(ToDevice::Run { topic, run }), _, Place::Device(device)) => {
+                self.see_handed(device, topic, run)
+            }
+            (Message::ToDevice(ToDevice::Page { topic, runs, .. }), _, Place::Device(device)) => {
+                runs.iter().for_each(|run| self.see_handed(device, topic, run))
+            }
+            _ => {}
+        }
+    }
+
+    /// The node may have lost what it held.
+    pub fn forget(&mut self, node: NodeId) {
+        self.held.retain(|(holder, _), _| *holder != node);
+    }
+
+    pub fn see_epoch_entered(&mut self, core: &mut SimDevice, group: GroupId) {
+        let info = core.membership().group(group).filter(|info| info.status == Status::Member);
+        if let Some(epoch) = info.map(|info| info.epoch) {
+            self.seats.entry((group, epoch)).or_insert_with(|| {
+                let members = core.with_membership(|groups, host| groups.members(host, group));
+                members.into_iter().flat_map(|member| member.devices).collect()
+            });
+        }
+    }
+
+    /// A member reads the whole board, so a seat in any later epoch excuses it.
+    pub fn check(&self, device: Dev, id: DeviceId, group: GroupId, newest: u64) {
+        let Some(&(epoch, digest)) = self.handed.get(&(device, group)) else { return };
+        let may_have_seat = |epoch| self.seats.get(&(group, epoch)).is_none_or(|seats| seats.contains(&id));
+        assert!(
+            (epoch..=newest).any(may_have_seat),
+            "{device:?} has had no seat since epoch {epoch}, and was handed {digest:?}, whose origin knew that"
+        );
+    }
+
+    fn see_taken(&mut self, origin: NodeId, topic: &Topic, run: &Run) {
+        let (Topic::Board(group) | Topic::Blob(group, _)) = *topic else { return };
+        let Some(held) = self.held.get(&(origin, group)) else { return };
+        for digest in run.records.iter().map(|record| Record::digest(topic, record)) {
+            let earlier =
+                |(tick, _): &&(u64, u64)| self.submitted.get(&digest).is_some_and(|sent| tick < sent);
+            let epoch = held.iter().filter(earlier).map(|(_, epoch)| *epoch).max();
+            self.taken_in.extend(epoch.map(|epoch| ((run.log, digest), epoch)));
+        }
+    }
+
+    fn see_handed(&mut self, device: Dev, topic: &Topic, run: &Run) {
+        let Some(group) = topic.group() else { return };
+        for digest in run.records.iter().map(|record| Record::digest(topic, record)) {
+            if let Some(&epoch) = self.taken_in.get(&(run.log, digest)) {
+                let latest = self.handed.entry((device, group)).or_insert((epoch, digest));
+                *latest = (epoch, digest).max(*latest);
+            }
+        }
+    }
+}

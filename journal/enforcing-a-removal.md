@@ -1,0 +1,43 @@
+# Enforcing a removal at a relay that hears late
+
+## The problem
+
+Two of three [audit](audit.md#the-fourth) runs of partitions handed a removed device edits that were made after others had been told.
+A later run showed the same 0.4 s after four relays restarted. A relay told devices once every peer that answered its pings held the
+epoch, and a relay that has just come back answers none yet. No seed had found it: the simulator's check began only once all five held the epoch.
+
+## Two ways in
+
+We first took it for one leak, of edits that overtake the certificate. The audit's record fits a second as well: sender and removed device
+share the late relay, so nothing crosses a trunk. They need different cures.
+
+**Edits from a relay that knows.** Records travel with their sender's last revocation. Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Store them, and hold the board's deliveries until the epoch comes. | A liar can name an epoch that does not exist, so the hold needs a timeout, and the leak is back after it. Each path to a device needs its own guard, and the hold must survive a restart. |
+| The same, with the certificate as proof. | About 400 bytes for each entry, or state for each peer and group. A relay that is cut off again stalls its own devices' edits. |
+| Do not store them until the epoch is here. | Chosen. It takes a byte for each entry, covers every path at once, and a liar holds up only its own records. |
+
+The price is that a relay which lacks a revocation signs for none of that group's new edits until it has fetched it.
+
+**Edits from the late relay's own devices.** No rule can close this while edits go on without a majority: a relay with no trunk
+cannot know. So the wait is wider. It covers any relay that was heard at all, by this one or by another holder, and all five for 1.5 s after any
+link comes up, since trunks redial every 0.5 s. With one link cut, a removal now waits the full 2 s at its two ends.
+With one relay down it waits no longer than before, except just after a link has come up.
+
+We decided against waiting for a silent relay every time, which would slow every removal by 2 s for as long as one is down, and still only narrow the race.
+
+## The check
+
+The simulator now notes the epoch that a record's origin held, and fails if a device with no seat from then on is sent the record.
+Without the fix 8 of seeds 0 to 3,000 fail on it, and with it none of 5,000. `tests/edits/late_relays.rs` scripts each path.
+
+## An unsaved edit that came 211 s late
+
+The lab dates an edit by its id. A writer that merged a doubtful edit publishes it again under its own id, and the original counts
+later if its author is added and removed again, since the second removal's fences cover it. That fits the audit's figure, but we did not confirm it on that run's record.
+
+`tests/edits/pending.rs` plays that guest, with cuts and power loss, and compares four members' boards four times a second. Over 600 seeds the
+longest difference was 6 s, and the median 1 s. So nothing was changed. An edit that no writer merged can still appear at the second removal,
+on all boards alike. Judging it by the first removal would stop that, but would drop edits from boards that are already stored.
