@@ -25,7 +25,8 @@ use crate::rows::{Rows, Table};
 use crate::subscriptions::Subscriptions;
 use crate::{Config, Connectivity, Document, Error, Store};
 
-const STORE_VERSION: u32 = 1;
+/// Each version only adds to the last, which an older release would misread. So opening a store marks it as this one's.
+const STORE_VERSION: u32 = 2;
 
 pub struct Device<S, D> {
     core: Core<S>,
@@ -61,6 +62,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let (mut context, version) = Self::start(config, store, clock)?;
         match version.ok_or(Error::NotSetUp)? {
             STORE_VERSION => {}
+            1..STORE_VERSION => context.rows.put(Table::Version.key(), &STORE_VERSION),
             found => return Err(Error::StoreVersion { found, supported: STORE_VERSION }),
         }
         let settings = context.config.membership.clone();

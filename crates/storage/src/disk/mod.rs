@@ -73,13 +73,14 @@ pub enum Event {
 pub enum OpenError {
     #[error("{0} is in use by another process")]
     Locked(PathBuf),
-    #[error("the store has format version {0}, and this release reads only version {VERSION}")]
+    #[error("the store has format version {0}, and this release reads versions up to {VERSION}")]
     UnknownVersion(u32),
     #[error(transparent)]
     Failed(#[from] Failure),
 }
 
-const VERSION: u32 = 1;
+/// Each version only adds to the last, which an older release would misread. So opening a store marks it as this one's.
+const VERSION: u32 = 2;
 const FORMAT_NAME: &str = "tessellate-store ";
 /// Written when damage is found at run time, so that the next start sets the store aside.
 const DAMAGE_NOTE: &str = "damage";
@@ -157,6 +158,7 @@ fn load(home: &Path, options: &Options) -> Result<(DiskTable, Recovered<Files>),
     let format = fs::read_to_string(home.join("format")).map_err(Failure::from)?;
     match format.strip_prefix(FORMAT_NAME).and_then(|version| version.trim().parse().ok()) {
         Some(VERSION) => {}
+        Some(1..VERSION) => write_format(home)?,
         Some(other) => return Err(OpenError::UnknownVersion(other)),
         None => return Err(Failure::Damaged("the format file is unreadable".into()).into()),
     }
@@ -177,8 +179,12 @@ fn create(home: &Path, options: &Options) -> Outcome<(DiskTable, Recovered<Files
     let checkpoint = Checkpoint { disk_id: RandomState::new().hash_one(home), generation: 0, frame: 0 };
     flush(&table, &Tail::default(), checkpoint, &mut Default::default())?;
     let recovered = Wal::recover(Files::open(home, true)?, checkpoint)?;
-    write_durably(home, "format", &format!("{FORMAT_NAME}{VERSION}\n"))?;
+    write_format(home)?;
     Ok((table, recovered))
+}
+
+fn write_format(home: &Path) -> Outcome<()> {
+    Ok(write_durably(home, "format", &format!("{FORMAT_NAME}{VERSION}\n"))?)
 }
 
 fn set_aside(home: &Path, aside: &Path) -> io::Result<()> {
@@ -189,9 +195,11 @@ fn set_aside(home: &Path, aside: &Path) -> io::Result<()> {
 }
 
 fn write_durably(home: &Path, name: &str, text: &str) -> io::Result<()> {
-    let mut file = File::create(home.join(name))?;
+    let draft = home.join(name).with_extension("new");
+    let mut file = File::create(&draft)?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;
+    fs::rename(draft, home.join(name))?;
     File::open(home)?.sync_all()?;
     File::open(home.join(".."))?.sync_all()
 }

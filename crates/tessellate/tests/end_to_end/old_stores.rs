@@ -7,7 +7,7 @@ use std::process::Command;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
-use tessellate_node::cluster::Layout;
+use tessellate_node::cluster::{ClusterNode, Layout};
 use tessellate_node::files::FIRST_BOOT;
 
 use crate::harness::{Home, Relays, files_under, noise};
@@ -27,8 +27,9 @@ fn tar(arguments: &[&str], archive: &Path, folder: &Path) {
 
 fn start_relays(archive: Option<&Path>) -> Relays {
     let folder = tempfile::tempdir().unwrap();
-    let cluster =
-        Layout { seed: SEED, ..Layout::local(1).unwrap() }.create(&folder.path().join("relays")).unwrap();
+    let mut layout = Layout { seed: SEED, ..Layout::local(1).unwrap() };
+    (layout.limits.snapshot_after_records, layout.limits.trim_grace_s) = (20, 0);
+    let cluster = layout.create(&folder.path().join("relays")).unwrap();
     if let Some(archive) = archive {
         tar(&["--extract", "--gzip"], archive, folder.path());
         cluster.nodes.iter().for_each(|node| std::fs::remove_file(node.dir.join(FIRST_BOOT)).unwrap());
@@ -64,7 +65,29 @@ fn the_stores_of_every_release_open_and_work() {
         assert_eq!(bob.status(group)["title"], "Renamed offline");
         bob.ok(&["group", "rotate", group]);
         assert_eq!(alice.status(group), bob.status(group));
+
+        if let Some(trimmed) = facts["trimmed"]["group"].as_str() {
+            assert_eq!(bob.board(trimmed), facts["trimmed"]["board"]);
+            assert_eq!(alice.board(trimmed), facts["trimmed"]["board"]);
+        }
+        // So that the release which wrote them refuses them from now on.
+        let format = std::fs::read_to_string(relays.node(0).data_dir().join("store/format")).unwrap();
+        assert!(format.ends_with("2\n"), "{format}");
     }
+}
+
+/// A board whose start is only in a snapshot, and whose last edits are by a writer that has been removed.
+fn write_trimmed_board(relays: &Relays, author: &Home, reader: &Home) -> Value {
+    let removed = relays.user("carol");
+    let group = author.group_with(&[&removed]);
+    let is_trimmed = |node: &ClusterNode| node.report().unwrap().core.records_trimmed > 0;
+    for key in (0..).take_while(|_| !relays.cluster.nodes.iter().all(is_trimmed)) {
+        [author, &removed][key % 2].set(&group, &key.to_string(), "trimmed or not");
+    }
+    removed.set(&group, "last word", "kept");
+    author.ok(&["group", "remove", &group, &removed.user]);
+    author.ok(&["group", "add", &group, &reader.user]);
+    json!({ "board": author.board(&group), "group": group })
 }
 
 #[test]
@@ -77,6 +100,7 @@ fn write_this_releases_stores() {
     std::fs::write(relays.path("file"), noise(ATTACHMENT_BYTES)).unwrap();
     let attachment = alice.ok(&["attachment", "add", &group, relays.path("file").to_str().unwrap()]);
     alice.ok(&["group", "add", &group, &bob.user]);
+    let trimmed = write_trimmed_board(&relays, &alice, &bob);
 
     // A clean stop moves the log into the tables, and a kill does not, so the disks hold some of each.
     for node in 0..5 {
@@ -87,7 +111,7 @@ fn write_this_releases_stores() {
     }
     alice.ok(&["group", "rotate", &group]);
     alice.set(&group, "last epoch", "2");
-    let facts = json!({ "group": group, "attachment": attachment, "status": alice.status(&group) });
+    let facts = json!({ "group": group, "attachment": attachment, "status": alice.status(&group), "trimmed": trimmed });
     std::fs::write(relays.path("facts.json"), facts.to_string()).unwrap();
     relays.kill(0..5);
     alice.unconfirmed(&["board", "set", &group, "in the outbox", "3"]);
