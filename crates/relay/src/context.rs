@@ -48,6 +48,10 @@ impl Context {
         rand::Rng::next_u64(&mut self.rng)
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.now() < self.busy_until
+    }
+
     pub fn owns(&self, shard: Shard) -> bool {
         self.shards.contains(&shard.0)
     }

@@ -24,6 +24,8 @@ pub struct Peer {
     pub is_up: bool,
     pub can_vote: bool,
     pub is_repaired: bool,
+    /// It has been busy ever since it came back.
+    pub is_catching_up: bool,
     /// For how long no answer has said that it can vote. A pause or clock jump at this node adds little.
     pub silence: Duration,
     checked_at: Option<Time>,
@@ -78,6 +80,12 @@ impl Peers {
         RelayId::ALL.into_iter().filter(is_reachable).collect()
     }
 
+    /// Whether the relay has nodes that answer, and all of them have only just come back.
+    pub fn is_catching_up(&self, relay: RelayId) -> bool {
+        let answering = || self.iter().filter(|(node, peer)| node.relay == relay && peer.is_up);
+        answering().next().is_some() && answering().all(|(_, peer)| peer.is_catching_up)
+    }
+
     /// A message has come from the node. Returns whether it is a peer.
     pub fn note_heard(&mut self, from: NodeId, now: Time) -> bool {
         let Some(peer) = self.0.get_mut(&from) else { return false };
@@ -102,11 +110,14 @@ impl Peers {
         sent: Time,
         can_vote: bool,
         is_repaired: bool,
+        is_busy: bool,
     ) -> bool {
         let Some(peer) = self.0.get_mut(&from) else { return false };
+        let is_back = !peer.is_up && peer.answered_at != Time::default();
         let sample = (now - sent).min(SILENCE);
         peer.round_trip = if peer.is_up { (peer.round_trip * 3 + sample) / 4 } else { sample };
         (peer.answered_at, peer.can_vote, peer.is_repaired) = (now, can_vote, is_repaired);
+        peer.is_catching_up = is_busy && (peer.is_catching_up || is_back);
         if can_vote {
             (peer.silence, peer.checked_at) = (Duration::ZERO, Some(now));
         }

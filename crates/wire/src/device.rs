@@ -104,7 +104,8 @@ pub enum ToDevice {
     },
     /// The last message of a connection.
     Goodbye(Refusal),
-    /// `reachable` are the relays that this node hears from, its own included.
+    /// `reachable` are the relays that this node hears from, its own included. Of all five, one that has just
+    /// come back and is still busy is left out.
     Pong {
         reachable: RelaySet,
         /// The node is catching up. One that is served elsewhere should stay there.

@@ -41,6 +41,8 @@ pub enum PeerMessage {
         sent_us: u64,
         can_vote: bool,
         is_repaired: bool,
+        /// It would tell a device that is served elsewhere to stay there.
+        is_busy: bool,
     },
     Batch(Batch),
     Receipt(Receipt),

@@ -58,11 +58,19 @@ pub fn pong(cx: &Context) -> ToDevice {
     let round_trip_ms = |relay| cx.peers.nearest_round_trip(relay).map_or(0, |time| time.as_millis() as u16);
     ToDevice::Pong {
         reachable: reachable(cx),
-        is_busy: cx.now() < cx.busy_until,
+        is_busy: cx.is_busy(),
         round_trips_ms: RelayId::ALL.map(round_trip_ms),
     }
 }
 
+/// Devices go home when they hear that their relay is back. While it is catching up it would turn them away, and
+/// their handshakes would slow it down. So it is named only once it is ready, if the other four are all there.
 fn reachable(cx: &Context) -> RelaySet {
-    cx.peers.reachable(cx.id.relay, cx.now() - cx.started)
+    let mut reachable = cx.peers.reachable(cx.id.relay, cx.now() - cx.started);
+    if reachable.len() == RelayId::ALL.len()
+        && let Some(relay) = reachable.iter().find(|relay| cx.peers.is_catching_up(*relay))
+    {
+        reachable.remove(relay);
+    }
+    reachable
 }

@@ -164,6 +164,7 @@ impl<S: Store> Owner<S> {
                     sent_us,
                     can_vote: self.epochs.can_vote(),
                     is_repaired: self.is_repaired(),
+                    is_busy: self.cx.is_busy(),
                 };
                 self.cx.send(from, Lane::Control, &pong);
             }
@@ -175,9 +176,9 @@ impl<S: Store> Owner<S> {
                 }
             }
             _ if !shares_shards => tracing::debug!(?from, "ignoring a node that shares no shard"),
-            PeerMessage::Pong { sent_us, can_vote, is_repaired } => {
+            PeerMessage::Pong { sent_us, can_vote, is_repaired, is_busy } => {
                 let now = self.cx.now();
-                if self.cx.peers.handle_pong(from, now, Time(sent_us), can_vote, is_repaired) {
+                if self.cx.peers.handle_pong(from, now, Time(sent_us), can_vote, is_repaired, is_busy) {
                     self.repair.ask_up_to_now();
                 }
             }

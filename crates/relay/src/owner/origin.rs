@@ -226,7 +226,9 @@ impl<S: Store> Owner<S> {
         let root = tree.root();
 
         // A peer is hurried unless its receipt would come after the nearest one's anyway.
-        let nearest = peers.iter().filter_map(|(_, round_trip)| *round_trip).min().unwrap_or_default();
+        // One that is catching up may have to fetch what the records build on first.
+        let prompt = peers.iter().filter(|(peer, _)| !self.cx.peers.is_catching_up(peer.relay));
+        let nearest = prompt.filter_map(|(_, round_trip)| *round_trip).min().unwrap_or_default();
         let near = peers
             .iter()
             .filter(|(_, round_trip)| round_trip.is_none_or(|own| own < nearest + UNHURRIED_SYNC / 2));

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 
+use tessellate_relay::Boot;
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::encode;
 
-use crate::rig::{keys, node};
+use crate::rig::{Rig, keys, node};
 use crate::{rig, watch};
 
 #[test]
@@ -69,4 +70,31 @@ fn a_flood_of_repeats_is_mostly_left_out_of_receipts_unread() {
     assert_eq!(rig.stored(1, keys(0)).len(), 120);
     let signed_for: usize = writers.iter().map(|writer| rig.saved(*writer, 2).len()).sum();
     assert!((2_000..5_000).contains(&signed_for), "{signed_for} of 6,000");
+}
+
+#[test]
+fn devices_hear_that_a_relay_is_back_only_once_it_would_take_them() {
+    let mut rig = rig([1; 5]);
+    let (home, refuge) = (node(0, 0), node(1, 0));
+    let (refugee, mut named_while_busy, mut pongs_from_home) = (rig.connect(refuge, 1), false, Vec::new());
+    let store = rig.kill(home);
+    rig.run_ms(3_000);
+    rig.start(home, store, Boot::Current);
+    let visitor = rig.connect(home, 2);
+    let ping = |rig: &mut Rig, client: usize| {
+        rig.send_frame(client, &encode(&ToRelay::Ping));
+        rig.run_ms(10);
+        let pongs = rig.clients[client].got.iter().rev().find_map(|message| match message {
+            ToDevice::Pong { reachable, is_busy, .. } => Some((reachable.contains(home.relay), *is_busy)),
+            _ => None,
+        });
+        pongs.unwrap()
+    };
+    for _ in 0..200 {
+        let ((is_named, _), (_, is_busy)) = (ping(&mut rig, refugee), ping(&mut rig, visitor));
+        named_while_busy |= is_named && is_busy;
+        pongs_from_home.push(is_busy);
+    }
+    assert!(pongs_from_home[..30].iter().all(|is_busy| *is_busy) && !named_while_busy);
+    assert!(ping(&mut rig, refugee).0);
 }
