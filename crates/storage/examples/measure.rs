@@ -1,6 +1,7 @@
-//! Measures the disk store: `measure TOPICS RECORDS [TAIL_MIB]`. Linux only.
+//! Measures the disk store: `measure TOPICS RECORDS [TAIL_MIB [LOGS]]`. Linux only.
 //!
 //! Appends 400 B records to Zipf-chosen topics at 400,000 a second, committing every 400.
+//! Each topic has `LOGS` logs, by default one.
 
 use std::time::{Duration, Instant};
 
@@ -20,14 +21,16 @@ fn main() {
     let arguments: Vec<usize> = std::env::args().skip(1).map(|text| text.parse().unwrap()).collect();
     let (topic_count, record_count) = (arguments[0], arguments[1]);
     let tail_bytes = arguments.get(2).map_or(Options::default().tail_bytes, |mib| mib << 20);
+    let logs = arguments.get(3).copied().unwrap_or(1);
     let options = Options { tail_bytes, ..Options::default() };
     let dir = tempfile::tempdir().unwrap();
     let rng = &mut Rng::seed_from_u64(0);
     let topics: Vec<_> = (0..topic_count).map(|n| Topic::Board(GroupId(Hash::of("topic", &n).0))).collect();
-    let log = |topic: usize| LogId { relay: RelayId::ALL[topic % 5], run: 1 };
+    let log = |choice: usize| LogId { relay: RelayId::ALL[choice % 5], run: 1 };
     let zipf = |rng: &mut Rng| (topic_count as f64).powf(rng.random()) as usize - 1;
-    let choices: Vec<u32> = (0..record_count).map(|_| zipf(rng) as u32).collect();
-    let mut positions = vec![0; topic_count];
+    let choose = |rng: &mut Rng| zipf(rng) * logs + rng.random_range(0..logs);
+    let choices: Vec<u32> = (0..record_count).map(|_| choose(rng) as u32).collect();
+    let mut positions = vec![0; topic_count * logs];
     // The store never checks chain hashes, and the relay computes them anyway.
     let head = |position| Head { position, hash: Hash::ZERO };
     let mut run = Run { log: log(0), after: Head::START, records: Records::one(&[7; RECORD_BYTES]) };
@@ -38,10 +41,10 @@ fn main() {
     let (began, threads_before) = (Instant::now(), thread_cpu_ns());
     for (number, batch) in choices.chunks(BATCH).enumerate() {
         timed(&mut turns, || {
-            for topic in batch.iter().map(|topic| *topic as usize) {
-                (run.log, run.after) = (log(topic), head(positions[topic]));
-                positions[topic] += 1;
-                store.append(&topics[topic], &run, head(positions[topic]));
+            for choice in batch.iter().map(|choice| *choice as usize) {
+                (run.log, run.after) = (log(choice), head(positions[choice]));
+                positions[choice] += 1;
+                store.append(&topics[choice / logs], &run, head(positions[choice]));
             }
             store.commit()
         });
@@ -76,9 +79,9 @@ fn main() {
     let began = Instant::now();
     let store = DiskStore::open(dir.path(), options, drop).unwrap().store;
     println!("reopened in {:.0?}", began.elapsed());
-    for topic in (0..2_000).map(|_| zipf(rng)).filter(|topic| positions[*topic] > 0) {
-        let from = positions[topic].saturating_sub(100);
-        timed(&mut reads, || store.read(&topics[topic], log(topic), from, 64 << 10).unwrap());
+    for choice in (0..2_000).map(|_| choose(rng)).filter(|choice| positions[*choice] > 0) {
+        let from = positions[choice].saturating_sub(100);
+        timed(&mut reads, || store.read(&topics[choice / logs], log(choice), from, 64 << 10).unwrap());
     }
     for (name, times) in [("400 appends", turns), ("logs, uniform", lookups), ("read of 100", reads)] {
         let [p50, p99, p999, max] = [0.5, 0.99, 0.999, 1.0].map(|quantile| times.value_at_quantile(quantile));

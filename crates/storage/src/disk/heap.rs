@@ -2,16 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufWriter, Write};
+use std::io::{self};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
+use super::appender::{Appender, FloodGauge};
 use crate::engine::backend::{Failure, Outcome};
 
 const FILE_BYTES: u64 = 64 << 20;
-const BUFFER_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Place {
@@ -25,7 +26,8 @@ pub struct HeapWriter {
     dir: PathBuf,
     /// Each file's length, by number.
     pub files: BTreeMap<u64, u64>,
-    open: Option<(u64, BufWriter<File>)>,
+    open: Option<(u64, Appender)>,
+    flood: FloodGauge,
     next_number: u64,
 }
 
@@ -54,7 +56,7 @@ impl HeapWriter {
             }
         }
         let next_number = files.last_key_value().map_or(0, |(number, _)| number + 1);
-        Ok(HeapWriter { dir, files, open: None, next_number })
+        Ok(HeapWriter { dir, files, open: None, flood: FloodGauge::new(), next_number })
     }
 
     /// The value is readable and durable after [`HeapWriter::sync`].
@@ -62,13 +64,15 @@ impl HeapWriter {
         let (file, writer) = match &mut self.open {
             Some(open) => open,
             None => {
-                let file = File::create_new(self.dir.join(self.next_number.to_string()))?;
+                let last_bytes = self.files.last_key_value().map_or(0, |(_, length)| *length);
+                let is_flood = self.flood.is_flood(Instant::now(), last_bytes);
+                let appender = Appender::create(&self.dir.join(self.next_number.to_string()), is_flood)?;
                 File::open(&self.dir)?.sync_all()?;
                 self.next_number += 1;
-                self.open.insert((self.next_number - 1, BufWriter::with_capacity(BUFFER_BYTES, file)))
+                self.open.insert((self.next_number - 1, appender))
             }
         };
-        writer.write_all(value)?;
+        writer.append(value)?;
         let end = self.files.entry(*file).or_default();
         let place =
             Place { file: *file, offset: *end, length: value.len() as u64, checksum: crc32fast::hash(value) };
@@ -80,9 +84,10 @@ impl HeapWriter {
     }
 
     pub fn sync(&mut self) -> io::Result<()> {
-        let Some((_, writer)) = &mut self.open else { return Ok(()) };
-        writer.flush()?;
-        writer.get_ref().sync_data()
+        if let Some((file, writer)) = &mut self.open {
+            *self.files.entry(*file).or_default() += writer.sync()?;
+        }
+        Ok(())
     }
 
     /// Later values go to a new file.

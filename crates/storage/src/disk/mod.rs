@@ -3,6 +3,7 @@
 //! Under the data directory, `store/` holds `format`, the log's two files and `table/`. A store found
 //! damaged is moved to `damaged/`, replacing the one before.
 
+mod appender;
 mod files;
 mod heap;
 mod index;

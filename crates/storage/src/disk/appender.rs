@@ -1,0 +1,135 @@
+//! Writing one heap file, through the system's page cache or past it.
+//!
+//! Filling fresh pages of the cache costs up to seventeen times as much CPU as writing past it. That is worth
+//! paying only while the cache can keep what is written for long enough to be read.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+/// What a direct write's memory, offset and length are multiples of.
+const BLOCK_BYTES: usize = 4096;
+const BUFFER_BYTES: usize = 512 << 10;
+/// A flood is this much written of late, which takes 35 MB/s for good or 100 MB/s for six seconds.
+const FLOOD_BYTES: f64 = 500e6;
+const HALF_LIFE: Duration = Duration::from_secs(10);
+
+pub struct Appender {
+    file: File,
+    is_direct: bool,
+    /// Never grows, so what follows the first `skipped` bytes stays aligned.
+    buffer: Vec<u8>,
+    skipped: usize,
+}
+
+/// Tells when the heap is written so fast that caching it would only push everything else out.
+pub struct FloodGauge {
+    bytes: f64,
+    at: Instant,
+}
+
+impl Appender {
+    pub fn create(path: &Path, is_flood: bool) -> io::Result<Appender> {
+        let file = File::create_new(path)?;
+        let mut buffer = Vec::<u8>::with_capacity(BLOCK_BYTES + BUFFER_BYTES);
+        let skipped = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
+        buffer.resize(skipped, 0);
+        Ok(Appender { is_direct: is_flood && bypass_cache(&file), file, buffer, skipped })
+    }
+
+    pub fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
+        while let Some((fitting, rest)) = bytes.split_at_checked(BUFFER_BYTES - self.buffered()) {
+            self.buffer.extend_from_slice(fitting);
+            self.write_buffer()?;
+            bytes = rest;
+        }
+        self.buffer.extend_from_slice(bytes);
+        Ok(())
+    }
+
+    /// Returns how many bytes of padding that added.
+    pub fn sync(&mut self) -> io::Result<u64> {
+        let padding = if self.is_direct { self.buffered().wrapping_neg() % BLOCK_BYTES } else { 0 };
+        self.buffer.resize(self.buffer.len() + padding, 0);
+        self.write_buffer()?;
+        self.file.sync_data()?;
+        Ok(padding as u64)
+    }
+
+    fn buffered(&self) -> usize {
+        self.buffer.len() - self.skipped
+    }
+
+    fn write_buffer(&mut self) -> io::Result<()> {
+        self.file.write_all(&self.buffer[self.skipped..])?;
+        self.buffer.truncate(self.skipped);
+        Ok(())
+    }
+}
+
+impl FloodGauge {
+    pub fn new() -> FloodGauge {
+        FloodGauge { bytes: 0.0, at: Instant::now() }
+    }
+
+    /// Counts what was written since the last call.
+    pub fn is_flood(&mut self, now: Instant, written: u64) -> bool {
+        self.bytes = self.bytes / (now - self.at).div_duration_f64(HALF_LIFE).exp2() + written as f64;
+        self.at = now;
+        self.bytes > FLOOD_BYTES
+    }
+}
+
+/// Returns whether the file system allows it.
+#[cfg(target_os = "linux")]
+fn bypass_cache(file: &File) -> bool {
+    use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_setfl, statx};
+    let fits = |alignment: u32| BLOCK_BYTES.is_multiple_of(alignment as usize);
+    statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)
+        .is_ok_and(|needs| fits(needs.stx_dio_mem_align) && fits(needs.stx_dio_offset_align))
+        && fcntl_setfl(file, OFlags::DIRECT).is_ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn bypass_cache(_: &File) -> bool {
+    false
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_value_lies_where_the_lengths_and_the_padding_put_it() {
+        for is_flood in [false, true] {
+            let dir = tempfile::tempdir().unwrap();
+            let path = dir.path().join("0");
+            let (mut appender, mut expected) = (Appender::create(&path, is_flood).unwrap(), Vec::new());
+            for (fill, bytes) in (1..).zip([1, BLOCK_BYTES, BUFFER_BYTES, 0, 3 * BUFFER_BYTES + 7, 400]) {
+                for value in [vec![fill; bytes], vec![!fill; bytes]] {
+                    appender.append(&value).unwrap();
+                    expected.extend(value);
+                }
+                expected.resize(expected.len() + appender.sync().unwrap() as usize, 0);
+                assert!(std::fs::read(&path).unwrap() == expected);
+            }
+        }
+    }
+
+    #[test]
+    fn only_a_lasting_high_rate_is_a_flood() {
+        let (mut gauge, mut now) = (FloodGauge::new(), Instant::now());
+        let mut is_flood_after = |seconds, bytes_per_s| {
+            let each_second = (0..seconds).map(|_| {
+                now += Duration::from_secs(1);
+                gauge.is_flood(now, bytes_per_s)
+            });
+            each_second.fold(false, |_, is_flood| is_flood)
+        };
+        assert!(!is_flood_after(600, 10_000_000));
+        assert!(!is_flood_after(1, 200_000_000));
+        assert!(is_flood_after(10, 100_000_000));
+        assert!(!is_flood_after(30, 10_000_000));
+    }
+}
