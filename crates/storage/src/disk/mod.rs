@@ -138,7 +138,7 @@ impl Options {
 impl Default for Options {
     fn default() -> Options {
         Options {
-            tail_bytes: 64 << 20,
+            tail_bytes: 128 << 20,
             tail_age: Duration::from_secs(10),
             cache_bytes: 32 << 20,
             max_unsynced_bytes: 16 << 20,
