@@ -10,6 +10,11 @@ use tessellate_wire::Time;
 /// How long a sync that nobody waits for may be put off, in the hope of sharing one.
 pub const UNHURRIED_SYNC: Duration = Duration::from_millis(24);
 
+/// An origin that takes more records than this spaces its batches out in proportion. Larger batches share
+/// their signatures, and a topic's records in one share an entry.
+const BULK_RECORDS_PER_S: f32 = 10_000.0;
+const MOST_STRETCH: f32 = 4.0;
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Haste {
     /// It matters only if something else fails.
@@ -40,9 +45,17 @@ pub struct Beats {
     batches: Time,
     links: Time,
     sync: Time,
+    /// When the records that the node has taken were last counted, and how many there were.
+    counted: (Time, u64),
+    records_per_s: f32,
 }
 
 impl Beats {
+    pub fn count(&mut self, now: Time, records_taken: u64) {
+        let (then, taken) = std::mem::replace(&mut self.counted, (now, records_taken));
+        self.records_per_s = (records_taken - taken) as f32 / (now - then).as_secs_f32().max(0.001);
+    }
+
     /// A tick does everything.
     pub fn take(&mut self, now: Time, work: Work, spacing: Duration, is_tick: bool) -> Beat {
         let [batches, links, sync] =
@@ -67,8 +80,10 @@ impl Beats {
             Haste::Hurried => self.sync + spacing / 2,
             Haste::Unhurried => self.sync + UNHURRIED_SYNC,
         };
+        let stretch = self.records_per_s / BULK_RECORDS_PER_S;
+        let batch_spacing = if stretch > 1.0 { spacing.mul_f32(stretch.min(MOST_STRETCH)) } else { spacing };
         [
-            work.batches.then(|| self.batches + spacing),
+            work.batches.then(|| self.batches + batch_spacing),
             work.links.then(|| self.links + spacing / 2),
             work.sync.map(sync),
         ]

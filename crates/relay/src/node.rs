@@ -215,6 +215,7 @@ impl<S: Store> Node<S> {
         let is_tick = now >= self.next_tick;
         if is_tick {
             self.next_tick = now + TICK;
+            self.beats.count(now, self.owner.cx.counters.records_taken);
             self.owner.tick();
             self.gateway.tick(&mut self.owner.cx);
             self.gateway.restart_unlinked(&mut self.owner.cx);
