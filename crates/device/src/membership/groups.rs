@@ -1,8 +1,8 @@
 //! All of a device's groups. An idle one is a summary in memory; its MLS state is loaded when needed.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
-use tessellate_wire::{GroupId, Time};
+use tessellate_wire::{GroupId, Map, Time};
 
 use super::group::{Context, Group};
 use super::{Error, Host, Status};
@@ -15,7 +15,7 @@ const MAX_INVITATIONS: usize = 12_000;
 
 #[derive(Default)]
 pub(super) struct Groups {
-    all: BTreeMap<GroupId, Entry>,
+    all: Map<GroupId, Box<Entry>>,
     /// Those that have had input in this turn.
     touched: BTreeSet<GroupId>,
     /// Groups that were first heard of from an invitation, oldest first.
@@ -51,8 +51,11 @@ impl Groups {
         self.all.get(&group).map(|entry| &entry.group)
     }
 
+    /// In order of their ids.
     pub fn iter(&self) -> impl Iterator<Item = &Group> {
-        self.all.values().map(|entry| &entry.group)
+        let mut groups: Vec<&Group> = self.all.values().map(|entry| &entry.group).collect();
+        groups.sort_by_cached_key(|group| group.id());
+        groups.into_iter()
     }
 
     /// The group will be advanced at the end of the turn.
@@ -99,7 +102,7 @@ impl Groups {
 
     pub fn insert(&mut self, group: Group) {
         self.touched.insert(group.id());
-        self.all.insert(group.id(), Entry { group, alarm: None, weight: 0, last_turn: self.turn });
+        self.all.insert(group.id(), Box::new(Entry { group, alarm: None, weight: 0, last_turn: self.turn }));
     }
 
     pub fn deadline(&self) -> Option<Time> {
@@ -132,7 +135,7 @@ impl Groups {
 
     /// Frees a quarter of the budget at once, so that the sort is rare.
     fn unload_oldest(&mut self) {
-        let mut idle: Vec<&mut Entry> =
+        let mut idle: Vec<&mut Box<Entry>> =
             self.all.values_mut().filter(|entry| entry.group.can_unload()).collect();
         idle.sort_by_key(|entry| entry.last_turn);
         for entry in idle {
