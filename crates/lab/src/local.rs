@@ -159,6 +159,9 @@ impl Worker {
         let result = dir.join(format!("worker-{index}.json"));
         let cpus = options.own_worker_cpus.as_deref().filter(|_| index < reserved_workers(workload, count));
         let mut command = pinned(std::env::current_exe()?, cpus);
+        if index < reserved_workers(workload, count) {
+            crate::process::allow_huge_pages(&mut command)?;
+        }
         command.arg("work").arg(&arguments.workload).args(arguments.overrides.to_arguments());
         command.args([format!("--index={index}"), format!("--count={count}")]);
         command.arg("--federation").arg(federation).arg("--result").arg(&result);

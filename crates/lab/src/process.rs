@@ -42,6 +42,13 @@ pub fn pinned(program: impl AsRef<OsStr>, cpus: Option<&str>) -> Command {
     command
 }
 
+/// A device with thousands of busy boards needs them to keep up. The allocator turns them off in every other process.
+pub fn allow_huge_pages(command: &mut Command) -> Result<()> {
+    command.env("MIMALLOC_ALLOW_THP", "1");
+    // A child inherits this.
+    Ok(rustix::thread::disable_transparent_huge_pages(false)?)
+}
+
 fn usage(pid: u32) -> Result<Usage> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
     // The second field is the program's name, which may hold spaces.
