@@ -16,6 +16,7 @@ use lobby::Lobby;
 use outlook::Outlook;
 use pages::Pages;
 use sessions::{Sessions, Stage};
+use smallvec::SmallVec;
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::limits::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
@@ -40,7 +41,7 @@ pub struct Gateway {
     pub uplinks: Uplinks,
     pub is_draining: bool,
     /// The sessions that get each topic's live records, each with the owner that let it.
-    audiences: Map<Topic, Vec<(SessionId, NodeId)>>,
+    audiences: Map<Topic, SmallVec<[(SessionId, NodeId); 2]>>,
     sessions_of: Map<DeviceId, usize>,
     last_session: u64,
     outlook: Outlook,

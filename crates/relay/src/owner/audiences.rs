@@ -69,6 +69,13 @@ impl Audiences {
         self.by_topic.get(topic).map_or(&[], |audience| &audience.listeners)
     }
 
+    /// Whether a new record would be passed on, or hinted at.
+    pub fn is_heard(&self, topic: &Topic) -> bool {
+        self.by_topic.get(topic).is_some_and(|audience| {
+            audience.has_untold | !audience.live_links.is_empty() | audience.pacing.is_holding()
+        })
+    }
+
     pub fn topics(&self) -> impl Iterator<Item = Topic> {
         self.by_topic.keys().copied()
     }

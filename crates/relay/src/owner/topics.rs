@@ -115,25 +115,29 @@ impl<S: Store> Owner<S> {
     }
 
     /// Draws what appending to these logs will touch into the processor's cache. In a short loop the
-    /// misses overlap. Met one at a time, they cost more than the appends.
-    pub(super) fn warm(&self, logs: &[(Topic, LogId)]) {
+    /// misses overlap. Met one at a time, they cost more than the appends. An origin also names their authors.
+    pub(super) fn warm(&self, logs: &[(Topic, LogId)], authors: &[DeviceId]) {
         let topics = || logs.iter().map(|(topic, _)| topic);
-        let states: Vec<&TopicState> =
-            topics().filter_map(|topic| self.topics.get(topic)).map(Box::as_ref).collect();
-        for state in &states {
+        let places: Vec<_> = topics().map(|topic| self.topics.get(topic)).collect();
+        let states = || places.iter().flatten();
+        for state in states() {
             black_box((
                 state.logs.len(),
                 state.standing,
                 state.noted_era,
                 state.idle_sweeps,
                 state.parked.is_empty(),
+                state.uncounted_bytes,
             ));
         }
-        for state in &states {
+        for (state, author) in places.iter().zip(authors) {
+            black_box(state.and_then(|state| state.access.get(author)));
+        }
+        for state in states() {
             state.logs.iter().for_each(|span| _ = black_box((span.log, span.head.position)));
             state.first_hand.iter().for_each(|(log, _)| _ = black_box(*log));
         }
-        topics().for_each(|topic| _ = black_box(self.audiences.listeners(topic).len()));
+        topics().for_each(|topic| _ = black_box(self.audiences.is_heard(topic)));
         self.store.warm(logs);
     }
 
