@@ -175,6 +175,26 @@ impl Cursor {
         has_moved
     }
 
+    /// Returns whether the place was read, and not confirmed.
+    pub fn unread_from(&mut self, place @ (id, position): Place) -> bool {
+        let is_on_trail = self.has_read(place) && !self.is_confirmed(place);
+        if is_on_trail {
+            let log = self.log_mut(id);
+            log.trail.truncate((position - log.confirmed.position - 1) as usize);
+        }
+        is_on_trail
+    }
+
+    /// Unreads a log that tells another story at or after `head`: as far as it is unconfirmed, or else all of it.
+    /// Returns whether anything confirmed was unread.
+    pub fn step_back(&mut self, id: LogId, head: Head) -> bool {
+        let log = self.log_mut(id);
+        let is_wrong =
+            log.trail.is_empty() || (head.position <= log.confirmed.position && head != log.confirmed);
+        log.trail = VecDeque::new();
+        is_wrong && std::mem::replace(&mut log.confirmed, Head::START) != Head::START
+    }
+
     /// Takes it on trust that the log is read up to `head`, which may be its start.
     pub fn jump(&mut self, id: LogId, head: Head) {
         *self.log_mut(id) = Log { id, confirmed: head, trail: VecDeque::new() };

@@ -59,6 +59,11 @@ impl Exchange {
         *self = Exchange { lost: self.lost.saturating_sub(1), ..Exchange::default() };
     }
 
+    /// Asks again in a while, and holds nothing against the relay.
+    pub fn postpone<S: Store>(&mut self, context: &mut Context<S>) {
+        (self.is_asked, self.due) = (false, context.retry_time(None, TIMEOUT_WEIGHT));
+    }
+
     /// The relay refused, or its answer was of no use.
     pub fn retry_later<S: Store>(&mut self, context: &mut Context<S>, refusal: Option<&Refusal>) {
         self.is_asked = false;

@@ -6,7 +6,7 @@ use tessellate_wire::{Refusal, Set, Topic};
 
 use crate::Store;
 use crate::context::Context;
-use crate::cursor::{Arrival, Cursor, Relation};
+use crate::cursor::{Arrival, Cursor, Place, Relation};
 use crate::exchange::Exchange;
 use crate::membership::Host;
 
@@ -26,6 +26,8 @@ pub(crate) struct Feed {
     target: Option<Heads>,
     early: Vec<Run>,
     early_bytes: usize,
+    /// In each log, where the unconfirmed records that came as early runs begin.
+    splices: Vec<Place>,
     fetch: Exchange,
     /// Runs in this session that contradicted the cursor.
     pub conflicts: usize,
@@ -44,6 +46,7 @@ impl Feed {
             target: None,
             early: Vec::new(),
             early_bytes: 0,
+            splices: Vec::new(),
             conflicts: 0,
             contradicted: Set::default(),
             fetch,
@@ -75,7 +78,7 @@ impl Feed {
     pub fn handle_heads(&mut self, heads: Heads) {
         for &(log, head) in &heads {
             if self.cursor.relation(log, head) == Relation::Conflicts {
-                self.cursor.jump(log, Head::START);
+                self.cursor.step_back(log, head);
                 (self.has_retreated, self.has_conflicted) = (true, true);
             }
         }
@@ -87,14 +90,14 @@ impl Feed {
     }
 
     /// A witness holds `head` under a name that the device does not know. If the own relay has it in a log
-    /// that the device takes for read, the device read another story under that name, and starts it again.
+    /// that the device takes for read, the device read another story under that name, and steps back in it.
     pub fn reread_if_misnamed(&mut self, head: Head) {
         let logs = self.target.iter().flatten().filter(|(_, held)| *held == head);
         for log in logs.map(|(log, _)| *log).collect::<Vec<_>>() {
             if matches!(self.cursor.relation(log, head), Relation::Confirmed | Relation::Conflicts)
                 && self.cursor.logs_with(head).next().is_none()
             {
-                self.start_again(log);
+                self.step_back(log, head);
             }
         }
     }
@@ -119,7 +122,14 @@ impl Feed {
     pub fn handle_page(&mut self, runs: &[Run]) -> (Vec<Arrival>, bool) {
         let mut arrivals = Vec::new();
         let misfits = runs.iter().filter(|run| !self.read(run, &mut arrivals)).count();
+        let paged = arrivals.len();
         self.early.retain(|run| self.cursor.read(&self.topic, run, &mut arrivals) == Err(Relation::Ahead));
+        self.splices.retain(|place| self.cursor.has_read(*place) && !self.cursor.is_confirmed(*place));
+        for Arrival { place, .. } in &arrivals[paged..] {
+            if self.splices.iter().all(|(log, _)| *log != place.0) {
+                self.splices.push(*place);
+            }
+        }
         self.early.shrink_to(2 * self.early.len());
         self.count_early();
         (arrivals, misfits == 0)
@@ -142,6 +152,11 @@ impl Feed {
         }
     }
 
+    /// The page was of no use, through no fault of the relay.
+    pub fn postpone_fetch<S: Store>(&mut self, context: &mut Context<S>) {
+        self.fetch.postpone(context);
+    }
+
     /// Asks for the page after the cursor, or after `other`, unless one is on its way.
     pub fn fetch<S: Store>(&mut self, context: &mut Context<S>, other: Option<&Cursor>) {
         if self.conflicts > self.contradicted.len() + RELAPSES {
@@ -153,11 +168,22 @@ impl Feed {
         }
     }
 
-    fn start_again(&mut self, log: LogId) {
-        self.cursor.jump(log, Head::START);
+    /// The log tells another story than the one that was read, at or after `head`.
+    fn step_back(&mut self, log: LogId, head: Head) {
+        let was_confirmed = !self.undo_splice(log) && self.cursor.step_back(log, head);
         (self.has_retreated, self.has_conflicted) = (true, true);
-        self.conflicts += 1;
-        self.contradicted.insert(log);
+        // Stories that part within the confirmed records take two steps back.
+        self.conflicts += usize::from(self.contradicted.insert(log) || !was_confirmed);
+    }
+
+    /// An early run that the last relay spoiled fits at its start. The pages before it need not be read again.
+    fn undo_splice(&mut self, log: LogId) -> bool {
+        let splice = self.splices.extract_if(.., |(spliced, _)| *spliced == log).next();
+        let is_undone = splice.is_some_and(|place| self.cursor.unread_from(place));
+        if is_undone {
+            (self.early, self.early_bytes) = Default::default();
+        }
+        is_undone
     }
 
     fn count_early(&mut self) {
@@ -168,7 +194,7 @@ impl Feed {
     fn read(&mut self, run: &Run, arrivals: &mut Vec<Arrival>) -> bool {
         match self.cursor.read(&self.topic, run, arrivals) {
             Err(Relation::Conflicts) => {
-                self.start_again(run.log);
+                self.step_back(run.log, run.after);
                 if let Some(target) = &mut self.target {
                     target.push((run.log, Head { position: run.after.position.max(1), ..run.after }));
                 }

@@ -171,7 +171,11 @@ impl<D: Document> Board<D> {
             || !arrivals.is_empty()
             || self.feed.has_retreated
             || !(self.feed.is_behind() || is_for_audit);
-        self.feed.end_fetch(&mut core.context, has_helped && do_all_fit, None);
+        match has_helped && do_all_fit {
+            // What follows a snapshot may be trimmed by now, or lie under other names at this relay.
+            false if is_for_audit => self.feed.postpone_fetch(&mut core.context),
+            is_of_use => self.feed.end_fetch(&mut core.context, is_of_use, None),
+        }
         if !do_all_fit {
             self.renew_at = Some(core.context.retry_time(None, 0));
         }

@@ -19,7 +19,7 @@ use crate::snapshots::{await_trim, world, write};
 use crate::{await_key, meter, move_to, relay_of, request_from, team};
 
 /// Relay 4 sends the run to one peer alone.
-fn tell(world: &mut World, peer: RelayId, group: GroupId, run: Run) {
+pub fn tell(world: &mut World, peer: RelayId, group: GroupId, run: Run) {
     let (topic, liar) = (Topic::Board(group), relay(4));
     let root = Tree::new(run.records.iter().map(|record| Record::digest(&topic, record)).collect()).root();
     let taken = world.signer(liar).sign(Taken { root, except: Vec::new() });
@@ -214,17 +214,4 @@ fn a_batch_that_has_to_wait_is_signed_for_although_another_relay_sends_the_same_
     let run = Run { log: LogId { relay: relay(4), run: 1 }, after: Head::START, records: submitted.take() };
     tell(&mut world, relay(2), group, run);
     assert!(world.run_within(ms(1500), |world| world.is_saved(edit)), "it had to be sent again");
-}
-
-#[test]
-fn a_log_that_another_begins_with_casts_no_suspicion_on_honest_relays() {
-    let mut world = World::new(9);
-    let ([ann, _], group) = team(&mut world);
-    world.distrust(relay(4));
-    // The last two make a branch.
-    for (peer, run, records) in [(0, 1, "a"), (0, 2, "ab"), (0, 3, "c"), (1, 3, "d")] {
-        let (log, records) = (LogId { relay: relay(4), run }, records.bytes().map(|byte| [byte]).collect());
-        tell(&mut world, relay(peer), group, Run { log, after: Head::START, records });
-    }
-    assert!(!world.run_within(Duration::from_secs(90), |world| relay_of(world, ann) != Some(relay(0))));
 }

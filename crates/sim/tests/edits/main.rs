@@ -18,6 +18,7 @@ mod restarts;
 mod snapshot_questions;
 mod snapshots;
 mod stalls;
+mod stories;
 
 use std::cell::Cell;
 use std::rc::Rc;

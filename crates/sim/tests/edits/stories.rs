@@ -1,0 +1,115 @@
+//! Readers get through a liar's stories, whatever each relay calls them, and blame no honest relay.
+
+use std::time::Duration;
+
+use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::log::{Head, LogId, Run};
+use tessellate_wire::{GroupId, RelayId, Topic};
+
+use crate::liars::tell;
+use crate::snapshots::{world, write};
+use crate::{await_key, message_to, meter, move_to, relay_of, team};
+
+/// Relay 4 tells each peer a story of one of its logs, with a record for each letter.
+fn tell_stories(world: &mut World, group: GroupId, stories: &[(usize, u64, &str)]) {
+    world.distrust(relay(4));
+    for &(peer, run, letters) in stories {
+        let (log, records) = (LogId { relay: relay(4), run }, letters.bytes().map(|byte| [byte]).collect());
+        tell(world, relay(peer), group, Run { log, after: Head::START, records });
+    }
+}
+
+#[track_caller]
+fn assert_stays(world: &mut World, device: Dev, at: RelayId) {
+    assert!(!world.run_within(Duration::from_secs(90), |world| relay_of(world, device) != Some(at)));
+}
+
+/// Relay 4 spoils every live record that it gives the device, and gives it no page.
+fn spoil_live_records(world: &mut World, device: Dev) {
+    world.distrust(relay(4));
+    world.tamper(move |packet| {
+        match &mut packet.message {
+            _ if (packet.from.relay(), packet.to) != (Some(relay(4)), device.into()) => {}
+            Message::ToDevice(ToDevice::Page { .. }) => return Fate::Drop,
+            Message::ToDevice(ToDevice::Run { run, .. }) => {
+                run.records = run.records.iter().map(|record| &record[1..]).collect();
+            }
+            _ => {}
+        }
+        Fate::Deliver
+    });
+}
+
+/// Moves the device to relay 1, and returns how many records it reads there in pages until it has the key.
+fn records_paged(world: &mut World, device: Dev, group: GroupId, key: &str) -> usize {
+    let records = meter(world, move |packet| match message_to(packet, device) {
+        Some(ToDevice::Page { runs, .. }) if packet.from.relay() == Some(relay(1)) => {
+            runs.iter().map(|run| run.records.iter().count()).sum()
+        }
+        _ => 0,
+    });
+    move_to(world, device, relay(1));
+    await_key(world, device, group, key);
+    records.get()
+}
+
+#[test]
+fn a_log_that_another_begins_with_casts_no_suspicion_on_honest_relays() {
+    let mut world = World::new(1);
+    let ([ann, _], group) = team(&mut world);
+    // The last two make a branch.
+    tell_stories(&mut world, group, &[(0, 1, "a"), (0, 2, "ab"), (0, 3, "c"), (1, 3, "d")]);
+    assert_stays(&mut world, ann, relay(0));
+}
+
+/// Its relay may have trimmed the records that follow, or hold them under other names.
+#[test]
+fn a_writer_that_cannot_read_on_from_a_snapshot_does_not_blame_its_relay() {
+    let mut world = world(2, 20);
+    let ([ann, bob], group) = team(&mut world);
+    world.tamper(|packet| {
+        if let Message::ToDevice(ToDevice::Page { topic: Topic::Board(_), runs, more }) = &mut packet.message
+        {
+            (*runs, *more) = (Vec::new(), false);
+        }
+        Fate::Deliver
+    });
+    let pages = meter(&mut world, move |packet| {
+        usize::from(matches!(message_to(packet, bob), Some(ToDevice::Page { topic: Topic::Board(_), .. })))
+    });
+    write(&mut world, ann, group, 200);
+    assert_stays(&mut world, bob, relay(1));
+    assert!(pages.get() > 8, "the check of the snapshot took only {} pages", pages.get());
+}
+
+#[test]
+fn live_records_that_a_liar_spoiled_during_backfill_do_not_make_a_reader_start_again_elsewhere() {
+    let mut world = World::new(3);
+    world.device_config.page_bytes = 300;
+    let ([ann, bob], group) = team(&mut world);
+    world.close(bob, group);
+    move_to(&mut world, bob, relay(4));
+    write(&mut world, ann, group, 30);
+    world.run_for(Duration::from_secs(1));
+    spoil_live_records(&mut world, bob);
+    world.open(bob, group);
+    world.run_for(Duration::from_secs(1));
+    world.set(ann, group, "last", "1");
+    world.run_for(Duration::from_secs(1));
+    assert!(records_paged(&mut world, bob, group, "last") < 40);
+}
+
+#[test]
+fn a_spoiled_record_sends_a_reader_back_only_to_what_witnesses_have_confirmed() {
+    let mut world = World::new(4);
+    let ([ann, bob], group) = team(&mut world);
+    write(&mut world, ann, group, 30);
+    world.run_for(Duration::from_secs(1));
+    move_to(&mut world, bob, relay(4));
+    world.run_for(Duration::from_secs(3));
+    spoil_live_records(&mut world, bob);
+    world.set(ann, group, "last", "1");
+    world.run_for(Duration::from_secs(1));
+    assert!(records_paged(&mut world, bob, group, "last") < 10);
+}
