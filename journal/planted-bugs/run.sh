@@ -10,8 +10,8 @@ batch=50
 most_seeds=${MOST_SEEDS:-3000}
 
 build() {
-    cargo build --quiet --release -p tessellate-sim --example seeds 2>"$copy/build.log" &&
-        cp target/release/examples/seeds "$copy/$1"
+    cargo build --quiet --profile quick -p tessellate-sim --example seeds 2>"$copy/build.log" &&
+        cp target/quick/examples/seeds "$copy/$1"
 }
 
 # Prints the first failure that the sound build does not share.
@@ -30,7 +30,7 @@ first_catch() {
 # Prints the first of the scripted scenarios that fails.
 failing_script() {
     local results
-    results=$(cargo test --release -p tessellate-sim --test narrow_races --test hidden_votes 2>/dev/null || true)
+    results=$(cargo test --profile quick -p tessellate-sim --test narrow_races --test hidden_votes 2>/dev/null || true)
     grep -m1 -o '^test .* FAILED' <<<"$results"
 }
 
@@ -38,7 +38,7 @@ rm -rf "$copy/crates"
 mkdir -p "$copy"
 git -C "$root" archive HEAD crates .cargo Cargo.toml Cargo.lock | tar -xm -C "$copy"
 cd "$copy"
-export CARGO_PROFILE_RELEASE_DEBUG=false CARGO_INCREMENTAL=1
+export CARGO_PROFILE_QUICK_DEBUG=false
 build sound
 
 status=0
