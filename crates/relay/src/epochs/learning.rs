@@ -1,6 +1,6 @@
 //! Coming to hold an epoch: from the votes that relays exchange, or by fetching it from a peer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -249,7 +249,7 @@ impl<H: Host> Group<'_, H> {
     fn install(&mut self, epochs: Vec<Epoch>, advance: Advance) {
         let (id, unix_s) = (self.id, self.host.clock().unix_s);
         let newest = epochs.last().expect("a job has at least one value").certificate.choice;
-        let mut acceptor = self.row.acceptor.clone();
+        let (mut acceptor, mut vacated) = (self.row.acceptor.clone(), BTreeSet::new());
         for (epoch, Step { transition, standing, reset_by, value }) in epochs.into_iter().zip(advance.steps) {
             let store = self.host.store();
             let choice = epoch.certificate.choice;
@@ -260,9 +260,12 @@ impl<H: Host> Group<'_, H> {
             rows::STANDING.put(store, id, &(), &standing);
             reset_by.iter().for_each(|device| rows::RESETS.put(store, id, device, &unix_s));
             for change in &transition.access {
-                let stays = change.before != Access::None && change.after != Access::None;
-                let seat = stays.then(|| rows::SEATS.get(store, id, &change.device)).flatten();
-                let since = seat.map_or(choice.slot, |seat| seat.since);
+                let seat =
+                    (change.before != Access::None).then(|| rows::SEATS.get(store, id, &change.device));
+                let mut since = seat.flatten().map_or(choice.slot, |seat| seat.since);
+                if change.after == Access::None {
+                    vacated.insert(std::mem::replace(&mut since, choice.slot));
+                }
                 let seat = SeatRow { access: change.after, since, expires_unix_s: change.expires_unix_s };
                 rows::SEATS.put(store, id, &change.device, &seat);
                 if change.before == Access::Write && change.after != Access::Write {
@@ -276,6 +279,7 @@ impl<H: Host> Group<'_, H> {
         let store = self.host.store();
         rows::ROSTERS.put_encoded(store, id, &(), advance.roster_row);
         rows::OBSERVERS.put_encoded(store, id, &(), advance.observer_row);
+        rows::drop_spent_welcomes(store, id, vacated);
         if advance.roster.is_deleted() {
             rows::WELCOMES.clear(store, id);
         }

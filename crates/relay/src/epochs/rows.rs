@@ -1,5 +1,6 @@
 //! What the acceptor keeps on disk. A row's id is its group's, followed by the table's own key.
 
+use std::collections::BTreeSet;
 use std::marker::PhantomData;
 
 use bytes::Bytes;
@@ -128,6 +129,21 @@ pub fn put_value(store: &mut dyn Store, group: GroupId, hash: &Hash, value: &Val
 pub fn delete_value(store: &mut dyn Store, group: GroupId, hash: &Hash) {
     BODIES.delete(store, group, hash);
     WELCOMES.delete(store, group, hash);
+}
+
+/// Of these epochs, drops the Welcome of each from which no seat dates any more. Nobody could ask for it.
+pub fn drop_spent_welcomes(store: &mut dyn Store, group: GroupId, mut epochs: BTreeSet<u64>) {
+    if epochs.is_empty() {
+        return;
+    }
+    for seat in SEATS.of_group(store, group).iter().filter(|seat| seat.access != Access::None) {
+        epochs.remove(&seat.since);
+    }
+    for epoch in epochs {
+        if let Some(certificate) = CERTIFICATES.get(store, group, &epoch) {
+            WELCOMES.delete(store, group, &certificate.choice.value);
+        }
+    }
 }
 
 /// The value of each of the acceptor's votes.

@@ -280,3 +280,34 @@ fn a_flood_of_false_invitations_hides_no_later_one() {
     assert_eq!(world.device(bob).membership().group(group).unwrap().status, Status::Member);
     assert!(world.device(bob).membership().groups().count() <= 12_001);
 }
+
+#[test]
+fn relays_keep_a_welcome_for_as_long_as_one_of_its_seats() {
+    let mut world = World::new(31);
+    let [admin, late, leaver] = world.add_users();
+    let group = world.group_of(admin, &[]);
+    world.kill(late);
+    let (user, role) = (world.user(leaver), Role::Editor);
+    world.commit(admin, group, Change::Add { users: vec![world.user(late), user], role });
+    let welcomes = |world: &mut World| {
+        world.run_for(seconds(2));
+        let nodes = world.nodes().into_iter();
+        nodes.map(|node| world.store(node).scan(&b"W"[..]..&b"X"[..], usize::MAX).len()).collect::<Vec<_>>()
+    };
+    let before = welcomes(&mut world);
+    for _ in 0..5 {
+        world.commit(admin, group, Change::Remove { user });
+        world.commit(admin, group, Change::Add { users: vec![user], role });
+    }
+    world.commit(admin, group, Change::Remove { user });
+    assert_eq!(welcomes(&mut world), before);
+
+    // A relay that has lost its disk gets the epochs without the Welcomes that are gone.
+    world.wipe(relay(2));
+    world.start(relay(2));
+    world.power_off(admin);
+    world.run_for(seconds(20));
+    assert_eq!(welcomes(&mut world), before);
+    world.start(late);
+    world.run_until("it has joined", |world| world.is_member(late, group));
+}
