@@ -9,12 +9,14 @@ use tessellate_wire::{Map, RelayId, Time, Topic};
 /// A topic gains a log whenever a node that takes records for it has crashed, so few have this many.
 const FREE_LOGS: usize = 64;
 const PAUSE_PER_LOG: Duration = Duration::from_secs(1);
+/// So that an old board bears a node that crashes several times in a row. The rate in the long run is the same.
+const PAUSES_OWED: u32 = 8;
 /// It doubles with each branch that the topic has of that origin.
 const OWN_STORY_WAITS: Duration = Duration::from_secs(120);
 const MOST_DOUBLINGS: usize = 10;
 const FORGET_AFTER: Duration = Duration::from_secs(3600);
 
-/// From when each peer may go on.
+/// When each peer's pauses end.
 #[derive(Default)]
 pub struct NewLogs {
     next_log: Map<(Topic, RelayId), Time>,
@@ -24,10 +26,12 @@ pub struct NewLogs {
 impl NewLogs {
     /// Whether the teller may add a log to a topic that has so many.
     pub fn admit(&mut self, topic: Topic, teller: RelayId, logs: usize, now: Time) -> bool {
-        let is_admitted = self.next_log.get(&(topic, teller)).is_none_or(|from| *from <= now);
+        let pause = PAUSE_PER_LOG * logs.saturating_sub(FREE_LOGS) as u32;
+        let paid_at = self.next_log.get(&(topic, teller)).map_or(now, |at| now.max(*at));
+        let is_admitted = paid_at - now <= pause * PAUSES_OWED;
         if is_admitted && logs > FREE_LOGS {
             make_room(&mut self.next_log, now);
-            self.next_log.insert((topic, teller), now + PAUSE_PER_LOG * (logs - FREE_LOGS) as u32);
+            self.next_log.insert((topic, teller), paid_at + pause);
         }
         is_admitted
     }

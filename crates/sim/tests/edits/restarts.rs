@@ -54,3 +54,22 @@ fn a_device_leaves_a_relay_that_only_ever_restarts_it() {
     assert!(world.is_saved(edit));
     await_key(&mut world, bob, group, "key");
 }
+
+#[test]
+fn a_board_with_many_finished_logs_saves_at_once_after_more_crashes() {
+    let mut world = World::new(9);
+    let ([ann], group) = team(&mut world);
+    crate::pin(&mut world, ann, relay(0));
+    for crash in 0..104 {
+        // Hours apart, and then four in a row.
+        let pause = Duration::from_secs(if crash < 100 { 3600 } else { 0 });
+        world.nodes().into_iter().for_each(|node| world.jump_clock(node, 0, pause));
+        world.restart(relay(0));
+        world.run_for(Duration::from_secs(5));
+        let edit = world.set(ann, group, "key", "1");
+        assert!(
+            world.run_within(Duration::from_secs(5), |world| world.is_saved(edit)),
+            "after crash {crash}"
+        );
+    }
+}
