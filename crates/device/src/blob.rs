@@ -70,6 +70,7 @@ pub(crate) fn store<S: Store>(rows: &mut Rows<S>, topic: Topic, content: &Bytes)
 
 pub(crate) fn delete<S: Store>(rows: &mut Rows<S>, topic: Topic) {
     rows.delete_all(&Table::Chunk.of_topic(topic));
+    rows.delete(Table::Cursor.of_topic(topic));
 }
 
 /// A blob on its way into the store. Each page is stored with the cursor, so it resumes after a restart.

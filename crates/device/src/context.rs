@@ -49,6 +49,8 @@ pub(crate) struct Backstage {
     /// The signed notice, until the check begins.
     pub notice: Option<Bytes>,
     pub until: Time,
+    /// When it last had a snapshot to take or check.
+    pub busy_at: Time,
 }
 
 /// Work for a part of the device that the asker cannot reach. It is done in the same turn.
@@ -60,6 +62,8 @@ pub(crate) enum Errand {
     Unwatch(GroupId),
     /// Fetches a blob that a board is waiting for.
     Download(Topic),
+    /// Drops a blob that is no longer wanted, however much of it has come.
+    Discard(Topic),
     /// The board's document holds edits that were refused.
     Taint(GroupId),
 }

@@ -36,6 +36,8 @@ pub(crate) enum Table {
     /// A blob's chunks, by topic and index.
     Chunk = b'd',
     Charter = b'f',
+    /// By group: the snapshots that were last fetched to load and to check.
+    Fetched = b'e',
     /// The first own edit that waits for what it builds on, by group.
     Gate = b'g',
     /// Merged records that few relays may hold, by group and number.

@@ -12,7 +12,7 @@ use tessellate_wire::{StreamId, Time, Topic};
 
 use super::content::Content;
 use super::replica::{Replica, stream_of};
-use super::snapshot::{Fetched, Snapshot};
+use super::snapshot::{Fetched, Purpose, Snapshot};
 use crate::context::Core;
 use crate::cursor::{Arrival, Cursor};
 use crate::feed::Feed;
@@ -86,7 +86,7 @@ impl Audit {
     ) -> Finding {
         let newcomer = match &mut self.newcomer {
             Some(newcomer) => newcomer,
-            None => match Snapshot::fetch(core, own.group, &self.notice) {
+            None => match Snapshot::fetch(core, own.group, &self.notice, Purpose::Check) {
                 Fetched::Ready(snapshot)
                     if self.notice.releases.iter().all(|blob| snapshot.pending.spent.contains(blob)) =>
                 {

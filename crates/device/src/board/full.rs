@@ -8,8 +8,9 @@ use tessellate_wire::record::SnapshotNotice;
 use super::audit::{Audit, Finding};
 use super::content::Content;
 use super::presence::Presence;
-use super::snapshot::{Offers, Snapshot, Stance, parse_notice, post_notice};
+use super::snapshot::{BYTES_PER_RECORD, Offers, Snapshot, Stance, parse_notice, post_notice};
 use crate::context::{Core, Standing};
+use crate::cursor::Cursor;
 use crate::feed::Feed;
 use crate::outbox::Outbox;
 use crate::witnesses::Witnesses;
@@ -19,6 +20,7 @@ use crate::{Document, Store};
 const KEPT_BYTES: usize = 1 << 20;
 /// Records from epochs that never come. Beyond this, the board is read afresh from another relay.
 const MAX_EARLY_BYTES: usize = 32 << 20;
+const STALE_AFTER_RECORDS: u64 = 5_000;
 const SOON: Duration = Duration::from_millis(500);
 /// A record that waits this long suggests that the relay is missing something.
 const GAP_WITHIN: Duration = Duration::from_secs(2);
@@ -53,6 +55,22 @@ impl<D: Document> Full<D> {
                 self.audit = Some(Box::new(Audit::new(notice, outbox.next_edit(self.content.group))));
             }
             _ => {}
+        }
+    }
+
+    pub fn is_busy_with_snapshot(&self) -> bool {
+        self.audit.is_some() || !matches!(self.draft, Draft::None)
+    }
+
+    /// A check reads all that follows the snapshot a second time, and may never catch up with a writer in a burst.
+    /// That writer can confirm a fresh one at once.
+    pub fn replace_stale_snapshot(&mut self, feed: &Feed) {
+        let is_stale = |audit: &Audit| {
+            let later = Cursor::at(audit.notice.covers.clone(), false).distance_to(&feed.cursor.heads());
+            later > STALE_AFTER_RECORDS.max(audit.notice.bytes / BYTES_PER_RECORD)
+        };
+        if matches!(self.draft, Draft::None) && self.audit.as_deref().is_some_and(is_stale) {
+            self.draft = Draft::Wanted;
         }
     }
 

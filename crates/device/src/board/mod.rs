@@ -70,8 +70,12 @@ impl<D: Document> Board<D> {
         self.witnesses.is_synced
     }
 
-    pub fn is_auditing(&self) -> bool {
-        self.full.as_ref().is_some_and(|full| full.audit.is_some())
+    pub fn is_busy_with_snapshot(&self) -> bool {
+        self.full.as_ref().is_some_and(|full| full.is_busy_with_snapshot())
+    }
+
+    pub fn replace_stale_snapshot(&mut self) {
+        self.full.iter_mut().for_each(|full| full.replace_stale_snapshot(&self.feed));
     }
 
     pub fn is_caught_up(&self) -> bool {

@@ -11,17 +11,18 @@ use tessellate_wire::{BlobId, GroupId, Topic, decode, encode};
 use super::content::Content;
 use super::replica::{Pending, StreamKey};
 use crate::blob::{self, Availability, MAX_BLOB_BYTES};
-use crate::context::Core;
+use crate::context::{Context, Core, Errand};
 use crate::cursor::Cursor;
 use crate::document::apply_all;
 use crate::membership::Authority;
 use crate::outbox::{Cargo, Outbox};
+use crate::rows::Table;
 use crate::sealing::parse_authored;
 use crate::{Document, EditId, Edits, Event, Store};
 
 const VERSION: u8 = 1;
 /// Reading a record takes about as long as loading this much of a snapshot.
-const BYTES_PER_RECORD: u64 = 256;
+pub(super) const BYTES_PER_RECORD: u64 = 256;
 /// Keeps a notice well within one record.
 const MAX_RELEASES: usize = 1024;
 
@@ -38,6 +39,12 @@ pub(super) enum Fetched {
     Ready(Box<Snapshot>),
     NotYet,
     Unusable,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Purpose {
+    Load,
+    Check,
 }
 
 /// A notice's sequence number, which tells a sole writer's two notices apart.
@@ -68,11 +75,19 @@ impl Snapshot {
         Some(SnapshotNotice { blob, bytes: bytes.len() as u64, covers: snapshot.covers, releases })
     }
 
-    pub fn fetch<S: Store>(core: &mut Core<S>, group: GroupId, notice: &SnapshotNotice) -> Fetched {
+    pub fn fetch<S: Store>(
+        core: &mut Core<S>,
+        group: GroupId,
+        notice: &SnapshotNotice,
+        purpose: Purpose,
+    ) -> Fetched {
         let topic = Topic::Blob(group, notice.blob);
         let bytes = match blob::request(&mut core.context, topic) {
             Availability::Stored(bytes) => bytes,
-            Availability::Fetching => return Fetched::NotYet,
+            Availability::Fetching => {
+                discard_earlier(&mut core.context, group, notice.blob, purpose);
+                return Fetched::NotYet;
+            }
             Availability::NotFound => return Fetched::Unusable,
         };
         blob::delete(&mut core.context.rows, topic);
@@ -104,6 +119,18 @@ impl Snapshot {
         let streams = (self.streams.into_iter())
             .map(|((author, stream), count)| Edits { first: EditId { author, stream, sequence: 0 }, count });
         core.context.emit(Event::SnapshotMerged { group: content.group, streams: streams.collect() });
+    }
+}
+
+/// A download outlives whatever asked for it, so that it can resume. One that is overtaken would stay for ever.
+fn discard_earlier<S: Store>(context: &mut Context<S>, group: GroupId, blob: BlobId, purpose: Purpose) {
+    let key = Table::Fetched.of_group(group);
+    let mut fetched: [Option<BlobId>; 2] = context.rows.get(&key).unwrap_or_default();
+    let earlier = fetched[purpose as usize].replace(blob);
+    if earlier != Some(blob) {
+        let unwanted = earlier.filter(|_| !fetched.contains(&earlier));
+        context.errands.extend(unwanted.map(|blob| Errand::Discard(Topic::Blob(group, blob))));
+        context.rows.put(key, &fetched);
     }
 }
 
@@ -167,7 +194,7 @@ impl Offers {
                 *self = Offers::default();
                 break;
             };
-            match Snapshot::fetch(core, content.group, notice) {
+            match Snapshot::fetch(core, content.group, notice, Purpose::Load) {
                 Fetched::Ready(snapshot) => snapshot.merge_into(core, content, cursor, &self.trimmed),
                 Fetched::NotYet => return true,
                 Fetched::Unusable => {}

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
-use tessellate_wire::{GroupId, Topic};
+use tessellate_wire::{GroupId, Time, Topic};
 
 use super::Device;
 use crate::board::Board;
@@ -16,6 +16,9 @@ use crate::{Document, Event, Store};
 
 /// What was read by then is stored, so the next attempt goes on from there.
 const LONGEST: Duration = Duration::from_secs(300);
+/// While another writer is in a burst, the next question comes sooner than this. Starting again for each would
+/// leave the device ever further behind.
+const LINGER: Duration = Duration::from_secs(3);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 impl<S: Store, D: Document> Device<S, D> {
@@ -26,8 +29,12 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         context.agenda.touch(Topic::Board(group));
         if let Some(backstage) = context.backstage.as_mut().filter(|backstage| backstage.group == group) {
-            backstage.notice = confirm.or(backstage.notice.take());
-        } else if let Some(board) = self.boards.get_mut(&group) {
+            backstage.until = context.clock.now + LONGEST;
+            if confirm.is_some() {
+                return backstage.notice = confirm;
+            }
+        }
+        if let Some(board) = self.boards.get_mut(&group) {
             board.handle_snapshot_wanted(&self.outbox, confirm.as_deref());
         } else if confirm.is_some() {
             self.open_backstage(group, confirm);
@@ -48,7 +55,8 @@ impl<S: Store, D: Document> Device<S, D> {
             && self.core.standing(group) == Standing::Writer;
         if can_open {
             let context = &mut self.core.context;
-            context.backstage = Some(Backstage { group, notice, until: context.now() + LONGEST });
+            context.backstage =
+                Some(Backstage { group, notice, until: context.now() + LONGEST, busy_at: Time(0) });
             let document = D::empty(context.rng.random());
             let board = Board::open(&mut self.core, &self.outbox, group, document);
             self.follow_live(group, board);
@@ -63,12 +71,16 @@ impl<S: Store, D: Document> Device<S, D> {
         let (Some(backstage), Some(board)) = (backstage, self.boards.get_mut(&group)) else { return };
         if let Some(notice) = backstage.notice.take_if(|_| board.is_synced()) {
             board.handle_snapshot_wanted(&self.outbox, Some(&notice));
+            board.replace_stale_snapshot();
             context.agenda.touch(Topic::Board(group));
         }
-        let is_done =
-            backstage.notice.is_none() && !board.is_auditing() && self.outbox.held_back(group).is_none();
-        let until = backstage.until;
-        if is_done || context.is_due(Topic::Board(group), until) {
+        let is_busy = backstage.notice.is_some() || board.is_busy_with_snapshot();
+        if is_busy {
+            backstage.busy_at = context.clock.now;
+        }
+        let is_needed = is_busy || self.outbox.held_back(group).is_some();
+        let until = if is_needed { backstage.until } else { backstage.busy_at + LINGER };
+        if context.is_due(Topic::Board(group), until) {
             self.leave_backstage(group);
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tessellate_wire::{Clock, GroupId, Time, Topic};
 
 use super::Device;
-use crate::blob::{Download, Progress};
+use crate::blob::{self, Download, Progress};
 use crate::board::Board;
 use crate::context::{Errand, Standing};
 use crate::mailbox::Mailbox;
@@ -152,6 +152,10 @@ impl<S: Store, D: Document> Device<S, D> {
             Errand::Unwatch(group) => self.subscriptions.set_watched(context, Topic::Board(group), false),
             Errand::Download(topic) => {
                 self.download(topic);
+            }
+            Errand::Discard(topic) => {
+                self.downloads.remove(&topic);
+                blob::delete(&mut context.rows, topic);
             }
             Errand::Taint(group) => self.boards.get_mut(&group).into_iter().for_each(Board::taint),
         }

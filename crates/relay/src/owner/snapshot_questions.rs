@@ -1,5 +1,6 @@
 //! Asking a writer for a snapshot of a long board and a second to confirm it, until they do.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 const MOST_DOUBLINGS: u32 = 4;
 /// Time for a writer that has the board open, at any relay, to confirm a small snapshot.
 const CONFIRMED_WITHIN: Duration = Duration::from_secs(4);
+/// With records enough for this many more snapshots, that time is cut short.
+const BURST: u64 = 4;
 /// A proposal and its confirmation.
 const NOTICES: u64 = 2;
 
@@ -36,10 +39,28 @@ pub struct SnapshotQuestions {
 
 #[derive(Clone, Copy)]
 struct Question {
+    stage: Stage,
     /// Or when an answer was last seen to be under way.
     asked_at: Time,
     repeat_at: Time,
-    doublings: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// A snapshot is new, and writers that have the board open get a moment to confirm it.
+    Proposed,
+    /// The next wait is doubled this many times.
+    Asked(u32),
+    /// A snapshot is confirmed, and no edit came while it was made. Notices alone could call for ever more.
+    Answered,
+}
+
+/// What a board calls for.
+struct Need {
+    /// Records until a new snapshot is due.
+    left: u64,
+    /// The snapshot that awaits confirmation, and how many records follow it.
+    unconfirmed: Option<(Snapshot, u64)>,
 }
 
 /// When a cached board next needs looking at.
@@ -47,14 +68,14 @@ struct Question {
 pub struct SnapshotWatch {
     /// Records to let pass first.
     patience: u64,
-    /// Whether no edit has come since a new snapshot was last asked for. Notices alone could call for ever more.
+    /// Whether no edit has come since a new snapshot was last asked for.
     is_quiet: bool,
 }
 
 impl SnapshotQuestions {
-    fn open(&mut self, group: GroupId, now: Time, wait: Duration, doublings: u32) {
+    fn open(&mut self, group: GroupId, stage: Stage, now: Time, wait: Duration) {
         self.close(group);
-        self.open.insert(group, Question { asked_at: now, repeat_at: now + wait, doublings });
+        self.open.insert(group, Question { stage, asked_at: now, repeat_at: now + wait });
         self.timers.insert((now + wait, group));
     }
 
@@ -79,34 +100,43 @@ impl SnapshotWatch {
 
 impl<S: Store> Owner<S> {
     pub(super) fn consider_snapshot(&mut self, group: GroupId) {
-        let (left, unconfirmed) = self.weigh_snapshots(group);
+        let (Need { left, unconfirmed }, now) = (self.weigh_snapshots(group), self.cx.now());
+        let (usual, is_over_quota) = (self.cx.limits.snapshot_after_records, self.is_over_quota(group));
         let is_due = left == 0 || unconfirmed.is_some();
-        let patience = if is_due { self.cx.limits.snapshot_after_records / 16 } else { left };
-        let is_over_quota = self.is_over_quota(group);
-        self.topic(&Topic::Board(group)).snapshots.patience = if is_over_quota { 0 } else { patience };
-        let question = self.snapshot_questions.open.get(&group);
-        if is_due && question.is_none_or(|question| self.cx.now() - question.asked_at >= ASK_AGAIN_AFTER) {
-            self.ask_open_boards(group, unconfirmed.as_ref());
+        let watch = &mut self.topic(&Topic::Board(group)).snapshots;
+        watch.patience = if is_over_quota {
+            0
+        } else if is_due {
+            usual / 16
+        } else {
+            left
+        };
+        let is_quiet = watch.is_quiet;
+        let is_outrun = unconfirmed.as_ref().is_some_and(|(_, later)| *later > usual.saturating_mul(BURST));
+        match self.snapshot_questions.open.get(&group).copied() {
+            _ if !is_due => {}
+            Some(Question { stage: Stage::Proposed, .. }) if is_outrun => self.repeat_question(group),
+            Some(Question { stage, asked_at, .. })
+                if now - asked_at < ASK_AGAIN_AFTER && (stage != Stage::Answered || is_quiet) => {}
+            _ => {
+                let unconfirmed = unconfirmed.filter(|_| left > 0);
+                self.ask_open_boards(group, unconfirmed.as_ref().map(|(snapshot, _)| snapshot));
+            }
         }
     }
 
     /// So one is being made, whichever relay asked. A chunk that comes after its notice delays no confirmation.
     pub(super) fn handle_snapshot_chunk(&mut self, group: GroupId) {
-        let question = self.snapshot_questions.open.get(&group);
-        if question.is_none_or(|question| question.repeat_at - question.asked_at >= ASK_AGAIN_AFTER)
+        if self.snapshot_questions.open.get(&group).is_none_or(|question| question.stage != Stage::Proposed)
             && !self.audiences.listeners(&Topic::Board(group)).is_empty()
         {
-            self.snapshot_questions.open(group, self.cx.now(), ASK_AGAIN_AFTER, 0);
+            self.snapshot_questions.open(group, Stage::Asked(0), self.cx.now(), ASK_AGAIN_AFTER);
         }
     }
 
     /// Records may have piled up while it was made, and no more may come to prompt a look.
     pub(super) fn handle_snapshot_confirmed(&mut self, group: GroupId) {
-        if self.topic(&Topic::Board(group)).snapshots.is_quiet {
-            self.snapshot_questions.open(group, self.cx.now(), ASK_AGAIN_AFTER, 0);
-        } else {
-            self.snapshot_questions.close(group);
-        }
+        self.snapshot_questions.open(group, Stage::Answered, self.cx.now(), ASK_AGAIN_AFTER);
         self.consider_snapshot(group);
     }
 
@@ -117,33 +147,37 @@ impl<S: Store> Owner<S> {
             // A writer at another relay may be checking it, at about a megabyte a second.
             let extra_s = self.rank(group) + (snapshot.notice.bytes >> 20).min(ASK_AGAIN_AFTER.as_secs());
             let wait = CONFIRMED_WITHIN + Duration::from_secs(extra_s);
-            self.snapshot_questions.open(group, self.cx.now(), wait, 0);
+            self.snapshot_questions.open(group, Stage::Proposed, self.cx.now(), wait);
         } else if has_asked {
-            self.snapshot_questions.open(group, self.cx.now(), ASK_AGAIN_AFTER, 1);
+            self.snapshot_questions.open(group, Stage::Asked(1), self.cx.now(), ASK_AGAIN_AFTER);
+        }
+    }
+
+    pub(super) fn repeat_snapshot_questions(&mut self) {
+        let now = self.cx.now();
+        while let Some(&(_, group)) = self.snapshot_questions.timers.first().filter(|(at, _)| *at <= now) {
+            self.repeat_question(group);
         }
     }
 
     /// To confirm, a writer with the board closed will now do. With nobody to ask, the next subscriber prompts a look.
-    pub(super) fn repeat_snapshot_questions(&mut self) {
-        let now = self.cx.now();
-        while let Some(&(_, group)) = self.snapshot_questions.timers.first().filter(|(at, _)| *at <= now) {
-            let doublings = self.snapshot_questions.close(group).map_or(0, |question| question.doublings);
-            let has_asked = match self.weigh_snapshots(group) {
-                (_, Some(snapshot)) => {
-                    self.ask_a_writer(group, Some(&snapshot), |seat| seat != Seat::Waiting)
-                }
-                (0, None) => self.ask_a_writer(group, None, |seat| seat == Seat::Live),
-                _ => false,
-            };
-            if has_asked {
-                let wait = ASK_AGAIN_AFTER * (1 << doublings);
-                self.snapshot_questions.open(group, now, wait, (doublings + 1).min(MOST_DOUBLINGS));
-            }
+    fn repeat_question(&mut self, group: GroupId) {
+        let stage = self.snapshot_questions.close(group).map(|question| question.stage);
+        let Need { left, unconfirmed } = self.weigh_snapshots(group);
+        let mut has_asked = unconfirmed.is_some_and(|(snapshot, _)| {
+            self.ask_a_writer(group, Some(&snapshot), |seat| seat != Seat::Waiting)
+        });
+        if left == 0 && !(has_asked && stage == Some(Stage::Proposed)) {
+            has_asked |= self.ask_a_writer(group, None, |seat| seat == Seat::Live);
+        }
+        if has_asked {
+            let doublings = if let Some(Stage::Asked(doublings)) = stage { doublings } else { 0 };
+            let next = Stage::Asked(MOST_DOUBLINGS.min(doublings + 1));
+            self.snapshot_questions.open(group, next, self.cx.now(), ASK_AGAIN_AFTER * (1 << doublings));
         }
     }
 
-    /// How many more records call for a new snapshot, and until then the one that awaits confirmation.
-    fn weigh_snapshots(&mut self, group: GroupId) -> (u64, Option<Snapshot>) {
+    fn weigh_snapshots(&mut self, group: GroupId) -> Need {
         let (least, rank) = (self.cx.limits.snapshot_after_records, self.rank(group));
         let threshold = |records: u64| records + records * rank / 8;
         let heads = self.topic(&Topic::Board(group)).heads();
@@ -169,10 +203,11 @@ impl<S: Store> Owner<S> {
         };
         let first = if is_over_quota { 0 } else { threshold(least).saturating_sub(total) };
         let credible = snapshots.0.into_iter().filter(|one| one.is_confirmed || !one.signers.is_empty());
-        match credible.map(|snapshot| (remaining(&snapshot), snapshot)).max_by_key(|(left, _)| *left) {
-            Some((left, snapshot)) => (left, Some(snapshot).filter(|one| left > 0 && !one.is_confirmed)),
-            None => (first, None),
-        }
+        let best =
+            credible.max_by_key(|one| (remaining(one), Reverse(since(&one.notice.covers)), one.is_confirmed));
+        let left = best.as_ref().map_or(first, remaining);
+        let later = best.as_ref().map_or(0, |one| since(&one.notice.covers));
+        Need { left, unconfirmed: best.filter(|one| !one.is_confirmed).map(|one| (one, later)) }
     }
 
     /// Relays wait for different lengths, so that usually only one of them asks.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
+use tessellate_device::{Event, Store};
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::record::{Kind, Record, SnapshotNotice};
@@ -293,4 +293,51 @@ fn a_snapshot_releases_no_blob_whose_edit_it_does_not_cover() {
     ask_for_snapshot(&mut world, ann, 0, group);
     world.run_for(Duration::from_secs(5));
     assert_eq!((proposals.get(), releases.get()), (2, 1));
+}
+
+#[test]
+fn a_snapshot_whose_check_is_overtaken_does_not_stay_on_the_device() {
+    let mut world = world(9, 5000);
+    let ([ann, bob], group) = team(&mut world);
+    world.set(ann, group, "large", &"x".repeat(40_000));
+    let stored = |world: &World| -> usize {
+        world.device(bob).store().scan(b"d").unwrap().iter().map(|(_, chunk)| chunk.len()).sum()
+    };
+    // Bob gets each snapshot's chunks only after he has been asked about the next.
+    world.tamper(move |packet| match message_to(packet, bob) {
+        Some(ToDevice::Page { topic: Topic::Blob(..), .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    for _ in 0..4 {
+        write(&mut world, ann, group, 1);
+        ask_for_snapshot(&mut world, ann, 0, group);
+        world.run_for(Duration::from_secs(2));
+    }
+    world.stop_tampering();
+    await_trim(&mut world, group);
+    world.run_for(Duration::from_secs(30));
+    assert_eq!(stored(&world), 0);
+}
+
+#[test]
+fn a_writer_with_the_board_closed_keeps_up_with_a_burst() {
+    let mut world = world(10, 1000);
+    let ([ann, bob], group) = team(&mut world);
+    world.close(bob, group);
+    let newcomer = absent_viewer(&mut world, ann, group);
+    for edit in 0..16_000 {
+        world.act(ann, |core| {
+            use yrs::{Map, WriteTxn};
+            let board = core.document(group).unwrap();
+            let (_, update) =
+                board.edit(|change| change.get_or_insert_map("map").insert(change, "key", edit));
+            core.submit_edit(group, update.unwrap()).unwrap()
+        });
+        world.run_for(ms(1));
+    }
+    world.start(newcomer);
+    world.open(newcomer, group);
+    world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
+    let read = count_events(&world, newcomer, |event| matches!(event, Event::Merged { .. }));
+    assert!(read < 3_000, "the newcomer read {read} records");
 }
