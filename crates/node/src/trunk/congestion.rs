@@ -6,10 +6,10 @@
 //! - The *window* bounds everything. It stays well above what is in flight, and only heavy loss cuts it.
 //!   Delay does not, since a busy host or a jittery path looks just like a queue.
 //! - The *path estimate* bounds bulk frames, which can wait. It is cut when every packet of a round shows
-//!   a queue. A round lasts a quarter of a round trip.
+//!   a queue while bulk waits, beyond what the two nodes' own turns explain. A round lasts a quarter of a round trip.
 
 use std::any::Any;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use quinn_proto::congestion::{Controller, ControllerFactory};
@@ -63,13 +63,28 @@ pub struct Path {
 
 impl Path {
     pub fn of(now: Instant, connection: &Connection) -> Path {
-        let limits = connection.congestion_state().clone_box().into_any().downcast::<Limits>();
         let path = |limits: Box<Limits>| Path {
             bytes: limits.path,
             window: limits.window as u64,
             is_overloaded: now < limits.overloaded_until,
         };
-        limits.map(path).unwrap_or_default()
+        Limits::of(connection).map(path).unwrap_or_default()
+    }
+}
+
+/// What the controller cannot see from packets.
+#[derive(Default, Clone, Copy, PartialEq)]
+pub struct Sending {
+    pub has_bulk: bool,
+    /// Of the two nodes together.
+    pub turns: Duration,
+}
+
+impl Sending {
+    pub fn tell(self, connection: &Connection) {
+        if let Some(limits) = Limits::of(connection) {
+            *limits.sending.lock().expect("nothing panics under this lock") = self;
+        }
     }
 }
 
@@ -91,6 +106,8 @@ struct Limits {
     round: Round,
     burst: Burst,
     packet_bytes: u16,
+    /// Shared, since quinn hands out only copies of its controller.
+    sending: Arc<Mutex<Sending>>,
 }
 
 #[derive(Clone)]
@@ -141,7 +158,12 @@ impl Limits {
             round: Round::new(now),
             burst: Burst::new(now),
             packet_bytes: 0,
+            sending: Arc::default(),
         }
+    }
+
+    fn of(connection: &Connection) -> Option<Box<Limits>> {
+        connection.congestion_state().clone_box().into_any().downcast().ok()
     }
 
     fn end_round(&mut self, now: Instant) {
@@ -169,7 +191,9 @@ impl Limits {
         if is_lossy || queue > LONG_QUEUE {
             self.overloaded_until = now + round.least_rtt + OVERLOAD_MEMORY;
         }
-        if is_lossy || queue > STANDING_QUEUE {
+        let Sending { has_bulk, turns } = *self.sending.lock().expect("nothing panics under this lock");
+        let queue = queue.saturating_sub(turns);
+        if is_lossy || (has_bulk && queue > STANDING_QUEUE) {
             self.cut_path(now, base, round.least_rtt);
         } else if queue < CLEAR_QUEUE {
             self.futile_cuts = 0;
@@ -280,8 +304,21 @@ mod tests {
     fn delay_and_light_loss_slow_bulk_and_leave_the_window() {
         let (mut limits, mut now) = settled();
         let Limits { window, path, .. } = limits;
+        limits.sending.lock().unwrap().has_bulk = true;
         play(&mut limits, &mut now, |step| 15 + step / 2, 400);
         assert!(limits.path < path / 2.0 && limits.window >= window);
+    }
+
+    #[test]
+    fn delay_that_bulk_has_not_caused_leaves_the_estimate() {
+        let long_turns = Sending { has_bulk: true, turns: Duration::from_millis(32) };
+        for sending in [Sending::default(), long_turns] {
+            let (mut limits, mut now) = settled();
+            let path = limits.path;
+            *limits.sending.lock().unwrap() = sending;
+            play(&mut limits, &mut now, |step| 15 + step / 50, 0);
+            assert!(limits.path >= path);
+        }
     }
 
     #[test]

@@ -103,7 +103,7 @@ impl Intake {
         }
     }
 
-    fn spent(&self) -> Duration {
+    pub fn spent(&self) -> Duration {
         self.turn_began.elapsed()
     }
 }

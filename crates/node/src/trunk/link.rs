@@ -28,17 +28,27 @@ const UNUSED: Duration = Duration::from_secs(120);
 const LIVE_QUEUE_BYTES: f64 = 2e6;
 const LIVE_BYTES_PER_S: f64 = 32e6;
 
+const BULK_MEMORY: Duration = Duration::from_secs(1);
 const FAREWELL: Duration = Duration::from_secs(2);
 
 /// What the two ends say about the link itself, in order.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum LinkMessage {
-    Hello { from: NodeId, edition: Edition },
-    Offer { attempt: u64 },
+    Hello {
+        from: NodeId,
+        edition: Edition,
+    },
+    Offer {
+        attempt: u64,
+    },
     Chosen,
     Edition(Edition),
     SendCharter,
     Charter(Box<Charter>),
+    /// Tells a sender of bulk how much of the round trip is this node's own delay.
+    TurnLength {
+        ms: u8,
+    },
 }
 
 pub enum Heard<'a> {
@@ -56,7 +66,10 @@ pub struct Link {
     writer: Writer,
     reader: Reader,
     live: Live,
-    ration: BulkRation,
+    pub ration: BulkRation,
+    /// The turn length that the peer was last told, and when its last bulk frame came.
+    told_turn_ms: u8,
+    bulk_heard_at: Option<Instant>,
     dropped_frames: u64,
     last_used: Instant,
     /// Set once the peer's key is retired. Nothing more is heard from it.
@@ -82,6 +95,8 @@ impl Link {
             reader: Reader::default(),
             live: Live::default(),
             ration: BulkRation::default(),
+            told_turn_ms: 0,
+            bulk_heard_at: None,
             dropped_frames: 0,
             last_used: now,
             farewell_ends: None,
@@ -131,6 +146,14 @@ impl Link {
         self.last_used = now;
         if lane != Lane::Live || !self.live.push(&frame) {
             self.push(now, Channel::Lane(lane), frame);
+        }
+    }
+
+    pub fn set_own_turn(&mut self, now: Instant, ms: u8) {
+        self.ration.own_turn_ms = ms;
+        let ms = if self.bulk_heard_at.is_some_and(|at| now < at + BULK_MEMORY) { ms } else { 0 };
+        if std::mem::replace(&mut self.told_turn_ms, ms) != ms {
+            self.say(&LinkMessage::TurnLength { ms });
         }
     }
 
@@ -200,6 +223,7 @@ impl Link {
             self.close(now, reason);
         }
         socket.send_all(now, &mut self.connection);
+        self.ration.note_flushed(self.writer.has_unwritten_bulk(), &self.connection);
         let bulk = self.writer.has_unwritten_bulk().then(|| self.ration.deadline(now));
         let deadlines = [self.connection.poll_timeout(), self.live.deadline(&self.connection), bulk];
         self.deadline = deadlines.into_iter().flatten().min();
@@ -269,7 +293,12 @@ impl Link {
                 Ok(message) => deliver(Heard::Message(message)),
                 Err(_) => outcome = Err("malformed message"),
             },
-            (Channel::Lane(lane), Some(peer)) => deliver(Heard::Frame(peer, lane, frame)),
+            (Channel::Lane(lane), Some(peer)) => {
+                if lane == Lane::Bulk {
+                    self.bulk_heard_at = Some(self.last_used);
+                }
+                deliver(Heard::Frame(peer, lane, frame))
+            }
             (_, None) => outcome = Err("a frame came before the greeting"),
         })?;
         outcome

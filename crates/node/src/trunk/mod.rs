@@ -14,6 +14,7 @@ mod ration;
 mod settings;
 mod socket;
 mod streams;
+mod turn_length;
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
@@ -35,6 +36,7 @@ use dial::Dial;
 use intake::Intake;
 use link::{Heard, Link, LinkMessage};
 use socket::{Inbox, Socket};
+use turn_length::TurnLength;
 
 /// So that no relay can use up the links that the others need.
 const LINKS_PER_RELAY: usize = MAX_NODES + 64;
@@ -65,6 +67,7 @@ pub struct Trunks {
     socket: Socket,
     inbox: Inbox,
     intake: Intake,
+    turn_length: TurnLength,
     links: BTreeMap<usize, Link>,
     /// The link that carries each peer's frames.
     chosen: HashMap<NodeId, usize>,
@@ -82,6 +85,7 @@ impl Trunks {
             socket,
             inbox: Inbox::new(),
             intake: Intake::new(),
+            turn_length: TurnLength::default(),
             config,
             links: BTreeMap::new(),
             chosen: HashMap::new(),
@@ -145,7 +149,9 @@ impl Trunks {
 
     pub fn flush(&mut self, now: Instant) {
         self.dial(now);
+        self.turn_length.note(now, self.intake.spent());
         for link in self.links.values_mut() {
+            link.set_own_turn(now, self.turn_length.ms);
             link.flush(now, &mut self.socket);
         }
     }
@@ -311,6 +317,7 @@ impl Trunks {
                     link.say(&LinkMessage::SendCharter);
                 }
             }
+            (LinkMessage::TurnLength { ms }, Some(_)) => link.ration.peer_turn_ms = ms,
             (LinkMessage::SendCharter, Some(_)) => {
                 link.say(&LinkMessage::Charter(Box::new((*charter).clone())))
             }

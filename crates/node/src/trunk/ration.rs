@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use quinn_proto::Connection;
 
-use super::congestion::Path;
+use super::congestion::{Path, Sending};
 
-/// Bulk is handed over in bursts this far apart, and may save up for two.
+/// Bulk is handed over in bursts this far apart, and may save up for two, or for two long turns.
 const STEP: Duration = Duration::from_millis(2);
 /// Bulk gets this share even of a full link, so that repair ends.
 const FLOOR: f64 = 0.1;
@@ -17,6 +17,9 @@ const MIN_BURST_BYTES: f64 = 3_000.0;
 
 #[derive(Default)]
 pub struct BulkRation {
+    pub own_turn_ms: u8,
+    pub peer_turn_ms: u8,
+    sending: Sending,
     /// When the last allowance was given, and how much the connection had sent by then.
     last: Option<(Instant, u64)>,
     /// Negative after a burst of other frames.
@@ -33,12 +36,21 @@ impl BulkRation {
             self.last.replace((now, stats.udp_tx.bytes)).unwrap_or((now, stats.udp_tx.bytes));
         let earned = rate * (now - then).as_secs_f64();
         let sent_by_others = ((stats.udp_tx.bytes - sent_then) as f64 - self.given).max(0.0);
-        let most = (2.0 * rate * STEP.as_secs_f64()).max(MIN_BURST_BYTES);
+        let step = STEP.max(Duration::from_millis(self.own_turn_ms.into()));
+        let most = (2.0 * rate * step.as_secs_f64()).max(MIN_BURST_BYTES);
         let debt = rate * stats.path.rtt.as_secs_f64() / 4.0;
         self.credit = (self.credit + earned - sent_by_others).clamp(-debt, most);
         self.given = self.credit.max(FLOOR * earned.min(most));
         self.credit -= self.given;
         self.given as usize
+    }
+
+    pub fn note_flushed(&mut self, has_bulk: bool, connection: &Connection) {
+        let turns_ms = if has_bulk { u16::from(self.own_turn_ms) + u16::from(self.peer_turn_ms) } else { 0 };
+        let sending = Sending { has_bulk, turns: Duration::from_millis(turns_ms.into()) };
+        if std::mem::replace(&mut self.sending, sending) != sending {
+            sending.tell(connection);
+        }
     }
 
     pub fn deadline(&self, now: Instant) -> Instant {
