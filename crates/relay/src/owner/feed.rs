@@ -20,7 +20,7 @@ use super::rows::Table;
 
 const ERA: Duration = Duration::from_secs(10);
 const ROW_TOPICS: usize = 512;
-/// A page ends at this many bytes of heads, or when making it has cost as much as reading [`PAGE_COST`].
+/// A page ends at this many bytes, or when making it has cost as much as reading [`PAGE_COST`].
 const PAGE_BYTES: usize = 512 * 1024;
 const PAGE_COST: usize = 4096 * LOOKUP_BYTES;
 /// Or after this long, since on a busy node the peer would give up and ask again.
@@ -190,9 +190,9 @@ impl<S: Store> Owner<S> {
         let is_late = *so_far > 0 && self.cx.now() - *began >= PAGE_TIME;
         let cost = if let Some(topic) = todo.pop() {
             let holding = self.peek(&topic, |state, _| state.holding(topic));
-            *bytes += size_of_val(&holding.heads[..]);
+            *bytes += Topic::KEY_BYTES + size_of_val(&holding.heads[..]);
             holdings.push(holding);
-            LOOKUP_BYTES
+            self.peek_cost(&topic)
         } else if is_at_end || is_pruned || is_late || *bytes >= PAGE_BYTES || *so_far >= PAGE_COST {
             self.send_listing(to, *listing, is_at_end);
             return None;

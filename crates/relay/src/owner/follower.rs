@@ -77,7 +77,7 @@ impl Repair {
     }
 
     /// Live copying has had a gap, so the next questions cannot leave the last seconds to it.
-    pub fn ask_up_to_now(&mut self) {
+    fn ask_up_to_now(&mut self) {
         for source in self.sources.values_mut() {
             (source.is_routine, source.next_question, source.question) = (false, Time(0), None);
         }
@@ -85,6 +85,11 @@ impl Repair {
 }
 
 impl<S: Store> Owner<S> {
+    pub(super) fn note_outage(&mut self) {
+        self.repair.ask_up_to_now();
+        self.copies.patience.note_outage();
+    }
+
     pub(super) fn update_sources(&mut self) {
         let mut earlier = std::mem::take(&mut self.repair.sources);
         for (node, peer) in self.cx.peers.iter() {

@@ -179,7 +179,7 @@ impl<S: Store> Owner<S> {
             PeerMessage::Pong { sent_us, can_vote, is_repaired, is_busy } => {
                 let now = self.cx.now();
                 if self.cx.peers.handle_pong(from, now, Time(sent_us), can_vote, is_repaired, is_busy) {
-                    self.repair.ask_up_to_now();
+                    self.note_outage();
                 }
             }
             PeerMessage::Batch(batch) => self.handle_batch(from, batch),
@@ -250,7 +250,7 @@ impl<S: Store> Owner<S> {
         peers.into_iter().for_each(|peer| self.cx.send(peer, Lane::Control, &ping));
         if self.cx.peers.expire(now) {
             // It may have died with a batch half sent.
-            self.repair.ask_up_to_now();
+            self.note_outage();
         }
         self.audiences.links.keep_alive(now);
         self.audiences.forget_ended_links();

@@ -1,6 +1,7 @@
 //! Copying from a peer what it holds and this node lacks. Topics that someone waits for go first.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_storage::Store;
@@ -14,12 +15,11 @@ use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::follower::{Repair, Source};
 use super::new_logs::NewLogs;
 use super::peer_reads::PULL_BYTES;
+use super::topics::TopicState;
 
 /// For each peer, and for urgent and other pulls apart: what may be asked for and not yet here.
 const PULLS_PER_PEER: usize = 28;
 const BYTES_PER_PEER: usize = 8 * PULL_BYTES;
-/// Listed topics compared with this node's in one turn, so that live work never waits long.
-const CHECKS_PER_TURN: usize = 64;
 /// Starts again whenever an earlier pull is answered, since on a slow link they queue.
 const PULL_TIMEOUT: Duration = Duration::from_secs(4);
 const LONGEST_PULL: Duration = Duration::from_secs(20);
@@ -67,9 +67,14 @@ impl Pulls {
     }
 
     fn has_room(&self, peer: NodeId, is_urgent: bool) -> bool {
-        let same = self.in_flight.values().filter(|pull| pull.peer == peer && pull.is_urgent == is_urgent);
-        let (count, bytes) = same.fold((0, 0), |(count, bytes), pull| (count + 1, bytes + pull.bytes));
+        let (count, bytes) = self.load(peer, is_urgent);
         count < PULLS_PER_PEER && bytes < BYTES_PER_PEER
+    }
+
+    /// How many pulls are under way, and their likely bytes.
+    fn load(&self, peer: NodeId, is_urgent: bool) -> (usize, usize) {
+        let same = self.in_flight.values().filter(|pull| pull.peer == peer && pull.is_urgent == is_urgent);
+        same.fold((0, 0), |(count, bytes), pull| (count + 1, bytes + pull.bytes))
     }
 
     fn pop_urgent(&mut self, peer: NodeId) -> Option<Holding> {
@@ -109,13 +114,13 @@ impl<S: Store> Owner<S> {
         let first = self.repair.pulls.rotation % peers.len().max(1);
         peers.rotate_left(first);
         for is_urgent in [true, false] {
-            let mut checks_left = CHECKS_PER_TURN;
+            let mut allowed = self.cx.turn_bytes;
             for &peer in &peers {
                 let must_wait = self.is_disk_behind
                     || self.is_disk_nearly_full
                     || self.cx.now() < self.source(peer).pull_from;
                 if self.repair.pulls.has_room(peer, is_urgent) && (is_urgent || !must_wait) {
-                    self.start_pull(peer, is_urgent, &mut checks_left);
+                    self.start_pull(peer, is_urgent, &mut allowed);
                 }
             }
         }
@@ -178,38 +183,46 @@ impl<S: Store> Owner<S> {
         self.repair.pulls.has_work = true;
     }
 
-    fn start_pull(&mut self, peer: NodeId, is_urgent: bool, checks_left: &mut usize) {
+    fn start_pull(&mut self, peer: NodeId, is_urgent: bool, allowed: &mut usize) {
         let now = self.cx.now();
         let (holdings, had) = Default::default();
         let mut pull = Pull { peer, is_urgent, holdings, had, bytes: 0, sent_at: now, heard_at: now };
         let mut cursors = Vec::new();
-        while *checks_left > 0 && pull.bytes < PULL_BYTES {
+        let relieved = is_urgent.then(|| self.overworked_source(peer)).flatten();
+        while *allowed > 0 && pull.bytes < PULL_BYTES {
             let next = if is_urgent {
-                self.repair.pulls.pop_urgent(peer)
+                self.repair.pulls.pop_urgent(peer).map(|holding| (peer, holding)).or_else(|| {
+                    let relieved = relieved?;
+                    Some((relieved, self.repair.pulls.pop_urgent(relieved)?))
+                })
             } else {
-                self.source(peer).backlog.pop_front()
+                self.source(peer).backlog.pop_front().map(|holding| (peer, holding))
             };
-            let Some(holding) = next else { break };
-            *checks_left -= 1;
+            let Some((claimant, holding)) = next else { break };
             let topic = holding.topic;
-            let (epoch, plan) = self.peek(&topic, |state, store| {
+            *allowed = allowed.saturating_sub(self.peek_cost(&topic));
+            let compare = |state: &TopicState, store: &S| {
                 let plan = || (cursor_for(state, store, &holding), state.heads());
                 (state.epoch(), lacks(state, store, &holding).then(plan))
-            });
+            };
+            let (epoch, plan) = self.peek_and_keep_if(&topic, compare, |(_, plan)| plan.is_some());
             if !is_urgent && epoch < holding.epoch && self.asks_for_epochs(peer, &holding) {
                 // Epochs come first, so that this relay's fences leave out what arrived after a removal.
                 self.source(peer).awaiting_epochs.push((holding, now));
             } else if plan.is_some() && self.repair.pulls.busy.contains_key(&topic) {
-                self.defer(Claim { peer, is_urgent, holding });
+                self.defer(Claim { peer: claimant, is_urgent, holding });
             } else if let Some((cursor, had)) = plan {
-                self.repair.pulls.busy.insert(topic, Vec::new());
+                // A stand-in may have less, so the claim stays.
+                let kept =
+                    (claimant != peer).then(|| Claim { peer: claimant, is_urgent, holding: holding.clone() });
+                self.repair.pulls.busy.insert(topic, kept.into_iter().collect());
                 pull.bytes = (pull.bytes + likely_bytes(&holding, &had)).min(PULL_BYTES);
                 cursors.push((topic, cursor));
                 pull.had.insert(topic, had);
                 pull.holdings.push(holding);
             }
         }
-        self.repair.pulls.has_work |= *checks_left == 0 || pull.bytes == PULL_BYTES;
+        self.repair.pulls.has_work |= *allowed == 0 || pull.bytes == PULL_BYTES;
         if !cursors.is_empty() {
             let id = self.cx.random();
             let lane = if is_urgent { Lane::Live } else { Lane::Bulk };
@@ -217,6 +230,21 @@ impl<S: Store> Owner<S> {
             self.copies.patience.has_pulled = true;
             self.repair.pulls.in_flight.insert(id, pull);
         }
+    }
+
+    /// A peer that is asked for more than it can send at once, and that `stand_in` can relieve. After an outage
+    /// every gap is met in an origin's batches, but the other relays hold the same records.
+    fn overworked_source(&self, stand_in: NodeId) -> Option<NodeId> {
+        let (peers, pulls) = (&self.cx.peers, &self.repair.pulls);
+        let own = peers.get(stand_in).filter(|peer| peer.is_repaired)?;
+        let is_within =
+            |shards: &Range<u16>| own.shards.start <= shards.start && shards.end <= own.shards.end;
+        let queues = pulls.urgent.iter().filter(|(node, (order, _))| {
+            !order.is_empty()
+                && peers.get(**node).is_some_and(|peer| is_within(&peer.shards))
+                && pulls.load(**node, true).1 >= BYTES_PER_PEER
+        });
+        queues.max_by_key(|(_, (order, _))| order.len()).map(|(node, _)| *node)
     }
 
     fn defer(&mut self, claim: Claim) {

@@ -10,6 +10,7 @@ use tessellate_wire::repair::Holding;
 use tessellate_wire::{DeviceId, GroupId, Hash, Map, Set, Topic};
 
 use super::Owner;
+use super::backfill::LOOKUP_BYTES;
 use super::parked::Parked;
 use super::snapshot_questions::SnapshotWatch;
 use super::usage::is_of_snapshot;
@@ -143,10 +144,29 @@ impl<S: Store> Owner<S> {
 
     /// Looks at a topic without caching it, so that listing every group leaves memory flat.
     pub(super) fn peek<T>(&mut self, topic: &Topic, look: impl FnOnce(&TopicState, &S) -> T) -> T {
-        match self.topics.get(topic) {
-            Some(state) => look(state, &self.store),
-            None => look(&self.load_topic(topic), &self.store),
+        self.peek_and_keep_if(topic, look, |_| false)
+    }
+
+    pub(super) fn peek_and_keep_if<T>(
+        &mut self,
+        topic: &Topic,
+        look: impl FnOnce(&TopicState, &S) -> T,
+        is_needed: impl FnOnce(&T) -> bool,
+    ) -> T {
+        if let Some(state) = self.topics.get(topic) {
+            return look(state, &self.store);
         }
+        let state = self.load_topic(topic);
+        let seen = look(&state, &self.store);
+        if is_needed(&seen) {
+            self.topics.insert(*topic, Box::new(state));
+        }
+        seen
+    }
+
+    /// What looking at the topic takes, in the bytes that could be passed on meanwhile.
+    pub(super) fn peek_cost(&self, topic: &Topic) -> usize {
+        if self.topics.contains_key(topic) { LOOKUP_BYTES / 8 } else { LOOKUP_BYTES }
     }
 
     pub(super) fn access(&mut self, group: GroupId, device: DeviceId) -> Access {
