@@ -55,7 +55,11 @@ impl Link {
     }
 
     /// The same for a complaint that may not be repeated. It takes effect once the relay has had its time.
+    /// A relay without a majority is left anyway, but only for one that has a majority and has caught up.
     pub fn change_relay_in_time(&mut self, now: Time) {
+        if self.reachable().len() < MAJORITY {
+            return;
+        }
         self.leaves_when_settled |= self.excused_until(now).is_some()
             && self.session.as_ref().is_some_and(|session| session.has_had_time(now));
         self.change_relay(now);
@@ -184,8 +188,12 @@ impl Link {
             (self.home_back_at, self.next_round[Goal::Home as usize]) = (Some(now), now);
         }
         // What is late now is late from the outage. A liar can use that excuse only so often.
-        if earlier.is_some_and(|earlier| earlier.len() < MAJORITY) && self.excusable_from <= now {
-            (self.settles_at, self.excusable_from) = (now + SETTLE_IN, now + SHUN_IF_USELESS);
+        if earlier.is_some_and(|earlier| earlier.len() < MAJORITY) {
+            if self.excusable_from <= now {
+                (self.settles_at, self.excusable_from) = (now + SETTLE_IN, now + SHUN_IF_USELESS);
+            } else if self.settles_at + SETTLE_IN <= now {
+                self.settles_at = now + SETTLE_IN / 3;
+            }
         }
         (self.is_cut_off, self.working, self.majority_found_at) = (false, reachable, None);
         self.next_round[Goal::Majority as usize] = now;

@@ -10,7 +10,7 @@ use tessellate_wire::log::Records;
 use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
 
 use super::entry::{Cargo, Entry};
-use crate::agenda::doubled;
+use crate::agenda::{doubled, jittered};
 use crate::context::{Context, Core};
 use crate::membership::{ContentKey, Host};
 use crate::rows::{Table, Ticket};
@@ -53,6 +53,8 @@ pub(super) struct Queue {
     reported: u64,
     starts_pass: bool,
     progress_at: Time,
+    /// Until then nothing is sent again merely for a third receipt.
+    settles_from: Time,
 }
 
 /// What the rest of the device allows a queue to send this turn.
@@ -83,6 +85,7 @@ impl Queue {
             reported: 0,
             starts_pass: true,
             progress_at: Time(0),
+            settles_from: Time(0),
         }
     }
 
@@ -213,12 +216,12 @@ impl Queue {
         let reachable = context.link.reachable().len();
         // At a relay that is quick to answer pings, the wait grows only once the device has tried to leave.
         let doublings = self.failures.saturating_sub(u32::from(!context.link.is_slow()));
-        let mut is_overdue =
-            context.is_due(self.topic, oldest.sent_at + doubled(context.patience(SETTLE_WITHIN), doublings));
-        if is_overdue && reachable < SETTLED_RELAYS {
-            is_overdue = false;
-            context.agenda.wake(self.topic, context.now() + SETTLE_WITHIN);
+        let settled_by = oldest.sent_at + doubled(context.patience(SETTLE_WITHIN), doublings);
+        if reachable < SETTLED_RELAYS && self.settles_from < context.now() + SETTLE_WITHIN / 2 {
+            // A third relay that returns has to catch up, and is not helped by every writer resending at once.
+            self.settles_from = context.now() + jittered(SETTLE_WITHIN, &mut context.rng);
         }
+        let mut is_overdue = context.is_due(self.topic, settled_by.max(self.settles_from));
         if let Some(unsaved) = self.first_unsaved().filter(|_| self.signed() < self.sent) {
             let since = unsaved.sent_at.max(self.progress_at);
             context.link.expect_answer(context.clock.now);
