@@ -71,7 +71,8 @@ pub(crate) struct Link {
     lost: Option<RelayId>,
     /// Until when the relay is excused for slowness, after a failover to it.
     settles_at: Time,
-    excusable_from: Time,
+    /// When a relay was last excused for having regained its majority.
+    excused_at: Option<Time>,
     leaves_when_settled: bool,
     is_cut_off: bool,
     /// When another relay first showed the majority that the one in use lacks.
@@ -106,7 +107,7 @@ impl Link {
             edited_at: None,
             lost: None,
             settles_at: Time(0),
-            excusable_from: Time(0),
+            excused_at: None,
             leaves_when_settled: false,
             is_cut_off: false,
             majority_found_at: None,

@@ -20,6 +20,7 @@ const SHUN_IF_USELESS: Duration = Duration::from_secs(60);
 const PROBATION: Duration = Duration::from_secs(60);
 /// Twice this under strain. Any longer, and a lying relay could hold a device for minutes.
 const SETTLE_IN: Duration = Duration::from_secs(10);
+const EXCUSED_SHARE: u32 = 6;
 const SEEK_HOME_AFTER: Duration = Duration::from_secs(3);
 const IN_USE_WITHIN: Duration = Duration::from_secs(15);
 /// TCP, TLS and WebSocket.
@@ -187,13 +188,10 @@ impl Link {
             self.gateways.failures[home.index()] = 0;
             (self.home_back_at, self.next_round[Goal::Home as usize]) = (Some(now), now);
         }
-        // What is late now is late from the outage. A liar can use that excuse only so often.
+        // What is late now is late from the outage. A liar can use that excuse for only a share of the time.
         if earlier.is_some_and(|earlier| earlier.len() < MAJORITY) {
-            if self.excusable_from <= now {
-                (self.settles_at, self.excusable_from) = (now + SETTLE_IN, now + SHUN_IF_USELESS);
-            } else if self.settles_at + SETTLE_IN <= now {
-                self.settles_at = now + SETTLE_IN / 3;
-            }
+            let earned = self.excused_at.map_or(SETTLE_IN, |at| ((now - at) / EXCUSED_SHARE).min(SETTLE_IN));
+            (self.settles_at, self.excused_at) = (self.settles_at.max(now + earned), Some(now));
         }
         (self.is_cut_off, self.working, self.majority_found_at) = (false, reachable, None);
         self.next_round[Goal::Majority as usize] = now;

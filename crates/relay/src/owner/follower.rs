@@ -54,6 +54,7 @@ pub struct Source {
     timeouts: u32,
     next_question: Time,
     is_routine: bool,
+    is_listed_since_outage: bool,
 }
 
 impl Source {
@@ -80,6 +81,7 @@ impl Repair {
     fn ask_up_to_now(&mut self) {
         for source in self.sources.values_mut() {
             (source.is_routine, source.next_question, source.question) = (false, Time(0), None);
+            (source.is_listed_since_outage, source.pull_from) = (false, Time(0));
         }
     }
 }
@@ -113,7 +115,7 @@ impl<S: Store> Owner<S> {
         let Some((_, asked_at)) = source.question.take_if(|(id, _)| *id == changes.id) else { return };
         let in_shards =
             changes.holdings.into_iter().filter(|holding| source.shards.contains(&holding.topic.shard().0));
-        if source.is_routine && source.backlog.is_empty() && changes.complete_age_us.is_some() {
+        if source.is_listed_since_outage && source.backlog.is_empty() && changes.complete_age_us.is_some() {
             source.pull_from = now + self.copies.patience.wait();
         }
         source.backlog.extend(in_shards);
@@ -121,7 +123,7 @@ impl<S: Store> Owner<S> {
         (source.is_routine, source.timeouts) = (true, 0);
         if let Some(age_us) = changes.complete_age_us {
             source.listed_at = Some(Time(asked_at.0.saturating_sub(age_us)));
-            source.next_question = now + POLL_EVERY;
+            (source.next_question, source.is_listed_since_outage) = (now + POLL_EVERY, true);
         }
         self.repair.pulls.has_work = true;
         self.follow_feeds();
