@@ -7,12 +7,13 @@ use rand::RngExt;
 use tessellate_wire::{GroupId, Set, Time, Topic};
 
 use super::journal::Journal;
-use super::kept::{Kept, Lost};
+use super::kept::Kept;
 use super::premises::Premises;
 use super::replica::{Accepted, Replica, stream_of};
 use crate::context::{Core, Standing};
 use crate::cursor::{Arrival, Cursor};
 use crate::document::apply_all;
+use crate::feed::Feed;
 use crate::membership::Authority;
 use crate::outbox::Outbox;
 use crate::rows::Table;
@@ -188,6 +189,17 @@ impl<D: Document> Content<D> {
         }
     }
 
+    /// Holds own edits back until two relays have what they build on, and sends that itself if need be.
+    pub fn advance_premises<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
+        if let Some(serials) = self.premises.advance(&mut core.context, outbox, self.group, &self.kept, feed)
+            && core.standing(self.group) == Standing::Writer
+            && let Some(update) = self.union(core, self.kept.records(serials.clone()))
+        {
+            self.publish(core, outbox, update);
+            self.premises.note_held(serials.end);
+        }
+    }
+
     pub fn checkpoint_if_due<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
         if self.checkpoint_at.is_some_and(|at| core.context.is_due(Topic::Board(self.group), at)) {
             self.checkpoint(core, cursor);
@@ -283,25 +295,27 @@ impl<D: Document> Content<D> {
 
     /// Makes lost records count, by sending their updates as an own edit.
     fn republish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
-        let (lost, mut updates, mut has_all) = (self.kept.lost(core.context.now()), Vec::new(), true);
-        for Lost { record, .. } in &lost {
-            let update = parse_authored(record).and_then(|record| self.replica.open_inline(core, &record));
-            has_all &= update.is_some();
-            updates.extend(update.filter(|update| !update.is_empty()));
-        }
-        let merged = D::merge_updates(&updates.iter().map(|update| &update[..]).collect::<Vec<_>>());
-        let update: Bytes = match merged {
-            Ok(update) if has_all => update.into(),
-            _ if self.is_whole() => {
-                let Some(state) = self.document.encode_state() else { return };
-                state.into()
-            }
-            _ => return,
-        };
+        let lost = self.kept.lost(core.context.now());
+        let Some(update) = self.union(core, lost.iter().map(|lost| &lost.record)) else { return };
         self.kept.remove(&lost.iter().map(|lost| lost.digest).collect());
         lost.iter().rev().for_each(|lost| self.replica.take_back(lost));
         self.publish(core, outbox, update);
         core.context.agenda.touch(Topic::Board(self.group));
+    }
+
+    /// One update with the effect of these merged records.
+    fn union<'a, S: Store>(
+        &self,
+        core: &mut Core<S>,
+        records: impl Iterator<Item = &'a Bytes>,
+    ) -> Option<Bytes> {
+        let updates: Option<Vec<Bytes>> =
+            records.map(|record| self.replica.open_inline(core, &parse_authored(record)?)).collect();
+        let merged = updates.and_then(|updates| {
+            let updates = updates.iter().filter(|update| !update.is_empty()).map(|update| &update[..]);
+            D::merge_updates(&updates.collect::<Vec<_>>()).ok()
+        });
+        merged.or_else(|| self.is_whole().then(|| self.document.encode_state())?).map(Bytes::from)
     }
 
     fn publish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) {

@@ -98,7 +98,7 @@ impl<D: Document> Full<D> {
         if feed.is_caught_up() {
             self.content.settle_doubts(core, outbox, &feed.cursor, witnesses.is_synced);
         }
-        self.advance_premises(core, outbox, feed);
+        self.content.advance_premises(core, outbox, feed);
         if witnesses.is_asking() {
             self.content.replica.locate_fences(&feed.cursor);
         } else if witnesses.is_synced {
@@ -119,11 +119,6 @@ impl<D: Document> Full<D> {
             core.context.leave_relay();
         }
         is_loading || (early_bytes > MAX_EARLY_BYTES / 16 && !core.membership.is_current(group))
-    }
-
-    pub fn advance_premises<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, feed: &Feed) {
-        let Content { premises, kept, group, .. } = &mut self.content;
-        premises.advance(&mut core.context, outbox, *group, kept, feed);
     }
 
     fn call_witnesses_early<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed, witnesses: &mut Witnesses) {

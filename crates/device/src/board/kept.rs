@@ -4,6 +4,7 @@
 //! count, the board either makes it count or sheds it.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -139,12 +140,19 @@ impl Kept {
     }
 
     /// The serial number of the first record from `start` on that is an orphan or fails the test.
-    pub fn first_unless(&self, start: u64, passes: impl Fn(Place) -> bool) -> u64 {
+    pub fn first_unless(&self, start: u64, mut passes: impl FnMut(Place) -> bool) -> u64 {
         let mut later = self.records.range(self.records.partition_point(|merged| merged.serial < start)..);
         let fails = |merged: &&Merged| {
-            self.orphans.contains_key(&merged.digest) || !merged.place.is_some_and(&passes)
+            self.orphans.contains_key(&merged.digest) || !merged.place.is_some_and(&mut passes)
         };
         later.find(fails).map_or(self.next_serial, |merged| merged.serial)
+    }
+
+    pub fn records(&self, serials: Range<u64>) -> impl Iterator<Item = &Bytes> {
+        self.records
+            .iter()
+            .filter(move |merged| serials.contains(&merged.serial))
+            .map(|merged| &merged.record)
     }
 
     pub fn places(&self) -> impl Iterator<Item = Place> {

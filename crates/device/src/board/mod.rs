@@ -4,6 +4,7 @@ mod audit;
 mod content;
 mod evidence;
 mod full;
+mod inquiry;
 mod journal;
 mod kept;
 #[cfg(feature = "light")]
@@ -123,7 +124,7 @@ impl<D: Document> Board<D> {
 
     /// Stores what the next opening needs. An edit from this very turn may have yet to be held back.
     pub fn close<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) {
-        self.full.iter_mut().for_each(|full| full.advance_premises(core, outbox, &self.feed));
+        self.full.iter_mut().for_each(|full| full.content.advance_premises(core, outbox, &self.feed));
         self.checkpoint(core);
         core.context.agenda.touch(self.feed.topic);
     }

@@ -1,31 +1,29 @@
 //! Making sure that two relays hold what an own edit builds on, before that edit is called saved.
 //!
 //! The own relay may have shown a record to this device alone, and would then get receipts for an edit that
-//! nobody else can apply. Few edits refer to what others did in the last seconds, and only those wait.
+//! nobody else can apply. Only an edit that refers to what others did in the last seconds waits for this.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
-use rand::RngExt;
-use tessellate_wire::device::Request;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::log::Heads;
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{GroupId, RelayId, RelaySet, Time, Topic};
+use tessellate_wire::{GroupId, Map, Time, Topic};
 
+use super::inquiry::Inquiry;
 use super::kept::Kept;
-use crate::agenda::doubled;
 use crate::context::Context;
 use crate::cursor::{Cursor, Place};
 use crate::document::outline::{Ids, Part, outline};
 use crate::feed::Feed;
-use crate::membership::Host;
 use crate::outbox::Outbox;
 use crate::{EditId, Store};
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(150);
-/// Questions in vain after which the own relay is taken to keep the records to itself. They take about 5 s.
-const PATIENCE: u32 = 5;
+/// After this the device publishes the records' updates itself, whatever kept witnesses from showing them.
+const SHOWN_WITHIN: Duration = Duration::from_secs(2);
+/// Of an update that still waits for a dependency.
+const NO_MARK_YET: u64 = u64::MAX;
 
 /// Kept records are named by their serial numbers. A *mark* stands for all those below it.
 pub(super) struct Premises {
@@ -33,33 +31,28 @@ pub(super) struct Premises {
     recent: VecDeque<(Ids, u64)>,
     /// The records under this mark were merged before the board was opened, and may have inserted anything.
     loaded: u64,
-    /// Two relays hold the records under this mark.
+    /// Two relays hold the records under this mark, or will once `republished` has its receipts.
     held: u64,
     waiting: VecDeque<(EditId, u64)>,
-    /// An own edit that stands in for kept records, and so must be stored in their place.
     republished: Option<EditId>,
-    question: Option<Question>,
-    /// The other relay that last answered first.
-    quickest: Option<RelayId>,
+    inquiry: Option<Box<Inquiry>>,
+    /// Relays have been asked about the records under this mark.
+    asked: u64,
+    /// Since the first waiting edit came to be that.
+    delay: Option<Delay>,
 }
 
-struct Question {
-    nonce: u64,
-    /// The mark when it was asked.
-    about: u64,
-    answers: BTreeMap<RelayId, Heads>,
+struct Delay {
+    since: Time,
     repeats: u32,
-    again_at: Time,
+    repeat_at: Time,
 }
-
-/// Of an update that still waits for a dependency.
-const NO_MARK_YET: u64 = u64::MAX;
 
 impl Premises {
     pub fn new(kept: &Kept, waiting: Option<EditId>) -> Premises {
-        let (recent, held, republished, question, quickest) = Default::default();
+        let (recent, held, republished, inquiry, asked, delay) = Default::default();
         let waiting = waiting.map(|edit| (edit, kept.mark())).into_iter().collect();
-        Premises { recent, loaded: kept.mark(), held, waiting, republished, question, quickest }
+        Premises { recent, loaded: kept.mark(), held, waiting, republished, inquiry, asked, delay }
     }
 
     pub fn note_merged(&mut self, update: &[u8]) {
@@ -93,26 +86,25 @@ impl Premises {
         }
     }
 
+    /// The edit stands in for kept records, so it must be stored in their place.
     pub fn note_republished(&mut self, edit: EditId) {
         self.republished = Some(edit).filter(|_| !self.waiting.is_empty());
+        self.delay = None;
     }
 
-    /// Returns whether the witness was an answer to a question from here.
+    pub fn note_held(&mut self, mark: u64) {
+        self.held = mark;
+        while self.recent.pop_front_if(|(_, mark)| *mark <= self.held).is_some() {}
+        self.recent.shrink_to(2 * self.recent.len() + 8);
+    }
+
+    /// Returns whether the witness answers a question from here.
     pub fn handle_witness<S: Store>(&mut self, context: &Context<S>, witness: &Witness) -> bool {
-        let Some(question) = self.question.as_mut().filter(|asked| asked.nonce == witness.statement.nonce)
-        else {
-            return false;
-        };
-        if witness.is_current(context.federation()) {
-            question.answers.insert(witness.relay, witness.statement.heads.clone());
-            if Some(witness.relay) != context.relay() {
-                self.quickest.get_or_insert(witness.relay);
-            }
-        }
-        true
+        let is_wanted = !self.waiting.is_empty();
+        self.inquiry.as_mut().is_some_and(|inquiry| inquiry.handle_witness(context, witness, is_wanted))
     }
 
-    /// Tells the outbox from which edit on nothing is saved yet.
+    /// Tells the outbox from which edit on nothing is saved yet. Returns the kept records to republish, if any.
     pub fn advance<S: Store>(
         &mut self,
         context: &mut Context<S>,
@@ -120,63 +112,56 @@ impl Premises {
         group: GroupId,
         kept: &Kept,
         feed: &Feed,
-    ) {
-        let question = self.question.as_ref();
-        let is_held = |place| {
-            feed.cursor.is_confirmed(place) || question.is_some_and(|asked| asked.shows(&feed.cursor, place))
-        };
-        self.note_held(kept.first_unless(self.held, is_held));
-        self.republished.take_if(|edit| !outbox.lacks_receipts(group, *edit));
+    ) -> Option<Range<u64>> {
+        self.note_held(self.first_unheld(kept, &feed.cursor));
+        self.republished.take_if(|edit| outbox.has_receipts_through(group, *edit));
         while self
             .waiting
             .pop_front_if(|(_, mark)| *mark <= self.held && self.republished.is_none())
             .is_some()
-        {}
+        {
+            self.delay = None;
+        }
         outbox.hold_back(context, group, self.waiting.front().map(|(edit, _)| *edit));
 
-        self.question.take_if(|question| question.about <= self.held);
-        if self.waiting.back().is_some_and(|(_, mark)| *mark > self.held) && feed.is_caught_up() {
-            self.ask_if_due(context, feed.topic);
-        }
-    }
-
-    fn note_held(&mut self, mark: u64) {
-        self.held = mark;
-        while self.recent.pop_front_if(|(_, mark)| *mark <= self.held).is_some() {}
-        self.recent.shrink_to(2 * self.recent.len() + 8);
-    }
-
-    fn ask_if_due<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) {
-        let is_due = self.question.as_ref().is_none_or(|asked| context.is_due(topic, asked.again_at));
-        let (Some(own), Some(&(_, about)), true) = (context.relay(), self.waiting.back(), is_due) else {
-            return;
+        let Some(&(_, mark)) = self.waiting.back().filter(|(_, mark)| *mark > self.held) else {
+            self.inquiry.iter_mut().for_each(|inquiry| inquiry.forget_answers());
+            return None;
         };
-        let (now, reachable) = (context.now(), context.link.reachable());
-        let question = self.question.get_or_insert_with(|| Question {
-            nonce: context.rng.random(),
-            about,
-            answers: BTreeMap::new(),
-            repeats: 0,
-            again_at: now,
-        });
-        if question.repeats > 0 && question.repeats.is_multiple_of(PATIENCE) {
-            context.link.change_relay(now);
+        // Witnesses would name records that the device has yet to read.
+        if !feed.is_caught_up() {
+            self.delay = None;
+            return None;
         }
-        self.quickest.take_if(|relay| question.repeats > 0 || *relay == own || !reachable.contains(*relay));
-        let relays: RelaySet = self.quickest.map_or(reachable, |other| [own, other].into_iter().collect());
-        let round_trip = self.quickest.map_or(Duration::ZERO, |_| ASK_AGAIN_AFTER);
-        question.again_at = now + context.patience(round_trip + doubled(ASK_AGAIN_AFTER, question.repeats));
-        context.agenda.wake(topic, question.again_at);
-        if reachable.len() >= SAVED_RELAYS {
-            question.repeats += 1;
-            context.send(Request::AskWitnesses { topic, nonce: question.nonce, relays, is_routine: false });
-        }
+        self.ask(context, feed.topic, mark).then_some(self.held..mark)
     }
-}
 
-impl Question {
-    fn shows(&self, cursor: &Cursor, (log, position): Place) -> bool {
-        let holds = |heads: &&Heads| cursor.held_of(log, heads).is_some_and(|head| head.position >= position);
-        self.answers.values().filter(holds).count() >= SAVED_RELAYS
+    fn first_unheld(&self, kept: &Kept, cursor: &Cursor) -> u64 {
+        let mut held = Map::default();
+        kept.first_unless(self.held, |(log, position): Place| {
+            let shown = || self.inquiry.as_ref().map_or(0, |inquiry| inquiry.held(cursor, log));
+            cursor.is_confirmed((log, position)) || position <= *held.entry(log).or_insert_with(shown)
+        })
+    }
+
+    /// Returns whether it is time to give up on witnesses.
+    fn ask<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, mark: u64) -> bool {
+        let (now, inquiry) =
+            (context.now(), self.inquiry.get_or_insert_with(|| Inquiry::new(context).into()));
+        let delay =
+            self.delay.get_or_insert(Delay { since: now, repeats: 0, repeat_at: now + inquiry.wait(0) });
+        let is_late = context.is_due(topic, delay.repeat_at);
+        if (is_late || self.asked < mark) && inquiry.ask(context, topic, is_late) {
+            self.asked = mark;
+            if is_late {
+                delay.repeats += 1;
+                delay.repeat_at = now + inquiry.wait(delay.repeats);
+                context.agenda.wake(topic, delay.repeat_at);
+            }
+        }
+        if context.link.reachable().len() < SAVED_RELAYS {
+            delay.since = now;
+        }
+        is_late && now - delay.since >= context.patience(SHOWN_WITHIN)
     }
 }

@@ -25,9 +25,10 @@ impl Outbox {
         self.own_edits(group).any(|(edits, ..)| edits.contains(gate)).then_some(gate)
     }
 
-    pub fn lacks_receipts(&self, group: GroupId, edit: EditId) -> bool {
-        let mut entries = self.queues.get(&Topic::Board(group)).into_iter().flat_map(|queue| &queue.entries);
-        entries.any(|entry| entry.has_edit(edit) && !entry.has_receipts)
+    /// Whether this edit and all before it have their receipts.
+    pub fn has_receipts_through(&self, group: GroupId, edit: EditId) -> bool {
+        let entries = self.queues.get(&Topic::Board(group)).into_iter().flat_map(|queue| &queue.entries);
+        !entries.skip_while(|entry| entry.has_receipts).any(|entry| entry.has_edit(edit))
     }
 
     pub(super) fn load_gates<S: Store>(&mut self, context: &Context<S>) {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::Head;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::Header;
@@ -10,7 +11,7 @@ use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, Topic};
 
 use crate::snapshots::{await_trim, trimmed_at, world, write};
-use crate::{await_key, move_to, team};
+use crate::{await_key, message_to, move_to, team};
 
 /// Relay 1 shows Eve's edit to Bob alone, and passes on Bob's as if they built on nothing. Eve is then gone.
 fn show_only_to_bob(seed: u64) -> (World, [Dev; 2], GroupId) {
@@ -77,8 +78,35 @@ fn an_edit_that_builds_on_nothing_recent_waits_for_nothing() {
 }
 
 #[test]
+fn edits_that_build_on_each_other_are_saved_in_about_a_round_trip_while_a_relay_is_paused() {
+    let mut world = World::new(6);
+    let (writers, group) = team::<5>(&mut world);
+    world.pause(relay(1));
+    world.run_for(Duration::from_secs(5));
+    let mut made = Vec::new();
+    for step in 0..200 {
+        made.push(world.set(writers[step % 5], group, "key", &step.to_string()));
+        world.run_for(ms(25));
+        assert!(step < 40 || world.is_saved(made[step - 10]), "edit {} took over 275 ms", step - 10);
+    }
+}
+
+#[test]
+fn an_edit_is_saved_although_no_witness_answers() {
+    let mut world = World::new(7);
+    let ([ann, bob], group) = team(&mut world);
+    world.tamper(move |packet| match message_to(packet, bob) {
+        Some(ToDevice::Witness(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.set(ann, group, "key", "ann");
+    await_key(&mut world, bob, group, "key");
+    let edit = world.set(bob, group, "key", "bob");
+    assert!(world.run_within(Duration::from_secs(4), |world| world.is_saved(edit)));
+}
+
+#[test]
 fn a_returning_relay_keeps_a_saved_edit_whose_place_the_others_have_trimmed() {
-    // The other story is trimmed far beyond the edit. In the second case the signer has restarted meanwhile.
     for restarts in [false, true] {
         let mut world = world(5, 20);
         let ([ann, bob, _, dan, eve], group) = team(&mut world);
