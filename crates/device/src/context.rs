@@ -38,8 +38,6 @@ pub struct Context<S> {
     /// Blobs that no relay would supply, and when to believe that no longer.
     pub(crate) absent_blobs: Map<Topic, Time>,
     pub(crate) stream: StreamId,
-    /// When the relay last said, in this session, that it has a queue.
-    pub(crate) crowded_at: Option<Time>,
     pub(crate) backstage: Option<Backstage>,
 }
 

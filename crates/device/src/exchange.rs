@@ -32,9 +32,7 @@ pub(crate) struct Exchange {
 impl Exchange {
     /// Whether to send the request now. If so, it counts as sent.
     pub fn should_ask<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) -> bool {
-        // A relay may lie about its queue, so that excuses it only for so long.
-        let excused_from = context.crowded_at.filter(|_| self.is_asked).map(|told| told.min(self.due));
-        let due = excused_from.map_or(self.due, |from| self.due.max(from + LONGEST_TIMEOUT));
+        let due = if self.is_asked { context.link.allowing_for_crowd(self.due) } else { self.due };
         if context.relay().is_none() || !context.is_due(topic, due) {
             return false;
         }

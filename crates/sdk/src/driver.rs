@@ -11,7 +11,7 @@ use tessellate_device::{ConnectionId, Event, Output, StoreError, membership};
 use tessellate_wire::Time;
 use tokio::time::Sleep;
 
-use crate::link::Link;
+use crate::link::{Link, Received};
 use crate::options::Observer;
 use crate::shared::{Shared, State, clock, instant};
 use crate::{Dialer, Error, Result};
@@ -34,6 +34,7 @@ pub(crate) struct Driver {
 }
 
 enum Input {
+    Step(ConnectionId),
     Frame(ConnectionId, Bytes),
     Closed(ConnectionId),
     Synced,
@@ -90,7 +91,8 @@ impl Driver {
             while bytes < MAX_INPUT_BYTES_PER_TURN {
                 match link.poll_receive(cx) {
                     Poll::Pending => return true,
-                    Poll::Ready(Ok(frame)) => {
+                    Poll::Ready(Ok(Received::Step)) => inputs.push(Input::Step(*connection)),
+                    Poll::Ready(Ok(Received::Frame(frame))) => {
                         bytes += frame.len().max(1);
                         inputs.push(Input::Frame(*connection, frame));
                     }
@@ -128,6 +130,7 @@ impl Driver {
         state.device.set_clock(clock());
         for input in self.inputs.drain(..) {
             match input {
+                Input::Step(connection) => state.device.handle_handshake_step(connection),
                 Input::Frame(connection, frame) => state.device.handle_frame(connection, &frame),
                 Input::Closed(connection) => state.device.handle_closed(connection),
                 Input::Synced => state.device.handle_synced(),

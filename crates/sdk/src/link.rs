@@ -46,8 +46,15 @@ pub(crate) struct Link {
 }
 
 enum Phase {
-    Dialling(BoxFuture<'static, Result<WebSocket, SocketError>>),
+    /// One step of the handshakes: TCP, TLS or WebSocket.
+    Dialling(BoxFuture<'static, Result<Phase, SocketError>>),
     Open(WebSocket),
+}
+
+pub(crate) enum Received {
+    /// The node has answered a step of the handshakes.
+    Step,
+    Frame(Bytes),
 }
 
 impl Link {
@@ -63,13 +70,16 @@ impl Link {
         self.unsent.push_back(frame);
     }
 
-    /// The next frame. After an error the link must be dropped.
-    pub fn poll_receive(&mut self, cx: &mut Context) -> Poll<Result<Bytes, SocketError>> {
+    /// After an error the link must be dropped.
+    pub fn poll_receive(&mut self, cx: &mut Context) -> Poll<Result<Received, SocketError>> {
         loop {
             match &mut self.phase {
-                Phase::Dialling(dialling) => self.phase = Phase::Open(ready!(dialling.poll_unpin(cx))?),
+                Phase::Dialling(dialling) => {
+                    self.phase = ready!(dialling.poll_unpin(cx))?;
+                    return Poll::Ready(Ok(Received::Step));
+                }
                 Phase::Open(socket) => match ready!(socket.poll_next_unpin(cx)).transpose()? {
-                    Some(Message::Binary(frame)) => return Poll::Ready(Ok(frame)),
+                    Some(Message::Binary(frame)) => return Poll::Ready(Ok(Received::Frame(frame))),
                     Some(Message::Ping(_) | Message::Pong(_)) => {}
                     _ => return Poll::Ready(Err(SocketError::ConnectionClosed)),
                 },
@@ -119,7 +129,7 @@ async fn connect(
     address: Option<String>,
     key: PublicKey,
     dialer: Option<Dialer>,
-) -> Result<WebSocket, SocketError> {
+) -> Result<Phase, SocketError> {
     let address = address.ok_or_else(|| io::Error::other("the node takes no devices"))?;
     let url = format!("wss://{address}/");
     let socket = match dialer {
@@ -130,12 +140,20 @@ async fn connect(
             Box::new(tcp)
         }
     };
+    Ok(Phase::Dialling(secure(socket, key, url).boxed()))
+}
+
+async fn secure(socket: Box<dyn Socket>, key: PublicKey, url: String) -> Result<Phase, SocketError> {
     let name = tls::SERVER_NAME.try_into().expect("a valid name");
     let tls = TlsConnector::from(tls::client_config(key)).connect(name, socket).await?;
+    Ok(Phase::Dialling(upgrade(tls, url).boxed()))
+}
+
+async fn upgrade(tls: TlsStream<Box<dyn Socket>>, url: String) -> Result<Phase, SocketError> {
     let config = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
         .max_message_size(Some(MAX_FRAME_BYTES))
         .max_frame_size(Some(MAX_FRAME_BYTES));
     let (socket, _) = tokio_tungstenite::client_async_with_config(url, tls, Some(config)).await?;
-    Ok(Box::new(socket))
+    Ok(Phase::Open(Box::new(socket)))
 }

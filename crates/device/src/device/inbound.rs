@@ -64,6 +64,12 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
+    /// The node has answered a step of an attempt's handshakes. A driver that cannot tell may leave this out.
+    pub fn handle_handshake_step(&mut self, connection: ConnectionId) {
+        let context = &mut self.core.context;
+        context.link.handle_handshake_step(connection, context.clock.now);
+    }
+
     /// The connection or attempt failed or ended.
     pub fn handle_closed(&mut self, connection: ConnectionId) {
         let context = &mut self.core.context;
@@ -90,7 +96,6 @@ impl<S: Store, D: Document> Device<S, D> {
     fn begin_session(&mut self) {
         let context = &mut self.core.context;
         context.held.clear();
-        context.crowded_at = None;
         self.boards.values_mut().for_each(Board::resync);
         self.mailboxes.values_mut().for_each(Mailbox::resync);
         for (topic, download) in &mut self.downloads {
@@ -112,7 +117,7 @@ impl<S: Store, D: Document> Device<S, D> {
             // An honest relay that has more sends some of it.
             ToDevice::Page { runs, more: true, .. } if runs.is_empty() => core.context.leave_relay(),
             ToDevice::Page { topic, runs, .. } => self.handle_page(topic, &runs),
-            ToDevice::Crowded => core.context.crowded_at = Some(core.context.now()),
+            ToDevice::Crowded => core.context.link.handle_crowded(core.context.clock.now),
             ToDevice::Changed { topic } => self.handle_changed(topic),
             ToDevice::Saved(proof) => self.outbox.handle_saved(core, proof),
             ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),

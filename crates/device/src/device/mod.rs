@@ -129,7 +129,7 @@ impl<S: Store, D: Document> Device<S, D> {
             errands: Default::default(),
             held: Default::default(),
             absent_blobs: Default::default(),
-            crowded_at: None,
+
             backstage: None,
             config,
             clock,

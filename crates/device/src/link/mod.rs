@@ -25,12 +25,14 @@ use crate::agenda::{doubled, jittered};
 use crate::{ConnectionId, Connectivity, Output};
 
 const FIRST_RETRY: Duration = Duration::from_millis(200);
-/// Multiplies the wait before suspecting a relay while settling in.
+/// Multiplies the wait before suspecting a relay while settling in, or in its queue.
 const SETTLING_PATIENCE: u32 = 4;
 /// After a false alarm, times the strain. It bounds the handshakes that an overloaded federation draws.
 const DOUBT_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A device that is being served moves only to a node that admits it at most this much more slowly.
 const QUICK_ANSWER: Duration = Duration::from_millis(700);
+/// A relay may lie about its queue, so that excuses it only for this long.
+const LONGEST_QUEUE: Duration = Duration::from_secs(15);
 const SEEK_MAJORITY_EVERY: Duration = Duration::from_secs(5);
 const SEEK_HOME_EVERY: Duration = Duration::from_secs(20);
 
@@ -163,7 +165,8 @@ impl Link {
 
     /// Forgets every reason to wait before dialling.
     pub fn hurry(&mut self) {
-        (self.strain, self.doubts_from) = Default::default();
+        // Dials that failed for want of a network say nothing about a gateway.
+        (self.strain, self.doubts_from, self.gateways.failures) = Default::default();
         self.working = RelayId::ALL.into_iter().collect();
         (self.shunned_until, self.next_round, self.failures, self.round) = Default::default();
     }
@@ -210,9 +213,20 @@ impl Link {
         }
     }
 
+    pub fn handle_crowded(&mut self, now: Time) {
+        self.session.iter_mut().for_each(|session| session.crowded_at = Some(now));
+    }
+
+    /// When an answer is overdue, given what the relay has said of its queue.
+    pub fn allowing_for_crowd(&self, due: Time) -> Time {
+        let told = self.session.as_ref().and_then(|session| session.crowded_at);
+        told.map_or(due, |told| due.max(told.min(due) + LONGEST_QUEUE))
+    }
+
     pub fn handle_restart(&mut self, now: Time) {
         if let Some(session) = &mut self.session {
             session.send(&ToRelay::Restarted, now, &mut self.outputs);
+            session.crowded_at = None;
             if session.note_restart(now) {
                 self.change_relay(now);
             }
@@ -248,9 +262,11 @@ impl Link {
         if self.settles_at <= now && std::mem::take(&mut self.leaves_when_settled) {
             self.want_to_leave(now);
         }
-        let patience = self.strain.factor(now).max(if now < self.settles_at { SETTLING_PATIENCE } else { 1 });
+        let is_queued = self.is_queued(now);
+        let least = if is_queued || now < self.settles_at { SETTLING_PATIENCE } else { 1 };
+        let patience = self.strain.factor(now).max(least);
         if let Some(session) = &mut self.session {
-            (session.patience, session.doubts_early) = (patience, self.doubts_from <= now);
+            (session.patience, session.doubts_early) = (patience, self.doubts_from <= now && !is_queued);
         }
         let dead = self.session.as_ref().filter(|session| session.is_dead(now));
         let late = self.attempts.iter().filter(|attempt| attempt.expiry() <= now);
@@ -278,6 +294,14 @@ impl Link {
             .chain(session)
             .chain(self.leaves_when_settled.then_some(self.settles_at))
             .min()
+    }
+
+    /// Whether the device is waiting its turn to be admitted or served, with no live work that a delay would hold up.
+    fn is_queued(&self, now: Time) -> bool {
+        let is_waiting = |session: &Session| {
+            session.reachable.is_none() || session.crowded_at.is_some_and(|at| now - at < LONGEST_QUEUE)
+        };
+        self.session.as_ref().is_some_and(is_waiting) && !self.was_in_use(now)
     }
 
     fn back_off(&mut self, now: Time, rng: &mut Rng) -> Duration {

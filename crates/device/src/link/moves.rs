@@ -22,7 +22,6 @@ const PROBATION: Duration = Duration::from_secs(60);
 const SETTLE_IN: Duration = Duration::from_secs(10);
 const EXCUSED_SHARE: u32 = 6;
 const SEEK_HOME_AFTER: Duration = Duration::from_secs(3);
-const IN_USE_WITHIN: Duration = Duration::from_secs(15);
 /// TCP, TLS and WebSocket.
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
@@ -104,7 +103,7 @@ impl Link {
         hello: impl FnOnce() -> ToRelay,
         now: Time,
     ) -> bool {
-        let goal = self.goal(now);
+        let (goal, was_in_use) = (self.goal(now), self.was_in_use(now));
         let is_unanswered =
             |attempt: &&mut Attempt| attempt.connection == connection && attempt.step == Step::Dialled;
         let Some(attempt) = self.attempts.iter_mut().find(is_unanswered) else { return false };
@@ -114,7 +113,6 @@ impl Link {
             self.drop_attempt(connection);
             return false;
         }
-        let was_in_use = self.edited_at.max(self.delivered_at).is_some_and(|at| now - at < IN_USE_WITHIN);
         let greeting = [Some(hello()), was_in_use.then_some(ToRelay::Hurry), Some(ToRelay::Ping)];
         let frame: Vec<u8> = greeting.iter().flatten().flat_map(encode).collect();
         if goal == Some(Goal::SecondOpinion) {

@@ -13,8 +13,11 @@ use crate::{ConnectionId, Output};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
 const PREFERRED_HEAD_START: Duration = Duration::from_millis(1500);
-/// Between relays. A device with no session races those whose distances it does not know.
+/// A device that is in no hurry waits this long for each further step of a handshake before it dials on.
+const NEXT_STEP_WITHIN: Duration = Duration::from_secs(3);
+/// Between relays. A device with no session races those whose distances it cannot even guess.
 const STAGGER: Duration = Duration::from_millis(300);
+const IN_USE_WITHIN: Duration = Duration::from_secs(15);
 /// A relay must be this much nearer to be worth moving to.
 const WORTH_MOVING: Duration = Duration::from_millis(40);
 
@@ -36,6 +39,8 @@ pub(super) enum Goal {
 pub(super) struct Round {
     goal: Goal,
     dials: VecDeque<(Time, RelayId)>,
+    /// The last step of a handshake, or the last dial after one.
+    stepped_at: Option<Time>,
 }
 
 pub(super) struct Attempt {
@@ -53,6 +58,14 @@ pub(super) enum Step {
     /// For word that the own relay has gone, with the greeting that would follow.
     Listening(Vec<u8>),
     Greeted(Time),
+}
+
+impl Round {
+    fn next(&self, is_in_no_hurry: bool) -> Option<(Time, RelayId)> {
+        let &(planned, relay) = self.dials.front()?;
+        let stepped_at = self.stepped_at.filter(|_| is_in_no_hurry);
+        Some((stepped_at.map_or(planned, |at| planned.max(at + NEXT_STEP_WITHIN)), relay))
+    }
 }
 
 impl Attempt {
@@ -97,17 +110,18 @@ impl Link {
         self.outputs.extend(spent.map(|attempt| Output::Close { connection: attempt.connection }));
         let Some(goal) = goal else { return };
         if self.round.is_none() && self.next_round[goal as usize] <= now {
-            self.round = Some(Round { goal, dials: self.plan(goal, now, rng) });
+            self.round = Some(Round { goal, dials: self.plan(goal, now, rng), stepped_at: None });
         }
+        let is_in_no_hurry = self.is_in_no_hurry(now);
         while !self.attempts.iter().any(Attempt::is_listening)
             && let Some(round) = &mut self.round
         {
             let is_idle = self.attempts.iter().all(|attempt| attempt.goal != goal);
-            match round.dials.front() {
-                Some(&(at, relay)) if at <= now || is_idle => {
+            match round.next(is_in_no_hurry) {
+                Some((at, relay)) if at <= now || is_idle => {
                     // When the relays ahead have failed already, the rest move up together.
-                    let early = at - now;
-                    round.dials.pop_front();
+                    let early = round.dials.pop_front().map_or(Duration::ZERO, |(planned, _)| planned - now);
+                    round.stepped_at = round.stepped_at.filter(|_| !is_idle).and(Some(now));
                     round.dials.iter_mut().for_each(|(at, _)| *at = now + (*at - now).saturating_sub(early));
                     self.dial(federation, relay, goal, now);
                 }
@@ -117,10 +131,30 @@ impl Link {
         }
     }
 
+    /// A relay that is working through a crowd's handshakes is slow at each step, but gets on. If the whole crowd
+    /// dialled the other relays meanwhile, they would be as slow, and so would the edits that they carry.
+    pub fn handle_handshake_step(&mut self, connection: ConnectionId, now: Time) {
+        let is_in_no_hurry = self.is_in_no_hurry(now);
+        let attempt = self.attempts.iter_mut().find(|attempt| attempt.connection == connection);
+        if let Some(attempt) = attempt.filter(|_| is_in_no_hurry) {
+            attempt.patience = attempt.patience.max(now - attempt.started + 2 * NEXT_STEP_WITHIN);
+            self.round.iter_mut().for_each(|round| round.stepped_at = Some(now));
+        }
+    }
+
+    fn is_in_no_hurry(&self, now: Time) -> bool {
+        self.session.is_none() && !self.was_in_use(now)
+    }
+
+    /// Whether a board has been edited or watched in the last moments.
+    pub fn was_in_use(&self, now: Time) -> bool {
+        self.edited_at.max(self.delivered_at).is_some_and(|at| now - at < IN_USE_WITHIN)
+    }
+
     pub(super) fn next_dial(&self, now: Time) -> Option<Time> {
         match &self.round {
             Some(_) if self.attempts.iter().any(Attempt::is_listening) => None,
-            Some(round) => round.dials.front().map(|(at, _)| *at),
+            Some(round) => round.next(self.is_in_no_hurry(now)).map(|(at, _)| at),
             None => self.goal(now).map(|goal| self.next_round[goal as usize]),
         }
     }
@@ -153,7 +187,10 @@ impl Link {
             }
             _ => RelayId::ALL.into_iter().filter(|relay| Some(*relay) != self.relay()).collect(),
         };
-        let distance = |relay: RelayId| self.distances[relay.index()];
+        // A handshake that met a busy moment must not make a near relay seem far.
+        let distance = |relay: RelayId| {
+            self.distances[relay.index()].into_iter().chain(self.guesses[relay.index()]).min()
+        };
         // Devices that leave a busy relay must not all pick the same one next.
         let may_be_busy = self.is_slow() || self.strain.factor(now) > 1;
         let scatters = may_be_busy && self.session.as_ref().is_some_and(|session| session.is_unwanted);
@@ -161,9 +198,7 @@ impl Link {
             relays.shuffle(rng);
         }
         relays.sort_by_key(|&relay| {
-            // A handshake that met a busy moment must not make a near relay seem far.
-            let distance = distance(relay).into_iter().chain(self.guesses[relay.index()]).min();
-            let distance = distance.filter(|_| !scatters).unwrap_or(Duration::MAX);
+            let distance = distance(relay).filter(|_| !scatters).unwrap_or(Duration::MAX);
             let has_let_down = self.session.is_some() && now < self.probation_until[relay.index()];
             (is_shunned(relay), has_let_down, Some(relay) != self.preferred, distance)
         });

@@ -40,6 +40,8 @@ pub(super) struct Session {
     pub node: NodeId,
     /// What the relay said last.
     pub reachable: Option<RelaySet>,
+    /// When it last said that it has a queue.
+    pub crowded_at: Option<Time>,
     pub active_at: Time,
     pub edited_at: Time,
     pub wants_probe: bool,
@@ -70,6 +72,7 @@ impl Session {
             connection,
             node,
             reachable: None,
+            crowded_at: None,
             active_at: now,
             edited_at: now,
             wants_probe: false,

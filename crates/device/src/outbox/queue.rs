@@ -213,6 +213,11 @@ impl Queue {
     /// Starts a new pass if receipts are overdue, and leaves a relay that keeps failing to bring them.
     pub fn check_receipts<S: Store>(&mut self, context: &mut Context<S>) {
         let Some(oldest) = self.entries.range(..self.sent).find(|entry| !entry.is_settled()) else { return };
+        // A device that has just come online waits in the relay's lobby, and its records wait with it.
+        let excused_until = context.link.allowing_for_crowd(oldest.sent_at);
+        if !context.link.was_in_use(context.now()) && !context.is_due(self.topic, excused_until) {
+            return;
+        }
         let reachable = context.link.reachable().len();
         // At a relay that is quick to answer pings, the wait grows only once the device has tried to leave.
         let doublings = self.failures.saturating_sub(u32::from(!context.link.is_slow()));

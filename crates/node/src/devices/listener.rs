@@ -17,7 +17,8 @@ use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 use crate::mailbox::{Input, Mailbox};
 
 const BACKLOG: u32 = 8_192;
-const HANDSHAKES_AT_ONCE: usize = 4_096;
+/// Most wait for their device. A crowd that waited in the backlog would hear nothing, and dial other relays too.
+const HANDSHAKES_AT_ONCE: usize = 16_384;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// Descriptors that devices cannot take, since the store needs them.

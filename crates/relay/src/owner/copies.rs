@@ -77,6 +77,11 @@ impl Copies {
         pulls.into_iter().chain(self.witnessed.front().map(|(due, ..)| *due)).min()
     }
 
+    /// When the oldest batch came that still waits for something.
+    pub fn waiting_since(&self) -> Option<Time> {
+        self.to_drop.iter().find(|(_, batch)| self.pending.contains_key(batch)).map(|(arrived, _)| *arrived)
+    }
+
     fn note_improved(&mut self, batch: BatchId, haste: Haste) {
         self.improved.push(batch);
         self.haste = self.haste.max(Some(haste));

@@ -27,9 +27,6 @@ pub struct Repair {
     pub pulls: Pulls,
     /// Set until the node has caught up after a start on a disk that may have lost something.
     pub repairing_since: Option<Time>,
-    /// The last tick at which the node heard from no majority, or that came late.
-    pub out_of_touch_at: Time,
-    pub ticked_at: Time,
 }
 
 /// A peer, as a source of what this node lacks.

@@ -24,6 +24,7 @@ mod peer_reads;
 mod pledges;
 mod presence;
 mod pulls;
+mod readiness;
 mod requests;
 mod reserve;
 mod revocations;
@@ -33,8 +34,6 @@ mod topics;
 mod trims;
 mod usage;
 mod witness;
-
-use std::time::Duration;
 
 use allowances::Allowances;
 use audiences::Audiences;
@@ -52,11 +51,11 @@ use origin::Origin;
 use peer_reads::PeerReads;
 use pledges::Pledges;
 use presence::Presence;
+use readiness::Readiness;
 use reserve::Reserve;
 use snapshot_questions::SnapshotQuestions;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::hashing::MapHasher;
-use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::RepairMessage;
@@ -69,13 +68,6 @@ use crate::context::Context;
 use crate::epochs::Epochs;
 use crate::rows::{self, Table};
 use crate::{Boot, PeerStatus, Status};
-
-/// With this many topics in use waiting for repair, the node calls itself busy for a while.
-const BUSY_BACKLOG: usize = 256;
-const BUSY_FOR: Duration = Duration::from_millis(400);
-const LATE_TICK: Duration = Duration::from_secs(2);
-/// After a long absence devices come back anyway, and their boards are repaired first.
-const LONGEST_RETURN: Duration = Duration::from_secs(6);
 
 pub struct Owner<S> {
     pub cx: Context,
@@ -95,6 +87,7 @@ pub struct Owner<S> {
     backfill: Backfill,
     peer_reads: PeerReads,
     presence: Presence,
+    readiness: Readiness,
     reserve: Reserve,
     trims: Trims,
     snapshot_questions: SnapshotQuestions,
@@ -139,6 +132,7 @@ impl<S: Store> Owner<S> {
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
             presence: Presence::default(),
+            readiness: Readiness::default(),
             reserve: Reserve::default(),
             snapshot_questions: SnapshotQuestions::default(),
             allowances: Allowances::default(),
@@ -261,29 +255,13 @@ impl<S: Store> Owner<S> {
         self.follow_feeds();
         self.tidy_backfill();
         self.tend_reserve();
-        if self.has_just_returned(now)
-            || self.reserve.has_left_gaps()
-            || self.repair.pulls.urgent_backlog() > BUSY_BACKLOG
-        {
-            self.cx.busy_until = self.cx.busy_until.max(now + BUSY_FOR);
-        }
+        self.review_readiness();
         self.prune_feed();
         self.trim_due();
         self.repeat_snapshot_questions();
         if self.feed.is_era_over(now) {
             self.feed.end_era(&mut self.store, now);
         }
-    }
-
-    /// Whether the node is still fetching what it missed. Devices that came home now would wait for that.
-    fn has_just_returned(&mut self, now: Time) -> bool {
-        let heard = self.cx.peers.reachable(self.cx.id.relay, Duration::MAX);
-        let was_paused = now - std::mem::replace(&mut self.repair.ticked_at, now) > LATE_TICK;
-        if heard.len() < MAJORITY || was_paused {
-            self.repair.out_of_touch_at = now;
-        }
-        let since = self.repair.out_of_touch_at;
-        now - since < LONGEST_RETURN && !self.repair.has_caught_up_since(since)
     }
 
     pub fn sweep(&mut self) {

@@ -134,9 +134,12 @@ impl World {
     }
 
     fn arrive_at_node(&mut self, index: usize, segment: Segment) {
-        let Socket { node, session, .. } = self.sockets[index];
+        let Socket { device, node, connection, session, .. } = self.sockets[index];
         match (segment, session) {
             (Segment::Open, _) if self.is_running(node) => {
+                if let Some(connection) = connection {
+                    self.feed_device(device, |core| core.handle_handshake_step(connection));
+                }
                 let mut session = None;
                 self.feed_node(node, |core| session = Some(core.handle_device_connected()));
                 self.sockets[index].session = session;

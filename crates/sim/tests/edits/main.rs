@@ -2,6 +2,7 @@
 
 mod blobs;
 mod connection;
+mod crowds;
 mod evidence;
 mod full_disks;
 mod guests;

@@ -1,0 +1,62 @@
+//! Whether devices that other relays are serving should come back to this one yet.
+//!
+//! Away from home, every edit of theirs takes a round trip more. So they need not wait for the whole repair, but
+//! only until live records fit onto what the node holds, or what they lack comes promptly.
+
+use std::time::Duration;
+
+use tessellate_storage::Store;
+use tessellate_wire::Time;
+use tessellate_wire::ids::MAJORITY;
+
+use super::Owner;
+use super::patience::Patience;
+
+/// With this many topics in use waiting for repair, the node calls itself busy.
+const BUSY_BACKLOG: usize = 256;
+/// Until after the next tick.
+const BUSY_FOR: Duration = Duration::from_millis(250);
+const LATE_TICK: Duration = Duration::from_secs(2);
+/// For the batches of every relay to arrive, and show which boards are in use.
+const FIRST_BATCHES: Duration = Duration::from_millis(600);
+/// More than a pull from the furthest relay takes.
+const PROMPT_REPAIR: Duration = Duration::from_millis(500);
+/// For this long a gap is taken for what the node missed, and not for records that are on their way.
+const FRESH_RETURN: Duration = Duration::from_secs(2);
+/// A lying peer could make the repair last for ever.
+const LONGEST_RETURN: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Readiness {
+    /// The last tick at which the node heard from no majority, or that came late.
+    out_of_touch_at: Time,
+    ticked_at: Time,
+}
+
+impl<S: Store> Owner<S> {
+    pub(super) fn review_readiness(&mut self) {
+        let now = self.cx.now();
+        let back_for = self.time_since_return(now);
+        if back_for.is_some_and(|back_for| back_for < FRESH_RETURN) {
+            self.copies.patience = Patience::default();
+        }
+        let is_behind = back_for.is_some_and(|back_for| {
+            back_for < FIRST_BATCHES
+                || self.copies.waiting_since().is_some_and(|since| now - since > PROMPT_REPAIR)
+        });
+        if is_behind || self.reserve.has_left_gaps() || self.repair.pulls.urgent_backlog() > BUSY_BACKLOG {
+            self.cx.busy_until = self.cx.busy_until.max(now + BUSY_FOR);
+        }
+    }
+
+    /// `None` once the node has fetched all that it missed.
+    fn time_since_return(&mut self, now: Time) -> Option<Duration> {
+        let heard = self.cx.peers.reachable(self.cx.id.relay, Duration::MAX);
+        let was_paused = now - std::mem::replace(&mut self.readiness.ticked_at, now) > LATE_TICK;
+        if heard.len() < MAJORITY || was_paused {
+            self.readiness.out_of_touch_at = now;
+        }
+        let since = self.readiness.out_of_touch_at;
+        (now - since < LONGEST_RETURN && !self.repair.has_caught_up_since(since)).then(|| now - since)
+    }
+}

@@ -1,0 +1,178 @@
+//! Many devices return to one relay at once. Each waits its turn, unless it has live work.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use tessellate_device::Connectivity;
+use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{GroupId, RelayId};
+
+use crate::{await_key, message_to, relay_of, request_from, team};
+
+/// The first relay is slow in the given way. Counts the device's handshakes with the other four.
+fn come_back(
+    world: &mut World,
+    device: Dev,
+    slow: impl Fn(&mut Packet) -> Fate + 'static,
+) -> Rc<Cell<usize>> {
+    let elsewhere = Rc::new(Cell::new(0));
+    let count = elsewhere.clone();
+    let homes: Vec<Place> =
+        world.nodes().into_iter().filter(|node| node.relay == relay(0)).map(Place::from).collect();
+    world.tamper(move |packet| {
+        if homes.contains(&packet.from) || homes.contains(&packet.to) {
+            return slow(packet);
+        }
+        let is_challenge = matches!(message_to(packet, device), Some(ToDevice::Challenge { .. }));
+        count.set(count.get() + usize::from(is_challenge));
+        Fate::Deliver
+    });
+    world.heal();
+    world.act(device, |device| device.reconnect_now());
+    elsewhere
+}
+
+/// A device that has just started, with the first relay as its home.
+fn sleeper(seed: u64) -> (World, Dev, GroupId) {
+    let mut world = World::new(seed);
+    let ([ann, _], group) = team(&mut world);
+    world.kill(ann);
+    world.run_for(Duration::from_secs(20));
+    world.start(ann);
+    world.prefer_relay(ann, relay(0));
+    (world, ann, group)
+}
+
+fn delaying(device: Dev, delay: Duration, is_slow: fn(&ToDevice) -> bool) -> impl Fn(&mut Packet) -> Fate {
+    move |packet| {
+        if message_to(packet, device).is_some_and(is_slow) { Fate::Delay(delay) } else { Fate::Deliver }
+    }
+}
+
+fn is_challenge(message: &ToDevice) -> bool {
+    matches!(message, ToDevice::Challenge { .. })
+}
+
+#[test]
+fn a_slow_handshake_or_admission_is_waited_for() {
+    for is_slow in [is_challenge, |message: &ToDevice| matches!(message, ToDevice::Pong { .. })] {
+        let (mut world, ann, _) = sleeper(1);
+        let elsewhere = come_back(&mut world, ann, delaying(ann, ms(2500), is_slow));
+        world.run_until("it is online", |world| relay_of(world, ann).is_some());
+        assert_eq!((relay_of(&world, ann), elsewhere.get()), (Some(relay(0)), 0));
+    }
+}
+
+#[test]
+fn a_handshake_that_stalls_costs_one_other() {
+    let (mut world, ann, _) = sleeper(2);
+    let elsewhere = come_back(&mut world, ann, delaying(ann, ms(30_000), is_challenge));
+    assert!(world.run_within(ms(4500), |world| relay_of(world, ann).is_some()));
+    assert_eq!(elsewhere.get(), 1);
+}
+
+#[test]
+fn an_edit_ends_the_wait_for_a_handshake() {
+    let (mut world, ann, group) = sleeper(3);
+    world.open(ann, group);
+    come_back(&mut world, ann, delaying(ann, ms(30_000), is_challenge));
+    world.run_for(ms(500));
+    let edit = world.set(ann, group, "key", "1");
+    assert!(world.run_within(ms(2400), |world| world.is_saved(edit)));
+}
+
+#[test]
+fn an_outbox_waits_in_a_lobby_but_not_for_ever() {
+    let mut world = World::new(4);
+    let ([ann, _], group) = team(&mut world);
+    world.isolate(ann);
+    let edit = world.set(ann, group, "key", "1");
+    world.run_for(ms(500));
+    world.kill(ann);
+    world.heal();
+    world.run_for(Duration::from_secs(20));
+    world.start(ann);
+    world.prefer_relay(ann, relay(0));
+    let elsewhere = come_back(&mut world, ann, move |packet| {
+        if let Message::ToDevice(message @ ToDevice::Witness(_)) = &mut packet.message {
+            *message = ToDevice::Crowded;
+        }
+        if matches!(request_from(packet, ann), Some(Request::Submit { .. })) {
+            Fate::Drop
+        } else {
+            Fate::Deliver
+        }
+    });
+    world.run_for(Duration::from_secs(5));
+    assert_eq!((relay_of(&world, ann), elsewhere.get()), (Some(relay(0)), 0));
+    assert!(world.run_within(Duration::from_secs(30), |world| world.is_saved(edit)));
+}
+
+#[test]
+fn a_device_that_was_offline_dials_its_boards_gateway_first() {
+    for seed in 0..4 {
+        let mut world = World::with(Setup { owners: [4; 5], ..Setup::new(seed) });
+        let ([ann, _], group) = team(&mut world);
+        world.isolate(ann);
+        world.run_for(Duration::from_secs(100 + 10 * seed));
+        world.reset_connections(ann);
+        come_back(&mut world, ann, |_| Fate::Deliver);
+        world.run_until("it is online", |world| relay_of(world, ann).is_some());
+        let owner = world.federation().owner(relay(0), group.shard());
+        assert!(
+            matches!(world.device(ann).connectivity(), Connectivity::Online { node, .. } if node == owner)
+        );
+    }
+}
+
+/// How long after its relay's restart an editor is back there, if the relay's repair is held up in this way.
+fn homecoming(is_held_up: fn(&RepairMessage) -> bool) -> Duration {
+    let mut world = World::new(5);
+    let ([ann, bob], group) = team(&mut world);
+    let mut edits = 0;
+    let mut type_on = |world: &mut World| {
+        edits += 1;
+        [ann, bob].into_iter().for_each(|device| _ = world.set(device, group, "typing", &edits.to_string()));
+        world.run_for(ms(100));
+    };
+    world.kill(relay(0));
+    (0..100).for_each(|_| type_on(&mut world));
+    let is_holding = Rc::new(Cell::new(true));
+    let holds = is_holding.clone();
+    let home = Place::from(world.federation().owner(RelayId::ALL[0], group.shard()));
+    world.tamper(move |packet| match &packet.message {
+        Message::Peer(PeerMessage::Repair(message))
+            if packet.to == home && holds.get() && is_held_up(message) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    world.start(relay(0));
+    let restarted = world.now();
+    while relay_of(&world, ann) != Some(relay(0)) && world.now() - restarted < Duration::from_secs(60) {
+        is_holding.set(world.now() - restarted < Duration::from_secs(15));
+        type_on(&mut world);
+    }
+    let took = world.now() - restarted;
+    world.stop_tampering();
+    world.set(bob, group, "last", "1");
+    await_key(&mut world, ann, group, "last");
+    took
+}
+
+#[test]
+fn editors_come_home_before_quiet_boards_are_repaired() {
+    let took = homecoming(|message| matches!(message, RepairMessage::Changes(_)));
+    assert!(took < Duration::from_secs(3), "{took:?}");
+}
+
+#[test]
+fn editors_stay_away_while_their_own_board_is_not() {
+    let took = homecoming(|message| matches!(message, RepairMessage::Pulled { .. }));
+    assert!((15..40).contains(&took.as_secs()), "{took:?}");
+}
