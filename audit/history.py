@@ -10,6 +10,8 @@ from witness import faults_from
 
 # Seconds without a wide fault that a saved edit gets to reach a majority, after which every read owes it.
 SPREAD = 3.0
+# The same with no fault at all.
+CALM_SPREAD = 0.5
 Board = dict[str, str]
 
 
@@ -96,6 +98,8 @@ class History:
     def owed_before(self, read: Event) -> float:
         """A read that exits with 0 must reflect whatever was confirmed before the time returned."""
         calm_until: float = read["start"]
+        if not any(fault["start"] < read["end"] and calm_until - SPREAD < fault["end"] for fault in self.faults):
+            return calm_until - CALM_SPREAD
         for fault in self._wide:
             if fault["end"] <= calm_until - SPREAD:
                 break
