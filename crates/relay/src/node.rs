@@ -9,7 +9,7 @@ use rand::SeedableRng;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::charter::Charter;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{Clock, Malformed, NodeId, Rng, Time, codec};
+use tessellate_wire::{Clock, NodeId, Rng, Time, codec};
 
 use crate::beats::{Beats, Haste, Work};
 use crate::context::Context;
@@ -28,6 +28,8 @@ const SWEEP: Duration = Duration::from_secs(5);
 /// Long enough to reach the other relays, and to learn how far behind the boards in use are.
 const BUSY_AFTER_RESTART: Duration = Duration::from_secs(1);
 const BUSY_AFTER_OVERLOAD: Duration = Duration::from_secs(3);
+/// For this long an overloaded node that has yet to recover takes no batches. Few would fit onto what it holds.
+const REPAIR_ALONE: Duration = Duration::from_millis(1500);
 /// A turn that live work makes longer than this gets more catching up in proportion, so that it keeps a share.
 const LONG_TURN: Duration = Duration::from_millis(8);
 const MOST_STRETCH: f32 = 8.0;
@@ -36,6 +38,7 @@ pub struct Node<S> {
     gateway: Gateway,
     owner: Owner<S>,
     beats: Beats,
+    takes_batches_from: Time,
     last_turn: Time,
     next_tick: Time,
     next_sweep: Time,
@@ -84,6 +87,7 @@ impl<S: Store> Node<S> {
             gateway: Gateway::default(),
             owner,
             beats: Beats::default(),
+            takes_batches_from: clock.now,
             last_turn: clock.now,
             next_tick: clock.now,
             next_sweep: clock.now,
@@ -116,7 +120,7 @@ impl<S: Store> Node<S> {
 
     /// The driver has authenticated `from.relay`.
     pub fn handle_peer_frame(&mut self, from: NodeId, frame: &[u8]) {
-        self.handle_peer_messages(from, codec::messages(frame));
+        self.handle_peer_messages(from, frame, self.owner.cx.now() >= self.takes_batches_from);
     }
 
     /// For a frame that has waited because the node cannot keep up. Its batches are dropped: each costs two
@@ -125,19 +129,17 @@ impl<S: Store> Node<S> {
         let cx = &mut self.owner.cx;
         cx.busy_until = cx.busy_until.max(cx.now() + BUSY_AFTER_OVERLOAD);
         cx.counters.late_frames += 1;
-        let messages = codec::messages(frame).filter(|message| !matches!(message, Ok(PeerMessage::Batch(_))));
-        self.handle_peer_messages(from, messages);
+        if !self.owner.is_repaired() {
+            self.takes_batches_from = self.owner.cx.now() + REPAIR_ALONE;
+        }
+        self.handle_peer_messages(from, frame, false);
     }
 
-    fn handle_peer_messages(
-        &mut self,
-        from: NodeId,
-        messages: impl Iterator<Item = Result<PeerMessage, Malformed>>,
-    ) {
+    fn handle_peer_messages(&mut self, from: NodeId, frame: &[u8], takes_batches: bool) {
         if from == self.owner.cx.id || self.owner.cx.federation.node(from).is_none() {
             return;
         }
-        for message in messages {
+        for message in codec::messages(frame) {
             let cx = &mut self.owner.cx;
             match message {
                 Ok(PeerMessage::Down(frame)) => {
@@ -146,6 +148,7 @@ impl<S: Store> Node<S> {
                     }
                 }
                 Ok(PeerMessage::Unlinked { link }) => self.gateway.uplinks.handle_unlinked(cx, from, link),
+                Ok(PeerMessage::Batch(_)) if !takes_batches => {}
                 Ok(message) => self.owner.handle_peer(from, message),
                 Err(error) => tracing::warn!(?from, %error, "dropping the rest of a peer's frame"),
             }

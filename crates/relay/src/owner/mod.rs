@@ -23,6 +23,7 @@ mod patience;
 mod peer_reads;
 mod pledges;
 mod presence;
+mod pull_window;
 mod pulls;
 mod readiness;
 mod requests;

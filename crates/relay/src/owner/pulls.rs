@@ -15,11 +15,11 @@ use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::follower::{Repair, Source};
 use super::new_logs::NewLogs;
 use super::peer_reads::PULL_BYTES;
+use super::pull_window::PullWindow;
 use super::topics::TopicState;
 
-/// For each peer, and for urgent and other pulls apart: what may be asked for and not yet here.
+/// For urgent and other pulls apart, like each peer's window.
 const PULLS_PER_PEER: usize = 28;
-const BYTES_PER_PEER: usize = 8 * PULL_BYTES;
 /// Starts again whenever an earlier pull is answered, since on a slow link they queue.
 const PULL_TIMEOUT: Duration = Duration::from_secs(4);
 const LONGEST_PULL: Duration = Duration::from_secs(20);
@@ -31,6 +31,7 @@ pub struct Pulls {
     /// For each peer, the topics wanted from it at once, in order, with the most that it has claimed.
     urgent: BTreeMap<NodeId, (VecDeque<Topic>, Map<Topic, Holding>)>,
     in_flight: BTreeMap<u64, Pull>,
+    windows: BTreeMap<NodeId, PullWindow>,
     /// A topic is pulled from one peer at a time. Other claims wait here.
     busy: Map<Topic, Vec<Claim>>,
     /// Pulls may start without anything else arriving first.
@@ -67,14 +68,16 @@ impl Pulls {
     }
 
     fn has_room(&self, peer: NodeId, is_urgent: bool) -> bool {
-        let (count, bytes) = self.load(peer, is_urgent);
-        count < PULLS_PER_PEER && bytes < BYTES_PER_PEER
+        self.under_way(peer, is_urgent).count() < PULLS_PER_PEER && !self.is_window_full(peer, is_urgent)
     }
 
-    /// How many pulls are under way, and their likely bytes.
-    fn load(&self, peer: NodeId, is_urgent: bool) -> (usize, usize) {
-        let same = self.in_flight.values().filter(|pull| pull.peer == peer && pull.is_urgent == is_urgent);
-        same.fold((0, 0), |(count, bytes), pull| (count + 1, bytes + pull.bytes))
+    fn is_window_full(&self, peer: NodeId, is_urgent: bool) -> bool {
+        let window = self.windows.get(&peer).map_or(PullWindow::default().bytes, |window| window.bytes);
+        self.under_way(peer, is_urgent).map(|pull| pull.bytes).sum::<usize>() >= window
+    }
+
+    fn under_way(&self, peer: NodeId, is_urgent: bool) -> impl Iterator<Item = &Pull> {
+        self.in_flight.values().filter(move |pull| pull.peer == peer && pull.is_urgent == is_urgent)
     }
 
     fn pop_urgent(&mut self, peer: NodeId) -> Option<Holding> {
@@ -134,6 +137,12 @@ impl<S: Store> Owner<S> {
         let is_behind_it = |other: &&mut Pull| other.peer == from && other.sent_at >= pull.sent_at;
         let now = self.cx.now();
         self.repair.pulls.in_flight.values_mut().filter(is_behind_it).for_each(|other| other.heard_at = now);
+        let round_trip = self.cx.peers.round_trip(from).unwrap_or_default();
+        self.repair.pulls.windows.entry(from).or_default().note_answer(
+            pull.bytes,
+            now - pull.sent_at,
+            round_trip,
+        );
         let repaired = self.cx.counters.records_repaired;
         for page in pages {
             let topic = page.holding.topic;
@@ -242,7 +251,7 @@ impl<S: Store> Owner<S> {
         let queues = pulls.urgent.iter().filter(|(node, (order, _))| {
             !order.is_empty()
                 && peers.get(**node).is_some_and(|peer| is_within(&peer.shards))
-                && pulls.load(**node, true).1 >= BYTES_PER_PEER
+                && pulls.is_window_full(**node, true)
         });
         queues.max_by_key(|(_, (order, _))| order.len()).map(|(node, _)| *node)
     }

@@ -1,0 +1,49 @@
+//! How much to ask of one peer at a time.
+//!
+//! A topic is pulled from one peer only. So a slow peer is asked for little, and the quick ones get its topics.
+
+use std::time::Duration;
+
+use super::peer_reads::PULL_BYTES;
+
+const FIRST_BYTES: usize = 2 * PULL_BYTES;
+const MOST_BYTES: usize = 8 * PULL_BYTES;
+/// On top of the round trip. A later answer has waited in a queue.
+const PROMPT: Duration = Duration::from_millis(400);
+
+pub struct PullWindow {
+    pub bytes: usize,
+}
+
+impl Default for PullWindow {
+    fn default() -> PullWindow {
+        PullWindow { bytes: FIRST_BYTES }
+    }
+}
+
+impl PullWindow {
+    /// Doubles with a window's worth of prompt answers, and halves with late ones.
+    pub fn note_answer(&mut self, bytes: usize, took: Duration, round_trip: Duration) {
+        let next = if took < round_trip + PROMPT {
+            self.bytes + bytes
+        } else {
+            self.bytes.saturating_sub(bytes / 2)
+        };
+        self.bytes = next.clamp(PULL_BYTES, MOST_BYTES);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_far_peer_is_asked_for_much_and_a_slow_one_for_little() {
+        let (mut window, round_trip) = (PullWindow::default(), Duration::from_millis(330));
+        let mut bytes_after = |took_ms| {
+            (0..20).for_each(|_| window.note_answer(PULL_BYTES, Duration::from_millis(took_ms), round_trip));
+            window.bytes
+        };
+        assert_eq!([500, 1_000, 500].map(&mut bytes_after), [MOST_BYTES, PULL_BYTES, MOST_BYTES]);
+    }
+}
