@@ -63,12 +63,13 @@ pub(crate) struct Link {
     round: Option<Round>,
     attempts: Vec<Attempt>,
     /// For each [`Goal`], when a round for it may start.
-    next_round: [Time; 5],
+    next_round: [Time; 6],
     /// Rounds and sessions in a row that came to nothing.
     failures: u32,
     /// The last connection to end did so before any handshake or timeout.
     was_turned_down: bool,
     edited_at: Option<Time>,
+    first_unsaved_at: Option<Time>,
     /// The relay of the last session, if that was lost.
     lost: Option<RelayId>,
     /// Until when the relay is excused for slowness, after a failover to it.
@@ -107,6 +108,7 @@ impl Link {
             failures: 0,
             was_turned_down: false,
             edited_at: None,
+            first_unsaved_at: None,
             lost: None,
             settles_at: Time(0),
             excused_at: None,
@@ -189,7 +191,7 @@ impl Link {
 
     /// A board is being edited, so a silent relay must be noticed quickly.
     pub fn note_edit(&mut self, now: Time) {
-        self.edited_at = Some(now);
+        (self.edited_at, self.first_unsaved_at) = (Some(now), self.unsaved_since().or(Some(now)));
         self.session.iter_mut().for_each(|session| (session.active_at, session.edited_at) = (now, now));
     }
 

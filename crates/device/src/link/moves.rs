@@ -138,7 +138,7 @@ impl Link {
     ) -> bool {
         let has_moved = !self.is_session(connection) && self.weigh(connection, reachable, is_busy, now);
         if let Some(session) = self.session.as_mut().filter(|session| session.connection == connection) {
-            session.handle_pong(now);
+            session.handle_pong(now, is_busy);
             let relay = session.node.relay;
             self.guess_distances(relay, round_trips_ms);
             self.failures = 0;
@@ -208,7 +208,7 @@ impl Link {
                 now - *self.majority_found_at.get_or_insert(now) > QUICK_ANSWER * 2 && !is_busy
             }
             // A relay that has just started lacks recent edits.
-            Some(Goal::Majority) => !is_busy,
+            Some(Goal::Majority | Goal::Relief) => !is_busy,
             Some(goal @ (Goal::Home | Goal::Gateway)) => {
                 let usual = self.session.as_ref().map_or(Duration::ZERO, |session| session.round_trip);
                 let is_quick =

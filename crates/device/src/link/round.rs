@@ -7,6 +7,7 @@ use rand::seq::SliceRandom;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 
+use super::session::EDITING_FOR;
 use super::{Link, QUICK_ANSWER, SEEK_HOME_EVERY, SEEK_MAJORITY_EVERY};
 use crate::agenda::{doubled, jittered};
 use crate::{ConnectionId, Output};
@@ -18,6 +19,9 @@ const NEXT_STEP_WITHIN: Duration = Duration::from_secs(3);
 /// Between relays. A device with no session races those whose distances it cannot even guess.
 const STAGGER: Duration = Duration::from_millis(300);
 const IN_USE_WITHIN: Duration = Duration::from_secs(15);
+/// Longer than a relay that is about to save, or has only just been reached, takes.
+const KEPT_WAITING: Duration = Duration::from_millis(1200);
+const SEEK_RELIEF_EVERY: Duration = Duration::from_secs(2);
 /// A relay must be this much nearer to be worth moving to.
 const WORTH_MOVING: Duration = Duration::from_millis(40);
 
@@ -30,6 +34,8 @@ pub(super) enum Goal {
     SecondOpinion,
     /// Its relay hears from no majority.
     Majority,
+    /// Its relay says that it is busy, and saves nothing.
+    Relief,
     /// It is not at the preferred or the nearest relay.
     Home,
     /// It is not at the gateway that suits its board.
@@ -91,6 +97,8 @@ impl Link {
                     Some(Goal::SecondOpinion)
                 } else if self.reachable().len() < MAJORITY {
                     Some(Goal::Majority)
+                } else if session.is_busy && self.is_kept_waiting(now) {
+                    Some(Goal::Relief)
                 } else if self.home().is_some_and(|home| home != session.node.relay) {
                     Some(Goal::Home)
                 } else {
@@ -157,6 +165,15 @@ impl Link {
             Some(round) => round.next(self.is_in_no_hurry(now)).map(|(at, _)| at),
             None => self.goal(now).map(|goal| self.next_round[goal as usize]),
         }
+    }
+
+    fn is_kept_waiting(&self, now: Time) -> bool {
+        self.unsaved_since().is_some_and(|since| (KEPT_WAITING..EDITING_FOR).contains(&(now - since)))
+    }
+
+    /// The first edit since anything was saved.
+    pub(super) fn unsaved_since(&self) -> Option<Time> {
+        self.first_unsaved_at.filter(|at| Some(*at) >= self.strain.answered_at)
     }
 
     pub fn is_slow(&self) -> bool {
@@ -234,6 +251,7 @@ impl Link {
         let wait = match goal {
             Goal::Session | Goal::SecondOpinion => self.back_off(now, rng),
             Goal::Majority => jittered(SEEK_MAJORITY_EVERY, rng),
+            Goal::Relief => jittered(SEEK_RELIEF_EVERY * self.strain.factor(now), rng),
             Goal::Gateway if self.strain.factor(now) > 1 => jittered(SEEK_MAJORITY_EVERY, rng),
             Goal::Gateway => {
                 self.gateways.misses = self.gateways.misses.saturating_add(1);

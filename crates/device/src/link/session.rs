@@ -42,6 +42,7 @@ pub(super) struct Session {
     pub reachable: Option<RelaySet>,
     /// When it last said that it has a queue.
     pub crowded_at: Option<Time>,
+    pub is_busy: bool,
     pub active_at: Time,
     pub edited_at: Time,
     pub wants_probe: bool,
@@ -73,6 +74,7 @@ impl Session {
             node,
             reachable: None,
             crowded_at: None,
+            is_busy: false,
             active_at: now,
             edited_at: now,
             wants_probe: false,
@@ -121,7 +123,8 @@ impl Session {
         (self.heard_at, self.asked_at) = (now, None);
     }
 
-    pub fn handle_pong(&mut self, now: Time) {
+    pub fn handle_pong(&mut self, now: Time, is_busy: bool) {
+        self.is_busy = is_busy;
         self.round_trip = (now - self.pinged_at).min(SLOWEST_ROUND_TRIP);
         self.least_round_trip = self.least_round_trip.min(self.round_trip);
         self.awaits_pong = false;

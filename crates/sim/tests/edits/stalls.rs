@@ -6,11 +6,12 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use tessellate_device::EditId;
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
-use tessellate_wire::device::ToDevice;
+use tessellate_device::membership::Change;
+use tessellate_sim::{Dev, Fate, Message, Packet, Place, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::{GroupId, RelayId, Rng};
 
-use crate::{cut_from_peers, team};
+use crate::{cut_from_peers, meter, relay_of, team};
 
 type Fault = fn(&mut World, RelayId);
 
@@ -155,4 +156,57 @@ fn when_a_relay_loses_its_peers_just_after_a_vain_search_for_a_majority() {
     office.carries_on_for(1);
     office.strike(cut_from_peers, &[0]);
     office.carries_on_for(8);
+}
+
+#[test]
+fn when_the_nearest_refuge_is_too_busy_to_save() {
+    let mut office = Office::new(8);
+    let refugee = office.editors[0].0;
+    office.strike(World::kill, &[0]);
+    office
+        .world
+        .run_until("it has failed over", |world| relay_of(world, refugee).is_some_and(|at| at != relay(0)));
+    let refuge = Place::from(relay_of(&office.world, refugee).unwrap());
+    office.world.tamper(move |packet| match packet.message {
+        _ if !refuge.covers(packet.from) => Fate::Deliver,
+        Message::ToDevice(ToDevice::Saved(_)) => Fate::Drop,
+        Message::ToDevice(ToDevice::Pong { reachable, round_trips_ms, .. }) => {
+            let message = Message::ToDevice(ToDevice::Pong { reachable, is_busy: true, round_trips_ms });
+            Fate::Replace(vec![Packet { from: packet.from, to: packet.to, message }])
+        }
+        _ => Fate::Deliver,
+    });
+    office.carries_on_for(15);
+}
+
+#[test]
+fn a_change_that_awaits_a_majority_moves_nobody() {
+    let mut office = Office::new(9);
+    office.strike(World::kill, &[2, 3, 4]);
+    office.carries_on_for(3);
+    let asker = office.editors[0].0;
+    office.world.change(asker, office.group, Change::Rotate);
+    for _ in 0..30 {
+        office.carries_on_for(1);
+        assert_eq!(relay_of(&office.world, asker), Some(relay(0)));
+    }
+}
+
+#[test]
+fn relays_that_return_catch_up_before_saved_edits_are_sent_again() {
+    let mut office = Office::new(10);
+    office.strike(World::kill, &[2, 3, 4]);
+    office.carries_on_for(12);
+    let resident = Place::from(office.editors[0].0);
+    let submitted = meter(&mut office.world, move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) if packet.from == resident => {
+            records.iter().count()
+        }
+        _ => 0,
+    });
+    office.strike(World::start, &[2, 3, 4]);
+    office.carries_on_for(3);
+    assert_eq!(submitted.get(), 15, "only what was typed meanwhile");
+    office.carries_on_for(12);
+    assert!(submitted.get() > 75, "the earlier edits still need third receipts");
 }
