@@ -187,12 +187,11 @@ impl Limits {
         self.window = self.window.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
 
         let is_telling = round.delivered >= TELLING_BYTES && base >= LOCAL;
-        let queue = if is_telling { round.least_rtt - base } else { Duration::ZERO };
+        let Sending { has_bulk, turns } = *self.sending.lock().expect("nothing panics under this lock");
+        let queue = if is_telling { round.least_rtt.saturating_sub(base + turns) } else { Duration::ZERO };
         if is_lossy || queue > LONG_QUEUE {
             self.overloaded_until = now + round.least_rtt + OVERLOAD_MEMORY;
         }
-        let Sending { has_bulk, turns } = *self.sending.lock().expect("nothing panics under this lock");
-        let queue = queue.saturating_sub(turns);
         if is_lossy || (has_bulk && queue > STANDING_QUEUE) {
             self.cut_path(now, base, round.least_rtt);
         } else if queue < CLEAR_QUEUE {

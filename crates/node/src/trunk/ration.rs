@@ -13,6 +13,8 @@ use super::congestion::{Path, Sending};
 const STEP: Duration = Duration::from_millis(2);
 /// Bulk gets this share even of a full link, so that repair ends.
 const FLOOR: f64 = 0.1;
+/// A link that carries the other lanes without a long queue has some room, whatever jitter does to the estimate.
+const SHARE_BESIDE_OTHERS: f64 = 0.3;
 const MIN_BURST_BYTES: f64 = 3_000.0;
 
 #[derive(Default)]
@@ -31,7 +33,8 @@ impl BulkRation {
     /// How many bytes of bulk to hand the connection now.
     pub fn allowance(&mut self, now: Instant, connection: &Connection) -> usize {
         let stats = connection.stats();
-        let rate = Path::of(now, connection).bytes / stats.path.rtt.max(STEP).as_secs_f64();
+        let path = Path::of(now, connection);
+        let rate = path.bytes / stats.path.rtt.max(STEP).as_secs_f64();
         let (then, sent_then) =
             self.last.replace((now, stats.udp_tx.bytes)).unwrap_or((now, stats.udp_tx.bytes));
         let earned = rate * (now - then).as_secs_f64();
@@ -40,7 +43,9 @@ impl BulkRation {
         let most = (2.0 * rate * step.as_secs_f64()).max(MIN_BURST_BYTES);
         let debt = rate * stats.path.rtt.as_secs_f64() / 4.0;
         self.credit = (self.credit + earned - sent_by_others).clamp(-debt, most);
-        self.given = self.credit.max(FLOOR * earned.min(most));
+        let lately_sent = sent_by_others * (2 * step).div_duration_f64(now - then).min(1.0);
+        let beside_others = if path.is_overloaded { 0.0 } else { SHARE_BESIDE_OTHERS * lately_sent };
+        self.given = self.credit.max(FLOOR * earned.min(most)).max(beside_others);
         self.credit -= self.given;
         self.given as usize
     }
