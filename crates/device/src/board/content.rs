@@ -33,6 +33,8 @@ pub(super) struct Content<D> {
     pub premises: Premises,
     /// The document holds edits that no other member will merge.
     pub is_tainted: bool,
+    /// Whatever is still in doubt will stay so.
+    has_given_up: bool,
     journal: Journal,
     unapplied: Vec<(Edits, u64, Bytes)>,
     unapplied_bytes: usize,
@@ -69,6 +71,7 @@ impl<D: Document> Content<D> {
             premises: Premises::new(&kept, outbox.held_back(group)),
             kept,
             is_tainted: core.context.rows.get_bytes(&Table::Tainted.of_group(group)).is_some(),
+            has_given_up: false,
             journal,
             unapplied: Vec::new(),
             unapplied_bytes: 0,
@@ -171,6 +174,12 @@ impl<D: Document> Content<D> {
         }
     }
 
+    /// Whether the document holds a removed writer's edit that has yet to be proved, published again or shed.
+    pub fn awaits_verdict<S: Store>(&self, core: &Core<S>) -> bool {
+        (self.is_tainted || (self.kept.doubts_authors() && !self.has_given_up))
+            && matches!(core.standing(self.group), Standing::Writer | Standing::Reader)
+    }
+
     /// Deals with merged records that the other members may never merge.
     pub fn settle_doubts<S: Store>(
         &mut self,
@@ -179,8 +188,10 @@ impl<D: Document> Content<D> {
         cursor: &Cursor,
         is_synced: bool,
     ) {
-        let give_up_at = self.kept.weigh(cursor, &self.replica, core.context.now());
-        if give_up_at.is_some_and(|at| core.context.is_due(Topic::Board(self.group), at)) {
+        let give_up_at = self.kept.weigh(cursor, &self.replica, core.context.now(), is_synced);
+        let is_due = give_up_at.is_some_and(|at| core.context.is_due(Topic::Board(self.group), at));
+        self.has_given_up = is_due && is_synced;
+        if is_due {
             match core.standing(self.group) {
                 Standing::Writer => self.republish(core, outbox),
                 Standing::Reader => self.is_tainted |= is_synced && !self.would_borrow_again(core),

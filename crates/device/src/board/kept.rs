@@ -36,6 +36,8 @@ pub(super) struct Kept {
     missed_at: Option<Time>,
     /// Whether any record's author has lost the right to write, and since when the device has known.
     doubted_at: Option<Time>,
+    /// Whether that was known before the board was opened, so that the fences have had their time.
+    is_doubt_old: bool,
     next_serial: u64,
     /// Rows are named by the serial number after their last record.
     rows: VecDeque<u64>,
@@ -74,6 +76,7 @@ impl Kept {
             orphans,
             missed_at,
             doubted_at,
+            is_doubt_old: false,
             next_serial: 0,
             rows,
             have_overlaps_changed,
@@ -94,6 +97,7 @@ impl Kept {
             kept.rows.push_back(end);
         }
         kept.review_authors(core);
+        kept.is_doubt_old = kept.doubted_at.is_some();
         kept.prune_confirmed(cursor);
         kept
     }
@@ -110,6 +114,10 @@ impl Kept {
 
     pub fn has_doubts(&self) -> bool {
         self.doubted_at.is_some() || self.has_orphans()
+    }
+
+    pub fn doubts_authors(&self) -> bool {
+        self.doubted_at.is_some()
     }
 
     pub fn has_orphans(&self) -> bool {
@@ -207,7 +215,7 @@ impl Kept {
             if let Some(Authority::LostIn(epoch)) = authority
                 && merged.lost_in.replace(epoch).is_none()
             {
-                self.doubted_at = Some(core.context.now());
+                (self.doubted_at, self.is_doubt_old) = (Some(core.context.now()), false);
             }
         }
     }
@@ -223,7 +231,7 @@ impl Kept {
 
     /// Drops the doubtful records that turn out to count. Returns when to give up on the rest.
     /// Only call it while the device has read all that its relay holds.
-    pub fn weigh(&mut self, cursor: &Cursor, replica: &Replica, now: Time) -> Option<Time> {
+    pub fn weigh(&mut self, cursor: &Cursor, replica: &Replica, now: Time, is_synced: bool) -> Option<Time> {
         let evidence = &replica.pending.evidence;
         if self.doubted_at.is_some() {
             self.retain(|Merged { digest, place, lost_in, .. }, is_orphan| {
@@ -235,7 +243,11 @@ impl Kept {
         self.missed_at = self.has_orphans().then(|| self.missed_at.unwrap_or(now));
         let copied_by = self.missed_at.map(|since| since + COPY_WITHIN);
         // Evidence that has arrived needs a round of witnesses, which is slow when relays are busy.
-        let patience = if replica.hearsay.is_empty() { FENCES_WITHIN } else { COPY_WITHIN };
+        let patience = match replica.hearsay.is_empty() {
+            true if self.is_doubt_old && is_synced => Duration::ZERO,
+            true => FENCES_WITHIN,
+            false => COPY_WITHIN,
+        };
         self.doubted_at.map(|since| since + patience).into_iter().chain(copied_by).min()
     }
 

@@ -44,6 +44,8 @@ pub(crate) struct Board<D> {
     #[cfg(feature = "light")]
     tally: light::Tally,
     is_caught_up: bool,
+    /// Witnesses have confirmed it, and it holds nothing that other members may lack.
+    is_synced: bool,
     /// When to subscribe again, to hear of snapshots that replace what the relay no longer has.
     renew_at: Option<Time>,
 }
@@ -68,7 +70,7 @@ impl<D: Document> Board<D> {
     }
 
     pub fn is_synced(&self) -> bool {
-        self.witnesses.is_synced
+        self.is_synced
     }
 
     pub fn is_busy_with_snapshot(&self) -> bool {
@@ -87,7 +89,7 @@ impl<D: Document> Board<D> {
     pub fn resync(&mut self) {
         self.feed.restart();
         self.witnesses.resync();
-        self.is_caught_up = false;
+        (self.is_caught_up, self.is_synced) = (false, false);
     }
 
     pub fn note_own(&mut self, edits: &Edits, update: Bytes, spends: Option<BlobId>) {
@@ -241,13 +243,18 @@ impl<D: Document> Board<D> {
             if !was_synced && self.full.as_ref().is_some_and(|full| !full.content.is_complete()) {
                 // An edit that has just turned out to count lacks its key or blob.
                 self.witnesses.resync();
-            } else if !was_synced {
-                core.context.emit(Event::Synced { group: self.group });
             }
             if self.full.as_ref().is_some_and(|full| !full.content.kept.is_empty()) {
                 self.witnesses.note_use(&mut core.context);
             }
             core.context.agenda.touch(self.feed.topic);
+        }
+        if self.witnesses.is_synced
+            && !self.is_synced
+            && !self.full.as_ref().is_some_and(|full| full.content.awaits_verdict(core))
+        {
+            self.is_synced = true;
+            core.context.emit(Event::Synced { group: self.group });
         }
         if self.feed.has_retreated {
             self.notice_retreat(outbox);
@@ -272,6 +279,7 @@ impl<D: Document> Board<D> {
             #[cfg(feature = "light")]
             tally: light::Tally::default(),
             is_caught_up: false,
+            is_synced: false,
             renew_at: None,
         };
         board.resync();

@@ -33,9 +33,12 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// A node that may have lost data never says "that is all".
+    /// A node that may have lost data, or has turned some away, never says "that is all".
     pub(super) fn bear_witness(&mut self, to: NodeId, asker: Asker, topic: Topic, nonce: u64) {
-        if self.repair.repairing_since.is_none() && self.cx.owns(topic.shard()) {
+        if self.repair.repairing_since.is_none()
+            && !self.reserve.has_gap_in(&topic)
+            && self.cx.owns(topic.shard())
+        {
             let (epoch, heads) =
                 self.peek(&topic, |state, store| (state.epoch(), tips(state, store, &topic)));
             let witness = self.cx.signer.sign(Holds { topic, nonce, epoch, heads });

@@ -6,7 +6,7 @@ use tessellate_device::membership::Change;
 use tessellate_sim::{World, relay};
 use tessellate_wire::{GroupId, Topic};
 
-use crate::{relay_of, team};
+use crate::{move_to, relay_of, team};
 
 fn set_full(world: &mut World, seat: usize, group: GroupId, is_full: bool) {
     let owner = world.federation().owner(relay(seat), group.shard());
@@ -37,14 +37,31 @@ fn a_full_node_copies_no_edits_and_catches_up_once_it_has_room() {
 }
 
 #[test]
-fn four_full_nodes_save_no_edit_and_still_commit_a_removal() {
+fn four_full_nodes_vouch_for_no_edit_and_still_commit_a_removal() {
     let mut world = World::new(2);
     let ([ann, bob, eve], group) = team(&mut world);
     (1..5).for_each(|seat| set_full(&mut world, seat, group, true));
     let edit = world.set(ann, group, "key", "1");
     world.run_for(Duration::from_secs(5));
+    world.act(bob, |core| core.sync_board(group));
+    assert!(
+        !world.run_within(Duration::from_secs(10), |world| world.device(bob).board_status(group).is_synced)
+    );
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
     assert!(!world.is_saved(edit));
     world.settle();
     assert!(world.is_saved(edit) && world.board(bob, group).contains_key("key"));
+}
+
+#[test]
+fn a_reader_finds_the_one_relay_that_has_room() {
+    for seed in 0..5 {
+        let mut world = World::new(seed);
+        let ([ann, bob], group) = team(&mut world);
+        move_to(&mut world, ann, relay(4));
+        (0..4).for_each(|seat| set_full(&mut world, seat, group, true));
+        world.set(ann, group, "key", "1");
+        let is_seen = |world: &mut World| world.board(bob, group).contains_key("key");
+        assert!(world.run_within(Duration::from_secs(8), is_seen), "seed {seed}");
+    }
 }

@@ -7,6 +7,7 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, World, ms, relay};
 use tessellate_wire::{GroupId, RelayId, Rng};
 
+use crate::removal::merge_a_removed_writers_edit;
 use crate::{cut_from_peers, move_to, team};
 
 /// Runs for `span`, and returns the longest stretch in which the members' boards were not all the same.
@@ -70,4 +71,28 @@ fn members_do_not_differ_for_long_over_a_guest_that_comes_and_goes() {
     let longest = (0..12).map(longest_difference_over_a_guest).max().unwrap();
     assert!(longest > Duration::from_secs(3), "no member merged an edit that did not count");
     assert!(longest < Duration::from_secs(10), "boards differed for {longest:?}");
+}
+
+/// As the command line does: each run ends once the board is synced and flushed, or after two seconds.
+#[test]
+fn a_device_that_never_runs_for_long_still_settles_a_doubtful_edit() {
+    for role in [Role::Editor, Role::Viewer] {
+        let (mut world, [ann, bob, _], group) = merge_a_removed_writers_edit(1, role);
+        world.run_for(Duration::from_secs(2));
+        world.kill(bob);
+        world.heal();
+        world.run_for(Duration::from_secs(10));
+        let has_finished = (0..3).any(|_| {
+            world.restart(bob);
+            world.run_within(Duration::from_secs(2), |world| {
+                let status = world.device(bob).board_status(group);
+                status.is_synced && status.unsaved == 0
+            })
+        });
+        let shown = world.board(bob, group);
+        world.kill(bob);
+        world.run_for(Duration::from_secs(2));
+        assert!(has_finished);
+        assert_eq!(shown, world.board(ann, group), "as {role:?}");
+    }
 }
