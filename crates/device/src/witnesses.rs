@@ -28,6 +28,8 @@ const IN_STEP_WITHIN: Duration = Duration::from_secs(5);
 #[derive(Default)]
 pub(crate) struct Witnesses {
     pub is_synced: bool,
+    /// The newest that a majority of the witnesses in one round were in.
+    pub epoch: Option<u64>,
     round: Option<Box<Round>>,
     next_round: Option<Time>,
     pub is_in_use: bool,
@@ -195,6 +197,9 @@ impl Witnesses {
             if (uncovered == 0 && has_waited) || (uncovered == 1 && is_expired) || may_be_lying {
                 let heads: Vec<_> = covered.iter().map(|witness| &witness.statement.heads).collect();
                 feed.cursor.confirm(&heads, MAJORITY);
+                let mut epochs: Vec<_> = covered.iter().map(|witness| witness.statement.epoch).collect();
+                epochs.sort_unstable();
+                self.epoch = self.epoch.max(epochs[epochs.len() - MAJORITY]);
                 let is_stale = |witness: &Witness| {
                     Some(witness.relay) == context.relay() && witness.statement.epoch < round.epoch
                 };

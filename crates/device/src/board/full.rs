@@ -121,6 +121,17 @@ impl<D: Document> Full<D> {
         is_loading || (early_bytes > MAX_EARLY_BYTES / 16 && !core.membership.is_current(group))
     }
 
+    /// Whether every removed writer's edit has been judged. If one needs witnesses for that, they are called.
+    pub fn is_settled<S: Store>(&self, core: &mut Core<S>, feed: &Feed, witnesses: &mut Witnesses) -> bool {
+        let awaits_evidence = self.content.replica.awaits_evidence(core, &feed.cursor, witnesses.epoch);
+        if awaits_evidence && !witnesses.is_asking() {
+            let at = core.context.now() + SOON;
+            witnesses.ask_by(at);
+            core.context.agenda.wake(feed.topic, at);
+        }
+        !awaits_evidence && self.content.is_complete() && !self.content.awaits_verdict(core)
+    }
+
     fn call_witnesses_early<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed, witnesses: &mut Witnesses) {
         let (now, waiting) = (core.context.now(), self.content.replica.pending.waiting.len());
         let before = std::mem::replace(&mut self.waiting, waiting);

@@ -377,12 +377,12 @@ mod tests {
             let digest = Hash([position; 32]);
             kept.add(&cursor, digest, Bytes::new(), Some((log, position.into())), 0);
         }
-        let give_up_at = kept.weigh(&cursor, &Replica::new(group), Time(0)).unwrap();
+        let give_up_at = kept.weigh(&cursor, &Replica::new(group), Time(0), true).unwrap();
         let lost: Set<Hash> = kept.lost(give_up_at).into_iter().map(|lost| lost.digest).collect();
         assert_eq!(lost.len(), 1);
 
         kept.remove(&lost);
-        assert_eq!(kept.weigh(&cursor, &Replica::new(group), give_up_at), None);
+        assert_eq!(kept.weigh(&cursor, &Replica::new(group), give_up_at, true), None);
         assert_eq!(kept.places().collect::<Vec<_>>(), [(log, 1)]);
     }
 }

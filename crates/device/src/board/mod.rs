@@ -44,7 +44,7 @@ pub(crate) struct Board<D> {
     #[cfg(feature = "light")]
     tally: light::Tally,
     is_caught_up: bool,
-    /// Witnesses have confirmed it, and it holds nothing that other members may lack.
+    /// Witnesses have confirmed it, and no removed writer's edit is about to be merged or shed.
     is_synced: bool,
     /// When to subscribe again, to hear of snapshots that replace what the relay no longer has.
     renew_at: Option<Time>,
@@ -249,9 +249,10 @@ impl<D: Document> Board<D> {
             }
             core.context.agenda.touch(self.feed.topic);
         }
-        if self.witnesses.is_synced
+        // The board has had one more look since the witnesses first agreed, to judge what is in doubt.
+        if was_synced
             && !self.is_synced
-            && !self.full.as_ref().is_some_and(|full| full.content.awaits_verdict(core))
+            && self.full.as_ref().is_none_or(|full| full.is_settled(core, &self.feed, &mut self.witnesses))
         {
             self.is_synced = true;
             core.context.emit(Event::Synced { group: self.group });

@@ -1,14 +1,15 @@
-//! How long connected members can differ over a removed writer's unsaved edits.
+//! What members show while the last edits of a removed writer are in doubt.
 
 use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, World, ms, relay};
+use tessellate_sim::{Dev, Fate, World, ms, relay};
+use tessellate_wire::device::Request;
 use tessellate_wire::{GroupId, RelayId, Rng};
 
 use crate::removal::merge_a_removed_writers_edit;
-use crate::{cut_from_peers, move_to, team};
+use crate::{cut_from_peers, move_to, request_from, team};
 
 /// Runs for `span`, and returns the longest stretch in which the members' boards were not all the same.
 fn longest_difference(world: &mut World, members: &[Dev], group: GroupId, span: Duration) -> Duration {
@@ -95,4 +96,42 @@ fn a_device_that_never_runs_for_long_still_settles_a_doubtful_edit() {
         assert!(has_finished);
         assert_eq!(shown, world.board(ann, group), "as {role:?}");
     }
+}
+
+#[test]
+fn a_reader_is_not_synced_without_a_saved_edit_whose_author_is_being_removed() {
+    for head_start in (0..900).step_by(15) {
+        let mut world = World::new(head_start);
+        let ([ann, bob, eve], group) = team(&mut world);
+        world.close(bob, group);
+        let edit = world.set(eve, group, "key", "eve");
+        world.run_for(Duration::from_secs(2));
+        assert!(world.is_saved(edit));
+        world.change(ann, group, Change::Remove { user: world.user(eve) });
+        world.run_for(ms(head_start));
+        world.open(bob, group);
+        world.run_until("it is synced", |world| world.device(bob).board_status(group).is_synced);
+        assert!(world.board(bob, group).contains_key("key"), "opened {head_start} ms after the request");
+    }
+}
+
+/// The page comes only after the witnesses have answered, and after the removal.
+#[test]
+fn witnesses_from_before_a_removal_do_not_settle_its_writers_edits() {
+    let mut world = World::new(1);
+    let ([ann, bob, eve], group) = team(&mut world);
+    world.close(bob, group);
+    world.set(eve, group, "key", "eve");
+    world.run_for(Duration::from_secs(2));
+    world.tamper(move |packet| match request_from(packet, bob) {
+        Some(Request::Fetch { .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.open(bob, group);
+    world.run_for(ms(500));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_for(ms(300));
+    world.stop_tampering();
+    world.run_until("it is synced", |world| world.device(bob).board_status(group).is_synced);
+    assert!(world.board(bob, group).contains_key("key"));
 }

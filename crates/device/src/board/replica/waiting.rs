@@ -60,6 +60,32 @@ impl Replica {
         accepted
     }
 
+    /// Whether a removed writer's record may be about to count: witnesses have spoken only for `witnessed`,
+    /// when they had no fences yet, or the evidence for it has yet to be confirmed.
+    pub fn awaits_evidence<S: Store>(
+        &self,
+        core: &mut Core<S>,
+        cursor: &Cursor,
+        witnessed: Option<u64>,
+    ) -> bool {
+        let mut all_evidence = None;
+        self.pending.waiting.iter().any(|((stream, sequence, digest), Waiting { record, places })| {
+            let next = self.next(stream);
+            if *sequence <= next
+                && let Some((record, edits)) = parse_edit(record)
+                && edits.sequences().end > next
+                && let Authority::LostIn(epoch) = core.authority(self.group, &record.header)
+            {
+                let evidence = all_evidence.get_or_insert_with(|| self.evidence_with_hearsay());
+                witnessed < Some(epoch)
+                    || (evidence.vouches_for(cursor, digest, places, epoch)
+                        && !self.pending.evidence.vouches_for(cursor, digest, places, epoch))
+            } else {
+                false
+            }
+        })
+    }
+
     /// Finds a doubtful record that a counting edit builds on, and returns its stream up to there.
     /// They stay waiting, so that the streams depend on the logs alone and are equal on every device.
     /// An edit may have been sent both alone and merged with later ones. The record that ends first is chosen.
@@ -131,6 +157,12 @@ impl Replica {
             places.push(place);
             self.has_pending_changed = true;
         }
+    }
+
+    fn evidence_with_hearsay(&self) -> Evidence {
+        let mut evidence = self.pending.evidence.clone();
+        self.hearsay.iter().for_each(|hearsay| evidence.absorb(hearsay.evidence.clone()));
+        evidence
     }
 
     /// Whether the stream's author may write again and has gone on with it, building on what is in doubt.
