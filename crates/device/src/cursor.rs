@@ -186,13 +186,14 @@ impl Cursor {
     }
 
     /// Unreads a log that tells another story at or after `head`: as far as it is unconfirmed, or else all of it.
-    /// Returns whether anything confirmed was unread.
-    pub fn step_back(&mut self, id: LogId, head: Head) -> bool {
+    pub fn step_back(&mut self, id: LogId, head: Head) {
         let log = self.log_mut(id);
         let is_wrong =
             log.trail.is_empty() || (head.position <= log.confirmed.position && head != log.confirmed);
         log.trail = VecDeque::new();
-        is_wrong && std::mem::replace(&mut log.confirmed, Head::START) != Head::START
+        if is_wrong {
+            log.confirmed = Head::START;
+        }
     }
 
     /// Takes it on trust that the log is read up to `head`, which may be its start.

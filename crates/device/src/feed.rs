@@ -12,7 +12,8 @@ use crate::membership::Host;
 
 /// Live runs that wait for backfill. Beyond this they are dropped, and fetched in their turn.
 const EARLY_BYTES: usize = 1 << 20;
-/// Coming from another relay explains one contradiction in each log, and a snapshot perhaps another.
+/// Coming from another relay explains this many contradictions in each log, and a snapshot perhaps another.
+const STEPS_BACK: usize = 2;
 const RELAPSES: usize = 1;
 
 pub(crate) struct Feed {
@@ -32,7 +33,7 @@ pub(crate) struct Feed {
     /// Runs in this session that contradicted the cursor.
     pub conflicts: usize,
     /// The logs that they were in.
-    contradicted: Set<LogId>,
+    pub contradicted: Set<LogId>,
 }
 
 impl Feed {
@@ -79,6 +80,7 @@ impl Feed {
         for &(log, head) in &heads {
             if self.cursor.relation(log, head) == Relation::Conflicts {
                 self.cursor.step_back(log, head);
+                self.contradicted.insert(log);
                 (self.has_retreated, self.has_conflicted) = (true, true);
             }
         }
@@ -159,7 +161,7 @@ impl Feed {
 
     /// Asks for the page after the cursor, or after `other`, unless one is on its way.
     pub fn fetch<S: Store>(&mut self, context: &mut Context<S>, other: Option<&Cursor>) {
-        if self.conflicts > self.contradicted.len() + RELAPSES {
+        if self.conflicts > self.contradicted.len() * STEPS_BACK + RELAPSES {
             context.leave_relay();
         }
         if self.fetch.should_ask(context, self.topic) {
@@ -170,10 +172,12 @@ impl Feed {
 
     /// The log tells another story than the one that was read, at or after `head`.
     fn step_back(&mut self, log: LogId, head: Head) {
-        let was_confirmed = !self.undo_splice(log) && self.cursor.step_back(log, head);
+        if !self.undo_splice(log) {
+            self.cursor.step_back(log, head);
+        }
         (self.has_retreated, self.has_conflicted) = (true, true);
-        // Stories that part within the confirmed records take two steps back.
-        self.conflicts += usize::from(self.contradicted.insert(log) || !was_confirmed);
+        self.conflicts += 1;
+        self.contradicted.insert(log);
     }
 
     /// An early run that the last relay spoiled fits at its start. The pages before it need not be read again.

@@ -93,7 +93,7 @@ impl<D: Document> Full<D> {
         witnesses: &mut Witnesses,
     ) -> bool {
         let group = self.content.group;
-        let is_loading = self.offers.advance(core, &mut self.content, &mut feed.cursor);
+        let is_loading = self.offers.advance(core, &mut self.content, feed);
         self.content.merge(core, outbox, &feed.cursor, feed.is_behind(), witnesses.is_synced);
         if feed.is_caught_up() {
             self.content.settle_doubts(core, outbox, &feed.cursor, witnesses.is_synced);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::log::{Heads, Records, covers_base};
+use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base};
 use tessellate_wire::record::{Header, Kind, SnapshotNotice};
 use tessellate_wire::{BlobId, GroupId, Topic, decode, encode};
 
@@ -14,6 +14,7 @@ use crate::blob::{self, Availability, MAX_BLOB_BYTES};
 use crate::context::{Context, Core, Errand};
 use crate::cursor::Cursor;
 use crate::document::apply_all;
+use crate::feed::Feed;
 use crate::membership::Authority;
 use crate::outbox::{Cargo, Outbox};
 use crate::rows::Table;
@@ -107,13 +108,14 @@ impl Snapshot {
         self,
         core: &mut Core<S>,
         content: &mut Content<D>,
-        cursor: &mut Cursor,
+        feed: &mut Feed,
         trimmed: &Heads,
     ) {
+        let (reach, cursor) = (reach(&self.covers, trimmed, feed), &mut feed.cursor);
         apply_all(&mut content.document, &[&self.state]);
         content.note_applied(self.state);
         content.replica.absorb(&self.streams, self.pending);
-        cursor.skip_to(&reach(&self.covers, trimmed));
+        cursor.skip_to(&reach);
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
         content.kept.handle_snapshot(cursor, &self.streams);
         let streams = (self.streams.into_iter())
@@ -135,9 +137,12 @@ fn discard_earlier<S: Store>(context: &mut Context<S>, group: GroupId, blob: Blo
 }
 
 /// How far a snapshot takes a reader: to what it covers, and to the bases of branches grafted onto that.
-fn reach(covers: &Heads, trimmed: &Heads) -> Heads {
+/// Where the relay has told another story, only to where that relay's log begins.
+fn reach(covers: &Heads, trimmed: &Heads, feed: &Feed) -> Heads {
+    let is_followed =
+        |place: &&(LogId, Head)| !feed.contradicted.contains(&place.0) || trimmed.contains(place);
     let grafts = trimmed.iter().filter(|(log, base)| log.is_graft() && covers_base(covers, *log, *base));
-    covers.iter().chain(grafts).copied().collect()
+    covers.iter().filter(is_followed).chain(grafts).copied().collect()
 }
 
 pub(super) fn post_notice<S: Store>(
@@ -181,21 +186,21 @@ impl Offers {
         &mut self,
         core: &mut Core<S>,
         content: &mut Content<D>,
-        cursor: &mut Cursor,
+        feed: &mut Feed,
     ) -> bool {
         while !self.notices.0.is_empty() {
             if self.loading.is_none() {
                 if core.epoch(content.group).is_none() || !core.membership.is_current(content.group) {
                     return true;
                 }
-                self.loading = self.choose(core, content, cursor);
+                self.loading = self.choose(core, content, feed);
             }
             let Some(notice) = &self.loading else {
                 *self = Offers::default();
                 break;
             };
             match Snapshot::fetch(core, content.group, notice, Purpose::Load) {
-                Fetched::Ready(snapshot) => snapshot.merge_into(core, content, cursor, &self.trimmed),
+                Fetched::Ready(snapshot) => snapshot.merge_into(core, content, feed, &self.trimmed),
                 Fetched::NotYet => return true,
                 Fetched::Unusable => {}
             }
@@ -208,12 +213,13 @@ impl Offers {
         &self,
         core: &mut Core<S>,
         content: &Content<D>,
-        cursor: &Cursor,
+        feed: &Feed,
     ) -> Option<SnapshotNotice> {
+        let cursor = &feed.cursor;
         let is_trimmed = cursor.distance_to(&self.trimmed) > 0;
         let notices = self.notices.iter().filter_map(|record| parse_notice(content.group, record));
         let usable = notices.filter(|(header, notice)| {
-            let saves = cursor.distance_to(&reach(&notice.covers, &self.trimmed));
+            let saves = cursor.distance_to(&reach(&notice.covers, &self.trimmed, feed));
             let is_needed = (is_trimmed && saves > 0) || content.replica.lacks_blob;
             // A writer that has been removed could sign a notice in an old epoch, so its word is a last resort.
             !self.tried.contains(&notice.blob)

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_storage::Store;
+use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Heads, Records, head_of};
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
 use tessellate_wire::{DeviceId, GroupId, Hash, RelaySet, Topic, decode};
@@ -48,8 +48,11 @@ impl Snapshots {
 
     /// The confirmed ones that no other confirmed one includes.
     pub fn standing(&self) -> impl Iterator<Item = &Snapshot> {
-        let confirmed = || self.0.iter().filter(|snapshot| snapshot.is_confirmed);
-        confirmed().filter(move |snapshot| !confirmed().any(|other| other.replaces(snapshot)))
+        self.0.iter().filter(|snapshot| snapshot.is_confirmed && !self.is_replaced(snapshot))
+    }
+
+    fn is_replaced(&self, snapshot: &Snapshot) -> bool {
+        self.0.iter().any(|other| other.is_confirmed && other.replaces(snapshot))
     }
 }
 
@@ -94,7 +97,19 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn snapshot_notices(&self, topic: &Topic) -> Records {
         let Topic::Board(group) = topic else { return Records::default() };
-        self.snapshots_of(*group).standing().flat_map(|snapshot| &snapshot.records).collect()
+        let snapshots = self.snapshots_of(*group);
+        let mut offered: Vec<&Snapshot> = snapshots.standing().collect();
+        // The newest may follow another story. Readers of this node's then start from the one that it trimmed by.
+        if offered.len() < snapshots.0.len()
+            && let logs = self.store.logs(topic)
+            && logs.iter().any(|span| span.log.is_branch())
+        {
+            offered.extend(snapshots.0.iter().filter(|snapshot| {
+                let is_base = |span: &LogSpan| snapshot.notice.covers.contains(&(span.log, span.base));
+                snapshot.is_confirmed && snapshots.is_replaced(snapshot) && logs.iter().any(is_base)
+            }));
+        }
+        offered.into_iter().flat_map(|snapshot| &snapshot.records).collect()
     }
 
     pub(super) fn snapshots_of(&self, group: GroupId) -> Snapshots {

@@ -50,7 +50,7 @@ fn swallow_last_edit(world: &mut World, author: Dev, group: GroupId, key: &str) 
     swallowed.take()
 }
 
-fn logs_at(world: &mut World, relay: RelayId, group: GroupId) -> Vec<(LogId, Head)> {
+pub fn logs_at(world: &mut World, relay: RelayId, group: GroupId) -> Vec<(LogId, Head)> {
     let owner = world.federation().owner(relay, group.shard());
     world.store(owner).logs(&Topic::Board(group)).iter().map(|span| (span.log, span.head)).collect()
 }

@@ -2,21 +2,24 @@
 
 use std::time::Duration;
 
+use tessellate_device::Event;
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, World, relay};
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::log::{Head, LogId, Run};
+use tessellate_wire::log::{LogId, Run, head_of};
 use tessellate_wire::{GroupId, RelayId, Topic};
 
-use crate::liars::tell;
-use crate::snapshots::{world, write};
-use crate::{await_key, message_to, meter, move_to, relay_of, team};
+use crate::liars::{logs_at, tell};
+use crate::snapshots::{await_trim, trimmed_at, world, write};
+use crate::{await_key, count_events, message_to, meter, move_to, relay_of, team};
 
-/// Relay 4 tells each peer a story of one of its logs, with a record for each letter.
+/// Relay 4 goes on with one of its logs at each peer, with a record for each letter.
 fn tell_stories(world: &mut World, group: GroupId, stories: &[(usize, u64, &str)]) {
     world.distrust(relay(4));
     for &(peer, run, letters) in stories {
         let (log, records) = (LogId { relay: relay(4), run }, letters.bytes().map(|byte| [byte]).collect());
-        tell(world, relay(peer), group, Run { log, after: Head::START, records });
+        let after = head_of(&logs_at(world, relay(peer), group), log);
+        tell(world, relay(peer), group, Run { log, after, records });
     }
 }
 
@@ -61,6 +64,31 @@ fn a_log_that_another_begins_with_casts_no_suspicion_on_honest_relays() {
     // The last two make a branch.
     tell_stories(&mut world, group, &[(0, 1, "a"), (0, 2, "ab"), (0, 3, "c"), (1, 3, "d")]);
     assert_stays(&mut world, ann, relay(0));
+}
+
+#[test]
+fn a_newcomer_catches_up_at_a_relay_whose_story_the_newest_snapshot_does_not_follow() {
+    let mut world = world(5, 20);
+    let ([ann, _], group) = team(&mut world);
+    tell_stories(&mut world, group, &[(0, 1, "a")]);
+    world.run_for(Duration::from_secs(15));
+    write(&mut world, ann, group, 30);
+    await_trim(&mut world, group);
+    let trimmed = trimmed_at(&mut world, relay(0), group);
+    tell_stories(&mut world, group, &[(0, 1, "b"), (1, 1, "b"), (2, 1, "xy"), (3, 1, "xy")]);
+    world.run_for(Duration::from_secs(15));
+    write(&mut world, ann, group, 60);
+    world.run_until("it has trimmed again", |world| trimmed_at(world, relay(0), group) > trimmed);
+
+    let [cat] = world.add_users();
+    move_to(&mut world, cat, relay(2));
+    world.commit(ann, group, Change::Add { users: vec![world.user(cat)], role: Role::Viewer });
+    world.run_until("it has joined", |world| world.is_member(cat, group));
+    world.open(cat, group);
+    assert_stays(&mut world, cat, relay(2));
+    let loads = count_events(&world, cat, |event| matches!(event, Event::SnapshotMerged { .. }));
+    assert!(loads <= 3, "it loaded {loads} snapshots");
+    assert_eq!(world.board(cat, group), world.board(ann, group));
 }
 
 /// Its relay may have trimmed the records that follow, or hold them under other names.
