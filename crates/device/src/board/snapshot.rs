@@ -217,18 +217,26 @@ impl Offers {
     ) -> Option<SnapshotNotice> {
         let cursor = &feed.cursor;
         let is_trimmed = cursor.distance_to(&self.trimmed) > 0;
-        let notices = self.notices.iter().filter_map(|record| parse_notice(content.group, record));
-        let usable = notices.filter(|(header, notice)| {
+        let notices: Vec<_> =
+            self.notices.iter().filter_map(|record| parse_notice(content.group, record)).collect();
+        // Only the writer that confirms one has seen that a majority of relays hold what it covers.
+        let confirmations = notices.iter().filter(|(header, _)| {
+            header.sequence == Stance::Confirms as u64
+                && matches!(core.authority(content.group, header), Authority::Holds | Authority::LostIn(_))
+        });
+        let confirmed: Vec<&SnapshotNotice> = confirmations.map(|(_, notice)| notice).collect();
+        let usable = notices.iter().filter(|(header, notice)| {
             let saves = cursor.distance_to(&reach(&notice.covers, &self.trimmed, feed));
             let is_needed = (is_trimmed && saves > 0) || content.replica.lacks_blob;
             // A writer that has been removed could sign a notice in an old epoch, so its word is a last resort.
             !self.tried.contains(&notice.blob)
+                && confirmed.contains(&notice)
                 && match core.authority(content.group, header) {
                     Authority::Holds => is_needed || saves.saturating_mul(BYTES_PER_RECORD) > notice.bytes,
                     Authority::LostIn(_) => is_needed,
                     Authority::Never | Authority::Unknown => false,
                 }
         });
-        usable.map(|(_, notice)| notice).max_by_key(|notice| cursor.distance_to(&notice.covers))
+        usable.map(|(_, notice)| notice).max_by_key(|notice| cursor.distance_to(&notice.covers)).cloned()
     }
 }

@@ -57,8 +57,11 @@ impl Snapshots {
 }
 
 impl Snapshot {
-    pub fn keep_record(&mut self, bytes: &[u8]) {
-        if self.records.len() < MAX_RECORDS_OF_NOTICE && self.records.iter().all(|known| known != bytes) {
+    /// Readers need the records of its signers, so those that only a peer speaks for cannot crowd them out.
+    pub fn keep_record(&mut self, bytes: &[u8], is_signers: bool) {
+        if (is_signers || self.records.len() < MAX_RECORDS_OF_NOTICE)
+            && self.records.iter().all(|known| known != bytes)
+        {
             self.records.push(Bytes::copy_from_slice(bytes));
         }
     }
@@ -140,7 +143,7 @@ impl<S: Store> Owner<S> {
             return;
         }
         snapshot.signers.push((author, digest));
-        snapshot.keep_record(bytes);
+        snapshot.keep_record(bytes, true);
         snapshot.is_confirmed = snapshot.signers.len() >= 2;
         if !snapshot.is_confirmed {
             self.ask_open_boards(group, Some(snapshot));

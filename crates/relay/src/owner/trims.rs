@@ -101,7 +101,7 @@ impl<S: Store> Owner<S> {
         {
             return;
         }
-        snapshot.keep_record(bytes);
+        snapshot.keep_record(bytes, false);
         snapshot.vouchers.insert(teller);
         if snapshot.vouchers.len() >= 2 {
             snapshot.is_confirmed = true;

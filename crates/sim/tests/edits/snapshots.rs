@@ -6,6 +6,7 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Event, Store};
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::log::Records;
 use tessellate_wire::record::{Kind, Record, SnapshotNotice};
 use tessellate_wire::{GroupId, RelayId, Topic, decode};
 
@@ -340,4 +341,31 @@ fn a_writer_with_the_board_closed_keeps_up_with_a_burst() {
     world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
     let read = count_events(&world, newcomer, |event| matches!(event, Event::Merged { .. }));
     assert!(read < 3_000, "the newcomer read {read} records");
+}
+
+/// It may hold edits that no honest relay has, and whatever the reader built on those could never be applied.
+#[test]
+fn a_reader_does_not_start_from_a_snapshot_that_nobody_has_confirmed() {
+    let mut world = world(11, 5000);
+    let ([ann, bob], group) = team(&mut world);
+    let newcomer = absent_viewer(&mut world, ann, group);
+    world.power_off(bob);
+    write(&mut world, ann, group, 40);
+    let mut proposal = Records::default();
+    world.tamper(move |packet| {
+        if let Some(Request::Submit { records, .. }) = request_from(packet, ann) {
+            proposal = records.clone();
+        } else if let Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), snapshots, .. }) =
+            &mut packet.message
+        {
+            *snapshots = proposal.clone();
+        }
+        Fate::Deliver
+    });
+    ask_for_snapshot(&mut world, ann, 0, group);
+    world.run_for(Duration::from_secs(3));
+    world.start(newcomer);
+    world.open(newcomer, group);
+    await_key(&mut world, newcomer, group, "d0 39");
+    assert_eq!(count_events(&world, newcomer, |event| matches!(event, Event::SnapshotMerged { .. })), 0);
 }
