@@ -15,7 +15,7 @@ fn reset(world: &mut World, who: Who, others: &[Who], intents: &[Intent]) {
 
 /// The device asks for a key update, and is restored from an earlier backup before that is committed.
 fn lose_an_update(world: &mut World, who: Who) {
-    let backup = world.member(who).to_bytes();
+    let backup = world.with_member(who, |member, _| member.encode());
     let update = world.update(who);
     let Device { identity, member, .. } = &mut world.devices[who];
     *member = Some(Member::from_bytes(identity, &backup).unwrap());
