@@ -1,6 +1,6 @@
 //! Why a call on a device failed.
 
-use crate::{StoreError, membership};
+use crate::{BadUpdate, StoreError, membership};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -20,6 +20,9 @@ pub enum Error {
     NotSetUp,
     #[error("the store has format {found}, and this release reads format {supported}")]
     StoreVersion { found: u32, supported: u32 },
+    /// Other members would skip it.
+    #[error(transparent)]
+    BadUpdate(#[from] BadUpdate),
     #[error(transparent)]
     Membership(#[from] membership::Error),
     #[error(transparent)]

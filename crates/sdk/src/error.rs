@@ -42,6 +42,7 @@ impl From<tessellate_device::Error> for Error {
         match error {
             Core::NotMember | Core::Membership(membership::Error::NotMember) => Error::NotMember,
             Core::ReadOnly => Error::ReadOnly,
+            Core::BadUpdate(bad) => Error::BadUpdate(bad),
             other => Error::Device(other),
         }
     }

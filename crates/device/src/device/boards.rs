@@ -7,6 +7,7 @@ use super::Device;
 use crate::blob::{self, Availability, MAX_BLOB_BYTES};
 use crate::board::{Board, MAX_PRESENCE_STATE_BYTES};
 use crate::context::{Core, Standing};
+use crate::document::outline;
 use crate::rows::Table;
 use crate::{BoardStatus, Document, EditId, EditState, Edits, Error, Store};
 
@@ -98,7 +99,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// After an error the board is rebuilt without it.
     pub fn submit_edit(&mut self, group: GroupId, update: Vec<u8>) -> Result<EditId, Error> {
         self.leave_backstage(group);
-        if let Err(error) = self.check_writable(group).and(check_size("an edit", &update, MAX_BLOB_BYTES)) {
+        if let Err(error) = self.check_edit(group, &update) {
             if let Some(board) = self.boards.get_mut(&group) {
                 board.taint();
                 self.core.context.rows.put(Table::Tainted.of_group(group), &());
@@ -200,6 +201,15 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut seats = |group| membership.count_devices(context, group, SMALL_GROUP_DEVICES + 1);
         let small = only.filter(|group| (1..=SMALL_GROUP_DEVICES).contains(&seats(**group)));
         context.link.focus_on(small.map(|group| group.shard()), context.clock.now, &mut context.rng);
+    }
+
+    fn check_edit(&self, group: GroupId, update: &[u8]) -> Result<(), Error> {
+        self.check_writable(group)?;
+        check_size("an edit", update, MAX_BLOB_BYTES)?;
+        if !self.outbox.light.contains(&group) {
+            outline::check(update)?;
+        }
+        Ok(())
     }
 
     /// An edit of a closed board may build on any record that is kept for it.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_device::{EditId, Event, Store};
+use tessellate_device::{EditId, Error, Event, Store};
 use tessellate_sim::{Dev, Message, Packet, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{Head, LogId, Records, Run};
@@ -106,10 +106,34 @@ fn only_the_newest_presence_is_sent() {
 fn an_update_that_is_not_yjs_is_skipped_by_everyone() {
     let mut world = World::new(5);
     let ([ann, bob], group) = team(&mut world);
-    world.act(ann, |core| core.submit_edit(group, vec![1, 1, 0xff, 0xff, 0xff])).unwrap();
+    world.close(ann, group);
+    // Only a light board sends whatever it is given.
+    world.act(ann, |core| {
+        core.open_light_board(group, false);
+        core.submit_edit(group, vec![1, 1, 0xff, 0xff, 0xff]).unwrap()
+    });
+    world.open(ann, group);
     world.set(ann, group, "key", "1");
     await_key(&mut world, bob, group, "key");
     world.restart(ann);
+    world.settle();
+}
+
+/// Otherwise it would be called saved, and so would every later edit that builds on it.
+#[test]
+fn an_edit_that_other_members_would_skip_is_not_taken() {
+    use yrs::{Any, Map, WriteTxn};
+    let mut world = World::new(5);
+    let ([ann, bob], group) = team(&mut world);
+    let too_deep = (0..600).fold(Any::Null, |inner, _| Any::from(vec![inner]));
+    let outcome = world.act(ann, |core| {
+        let board = core.document(group).unwrap();
+        let (_, update) = board.edit(|edit| edit.get_or_insert_map("map").insert(edit, "deep", too_deep));
+        core.submit_edit(group, update.unwrap())
+    });
+    assert!(matches!(outcome, Err(Error::BadUpdate(_))), "{outcome:?}");
+    world.set(ann, group, "key", "1");
+    await_key(&mut world, bob, group, "key");
     world.settle();
 }
 
