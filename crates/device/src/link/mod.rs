@@ -300,9 +300,7 @@ impl Link {
 
     /// Whether the device is waiting its turn to be admitted or served, with no live work that a delay would hold up.
     fn is_queued(&self, now: Time) -> bool {
-        let is_waiting = |session: &Session| {
-            session.reachable.is_none() || session.crowded_at.is_some_and(|at| now - at < LONGEST_QUEUE)
-        };
+        let is_waiting = |session: &Session| session.reachable.is_none() || session.is_crowded(now);
         self.session.as_ref().is_some_and(is_waiting) && !self.was_in_use(now)
     }
 

@@ -102,7 +102,8 @@ impl Link {
                 } else if self.home().is_some_and(|home| home != session.node.relay) {
                     Some(Goal::Home)
                 } else {
-                    self.gateways.better.map(|_| Goal::Gateway)
+                    // A move would give up the device's place in the queue, and the page on its way.
+                    self.gateways.better.filter(|_| !session.is_crowded(now)).map(|_| Goal::Gateway)
                 }
             }
             _ => Some(Goal::Session),

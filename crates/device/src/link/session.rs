@@ -137,6 +137,11 @@ impl Session {
         self.restarts > RESTARTS_BORNE
     }
 
+    /// Whether the relay has lately said that it has a queue.
+    pub fn is_crowded(&self, now: Time) -> bool {
+        self.crowded_at.is_some_and(|at| now - at < super::LONGEST_QUEUE)
+    }
+
     /// A complaint made before any answer could have come is about the relay before this one.
     pub fn has_had_time(&self, now: Time) -> bool {
         now - self.started >= self.round_trip

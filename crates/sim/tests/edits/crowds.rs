@@ -129,6 +129,25 @@ fn a_device_that_was_offline_dials_its_boards_gateway_first() {
     }
 }
 
+#[test]
+fn a_device_keeps_its_place_in_a_queue_and_then_goes_to_its_boards_gateway() {
+    let mut world = World::with(Setup { owners: [4; 5], ..Setup::new(1) });
+    let ([ann, _], group) = team(&mut world);
+    let gateway = |world: &World| match world.device(ann).connectivity() {
+        Connectivity::Online { node, .. } => node,
+        other => panic!("it is {other:?}"),
+    };
+    let (first, best) = (gateway(&world), world.federation().owner(relay(0), group.shard()));
+    assert_ne!(first, best);
+    world.inject(Packet {
+        from: first.into(),
+        to: ann.into(),
+        message: Message::ToDevice(ToDevice::Crowded),
+    });
+    assert!(!world.run_within(Duration::from_secs(14), |world| gateway(world) != first));
+    assert!(world.run_within(Duration::from_secs(20), |world| gateway(world) == best));
+}
+
 /// How long after its relay's restart an editor is back there, if the relay's repair is held up in this way.
 fn homecoming(is_held_up: fn(&RepairMessage) -> bool) -> Duration {
     let mut world = World::new(5);
