@@ -170,8 +170,9 @@ impl<S: Store> Owner<S> {
             asked.heads.retain(|(log, _)| !out_of_reach.contains(log));
             self.retry_parked(topic);
         }
-        // Urgent pulls go first, so one that brings nothing would keep its topics from every other peer.
-        pull.is_urgent &= self.cx.counters.records_repaired > repaired;
+        if self.cx.counters.records_repaired == repaired {
+            self.give_way(&mut pull);
+        }
         self.requeue(pull);
         self.follow_feeds();
     }
@@ -185,7 +186,10 @@ impl<S: Store> Owner<S> {
         };
         let lost: Vec<Pull> =
             self.repair.pulls.in_flight.extract_if(.., is_lost).map(|(_, pull)| pull).collect();
-        lost.into_iter().for_each(|pull| self.requeue(pull));
+        for mut pull in lost {
+            self.give_way(&mut pull);
+            self.requeue(pull);
+        }
         for peer in self.repair.sources.keys().copied().collect::<Vec<_>>() {
             self.recheck_epochs(peer);
         }
@@ -268,6 +272,30 @@ impl<S: Store> Owner<S> {
                 }
                 claims.push(claim);
             }
+        }
+    }
+
+    /// Urgent pulls go first, so a peer whose pulls bring nothing could keep their topics from every other.
+    /// The urgency passes to the others that have something.
+    fn give_way(&mut self, pull: &mut Pull) {
+        if !std::mem::take(&mut pull.is_urgent) {
+            return;
+        }
+        for Holding { topic, .. } in &pull.holdings {
+            let Some(mut claims) = self.repair.pulls.busy.remove(topic) else { continue };
+            let mut is_rival = |claim: &Claim| {
+                claim.peer != pull.peer
+                    && self.cx.peers.round_trip(claim.peer).is_some()
+                    && self.lacks(&claim.holding)
+            };
+            let rivals: Vec<_> = claims.iter().filter(|claim| is_rival(claim)).collect();
+            if !rivals.is_empty() {
+                rivals
+                    .iter()
+                    .for_each(|rival| self.repair.pulls.push_urgent(rival.peer, rival.holding.clone()));
+                claims.retain(|claim| claim.peer != pull.peer || !claim.is_urgent);
+            }
+            self.repair.pulls.busy.insert(*topic, claims);
         }
     }
 

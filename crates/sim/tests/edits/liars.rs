@@ -215,3 +215,33 @@ fn a_batch_that_has_to_wait_is_signed_for_although_another_relay_sends_the_same_
     tell(&mut world, relay(2), group, run);
     assert!(world.run_within(ms(1500), |world| world.is_saved(edit)), "it had to be sent again");
 }
+
+#[test]
+fn a_relay_that_never_answers_pulls_does_not_keep_a_board_from_one_that_returns() {
+    for seed in 0..5 {
+        let mut world = World::new(seed);
+        let ([ann, bob], group) = team(&mut world);
+        world.isolate(relay(3));
+        let before = logs_at(&mut world, relay(3), group);
+        world.set(ann, group, "missed", "1");
+        world.run_for(Duration::from_secs(10));
+        let missed =
+            logs_at(&mut world, relay(0), group).into_iter().find(|log| !before.contains(log)).unwrap();
+        world.distrust(relay(1));
+        world.tamper(|packet| match packet.message {
+            Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. }))
+                if packet.from.relay() == Some(relay(1)) =>
+            {
+                Fate::Drop
+            }
+            _ => Fate::Deliver,
+        });
+        world.heal();
+        let is_repaired = (0..30).any(|_| {
+            world.set(bob, group, "typing", "1");
+            world.run_for(ms(500));
+            logs_at(&mut world, relay(3), group).contains(&missed)
+        });
+        assert!(is_repaired, "seed {seed}");
+    }
+}
