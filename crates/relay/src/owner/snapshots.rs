@@ -12,7 +12,7 @@ use super::rows::Table;
 use crate::epochs::Access;
 
 const MAX_UNCONFIRMED: usize = 16;
-const MAX_RECORDS_OF_NOTICE: usize = 8;
+const MAX_RECORDS_FROM_VOUCHER: usize = 8;
 
 /// A board's snapshots, oldest first.
 #[derive(Default, Serialize, Deserialize)]
@@ -57,13 +57,13 @@ impl Snapshots {
 }
 
 impl Snapshot {
-    /// Readers need the records of its signers, so those that only a peer speaks for cannot crowd them out.
-    pub fn keep_record(&mut self, bytes: &[u8], is_signers: bool) {
-        if (is_signers || self.records.len() < MAX_RECORDS_OF_NOTICE)
-            && self.records.iter().all(|known| known != bytes)
-        {
-            self.records.push(Bytes::copy_from_slice(bytes));
-        }
+    /// Readers need the one that confirms it. So each voucher adds room, and a liar's cannot crowd that out.
+    /// Returns whether the record is new.
+    pub fn keep_record(&mut self, bytes: &[u8]) -> bool {
+        let room = self.signers.len() + self.vouchers.len() * MAX_RECORDS_FROM_VOUCHER;
+        let is_kept = self.records.len() < room && self.records.iter().all(|known| known != bytes);
+        self.records.extend(is_kept.then(|| Bytes::copy_from_slice(bytes)));
+        is_kept
     }
 
     /// Of two with the same contents, every relay keeps the same one.
@@ -143,7 +143,7 @@ impl<S: Store> Owner<S> {
             return;
         }
         snapshot.signers.push((author, digest));
-        snapshot.keep_record(bytes, true);
+        snapshot.keep_record(bytes);
         snapshot.is_confirmed = snapshot.signers.len() >= 2;
         if !snapshot.is_confirmed {
             self.ask_open_boards(group, Some(snapshot));

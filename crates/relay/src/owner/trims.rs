@@ -95,16 +95,19 @@ impl<S: Store> Owner<S> {
         let mut snapshots = self.snapshots_of(group);
         let blob = notice.blob;
         let snapshot = snapshots.entry(notice);
-        if snapshot.is_confirmed
+        // The rest of a voucher's records may follow the one that has settled it.
+        if (snapshot.is_confirmed && !snapshot.vouchers.contains(teller))
             || self.is_released(&Topic::Blob(group, blob))
             || !record.is_signed_for(&Topic::Board(group))
         {
             return;
         }
-        snapshot.keep_record(bytes, false);
+        let is_new_voucher = !snapshot.vouchers.contains(teller);
         snapshot.vouchers.insert(teller);
-        if snapshot.vouchers.len() >= 2 {
-            snapshot.is_confirmed = true;
+        if !snapshot.keep_record(bytes) && !is_new_voucher {
+            return;
+        }
+        if snapshot.vouchers.len() >= 2 && !std::mem::replace(&mut snapshot.is_confirmed, true) {
             self.schedule_trim(group, blob);
         }
         self.save_snapshots(group, snapshots);

@@ -7,10 +7,12 @@ use tessellate_device::{Event, Store};
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::log::Records;
+use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Kind, Record, SnapshotNotice};
+use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, decode};
 
-use crate::{await_key, count_events, message_to, meter, request_from, team};
+use crate::{await_key, count_events, message_to, meter, move_to, pin, request_from, team};
 
 /// Relays trim soon. They ask for a snapshot after this many records.
 pub fn world(seed: u64, snapshot_after_records: u64) -> World {
@@ -368,4 +370,38 @@ fn a_reader_does_not_start_from_a_snapshot_that_nobody_has_confirmed() {
     world.open(newcomer, group);
     await_key(&mut world, newcomer, group, "d0 39");
     assert_eq!(count_events(&world, newcomer, |event| matches!(event, Event::SnapshotMerged { .. })), 0);
+}
+
+/// The confirming writer has left, so the relay believes two peers. The first leaves out that writer's notice.
+#[test]
+fn a_relay_that_learns_of_a_snapshot_from_a_liar_first_still_offers_its_confirmation() {
+    let mut world = world(12, 20);
+    let ([ann, bob], group) = team(&mut world);
+    let newcomer = absent_viewer(&mut world, ann, group);
+    move_to(&mut world, bob, relay(0));
+    world.kill(relay(3));
+    write(&mut world, ann, group, 40);
+    world.run_until("the others have trimmed", |world| {
+        [0, 1, 2, 4].into_iter().all(|seat| trimmed_at(world, relay(seat), group) > 0)
+    });
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
+    world.distrust(relay(4));
+    let mut has_liar_spoken = false;
+    world.tamper(move |packet| {
+        if let Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) = &mut packet.message
+            && let Some(page) = pages.iter_mut().find(|page| !page.snapshots.0.is_empty())
+        {
+            if packet.from.relay() == Some(relay(4)) {
+                page.snapshots = page.snapshots.iter().take(1).collect();
+                has_liar_spoken = true;
+            } else if !has_liar_spoken {
+                return Fate::Drop;
+            }
+        }
+        Fate::Deliver
+    });
+    world.start(relay(3));
+    await_trim(&mut world, group);
+    pin(&mut world, newcomer, relay(3));
+    open_from_snapshot(&mut world, newcomer, group);
 }
