@@ -17,9 +17,9 @@ const LOG: LogId = LogId { relay: RelayId::ALL[0], run: 1 };
 fn an_unknown_version_is_refused_and_left_alone() {
     let dir = tempfile::tempdir().unwrap();
     drop(open(dir.path(), Options::default()));
-    fs::write(dir.path().join("store/format"), "tessellate-store 2\n").unwrap();
+    fs::write(dir.path().join("store/format"), "tessellate-store 99\n").unwrap();
     let error = DiskStore::open(dir.path(), Options::default(), drop).err().unwrap();
-    assert!(matches!(error, OpenError::UnknownVersion(2)), "{error}");
+    assert!(matches!(error, OpenError::UnknownVersion(99)), "{error}");
     assert!(!dir.path().join("damaged").exists());
 }
 

@@ -28,6 +28,7 @@ const ROUND_CONSTANTS: [[u32; 4]; 16] = [
 ];
 
 type State = [u32; 8];
+#[cfg(target_arch = "x86_64")]
 type Block = [u8; BLOCK_BYTES];
 
 /// Gives the same hashes as [`Hash::of_parts`].
