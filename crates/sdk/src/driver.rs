@@ -189,6 +189,8 @@ impl Driver {
 
     /// Runs outside the lock, so that the observer may call the client.
     fn tell_observer(&mut self) -> Result<()> {
+        // A page of backfill makes a thousand events, and an idle device need not keep room for them.
+        self.events.shrink_to(4 * self.events.len().max(2));
         for event in self.events.drain(..) {
             if let Some(observer) = &mut self.observer {
                 observer(&event);

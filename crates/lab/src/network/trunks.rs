@@ -150,6 +150,9 @@ impl Shared {
 
     fn release(&self, to: usize, queued: &Receiver<Train>) {
         let mut waiting: BTreeMap<(Instant, u64), Train> = BTreeMap::new();
+        let relay = self.stand_ins[to].node.relay;
+        let delays = relay.others().map(|from| self.network.at(0).trunk[from.index()][relay.index()]);
+        let least_delay = time::duration(delays.min().unwrap_or(0));
         for arrival in 0.. {
             while let Some(next) = waiting.first_entry().filter(|next| next.get().due <= Instant::now()) {
                 self.send(to, &next.remove());
@@ -157,7 +160,16 @@ impl Shared {
             let next_due = waiting.first_key_value().map(|((due, _), _)| *due);
             let wait =
                 next_due.map_or(Duration::from_secs(1), |due| due.saturating_duration_since(Instant::now()));
-            match queued.recv_timeout(wait) {
+            // Nothing that arrives meanwhile can be due sooner, so it need not wake this thread.
+            let next = if wait < least_delay {
+                queued.try_recv().map_err(|_| {
+                    std::thread::sleep(wait);
+                    RecvTimeoutError::Timeout
+                })
+            } else {
+                queued.recv_timeout(wait)
+            };
+            match next {
                 Ok(train) => drop(waiting.insert((train.due, arrival), train)),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,

@@ -4,21 +4,19 @@
 //! whose waits are being measured in a queue that exists nowhere else.
 
 use std::process::Command;
-use std::sync::LazyLock;
+use std::sync::OnceLock;
 
-use tokio::runtime::{Builder, EnterGuard, Runtime};
+use tokio::runtime::{Builder, EnterGuard, Handle, Runtime};
 
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
-    Builder::new_multi_thread()
-        .on_thread_start(step_back)
-        .enable_all()
-        .build()
-        .expect("threads can be started")
-});
+static RUNTIME: OnceLock<Runtime> = OnceLock::new();
 
-/// Tasks spawned while the guard lives run in the background.
+/// Tasks spawned while the guard lives run in the background, on as many threads as the foreground has.
 pub fn enter() -> EnterGuard<'static> {
-    RUNTIME.enter()
+    let threads = Handle::current().metrics().num_workers();
+    let start = || {
+        Builder::new_multi_thread().worker_threads(threads).on_thread_start(step_back).enable_all().build()
+    };
+    RUNTIME.get_or_init(|| start().expect("threads can be started")).enter()
 }
 
 /// A high niceness is not enough: the kernel then takes these threads' processors for busy, and queues others
