@@ -31,7 +31,7 @@ enum Step<'a> {
     Fault { fault: &'a Fault, is_on: bool },
 }
 
-/// Each relay takes a fifth of `hosts`, in order, and deals its nodes out to them.
+/// Each relay takes a fifth of `hosts`, in order, and deals its nodes out to them. A host may be named twice.
 pub fn spread_layout(workload: &Workload, hosts: &[String], first_port: u16, seed: u64) -> Result<Layout> {
     ensure!(
         !hosts.is_empty() && hosts.len().is_multiple_of(RELAYS),
@@ -43,7 +43,7 @@ pub fn spread_layout(workload: &Workload, hosts: &[String], first_port: u16, see
     let relays = std::array::from_fn(|relay| {
         let places = (0..workload.nodes_per_relay).map(|node| Place {
             host: hosts[relay * per_relay + node % per_relay].clone(),
-            port: first_port + (node / per_relay * RELAYS + relay) as u16 * PORTS_PER_NODE,
+            port: first_port + (node * RELAYS + relay) as u16 * PORTS_PER_NODE,
         });
         places.collect()
     });
