@@ -13,6 +13,7 @@ use tessellate_wire::log::{Heads, LogId};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{RelayId, Time, Topic};
 
+use super::quickest::Quickest;
 use crate::Store;
 use crate::agenda::doubled;
 use crate::context::Context;
@@ -31,8 +32,7 @@ pub(super) struct Inquiry {
     /// A question's nonce is this plus the time at which it was asked.
     first_nonce: u64,
     asked_at: Option<Time>,
-    /// The other relay that answered first when all were last asked.
-    quickest: Option<RelayId>,
+    quickest: Quickest,
     answer_time: Duration,
     answers: VecDeque<(RelayId, Heads)>,
 }
@@ -49,10 +49,10 @@ impl Inquiry {
         let is_due = self.asked_at.is_none_or(|at| context.is_due(topic, at + LEAST_SPACING));
         let (Some(own), true) = (context.relay(), is_due) else { return false };
         let (now, reachable) = (context.now(), context.link.reachable());
-        self.quickest.take_if(|relay| asks_all || *relay == own || !reachable.contains(*relay));
+        let quickest = self.quickest.choose(own, reachable, asks_all, now);
         self.asked_at = Some(now);
         if reachable.len() >= SAVED_RELAYS {
-            let relays = self.quickest.map_or(reachable, |other| [own, other].into_iter().collect());
+            let relays = quickest.map_or(reachable, |other| [own, other].into_iter().collect());
             let nonce = self.first_nonce.wrapping_add(now.0);
             context.send(Request::AskWitnesses { topic, nonce, relays, is_routine: false });
         }
@@ -76,9 +76,7 @@ impl Inquiry {
             return false;
         }
         if is_wanted && witness.is_current(context.federation()) {
-            if Some(witness.relay) != context.relay()
-                && *self.quickest.get_or_insert(witness.relay) == witness.relay
-            {
+            if Some(witness.relay) != context.relay() && self.quickest.note_answer(witness.relay, asked_at) {
                 self.answer_time = (context.now() - asked_at).min(8 * FIRST_ANSWER_WITHIN);
             }
             self.answers.truncate(MAX_ANSWERS - 1);

@@ -11,6 +11,7 @@ mod kept;
 mod light;
 mod premises;
 mod presence;
+mod quickest;
 mod replica;
 mod signatures;
 mod snapshot;

@@ -92,6 +92,38 @@ fn edits_that_build_on_each_other_are_saved_in_about_a_round_trip_while_a_relay_
 }
 
 #[test]
+fn saving_is_as_quick_as_before_once_the_nearest_relay_is_back() {
+    let outages: [fn(&mut World); 2] = [|world| world.kill(relay(0)), |world| world.pause(relay(0))];
+    for (outage, steps) in outages.into_iter().zip([100, 3]) {
+        let mut world = World::new(8);
+        let ([ann, bob], group) = team(&mut world);
+        move_to(&mut world, ann, relay(1));
+        let mut step = 0;
+        let mut slowest_of = |world: &mut World, steps| {
+            let times = (0..steps).map(|_| {
+                step += 1;
+                let (began, edit) =
+                    (world.now(), world.set([ann, bob][step % 2], group, "key", &step.to_string()));
+                world.run_until("it is saved", |world| world.is_saved(edit));
+                world.now() - began
+            });
+            times.max().unwrap()
+        };
+        let before = slowest_of(&mut world, 20);
+        outage(&mut world);
+        slowest_of(&mut world, steps);
+        if world.is_running(relay(0)) {
+            world.resume(relay(0))
+        } else {
+            world.start(relay(0))
+        }
+        slowest_of(&mut world, 60);
+        let after = slowest_of(&mut world, 20);
+        assert!(after < before + ms(30), "{before:?} before, and {after:?} after");
+    }
+}
+
+#[test]
 fn an_edit_is_saved_although_no_witness_answers() {
     let mut world = World::new(7);
     let ([ann, bob], group) = team(&mut world);
