@@ -30,9 +30,9 @@ impl Tally {
 
     /// Reports a run that continues its log without hashing it, since the next will say where it led.
     /// Returns whether the run did continue its log.
-    pub fn skim<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, feed: &mut Feed, run: &Run) -> bool {
+    pub fn skim<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, feed: &Feed, run: &Run) -> bool {
         let index = self.skimmed.iter().position(|(earlier, _)| earlier.log == run.log);
-        let mut end = index.map_or(feed.cursor.position(run.log), |index| self.skimmed[index].1);
+        let mut end = index.map_or_else(|| feed.cursor.position(run.log), |index| self.skimmed[index].1);
         if end != run.after.position {
             return false;
         }
@@ -40,15 +40,21 @@ impl Tally {
             self.handle_record(core, group, record);
             end += 1;
         }
-        feed.cursor.jump(run.log, run.after);
-        index.map(|index| self.skimmed.swap_remove(index));
-        self.skimmed.push((run.clone(), end));
+        match index {
+            Some(index) => self.skimmed[index] = (run.clone(), end),
+            None => self.skimmed.push((run.clone(), end)),
+        }
         true
+    }
+
+    pub fn is_skimming(&self) -> bool {
+        !self.skimmed.is_empty()
     }
 
     /// Brings the cursor up to what has been reported.
     pub fn finish_skimming(&mut self, feed: &mut Feed) {
         for (run, _) in std::mem::take(&mut self.skimmed) {
+            feed.cursor.jump(run.log, run.after);
             feed.handle_run(run);
         }
     }

@@ -141,6 +141,8 @@ impl<D: Document> Board<D> {
     }
 
     pub fn handle_heads(&mut self, outbox: &mut Outbox, heads: Heads, trimmed: Heads, snapshots: Records) {
+        #[cfg(feature = "light")]
+        self.tally.finish_skimming(&mut self.feed);
         self.feed.handle_heads(heads);
         self.notice_retreat(outbox);
         #[cfg(feature = "light")]
@@ -156,7 +158,7 @@ impl<D: Document> Board<D> {
     pub fn handle_run<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, run: Run) {
         core.context.link.note_delivery(core.context.clock.now);
         #[cfg(feature = "light")]
-        if self.may_skim() && self.tally.skim(core, self.group, &mut self.feed, &run) {
+        if self.may_skim() && self.tally.skim(core, self.group, &self.feed, &run) {
             // Only the first run after a round of witnesses leaves anything to do.
             if !self.witnesses.is_in_use {
                 self.witnesses.note_use(&mut core.context);
@@ -173,6 +175,8 @@ impl<D: Document> Board<D> {
     }
 
     pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, runs: &[Run]) {
+        #[cfg(feature = "light")]
+        self.tally.finish_skimming(&mut self.feed);
         let is_for_audit = !self.feed.is_behind() && self.audit().is_some();
         let (arrivals, do_all_fit) = self.feed.handle_page(runs);
         let has_helped = self.audit().is_some_and(|audit| audit.handle_page(core, runs))
@@ -303,7 +307,7 @@ impl<D: Document> Board<D> {
         self.full.is_none()
             && self.witnesses.is_synced
             && !self.witnesses.is_asking()
-            && self.feed.is_caught_up()
+            && (self.tally.is_skimming() || self.feed.is_caught_up())
     }
 
     fn audit(&mut self) -> Option<&mut Audit> {
