@@ -107,6 +107,37 @@ fn the_disk_store_agrees_across_flushes_and_reopenings() {
     }
 }
 
+#[test]
+fn topics_that_begin_alike_are_kept_apart_whichever_are_read_before_a_flush() {
+    let groups = [[1, 1], [1, 2], [2, 0], [3, 0], [4, 0], [5, 0]]
+        .map(|[first, last]| GroupId(std::array::from_fn(|index| if index < 31 { first } else { last })));
+    let topics: Vec<_> =
+        groups.into_iter().flat_map(|group| [Topic::Board(group), Topic::Intents(group)]).collect();
+    for seed in 0..200 {
+        let rng = &mut Rng::seed_from_u64(seed);
+        let mut store = SimStore::recover(SimDisk::new(rng), rng.random_range(500..60_000)).unwrap();
+        let mut model = MemoryStore::default();
+        for _ in 0..400 {
+            let (topic, log) = (topics[rng.random_range(0..topics.len())], pick_log(rng).1);
+            match rng.random_range(0..100) {
+                0..70 => write_to(rng, (topic, log), &mut model, &mut store, 20),
+                70..80 => [&mut model, &mut store as &mut dyn Store]
+                    .into_iter()
+                    .for_each(|store| store.remove(&topic)),
+                80..88 => _ = (store.commit(), store.step_log()),
+                88..90 => store.step_flush(),
+                90..95 => assert_eq!(store.logs(&topic), model.logs(&topic), "seed {seed}"),
+                _ => {
+                    let from = &topic.key()[..[0, 2, Topic::KEY_BYTES][rng.random_range(0..3)]];
+                    let limit = rng.random_range(0..4);
+                    assert_eq!(store.topics(from, limit), model.topics(from, limit), "seed {seed}");
+                }
+            }
+        }
+        assert_eq!(contents(&store), contents(&model), "seed {seed}");
+    }
+}
+
 fn await_sync(reports: &Receiver<Event>, wanted: Ticket) -> u64 {
     match reports.recv().unwrap() {
         Event::Synced { ticket, counter } if ticket == wanted => counter,
@@ -128,7 +159,17 @@ fn pick_key(rng: &mut Rng) -> Vec<u8> {
 }
 
 fn write(rng: &mut Rng, model: &mut MemoryStore, store: &mut dyn Store, max_bytes: usize) {
-    let (topic, log) = pick_log(rng);
+    let log = pick_log(rng);
+    write_to(rng, log, model, store, max_bytes);
+}
+
+fn write_to(
+    rng: &mut Rng,
+    (topic, log): (Topic, LogId),
+    model: &mut MemoryStore,
+    store: &mut dyn Store,
+    max_bytes: usize,
+) {
     let key = pick_key(rng);
     let head = model.logs(&topic).iter().find(|span| span.log == log).map_or(Head::START, |span| span.head);
     let records: Vec<Vec<u8>> =

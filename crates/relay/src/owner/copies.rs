@@ -139,7 +139,7 @@ impl<S: Store> Owner<S> {
         for (index, ((entry, leaves), end)) in batch.entries.iter().zip(leaves).zip(ends).enumerate() {
             if index % WARMED_ENTRIES == 0 {
                 let next = batch.entries[index..].iter().take(WARMED_ENTRIES);
-                self.warm(&next.map(|entry| (entry.topic, entry.run.log)).collect::<Vec<_>>(), &[]);
+                self.warm(&next.map(|entry| entry.topic).collect::<Vec<_>>(), &[]);
             }
             let mut is_held = false;
             let need = self.try_cover(&mut copy, entry, &leaves, end, &mut is_held);

@@ -26,13 +26,11 @@ const MAX_HANDED_IN: usize = 4096;
 impl<S: Store> Owner<S> {
     pub fn handle_ups(&mut self, link: LinkNumber, messages: Vec<Up>) {
         let submitted = messages.iter().filter_map(|message| match message {
-            Up::Request { request: Request::Submit { topic, .. }, device, .. } => {
-                Some(((*topic, self.origin.log), *device))
-            }
+            Up::Request { request: Request::Submit { topic, .. }, device, .. } => Some((*topic, *device)),
             _ => None,
         });
-        let (logs, authors): (Vec<_>, Vec<_>) = submitted.unzip();
-        self.warm(&logs, &authors);
+        let (topics, authors): (Vec<_>, Vec<_>) = submitted.unzip();
+        self.warm(&topics, &authors);
         messages.into_iter().for_each(|message| self.handle_up(link, message));
     }
 

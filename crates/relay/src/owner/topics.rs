@@ -115,11 +115,10 @@ impl<S: Store> Owner<S> {
         state
     }
 
-    /// Draws what appending to these logs will touch into the processor's cache. In a short loop the
+    /// Draws what appending to these topics will touch into the processor's cache. In a short loop the
     /// misses overlap. Met one at a time, they cost more than the appends. An origin also names their authors.
-    pub(super) fn warm(&self, logs: &[(Topic, LogId)], authors: &[DeviceId]) {
-        let topics = || logs.iter().map(|(topic, _)| topic);
-        let places: Vec<_> = topics().map(|topic| self.topics.get(topic)).collect();
+    pub(super) fn warm(&self, topics: &[Topic], authors: &[DeviceId]) {
+        let places: Vec<_> = topics.iter().map(|topic| self.topics.get(topic)).collect();
         let states = || places.iter().flatten();
         for state in states() {
             black_box((
@@ -138,8 +137,8 @@ impl<S: Store> Owner<S> {
             state.logs.iter().for_each(|span| _ = black_box((span.log, span.head.position)));
             state.first_hand.iter().for_each(|(log, _)| _ = black_box(*log));
         }
-        topics().for_each(|topic| _ = black_box(self.audiences.is_heard(topic)));
-        self.store.warm(logs);
+        topics.iter().for_each(|topic| _ = black_box(self.audiences.is_heard(topic)));
+        self.store.warm(topics);
     }
 
     /// Looks at a topic without caching it, so that listing every group leaves memory flat.
@@ -183,12 +182,13 @@ impl<S: Store> Owner<S> {
 
     /// The one place where a log grows. `head` is the head after `run`.
     pub(super) fn append(&mut self, topic: Topic, run: &Run, head: Head, author: Option<u64>) {
-        self.store.append(&topic, run, head);
         let state = self.topic(&topic);
+        assert!(state.head(run.log) == run.after, "a run must continue its log");
         match state.logs.iter_mut().find(|span| span.log == run.log) {
             Some(span) => span.head = head,
             None => state.logs.push(LogSpan { log: run.log, base: Head::START, head }),
         }
+        self.store.append(&topic, run, head);
         self.note_change(topic);
         self.count_usage(topic, run.records.0.len());
         for bytes in run.records.iter() {

@@ -226,7 +226,7 @@ impl Shared {
                 }
                 FlushWork::Retire(tail) => {
                     // A quiet node gives the memory back instead.
-                    if tail.topics.len() < FEW_TOPICS {
+                    if tail.breadth() < FEW_TOPICS {
                         recent = RecentSpans::default();
                     }
                     let tail = Arc::into_inner(tail).filter(|tail| tail.bytes() >= self.options.tail_bytes);

@@ -5,13 +5,13 @@ use tessellate_wire::{Map, Topic, codec};
 
 use super::backend::{Outcome, Sink, Table};
 use super::layout::{self, CHECKPOINT, CHUNK, Checkpoint, Chunk, ROW, SPANS};
-use super::tail::{LogTail, Tail};
+use super::tail::Tail;
+use super::topic_tail::LogTail;
 use crate::LogSpan;
 
 /// A read that starts inside a chunk hashes the records before it, so this bounds that cost.
 const CHUNK_BYTES: usize = 32 * 1024;
 
-const WARMED_TOPICS: usize = 32;
 const REMEMBERED_TOPICS: usize = 57_000;
 
 /// The spans that recent flushes wrote. Reading them back is the dearest part of a flush.
@@ -28,33 +28,29 @@ pub fn flush(
     checkpoint: Checkpoint,
     recent: &mut RecentSpans,
 ) -> Outcome<u64> {
-    let mut topics: Vec<_> = tail.topics.iter().collect();
-    topics.sort_by_cached_key(|(topic, _)| topic.key());
     let mut freed = 0;
     table.ingest(|sink| {
         let mut flush = Flush { table, tail, sink, value: Vec::new(), freed: &mut freed };
-        for (index, (topic, changes)) in topics.iter().enumerate() {
-            if index % WARMED_TOPICS == 0 {
-                tail.warm_appends(topics[index..].iter().take(WARMED_TOPICS).map(|(_, changes)| *changes));
-            }
-            if changes.is_removed {
-                flush.replace_topic(topic, &changes.logs)?;
-            } else {
-                changes.logs.iter().try_for_each(|log| flush.extend_log(topic, log))?;
-            }
-        }
-        sink(CHECKPOINT, Some(&codec::encode(&checkpoint)))?;
-        tail.rows.iter().try_for_each(|(key, value)| sink(&layout::key(ROW, key), value.as_deref()))?;
-        let mut value = Vec::new();
-        for (topic, changes) in &topics {
+        // Their keys come last.
+        let (mut all_spans, mut places) = (Vec::new(), Vec::new());
+        tail.try_for_each_topic(|topic, changes| {
             let mut spans = recent.take(topic).map_or_else(|| layout::load_spans(table, topic), Ok)?;
             changes.apply(&mut spans);
-            value.clear();
-            codec::encode_into(&spans, &mut value);
-            sink(&layout::key(SPANS, &topic.key()), (!spans.is_empty()).then_some(&value))?;
-            recent.remember(**topic, spans);
-        }
-        Ok(())
+            let start = all_spans.len();
+            codec::encode_into(&spans, &mut all_spans);
+            places.push((*topic, (!spans.is_empty()).then_some(start..all_spans.len())));
+            recent.remember(*topic, spans);
+            if changes.is_removed {
+                flush.replace_topic(topic, &changes.logs)
+            } else {
+                changes.logs.iter().try_for_each(|log| flush.extend_log(topic, log))
+            }
+        })?;
+        sink(CHECKPOINT, Some(&codec::encode(&checkpoint)))?;
+        tail.rows.iter().try_for_each(|(key, value)| sink(&layout::key(ROW, key), value.as_deref()))?;
+        places.into_iter().try_for_each(|(topic, place)| {
+            sink(&layout::key(SPANS, &topic.key()), place.map(|place| &all_spans[place]))
+        })
     })?;
     Ok(freed)
 }

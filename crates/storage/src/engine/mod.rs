@@ -8,6 +8,7 @@ pub mod flush;
 pub mod layout;
 mod read;
 pub mod tail;
+mod topic_tail;
 pub mod wal;
 
 use std::ops::Range;
@@ -85,8 +86,8 @@ impl<B: Backend> Store for Engine<B> {
         self.active.record(Change::Append { topic: *topic, log, after, head, records: &records.0 });
     }
 
-    fn warm(&self, logs: &[(Topic, LogId)]) {
-        self.active.warm(logs);
+    fn warm(&self, topics: &[Topic]) {
+        self.active.warm(topics);
     }
 
     fn read(&self, topic: &Topic, log: LogId, position: u64, max_bytes: usize) -> Option<Run> {

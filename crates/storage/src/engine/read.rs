@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::{EitherOrBoth, Itertools};
@@ -11,7 +12,8 @@ use tessellate_wire::{Topic, codec};
 
 use super::backend::{Outcome, Table};
 use super::layout::{self, Chunk, ROW, SPANS};
-use super::tail::{Tail, TopicTail};
+use super::tail::Tail;
+use super::topic_tail::TopicTail;
 use crate::LogSpan;
 
 pub struct View<'a, T> {
@@ -47,18 +49,10 @@ impl<'a, T: Table> View<'a, T> {
     }
 
     pub fn topics(&self, from: &[u8], limit: usize) -> Outcome<Vec<Topic>> {
+        // Sorting only what can be returned keeps a page cheap however full the tail is.
+        let count = limit.saturating_add(self.active.removals);
         let mut recent = BTreeMap::new();
-        for tail in self.tails() {
-            let keys = tail.topics.iter().map(|(topic, changes)| (topic.key(), !changes.logs.is_empty()));
-            let (present, absent): (Vec<_>, Vec<_>) =
-                keys.filter(|(key, _)| &key[..] >= from).partition(|(_, is_present)| *is_present);
-            // Sorting only what can be returned keeps a page cheap however full the tail is.
-            let removals = self.active.topics.values().filter(|changes| changes.logs.is_empty()).count();
-            recent.extend(
-                present.into_iter().k_smallest(limit.saturating_add(removals).min(tail.topics.len())),
-            );
-            recent.extend(absent);
-        }
+        self.tails().for_each(|tail| recent.extend(tail.keys_from(from, count)));
         let recent =
             recent.iter().map(|(key, exists)| (Bytes::copy_from_slice(key), exists.then(Bytes::new)));
         let entries = self.merge(layout::key(SPANS, from)..vec![SPANS + 1], recent, limit)?;
@@ -67,7 +61,8 @@ impl<'a, T: Table> View<'a, T> {
 
     pub fn read(&self, topic: &Topic, log: LogId, position: u64, max_bytes: usize) -> Outcome<Option<Run>> {
         let (mut recent, mut is_table_void) = (Vec::new(), false);
-        for (tail, changes) in self.changes(topic) {
+        let changes: Vec<_> = self.changes(topic).collect();
+        for (tail, changes) in &changes {
             if changes.is_removed {
                 (recent, is_table_void) = (Vec::new(), true);
             }
@@ -98,8 +93,8 @@ impl<'a, T: Table> View<'a, T> {
         self.sealed.into_iter().chain([self.active])
     }
 
-    fn changes(&self, topic: &Topic) -> impl Iterator<Item = (&'a Tail, &'a TopicTail)> {
-        self.tails().filter_map(move |tail| Some((tail, tail.topics.get(topic)?)))
+    fn changes(&self, topic: &Topic) -> impl Iterator<Item = (&'a Tail, Arc<TopicTail>)> {
+        self.tails().filter_map(move |tail| Some((tail, tail.changes_to(topic)?)))
     }
 
     /// The first `limit` entries of the table's range, without their prefix, as changed by `recent`.
