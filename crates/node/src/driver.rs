@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 
 use mio::{Events, Poll, Token};
-use tessellate_relay::{Boot, Job, Node, NodeConfig, Output, Status};
+use tessellate_relay::{Boot, Node, NodeConfig, Output, Status};
 use tessellate_storage::DiskStore;
 use tessellate_wire::ids::common_shards;
 use tessellate_wire::peer::Lane;
@@ -13,6 +13,7 @@ use tessellate_wire::{Charter, Clock, NodeId, Time};
 
 use crate::cluster::node_name;
 use crate::devices::Devices;
+use crate::jobs::Jobs;
 use crate::mailbox::{DiskSpace, Input};
 use crate::trunk::{Arrival, Trunks};
 use crate::{Home, Report, files};
@@ -42,7 +43,7 @@ pub struct Parts {
     pub poll: Poll,
     pub inputs: mpsc::Receiver<Input>,
     pub trunks: Trunks,
-    pub jobs: mpsc::Sender<Job>,
+    pub jobs: Jobs,
 }
 
 pub struct Driver {
@@ -177,7 +178,7 @@ impl Driver {
         while let Some(output) = self.core.poll_output() {
             match output {
                 Output::Peer { to, lane, frame } => self.parts.trunks.send(now, to, lane, frame),
-                Output::Job(job) => self.parts.jobs.send(job).expect("job threads outlive the driver"),
+                Output::Job(job) => self.parts.jobs.submit(job),
                 Output::Device { session, frame } => for_devices.push((session, Some(frame))),
                 Output::Close { session } => for_devices.push((session, None)),
             }

@@ -6,15 +6,36 @@ use std::sync::{Arc, Mutex, mpsc};
 use tessellate_relay::Job;
 
 use crate::mailbox::{Input, Mailbox};
+use crate::services::yield_to_live_work;
 
-/// The threads end when the sender is dropped. The core bounds how many jobs it has under way.
-pub fn start(threads: u8, mailbox: &Mailbox) -> io::Result<mpsc::Sender<Job>> {
+/// The threads end when this is dropped. The core bounds how many jobs it has under way.
+pub struct Jobs {
+    greetings: mpsc::Sender<Job>,
+    others: mpsc::Sender<Job>,
+}
+
+impl Jobs {
+    pub fn start(threads: u8, mailbox: &Mailbox) -> io::Result<Jobs> {
+        Ok(Jobs {
+            greetings: start_pool("greeting", threads, yield_to_live_work, mailbox)?,
+            others: start_pool("job", threads, || (), mailbox)?,
+        })
+    }
+
+    pub fn submit(&self, job: Job) {
+        let pool = if job.is_greeting() { &self.greetings } else { &self.others };
+        pool.send(job).expect("job threads outlive the driver")
+    }
+}
+
+fn start_pool(name: &str, threads: u8, prepare: fn(), mailbox: &Mailbox) -> io::Result<mpsc::Sender<Job>> {
     let (sender, receiver) = mpsc::channel::<Job>();
     let receiver = Arc::new(Mutex::new(receiver));
     for _ in 0..threads {
         let (receiver, mailbox) = (receiver.clone(), mailbox.clone());
         let next = move || receiver.lock().ok()?.recv().ok();
-        std::thread::Builder::new().name("job".into()).spawn(move || {
+        std::thread::Builder::new().name(name.into()).spawn(move || {
+            prepare();
             while let Some(job) = next() {
                 // The core would wait for this job for ever. The panic has been logged.
                 let done = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| job.run()));

@@ -14,10 +14,11 @@ use tracing_subscriber::EnvFilter;
 
 use crate::config::LogFormat;
 use crate::driver::{Driver, Exit, MAILBOX, Parts, TRUNKS};
+use crate::jobs::Jobs;
 use crate::mailbox::{Input, Mailbox};
 use crate::trunk::Trunks;
 use crate::watcher::Watcher;
-use crate::{Home, boot, files, jobs, services};
+use crate::{Home, boot, files, services};
 
 /// Runs a node until SIGTERM or SIGINT, or until its operator's map drops it.
 ///
@@ -43,7 +44,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let trunks = Trunks::bind(home.trunk_config(), poll.registry(), TRUNKS)
         .with_context(|| format!("cannot listen on UDP {}", home.config.listen.trunks))?;
     let services = services::start(&home, watcher.browser_tls(), &mailbox)?;
-    let jobs = jobs::start(home.config.tuning.worker_threads.get(), &mailbox)?;
+    let jobs = Jobs::start(home.config.tuning.worker_threads.get(), &mailbox)?;
     watcher.start(mailbox)?;
     // The store's lock is held, so no other process is this node.
     if let Err(error) = files::replace(&pid_file, format!("{}\n", std::process::id()).as_bytes()) {

@@ -22,7 +22,7 @@ pub fn start(home: &Home, browser_tls: Option<Tls>, mailbox: &Mailbox) -> anyhow
     let runtime = Builder::new_multi_thread()
         .worker_threads(config.tuning.worker_threads.get().into())
         .thread_name("handshake")
-        .on_thread_start(lower_priority)
+        .on_thread_start(yield_to_live_work)
         .enable_all()
         .build()?;
     let _context = runtime.enter();
@@ -50,7 +50,7 @@ pub fn start(home: &Home, browser_tls: Option<Tls>, mailbox: &Mailbox) -> anyhow
 }
 
 /// Only on Linux does a thread have a priority of its own.
-fn lower_priority() {
+pub fn yield_to_live_work() {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::nice(HANDSHAKE_NICENESS);
 }

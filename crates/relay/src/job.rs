@@ -25,6 +25,11 @@ pub(crate) enum Outcome {
 }
 
 impl Job {
+    /// A crowd brings thousands of these at once, and other jobs must not wait behind them.
+    pub fn is_greeting(&self) -> bool {
+        matches!(self.0, Work::Admit(_))
+    }
+
     pub fn run(self) -> JobDone {
         JobDone(match self.0 {
             Work::Admit(admission) => Outcome::Admit(admission.run()),
