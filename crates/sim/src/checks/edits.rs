@@ -1,9 +1,10 @@
-//! "Saved" is true, and the same edits make the same board.
+//! "Saved" and "synced" are true, and the same edits make the same board.
 
 use std::collections::BTreeMap;
 
 use tessellate_device::{Document, EditId, EditState, YrsDocument};
 use tessellate_wire::codec::decode_first;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::SavedProof;
@@ -26,6 +27,8 @@ pub struct Edits {
     edit_holders: Map<(GroupId, EditId), RelaySet>,
     /// A hash of the board that each set of marks has made.
     boards: Map<(GroupId, Hash), (Dev, Hash)>,
+    /// The marks of the saved edits that a majority held when a device asked for a board that is not synced yet.
+    owed: BTreeMap<(Dev, GroupId), Vec<String>>,
 }
 
 #[derive(Debug, Clone)]
@@ -107,6 +110,24 @@ impl Edits {
             if made.state != Some(EditState::Saved) {
                 made.state = Some(state);
             }
+        }
+    }
+
+    pub fn see_subscribed(&mut self, device: Dev, group: GroupId, liars: RelaySet) {
+        let is_owed = |made: &&Made| {
+            let holders = self.edit_holders.get(&(group, made.id)).copied().unwrap_or_default();
+            made.group == group
+                && made.state == Some(EditState::Saved)
+                && holders.iter().filter(|relay| !liars.contains(*relay)).count() >= MAJORITY
+        };
+        let marks = || self.made.iter().filter(is_owed).map(|made| made.mark.clone()).collect();
+        self.owed.entry((device, group)).or_insert_with(marks);
+    }
+
+    pub fn see_board_synced(&mut self, device: Dev, group: GroupId, document: &YrsDocument) {
+        let text = read_text(document);
+        for mark in self.owed.remove(&(device, group)).unwrap_or_default() {
+            assert!(text.contains(&mark), "{device:?} calls {group:?} synced without the saved edit {mark}");
         }
     }
 

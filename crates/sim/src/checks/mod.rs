@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use tessellate_device::{Event, membership};
 use tessellate_relay::Boot;
-use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::device::{Interest, Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{Federation, NodeId, RelaySet};
+use tessellate_wire::{Federation, NodeId, RelaySet, Topic};
 
 use self::edits::Edits;
 pub use self::edits::{MAP, TEXT, read_map, read_text};
@@ -52,6 +52,13 @@ impl Checks {
             ) => {
                 self.secrecy.see_submitted(device, topic, records);
             }
+            (
+                Message::ToRelay(ToRelay::Request(Request::Subscribe {
+                    topic: Topic::Board(group),
+                    interest: Interest::Live,
+                })),
+                Place::Device(device),
+            ) => self.edits.see_subscribed(device, *group, self.liars),
             (Message::ToDevice(ToDevice::Saved(proof)), Place::Node(node))
                 if !self.liars.contains(node.relay) =>
             {
@@ -120,6 +127,11 @@ impl Checks {
                 }
                 if let Some(document) = core.document(*group).filter(|_| !self.epochs.are_forks_allowed) {
                     self.edits.see_board(device, *group, document);
+                }
+            }
+            Event::Synced { group } if core.board_status(*group).is_synced => {
+                if let Some(document) = core.document(*group).filter(|_| !self.epochs.are_forks_allowed) {
+                    self.edits.see_board_synced(device, *group, document);
                 }
             }
             Event::Membership(event) => {
