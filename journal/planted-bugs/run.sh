@@ -38,7 +38,7 @@ rm -rf "$copy/crates"
 mkdir -p "$copy"
 git -C "$root" archive HEAD crates .cargo Cargo.toml Cargo.lock | tar -xm -C "$copy"
 cd "$copy"
-export CARGO_PROFILE_QUICK_DEBUG=false
+export CARGO_PROFILE_QUICK_{INHERITS=release,LTO=off,INCREMENTAL=true,DEBUG=false}
 build sound
 
 status=0
