@@ -37,8 +37,13 @@ pub(crate) fn chunks(content: &Bytes) -> impl Iterator<Item = (u64, u64, Bytes)>
 }
 
 /// A blob's own row, beside its numbered chunks, says that all of them are there.
-pub(crate) fn is_stored<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
+fn is_stored<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
     rows.get_bytes(&Table::Chunk.of_topic(topic)).is_some()
+}
+
+/// Whether the app gave the device this blob. One that was downloaded keeps its cursor.
+pub(crate) fn is_own_attachment<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
+    is_stored(rows, topic) && rows.get_bytes(&Table::Cursor.of_topic(topic)).is_none()
 }
 
 pub(crate) enum Availability {
@@ -137,18 +142,17 @@ impl Download {
 
     pub fn advance<S: Store>(&mut self, context: &mut Context<S>) -> Progress {
         let topic = self.feed.topic;
-        let is_complete = self.count == Some(self.held.len() as u64);
-        if is_complete {
+        if self.count == Some(self.held.len() as u64) {
             context.rows.put(Table::Chunk.of_topic(topic), &());
+            Progress::Stored
         } else if self.failures >= PATIENCE {
             delete(&mut context.rows, topic);
             context.absent_blobs.insert(topic, context.clock.now + ABSENT_FOR);
+            Progress::NotFound
         } else {
             self.feed.fetch(context, None);
-            return Progress::Fetching;
+            Progress::Fetching
         }
-        context.rows.delete(Table::Cursor.of_topic(topic));
-        if is_complete { Progress::Stored } else { Progress::NotFound }
     }
 
     /// Returns `false` if the chunk must be read again, once its epoch's key is here.

@@ -167,7 +167,7 @@ impl Outbox {
     pub fn unsaved_attachments<S: Store>(&self, context: &Context<S>, group: GroupId) -> usize {
         let unsaved =
             self.uploads.iter().filter(|(topic, is_saved)| topic.group() == Some(group) && !**is_saved);
-        unsaved.filter(|(topic, _)| blob::is_stored(&context.rows, **topic)).count()
+        unsaved.filter(|(topic, _)| blob::is_own_attachment(&context.rows, **topic)).count()
     }
 
     pub fn has_entries(&self, topic: Topic) -> bool {
@@ -302,7 +302,7 @@ impl Outbox {
             if is_saved
                 && !was_saved
                 && core.standing(group) == Standing::Writer
-                && blob::is_stored(&core.context.rows, topic)
+                && blob::is_own_attachment(&core.context.rows, topic)
             {
                 core.context.emit(Event::AttachmentSaved { group, blob });
             }

@@ -1,5 +1,7 @@
 //! Attachments and oversized edits.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::{Error, Event};
@@ -69,6 +71,32 @@ fn an_oversized_edit_is_not_saved_before_its_blob() {
     world.restart(ann);
     world.settle();
     assert_eq!(world.board(bob, group)["key"], "small");
+}
+
+/// A writer downloads it when it reads its board afresh.
+#[test]
+fn an_oversized_edits_blob_is_not_reported_as_an_attachment() {
+    let mut world = World::new(2);
+    let ([ann, _], group) = team(&mut world);
+    // With two relays the chunks are saved, and stay in the outbox.
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    let blob = Rc::new(Cell::new(None));
+    let seen = blob.clone();
+    world.tamper(move |packet| {
+        if let Some(Request::Submit { topic: Topic::Blob(_, blob), .. }) = request_from(packet, ann) {
+            seen.set(Some(*blob));
+        }
+        Fate::Deliver
+    });
+    let large = world.set(ann, group, "key", &"x".repeat(200_000));
+    world.run_until("it is saved", |world| world.is_saved(large));
+    world.run_until("it is downloaded", |world| {
+        world.act(ann, |core| core.attachment(group, blob.get().unwrap())).unwrap().is_some()
+    });
+    world.run_for(Duration::from_secs(2));
+    world.restart(ann);
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(count_events(&world, ann, |event| matches!(event, Event::AttachmentSaved { .. })), 0);
 }
 
 #[test]
