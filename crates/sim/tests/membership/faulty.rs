@@ -7,7 +7,7 @@ use std::rc::Rc;
 use tessellate_device::Event;
 use tessellate_device::membership::{self, Change, Identity};
 use tessellate_group::{EpochValue, Error, Intent, Observer};
-use tessellate_sim::{Dev, Fate, Message, Place, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Lie, Message, Place, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
 use tessellate_wire::{GroupId, Hash};
@@ -187,6 +187,21 @@ fn a_committer_leaves_a_relay_that_passes_on_no_promises() {
     // Only Ann can commit this, and it is not her change that is late.
     world.restart(ann);
     world.commit(bob, group, Change::Leave);
+}
+
+/// The relay hears no peer's promise, and has the two take turns at ever longer intervals.
+#[test]
+fn two_committers_do_not_stay_a_minute_with_a_relay_that_stalls_them_in_turn() {
+    let mut world = World::new(1);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[bob, cat]);
+    [ann, cat].into_iter().for_each(|device| world.prefer_relay(device, relay(0)));
+    world.run_for(seconds(3));
+    world.make_liar(relay(0), &[Lie::IgnoreRemovals], 1.0);
+    [ann, cat].into_iter().for_each(|device| world.restart(device));
+    let (began, change) = (world.now(), world.change(bob, group, Change::Leave));
+    world.await_outcome(bob, change).unwrap();
+    assert!(world.now() - began < seconds(20), "it took {:?}", world.now() - began);
 }
 
 #[test]

@@ -22,6 +22,8 @@ const MAX_PROMPTED_INTENTS: usize = 4 * MAX_INTENTS_PER_EPOCH;
 
 /// Losing one race is normal. This many in one epoch suggest that the relay is cut off or lying.
 const FAILED_TURNS_PER_RELAY: u32 = 3;
+/// A turn that asks this often for promises has not lost a race, and fails twice over.
+const STALLED_PREPARES: u32 = 3;
 
 /// A large value takes longer to build, send and validate than the proposer waits before repeating it.
 const TIME_PER_BYTE: Duration = Duration::from_micros(2);
@@ -50,6 +52,7 @@ struct Turn {
     known: Set<IntentId>,
     /// An intent was left for another member.
     has_skipped: bool,
+    prepares: u32,
 }
 
 impl Committer {
@@ -93,8 +96,11 @@ impl Committer {
 
     fn handle_dismissed(&mut self, host: &mut dyn Host, epoch: u64) {
         if self.has_work() {
-            self.failures = (epoch, if self.failures.0 == epoch { self.failures.1 + 1 } else { 1 });
-            if self.failures.1.is_multiple_of(FAILED_TURNS_PER_RELAY) {
+            let has_stalled = self.turn.as_ref().is_some_and(|turn| turn.prepares >= STALLED_PREPARES);
+            let earlier = if self.failures.0 == epoch { self.failures.1 } else { 0 };
+            self.failures = (epoch, earlier + 1 + u32::from(has_stalled));
+            if self.failures.1 >= FAILED_TURNS_PER_RELAY {
+                self.failures.1 = 0;
                 host.change_relay();
             }
         }
@@ -145,10 +151,13 @@ impl Committer {
     fn advance(&mut self, host: &mut dyn Host, member: &mut Member, reset: Option<&[KeyPackage]>) {
         let (now, slot) = (host.clock().now, member.epoch() + 1);
         self.offered.take_if(|(offered_slot, _)| *offered_slot != slot);
-        while let (Some(proposer), Some(turn)) = (&mut self.proposer, &self.turn) {
+        while let (Some(proposer), Some(turn)) = (&mut self.proposer, &mut self.turn) {
             match proposer.poll(now, slot, |device| member.roster().seat(*device).is_some()) {
                 None => break,
-                Some(Step::Prepare(prepare)) => ask(host, self.group, EpochRequest::Prepare(prepare)),
+                Some(Step::Prepare(prepare)) => {
+                    turn.prepares += 1;
+                    ask(host, self.group, EpochRequest::Prepare(prepare));
+                }
                 Some(Step::Accept(accept)) => self.unsent = Some(accept),
                 Some(Step::Choose) => {
                     self.offered = build(host, member, &turn.intents, reset).map(|value| (slot, value));
