@@ -62,7 +62,9 @@ fn tips(state: &TopicState, store: &impl Store, topic: &Topic) -> Heads {
     let mut heads = state.heads();
     if state.has_branches() {
         heads.retain(|(log, head)| {
-            let mut longer = state.kin(*log).filter(|span| span.head.position > head.position);
+            // Not only its kin: what is a log of its own here may be a branch at the reader's relay.
+            let mut longer = (state.logs.iter())
+                .filter(|span| span.log.relay == log.relay && span.head.position > head.position);
             !longer.any(|span| hash_at(store, topic, span, head.position) == Some(head.hash))
         });
     }

@@ -66,6 +66,24 @@ fn a_log_that_another_begins_with_casts_no_suspicion_on_honest_relays() {
     assert_stays(&mut world, ann, relay(0));
 }
 
+/// Relay 2 has "a" and "abc" as logs of their own. The others hold "abc" as a branch, and so need no "a".
+#[test]
+fn a_log_inside_another_that_is_a_branch_elsewhere_holds_up_no_sync() {
+    let mut world = World::new(1);
+    let ([ann, _], group) = team(&mut world);
+    for peer in [0, 1, 3] {
+        tell_stories(&mut world, group, &[(peer, 1, "xyz")]);
+    }
+    tell_stories(&mut world, group, &[(2, 1, "abc")]);
+    world.run_for(Duration::from_secs(60));
+    tell_stories(&mut world, group, &[(2, 2, "a")]);
+    world.run_for(Duration::from_secs(1));
+    world.act(ann, |core| core.sync_board(group));
+    assert!(
+        world.run_within(Duration::from_secs(1), |world| world.device(ann).board_status(group).is_synced)
+    );
+}
+
 #[test]
 fn a_newcomer_catches_up_at_a_relay_whose_story_the_newest_snapshot_does_not_follow() {
     let mut world = world(5, 20);
