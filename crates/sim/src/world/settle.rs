@@ -47,7 +47,19 @@ impl World {
             self.act(informed, |core| core.with_membership(|groups, host| groups.members(host, group)));
         let is_listed =
             |device: &Dev| users.iter().any(|user| user.devices.contains(&self.device_id(*device)));
-        self.devices().into_iter().filter(is_listed).collect()
+        let listed = self.devices().into_iter().filter(is_listed);
+        listed.filter(|device| !self.has_orphaned_seat(*device, group)).collect()
+    }
+
+    /// A revoked device is told of no group, and its user's other devices take its seats away.
+    /// If they are all destroyed or revoked before that, the seat stays and is never used.
+    fn has_orphaned_seat(&self, device: Dev, group: GroupId) -> bool {
+        let all = (0..self.handsets.len()).map(Dev).filter(|other| self.user(*other) == self.user(device));
+        let (destroyed, left): (Vec<Dev>, Vec<Dev>) =
+            all.partition(|other| self.handsets[other.0].is_destroyed);
+        let is_revoked =
+            |other: &Dev| self.is_running(*other) && self.device(*other).membership().is_revoked();
+        self.group(device, group).is_none() && !destroyed.is_empty() && left.iter().all(is_revoked)
     }
 
     /// Far more than coming to rest takes. It ends a livelock early.
