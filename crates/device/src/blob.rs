@@ -37,7 +37,7 @@ pub(crate) fn chunks(content: &Bytes) -> impl Iterator<Item = (u64, u64, Bytes)>
 }
 
 /// A blob's own row, beside its numbered chunks, says that all of them are there.
-fn is_stored<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
+pub(crate) fn is_stored<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
     rows.get_bytes(&Table::Chunk.of_topic(topic)).is_some()
 }
 
@@ -117,6 +117,9 @@ impl Download {
     }
 
     pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, runs: &[Run]) {
+        if self.is_deleted(&core.context.rows) {
+            return;
+        }
         let (before, held_before) = (self.feed.cursor.heads(), self.held.len());
         let (arrivals, _) = self.feed.handle_page(runs);
         let opened = arrivals.iter().map(|arrival| self.take_chunk(core, group, &arrival.record));
@@ -142,7 +145,9 @@ impl Download {
 
     pub fn advance<S: Store>(&mut self, context: &mut Context<S>) -> Progress {
         let topic = self.feed.topic;
-        if self.count == Some(self.held.len() as u64) {
+        if self.is_deleted(&context.rows) {
+            Progress::NotFound
+        } else if self.count == Some(self.held.len() as u64) {
             context.rows.put(Table::Chunk.of_topic(topic), &());
             Progress::Stored
         } else if self.failures >= PATIENCE {
@@ -153,6 +158,11 @@ impl Download {
             self.feed.fetch(context, None);
             Progress::Fetching
         }
+    }
+
+    /// Whether the chunks so far have gone from the store. The rest must not pass for the whole.
+    fn is_deleted<S: Store>(&self, rows: &Rows<S>) -> bool {
+        !self.held.is_empty() && rows.get_bytes(&Table::Cursor.of_topic(self.feed.topic)).is_none()
     }
 
     /// Returns `false` if the chunk must be read again, once its epoch's key is here.

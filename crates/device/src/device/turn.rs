@@ -150,6 +150,8 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             Errand::Watch(group) => self.subscriptions.set_watched(context, Topic::Board(group), true),
             Errand::Unwatch(group) => self.subscriptions.set_watched(context, Topic::Board(group), false),
+            // It may have arrived since it was asked for.
+            Errand::Download(topic) if blob::is_stored(&context.rows, topic) => {}
             Errand::Download(topic) => {
                 self.download(topic);
             }

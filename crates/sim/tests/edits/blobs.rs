@@ -20,6 +20,19 @@ fn blob_bytes_to(device: Dev) -> impl Fn(&Packet) -> usize {
     }
 }
 
+/// The blob that the device has last sent a chunk of.
+fn watch_uploads(world: &mut World, device: Dev) -> Rc<Cell<Option<BlobId>>> {
+    let latest = Rc::new(Cell::new(None));
+    let seen = latest.clone();
+    world.tamper(move |packet| {
+        if let Some(Request::Submit { topic: Topic::Blob(_, blob), .. }) = request_from(packet, device) {
+            seen.set(Some(*blob));
+        }
+        Fate::Deliver
+    });
+    latest
+}
+
 #[test]
 fn a_large_board_cut_at_nine_tenths_resumes_while_a_small_one_stays_live() {
     const SIZE: usize = 50 << 20;
@@ -80,14 +93,7 @@ fn an_oversized_edits_blob_is_not_reported_as_an_attachment() {
     let ([ann, _], group) = team(&mut world);
     // With two relays the chunks are saved, and stay in the outbox.
     (2..5).for_each(|seat| world.kill(relay(seat)));
-    let blob = Rc::new(Cell::new(None));
-    let seen = blob.clone();
-    world.tamper(move |packet| {
-        if let Some(Request::Submit { topic: Topic::Blob(_, blob), .. }) = request_from(packet, ann) {
-            seen.set(Some(*blob));
-        }
-        Fate::Deliver
-    });
+    let blob = watch_uploads(&mut world, ann);
     let large = world.set(ann, group, "key", &"x".repeat(200_000));
     world.run_until("it is saved", |world| world.is_saved(large));
     world.run_until("it is downloaded", |world| {
@@ -120,6 +126,25 @@ fn an_attachment_survives_its_uploader_crashing_and_is_fetched_only_on_demand() 
     let is_ready = |event: &Event| *event == Event::AttachmentReady { group, blob };
     world.run_until("it is here", |world| count_events(world, bob, is_ready) == 1);
     assert!(world.act(bob, |core| core.attachment(group, blob)) == Ok(Some(content)));
+}
+
+#[test]
+fn an_attachment_that_is_removed_while_it_downloads_is_never_returned_in_part() {
+    let mut world = World::new(3);
+    world.device_config.page_bytes = 1;
+    let ([ann, bob], group) = team(&mut world);
+    let content = vec![7; 2_000_000];
+    let blob = world.act(ann, |core| core.add_attachment(group, &content)).unwrap();
+    world.run_for(Duration::from_secs(10));
+    let received = meter(&mut world, blob_bytes_to(bob));
+    assert_eq!(world.act(bob, |core| core.attachment(group, blob)), Ok(None));
+    world.run_until("some has come", |_| received.get() > 200_000);
+    world.act(bob, |core| core.remove_attachment(group, blob)).unwrap();
+    for _ in 0..100 {
+        world.run_for(ms(100));
+        let fetched = world.act(bob, |core| core.attachment(group, blob)).ok().flatten();
+        assert!(fetched.is_none_or(|fetched| fetched == content));
+    }
 }
 
 #[test]
