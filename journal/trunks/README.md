@@ -52,4 +52,4 @@ every seventeenth (12%) changed nothing that this machine could show. About half
 - The round trip cannot tell which direction has the queue. When both ends repair through a cap, one may get a quarter of what the other does.
 - Repair yields to any loss-based flow that shares its bottleneck, until the longer delay is accepted as the path's.
 - On a short, narrow link that repair fills (20 ms, 30 Mbit/s, 1% loss), live p99 was 37 ms.
-- Consensus messages, and traffic between a gateway and another relay's owner, have no parity.
+- Consensus messages under 4 KB or over 1 MiB, and traffic between a gateway and another relay's owner, have no parity.

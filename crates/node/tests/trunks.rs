@@ -140,6 +140,30 @@ fn a_backlog_of_session_frames_is_reported_before_any_is_dropped() {
 }
 
 #[test]
+fn a_large_consensus_frame_that_loses_a_packet_is_mended_without_a_round_trip() {
+    const FRAMES: u32 = 60;
+    let wan = Wan::new(Conditions::clean(Duration::from_millis(400)));
+    let mut pair = Pair::new([wan.config(0), wan.config(1)]);
+    pair.reach(0, 0);
+    wan.conditions.lock().unwrap().loss = 0.003;
+    for number in 1..=FRAMES {
+        pair.send(0, Lane::Control, number, 70_000);
+        pair.run_for(Duration::from_millis(50));
+    }
+    pair.run_until(|pair| {
+        (1..=FRAMES).all(|number| pair.arrived[1].contains(&(Lane::Control, number, 70_000)))
+    });
+    // A frame that needs a second try is overtaken by those of a whole round trip.
+    let numbers = pair.arrived[1].iter().map(|(_, number, _)| *number).filter(|number| *number > 0);
+    let is_overtaken = |newest: &mut u32, number: u32| {
+        *newest = number.max(*newest);
+        Some(*newest > number + 3)
+    };
+    let overtaken = numbers.scan(0, is_overtaken).filter(|is_overtaken| *is_overtaken).count();
+    assert!(overtaken <= 2, "{overtaken} frames were sent again");
+}
+
+#[test]
 fn a_trunk_returns_after_either_end_is_killed_or_the_link_is_cut() {
     let wan = Wan::new(Conditions::clean(ROUND_TRIP));
     let mut pair = Pair::new([wan.config(0), wan.config(1)]);

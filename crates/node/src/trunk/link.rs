@@ -144,7 +144,7 @@ impl Link {
     pub fn send(&mut self, now: Instant, lane: Lane, frame: Bytes) {
         self.has_output = true;
         self.last_used = now;
-        if lane != Lane::Live || !self.live.push(&frame) {
+        if !self.live.push(lane, &frame) {
             self.push(now, Channel::Lane(lane), frame);
         }
     }
@@ -278,7 +278,7 @@ impl Link {
                     // One that overtook the greeting is mended like a lost one.
                     let Some(peer) = self.peer else { continue };
                     self.live
-                        .receive(now, &datagram, |frame| deliver(Heard::Frame(peer, Lane::Live, frame)))?;
+                        .receive(now, &datagram, |lane, frame| deliver(Heard::Frame(peer, lane, frame)))?;
                 }
             }
             _ => {}

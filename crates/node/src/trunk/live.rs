@@ -3,6 +3,9 @@
 //! A stream is cheapest, and is used where a loss is rare or quickly mended. Otherwise frames go as
 //! datagrams with parity. Datagrams outrank every stream, so a congested link goes back to streams,
 //! where consensus comes first.
+//!
+//! A large consensus frame shares that parity. One of its many packets is often lost, and a removal waits for
+//! every relay.
 
 use std::time::{Duration, Instant};
 
@@ -20,6 +23,9 @@ pub const DATAGRAM_BUFFER_BYTES: usize = 32 << 20;
 const SHORT_ROUND_TRIP: Duration = Duration::from_millis(8);
 const MIN_DATAGRAM_BYTES: usize = 1_000;
 const CHANNEL: Channel = Channel::Lane(Lane::Live);
+const LARGE_CONTROL_BYTES: usize = 4_000;
+/// In a parcel, an empty frame says that the next one is of [`Lane::Control`].
+const CONTROL_MARK: [u8; 4] = [0; 4];
 
 #[derive(Default)]
 pub struct Live {
@@ -35,10 +41,17 @@ pub struct Live {
 impl Live {
     /// Whether it took the frame. If not, the frame belongs on a stream.
     #[must_use]
-    pub fn push(&mut self, frame: &[u8]) -> bool {
+    pub fn push(&mut self, lane: Lane, frame: &[u8]) -> bool {
+        let mark: &[u8] = match lane {
+            Lane::Live if !frame.is_empty() => &[],
+            Lane::Control if frame.len() >= LARGE_CONTROL_BYTES => &CONTROL_MARK,
+            _ => return false,
+        };
         let length = length_prefix(frame);
-        let fits = self.uses_parity && self.parcel.len() + length.len() + frame.len() <= MAX_PARCEL_BYTES;
+        let fits = self.uses_parity
+            && self.parcel.len() + mark.len() + length.len() + frame.len() <= MAX_PARCEL_BYTES;
         if fits {
+            self.parcel.extend_from_slice(mark);
             self.parcel.extend_from_slice(&length);
             self.parcel.extend_from_slice(frame);
         }
@@ -49,11 +62,11 @@ impl Live {
         &mut self,
         now: Instant,
         datagram: &[u8],
-        mut deliver: impl FnMut(&[u8]),
+        mut deliver: impl FnMut(Lane, &[u8]),
     ) -> Result<(), &'static str> {
         let mut outcome = Ok(0);
         let datagram = decode(datagram).map_err(|_| "malformed datagram")?;
-        let mut deliver = |parcel: &[u8]| outcome = outcome.and(split_frames(parcel, &mut deliver));
+        let mut deliver = |parcel: &[u8]| outcome = outcome.and(split_parcel(parcel, &mut deliver));
         if let Some(have) = self.receiver.receive(now, datagram, &mut deliver)? {
             self.sender.handle_have(have);
         }
@@ -93,8 +106,10 @@ impl Live {
         let mut dropped = 0;
         while let Some(parcel) = self.sender.pop_overdue(now, connection.rtt()) {
             self.resent_parcels += 1;
-            let resend = |frame: &[u8]| dropped += u64::from(!writer.push(CHANNEL, parcel.slice_ref(frame)));
-            split_frames(&parcel, resend).expect("the parcel was made here");
+            let resend = |lane, frame: &[u8]| {
+                dropped += u64::from(!writer.push(Channel::Lane(lane), parcel.slice_ref(frame)))
+            };
+            split_parcel(&parcel, resend).expect("the parcel was made here");
         }
         dropped
     }
@@ -102,4 +117,12 @@ impl Live {
     pub fn deadline(&self, connection: &Connection) -> Option<Instant> {
         self.sender.deadline(connection.rtt()).into_iter().chain(self.receiver.deadline()).min()
     }
+}
+
+fn split_parcel(parcel: &[u8], mut deliver: impl FnMut(Lane, &[u8])) -> Result<usize, &'static str> {
+    let mut lane = Lane::Live;
+    split_frames(parcel, |frame| match frame {
+        [] => lane = Lane::Control,
+        _ => deliver(std::mem::replace(&mut lane, Lane::Live), frame),
+    })
 }
