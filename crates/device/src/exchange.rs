@@ -30,6 +30,10 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
+    pub fn not_before(due: Time) -> Exchange {
+        Exchange { due, ..Exchange::default() }
+    }
+
     /// Whether to send the request now. If so, it counts as sent.
     pub fn should_ask<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) -> bool {
         let due = if self.is_asked { context.link.allowing_for_crowd(self.due) } else { self.due };
