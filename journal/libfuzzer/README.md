@@ -10,7 +10,7 @@ Each mend then let it reach the next fault. All are in `yrs` 0.28.2, and need a 
 | An array nested 30,000 deep, found by reading the code beside that | The stack overflows, which ends the process | Refused above 512. |
 | A length that wraps the clock | The update is taken, and encoding the board later panics | The board gets no snapshot, and the device goes on. |
 | Overlapping blocks | A panic, and a second one in the transaction's `Drop`, which aborts | The transaction is dropped after the first is caught. |
-| `never-ends.bin`, after 755,000 runs | `integrate_item` loops for ever | **Not mended.** |
+| `never-ends.bin`, after 755,000 runs | `integrate_item` loops for ever | Refused since; see [checking Yjs updates](../checking-yjs-updates.md). |
 
-`catch_unwind` was taken to make the library safe against any input, and covers none of these. The last needs either a
-mend in `yrs` or our own check of every block's origins, which is most of a second Yjs implementation.
+`catch_unwind` was taken to make the library safe against any input, and covers none of these. We thought that the last needed
+either a mend in `yrs` or most of a second Yjs implementation. It took a reader of 200 lines.
