@@ -39,7 +39,7 @@ It also judged changes to fault tests.
 | Seed 12 is pinned as a failure (81a19e4). | No. It shows a real defect. | No. The seed stops there, before its board and secrecy checks. The other 199 are as strict. |
 | A copied member's return is tested apart (ba6c02b). | No. It showed a real defect, one time in eight. | For an ordinary member, yes. A copied one now gets another member's help. |
 
-The last two record [known defects](../docs/guarantees.md#known-defects) and do not fix them.
+The last two recorded known defects and did not fix them.
 
 ## The third
 

@@ -39,7 +39,7 @@ The first 300 seeds failed 39 times, with the demo already passing on real proce
 | Never at rest | A copied device | The copies locked each other out in turn: 236 epochs in a minute. |
 | Never at rest | A liar | Devices waited for ever for an invitation, a Welcome or a snapshot chunk from one relay. |
 
-The last run of 100,000 has 553 failures, which [the manual](../docs/simulator.md#known-failures) lists. One is a fork by a
+The last run of 100,000 on that day had 553 failures. One was a fork by a
 single liar: the wait for a fourth promise is 200 ms, and São Paulo is 328 ms from Sydney, so distance alone makes two honest
 relays late. Waiting 600 ms mends that seed, but was not adopted: it left 22 of the first 3,000 seeds failing against 20, and
 no wait helps when the proposer's own relay is the liar and holds promises back. Only requiring four promises would.

@@ -1,0 +1,37 @@
+# "Synced", without an edit that was saved seconds ago
+
+## The problem
+
+The audit saw `board show` exit 0 without an edit that had been saved over a second earlier. Each time its author was removed
+while the read ran. Its allowance of 3 s for an edit to reach readers had hidden this; 29cdb78 cut that to 0.5 s.
+
+A reader that knows of a removal merges that writer's records only on evidence, normally two fences that a majority hold.
+"Synced" meant that three witnesses' heads were read. Nothing tied the two together.
+
+## A wrong guess
+
+We first blamed a reader that had *merged* such an edit and was still deciding whether to keep it. That is a fault too: a
+command that runs for two seconds at a time never finished deciding, and showed a board that no other member had. 3b26f01 mends it.
+But a script with the order of events in the audit's finding still failed:
+
+1. Witnesses answer, before the removal. They have no fences.
+2. The removal commits, and the reader learns of it.
+3. The page arrives. The writer's records wait for fences, the witnesses' heads are covered, and the board is "synced".
+
+A sweep of 60 head starts for the removal, 15 ms apart, did not hit it. The page has to be held back.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Count a record that three witnesses held before the removal | True, but only this reader has the proof. What counts must follow from the logs alone, or boards differ. |
+| Not synced while any record waits | An edit that never counts waits for ever. |
+| Not synced while any evidence is unconfirmed, or start over at each removal | A group that keeps removing people might never sync. |
+| Wait only if a record waits *and* the witnesses predate its author's removal, or unconfirmed evidence would make it count | Chosen (475725b). Other syncs cost what they did. |
+
+## The check that was missing
+
+The simulator compared boards only at rest, so no number of seeds could have found this. It now notes, when a device subscribes,
+the saved edits that three honest relays hold, and requires them at "synced". The old rule is planted as `synced-before-the-fences`.
