@@ -198,3 +198,22 @@ fn a_board_with_refused_edits_is_rebuilt_before_it_can_be_edited_again() {
     world.settle();
     assert_eq!(world.board(ann, group)["key"], "again");
 }
+
+#[test]
+fn an_edit_that_was_saved_after_a_restart_is_not_sent_again_after_the_next() {
+    let mut world = World::new(1);
+    let ([ann], group) = team(&mut world);
+    world.isolate(ann);
+    world.set(ann, group, "key", "1");
+    world.run_for(Duration::from_secs(2));
+    world.restart(ann);
+    world.heal();
+    world.settle();
+    world.run_for(Duration::from_secs(10));
+    let submissions = meter(&mut world, move |packet| {
+        matches!(request_from(packet, ann), Some(Request::Submit { topic: Topic::Board(_), .. })).into()
+    });
+    world.restart(ann);
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(submissions.get(), 0);
+}
