@@ -83,6 +83,10 @@ impl HeapWriter {
         Ok(place)
     }
 
+    pub fn is_flood(&mut self) -> bool {
+        self.flood.is_flood(Instant::now(), 0)
+    }
+
     pub fn sync(&mut self) -> io::Result<()> {
         if let Some((file, writer)) = &mut self.open {
             *self.files.entry(*file).or_default() += writer.sync()?;

@@ -15,9 +15,12 @@ use tessellate_wire::codec;
 use super::heap::{HeapWriter, Place};
 use super::index::{Index, Version};
 use crate::engine::backend::{Outcome, Sink, Table};
+use crate::engine::layout::CHUNK;
 
 /// Smaller chunks stay in the index, where compaction brings a quiet topic's together.
 const HEAP_VALUE_BYTES: usize = 384;
+/// During a flood that costs too much, and the index keeps only what is hardly larger than its place.
+const FLOOD_HEAP_CHUNK_BYTES: usize = 128;
 /// How much one step of reclaiming moves, and so how long it can hold up a flush.
 const MOVE_BYTES: u64 = 16 << 20;
 
@@ -173,11 +176,14 @@ impl Table for DiskTable {
 
     fn ingest(&self, fill: impl FnOnce(Sink) -> Outcome<()>) -> Outcome<()> {
         let (mut heap, mut stored) = (lock(&self.writer), Vec::new());
+        let is_flood = heap.is_flood();
         self.index.ingest(|index| {
             fill(&mut |key, value| {
+                let is_flooding = is_flood && key.first() == Some(&CHUNK);
+                let least_bytes = if is_flooding { FLOOD_HEAP_CHUNK_BYTES } else { HEAP_VALUE_BYTES };
                 let value = match value {
                     None => return index(key, None),
-                    Some(value) if value.len() < HEAP_VALUE_BYTES => Value::Inline(value),
+                    Some(value) if value.len() < least_bytes => Value::Inline(value),
                     Some(value) => Value::Heap(heap.append(value)?),
                 };
                 stored.clear();
