@@ -105,6 +105,10 @@ impl<S: Store> Node<S> {
 
     pub fn handle_device_frame(&mut self, session: SessionId, frame: &[u8]) {
         self.gateway.handle_frame(&mut self.owner.cx, session, frame);
+        // Left to the end of a long turn, they would have to be fetched from memory again.
+        if self.gateway.uplinks.local.len() >= UPS_AT_ONCE {
+            self.exchange_locally();
+        }
     }
 
     /// The socket took this many more bytes of the session's frames.

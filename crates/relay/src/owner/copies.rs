@@ -135,12 +135,13 @@ impl<S: Store> Owner<S> {
         self.drop_copy(&id);
         let chains =
             batch.entries.iter().zip(&leaves).map(|(entry, leaves)| (entry.run.after, copy.digests(leaves)));
-        let ends = Head::ends_of(chains);
+        let (ends, mut places) = (Head::ends_of(chains), Vec::new());
         for (index, ((entry, leaves), end)) in batch.entries.iter().zip(leaves).zip(ends).enumerate() {
             if index % WARMED_ENTRIES == 0 {
                 let next = batch.entries[index..].iter().take(WARMED_ENTRIES);
-                self.warm(&next.map(|entry| entry.topic).collect::<Vec<_>>(), &[]);
+                places = self.warm(&next.map(|entry| entry.topic).collect::<Vec<_>>(), &[]);
             }
+            self.last_topic = places[index % WARMED_ENTRIES];
             let mut is_held = false;
             let need = self.try_cover(&mut copy, entry, &leaves, end, &mut is_held);
             if is_held {

@@ -1,5 +1,8 @@
 //! Records that an origin has taken and not yet sent. Those of one topic become one entry.
 
+use std::ops::Range;
+
+use bytes::BytesMut;
 use smallvec::SmallVec;
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::log::{Head, Records};
@@ -10,17 +13,27 @@ const FULL_BYTES: usize = 384 * 1024;
 
 pub struct OpenBatch {
     pub peers: SmallVec<[NodeId; 4]>,
-    entries: Vec<OpenEntry>,
+    /// Without their records, and each with its log's head after it.
+    entries: Vec<(BatchEntry, Head)>,
     newest_entry: Map<Topic, usize>,
-    /// Each with its entry.
-    leaves: Vec<(usize, Leaf)>,
-    bytes: usize,
+    leaves: Vec<Leaf>,
+    /// In the order of their coming.
+    records: Vec<u8>,
+    parts: Vec<Part>,
 }
 
-struct OpenEntry {
-    entry: BatchEntry,
-    end: Head,
-    later: Vec<Records>,
+/// The records that came together.
+struct Part {
+    entry: usize,
+    bytes: Range<usize>,
+    leaves: Range<usize>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Size {
+    leaves: usize,
+    /// About what the batch takes encoded.
+    pub bytes: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -33,53 +46,64 @@ pub struct Leaf {
 }
 
 impl OpenBatch {
-    pub fn new(peers: SmallVec<[NodeId; 4]>, expected_leaves: usize) -> OpenBatch {
+    pub fn new(peers: SmallVec<[NodeId; 4]>, expected: Size) -> OpenBatch {
         OpenBatch {
             peers,
-            entries: Vec::with_capacity(expected_leaves),
-            newest_entry: Map::with_capacity_and_hasher(expected_leaves, Default::default()),
-            leaves: Vec::with_capacity(expected_leaves),
-            bytes: 0,
+            entries: Vec::with_capacity(expected.leaves),
+            newest_entry: Map::with_capacity_and_hasher(expected.leaves, Default::default()),
+            leaves: Vec::with_capacity(expected.leaves),
+            records: Vec::with_capacity(expected.bytes),
+            parts: Vec::with_capacity(expected.leaves),
         }
     }
 
     pub fn has_room(&self, leaves: usize) -> bool {
-        self.leaves.len() + leaves <= MAX_BATCH_RECORDS && self.bytes < FULL_BYTES
+        self.leaves.len() + leaves <= MAX_BATCH_RECORDS && self.records.len() < FULL_BYTES
     }
 
-    /// About what it takes encoded.
-    pub fn size(&self) -> usize {
-        self.bytes + 100 * self.entries.len() + 256
+    pub fn size(&self) -> Size {
+        Size { leaves: self.leaves.len(), bytes: self.records.len() + 100 * self.entries.len() + 256 }
     }
 
-    /// `end` is the log's head after the entry.
-    pub fn push(&mut self, entry: BatchEntry, end: Head, leaves: impl Iterator<Item = Leaf>) {
-        self.bytes += entry.run.records.0.len();
+    /// The entry's records come apart, since they are copied. `end` is the log's head after them.
+    pub fn push(
+        &mut self,
+        entry: BatchEntry,
+        records: &Records,
+        end: Head,
+        leaves: impl Iterator<Item = Leaf>,
+    ) {
         let index = self.newest_entry.entry(entry.topic).or_insert(usize::MAX);
-        match self.entries.get_mut(*index).filter(|earlier| earlier.end == entry.run.after) {
-            Some(earlier) => {
-                earlier.later.push(entry.run.records);
-                (earlier.end, earlier.entry.builds_on) = (end, entry.builds_on);
-                earlier.entry.revoked = entry.revoked;
+        match self.entries.get_mut(*index).filter(|(_, earlier_end)| *earlier_end == entry.run.after) {
+            Some((earlier, earlier_end)) => {
+                (*earlier_end, earlier.builds_on, earlier.revoked) = (end, entry.builds_on, entry.revoked);
             }
             None => {
                 *index = self.entries.len();
-                self.entries.push(OpenEntry { entry, end, later: Vec::new() });
+                self.entries.push((entry, end));
             }
         }
-        self.leaves.extend(leaves.map(|leaf| (*index, leaf)));
+        let (first_byte, first_leaf) = (self.records.len(), self.leaves.len());
+        self.records.extend_from_slice(&records.0);
+        self.leaves.extend(leaves);
+        let (bytes, leaves) = (first_byte..self.records.len(), first_leaf..self.leaves.len());
+        self.parts.push(Part { entry: *index, bytes, leaves });
     }
 
     /// The entries, and the leaves of their records in the same order.
     pub fn close(mut self) -> (Vec<BatchEntry>, Vec<Leaf>) {
-        self.leaves.sort_by_cached_key(|(entry, _)| *entry);
-        let entries = self.entries.into_iter().map(|OpenEntry { mut entry, later, .. }| {
-            if !later.is_empty() {
-                let parts = std::iter::once(&entry.run.records).chain(&later).map(|records| &records.0[..]);
-                entry.run.records = Records(parts.collect::<Vec<_>>().concat().into());
+        self.parts.sort_by_cached_key(|part| part.entry);
+        let (mut records, mut leaves) = (BytesMut::with_capacity(self.records.len()), Vec::new());
+        leaves.reserve(self.leaves.len());
+        let parts = self.parts.chunk_by(|a, b| a.entry == b.entry);
+        let entries = self.entries.into_iter().zip(parts).map(|((mut entry, _), parts)| {
+            for part in parts {
+                records.extend_from_slice(&self.records[part.bytes.clone()]);
+                leaves.extend(&self.leaves[part.leaves.clone()]);
             }
+            entry.run.records = Records(records.split().freeze());
             entry
         });
-        (entries.collect(), self.leaves.into_iter().map(|(_, leaf)| leaf).collect())
+        (entries.collect(), leaves)
     }
 }

@@ -19,7 +19,7 @@ use tessellate_wire::{Federation, Hash, Map, NodeId, RelaySet, Time, Topic, enco
 
 use super::Owner;
 use super::downlinks::Downlinks;
-use super::open_batch::{Leaf, OpenBatch};
+use super::open_batch::{Leaf, OpenBatch, Size};
 use crate::beats::{Haste, UNHURRIED_SYNC};
 
 /// After this a batch is left to repair, and its authors resend.
@@ -33,7 +33,7 @@ pub struct Origin {
     /// One for each set of peers, since every peer must get a batch whole to compute its root.
     open: Vec<OpenBatch>,
     /// Of the batch that was sealed last.
-    last_leaves: usize,
+    last_size: Size,
     sent: Map<Hash, SentBatch>,
     sent_order: VecDeque<(Time, Hash)>,
     sent_bytes: usize,
@@ -73,7 +73,7 @@ impl Origin {
         Origin {
             log,
             open: Vec::new(),
-            last_leaves: 0,
+            last_size: Size::default(),
             sent: Map::default(),
             sent_order: VecDeque::new(),
             sent_bytes: 0,
@@ -97,26 +97,37 @@ impl Origin {
 impl<S: Store> Owner<S> {
     /// Appends at most a batch of records to this relay's log of the topic.
     pub(super) fn take(&mut self, topic: Topic, records: Records, session: Option<u64>) {
-        let log = self.origin.log;
         let digests: SmallVec<[Hash; 2]> =
             records.iter().map(|record| Record::digest(&topic, record)).collect();
+        self.take_hashed(topic, records, &digests, session);
+    }
+
+    pub(super) fn take_hashed(
+        &mut self,
+        topic: Topic,
+        records: Records,
+        digests: &[Hash],
+        session: Option<u64>,
+    ) {
+        let log = self.origin.log;
         let state = self.topic(&topic);
         let run = Run { log, after: state.head(log), records };
         let others =
             state.logs.iter().filter(|span| span.log != log && span.head.position > span.base.position);
         let builds_on = others.map(|span| (span.log, span.head.position)).collect();
-        let head = run.after.followed_by(&digests);
+        let head = run.after.followed_by(digests);
 
         let (except, stale) = self.doubts(topic, &run.records, 0);
-        let leaves = (0..).zip(&digests).map(|(leaf, digest)| Leaf {
+        let leaves = (0..).zip(digests).map(|(leaf, digest)| Leaf {
             digest: *digest,
             session,
             is_excepted: except.contains(&leaf),
             is_stale: stale.contains(&leaf),
         });
-        let entry = BatchEntry { topic, run: run.clone(), builds_on, revoked: self.last_revocation(&topic) };
+        let start = Run { records: Records::default(), ..run };
+        let entry = BatchEntry { topic, run: start, builds_on, revoked: self.last_revocation(&topic) };
         let index = self.batch_with_room(topic, digests.len());
-        self.origin.open[index].push(entry, head, leaves);
+        self.origin.open[index].push(entry, &run.records, head, leaves);
         self.cx.counters.records_taken += head.position - run.after.position;
         self.append(topic, &run, head, session);
     }
@@ -207,7 +218,7 @@ impl<S: Store> Owner<S> {
             let full = self.origin.open.swap_remove(index);
             self.seal(full);
         }
-        self.origin.open.push(OpenBatch::new(peers, self.origin.last_leaves));
+        self.origin.open.push(OpenBatch::new(peers, self.origin.last_size));
         self.origin.open.len() - 1
     }
 
@@ -217,7 +228,7 @@ impl<S: Store> Owner<S> {
             batch.peers.iter().map(|peer| (*peer, self.cx.peers.round_trip(*peer))).collect();
         let size = batch.size();
         let (entries, leaves) = batch.close();
-        self.origin.last_leaves = leaves.len();
+        self.origin.last_size = size;
         let those = |is_one: fn(&Leaf) -> bool| -> Vec<u16> {
             (0..).zip(&leaves).filter(|(_, leaf)| is_one(leaf)).map(|(index, _)| index).collect()
         };
@@ -239,7 +250,7 @@ impl<S: Store> Owner<S> {
         if except.is_empty() {
             self.announce_covered(root);
         }
-        let mut message = Vec::with_capacity(size);
+        let mut message = Vec::with_capacity(size.bytes);
         encode_into(&PeerMessage::Batch(sealed), &mut message);
         let message = Bytes::from(message);
         let mut unanswered = SmallVec::new();

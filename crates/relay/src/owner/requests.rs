@@ -10,8 +10,8 @@ use tessellate_wire::limits::{MAX_BATCH_RECORDS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::SavedProof;
-use tessellate_wire::record::{Authored, Kind, Record};
-use tessellate_wire::{GroupId, Refusal, Topic};
+use tessellate_wire::record::{Authored, Header, Kind, Record};
+use tessellate_wire::{GroupId, Hash, Refusal, Topic, codec};
 
 use super::Owner;
 use super::audiences::Seat;
@@ -30,11 +30,19 @@ impl<S: Store> Owner<S> {
             _ => None,
         });
         let (topics, authors): (Vec<_>, Vec<_>) = submitted.unzip();
-        self.warm(&topics, &authors);
-        messages.into_iter().for_each(|message| self.handle_up(link, message));
+        let mut places = self.warm(&topics, &authors).into_iter();
+        let mut digests = Record::digests(messages.iter().filter_map(lone_record)).into_iter();
+        for message in messages {
+            if matches!(message, Up::Request { request: Request::Submit { .. }, .. }) {
+                self.last_topic = places.next().unwrap_or_default();
+            }
+            let digest = lone_record(&message).and_then(|_| digests.next());
+            self.handle_up(link, message, digest);
+        }
     }
 
-    fn handle_up(&mut self, link: LinkNumber, message: Up) {
+    /// `digest` is that of the message's [`lone_record`].
+    fn handle_up(&mut self, link: LinkNumber, message: Up, digest: Option<Hash>) {
         match message {
             Up::Closed { session } => {
                 self.audiences.forget(link.session(session));
@@ -44,7 +52,7 @@ impl<S: Store> Owner<S> {
             Up::Request { session, device, user, request } => {
                 let caller = Caller { session: link.session(session), device, user };
                 let (topic, operation) = (request.topic(), request.operation());
-                if let Err(refusal) = self.handle_request(caller, request) {
+                if let Err(refusal) = self.handle_request(caller, request, digest) {
                     if operation == Operation::Submit
                         && self.audiences.block(topic, caller.session) > MAX_BLOCKED_TOPICS
                     {
@@ -71,7 +79,12 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    fn handle_request(&mut self, caller: Caller, request: Request) -> Result<(), Refusal> {
+    fn handle_request(
+        &mut self,
+        caller: Caller,
+        request: Request,
+        digest: Option<Hash>,
+    ) -> Result<(), Refusal> {
         if !self.cx.owns(request.topic().shard()) {
             return Err(Refusal::Later { retry_ms: 500 });
         }
@@ -80,7 +93,10 @@ impl<S: Store> Owner<S> {
                 if !self.audiences.stays_blocked(&topic, caller.session, resend) {
                     self.check_submission(caller, topic, &records)?;
                     let records = if resend { self.without_repeats(caller, topic, records) } else { records };
-                    self.take_all(topic, records, Some(caller.session));
+                    match digest.filter(|_| !records.0.is_empty()) {
+                        Some(digest) => self.take_hashed(topic, records, &[digest], Some(caller.session)),
+                        None => self.take_all(topic, records, Some(caller.session)),
+                    }
                 }
             }
             Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
@@ -233,6 +249,9 @@ impl<S: Store> Owner<S> {
 
     /// Every writer that comes from a failed relay hands in the same records. Nobody awaits receipts for those.
     fn without_repeats(&mut self, caller: Caller, topic: Topic, records: Records) -> Records {
+        if records.iter().filter_map(Header::of).all(|header| header.author == caller.device) {
+            return records;
+        }
         let handed_in = &mut self.topic(&topic).handed_in;
         if handed_in.len() > MAX_HANDED_IN {
             handed_in.clear();
@@ -258,4 +277,10 @@ impl<S: Store> Owner<S> {
             self.take(topic, records, session);
         }
     }
+}
+
+/// Of a submission that holds just one, as most do. Those of many submissions are hashed side by side.
+fn lone_record(message: &Up) -> Option<(&Topic, &[u8])> {
+    let Up::Request { request: Request::Submit { topic, records, .. }, .. } = message else { return None };
+    Some((topic, codec::decode(&records.0).ok()?))
 }

@@ -117,8 +117,12 @@ impl<S: Store> Owner<S> {
 
     /// Draws what appending to these topics will touch into the processor's cache. In a short loop the
     /// misses overlap. Met one at a time, they cost more than the appends. An origin also names their authors.
-    pub(super) fn warm(&self, topics: &[Topic], authors: &[DeviceId]) {
-        let places: Vec<_> = topics.iter().map(|topic| self.topics.get(topic)).collect();
+    /// Returns a guess at `last_topic` for each, which saves looking it up again.
+    pub(super) fn warm(&self, topics: &[Topic], authors: &[DeviceId]) -> Vec<usize> {
+        let indices: Vec<_> =
+            topics.iter().map(|topic| self.topics.get_index_of(topic).unwrap_or(usize::MAX)).collect();
+        let places: Vec<_> =
+            indices.iter().map(|index| self.topics.get_index(*index).map(|(_, state)| state)).collect();
         let states = || places.iter().flatten();
         for state in states() {
             black_box((
@@ -139,6 +143,7 @@ impl<S: Store> Owner<S> {
         }
         topics.iter().for_each(|topic| _ = black_box(self.audiences.is_heard(topic)));
         self.store.warm(topics);
+        indices
     }
 
     /// Looks at a topic without caching it, so that listing every group leaves memory flat.
