@@ -157,11 +157,13 @@ impl Worker {
         options: &LocalOptions,
     ) -> Result<Worker> {
         let result = dir.join(format!("worker-{index}.json"));
-        let cpus = options.own_worker_cpus.as_deref().filter(|_| index < reserved_workers(workload, count));
+        let is_own = index < reserved_workers(workload, count)
+            || workload.teams.iter().all(|class| class.own_workers > 0);
+        let cpus = options.own_worker_cpus.as_deref().filter(|_| is_own);
         let mut command = pinned(std::env::current_exe()?, cpus);
         // A crowd of small devices would spend a third of its time on clearing them.
         let is_crowd = workload.teams.iter().any(|class| class.own_workers > 0 && class.count > 1);
-        if index < reserved_workers(workload, count) && !is_crowd {
+        if is_own && !is_crowd {
             crate::process::allow_huge_pages(&mut command)?;
         }
         command.arg("work").arg(&arguments.workload).args(arguments.overrides.to_arguments());
