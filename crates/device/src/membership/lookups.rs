@@ -7,7 +7,8 @@ use std::time::Duration;
 use rand::RngExt;
 use tessellate_group::Directory;
 use tessellate_wire::device::Request;
-use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{GroupId, Map, RelayId, RelaySet, Time, Topic, UserId};
@@ -21,6 +22,8 @@ const LONGEST_RETRY: Duration = Duration::from_secs(8);
 const ATTEMPTS_PER_RELAY: u32 = 4;
 /// A new user's keys take a moment to reach every relay, so one empty answer proves nothing.
 const EMPTY_ANSWERS_PER_RELAY: u32 = 4;
+/// About 16 s of them. Only then is a relay that is silent, or that alone claims a record, left out of account.
+const EMPTY_ANSWERS_IN_DOUBT: u32 = 16;
 const EMPTY_ANSWER_WAIT: Duration = Duration::from_millis(400);
 
 /// A user's keys, on their way from the relay. Use it soon: it does not follow later revocations.
@@ -47,11 +50,12 @@ struct Wanters {
 struct InFlight {
     retry: Retry,
     empty_answers: u32,
-    empty_at: RelaySet,
+    /// Those from each relay since it signed that it holds a record.
+    empty_while_holding: [u8; RELAYS],
     nonce: u64,
-    /// Relays that have signed for what they hold of the user's keys, and whether any holds a record.
+    /// Relays that have signed for what they hold of the user's keys, and those of them that hold a record.
     witnesses: RelaySet,
-    is_known_somewhere: bool,
+    holders: RelaySet,
 }
 
 impl Lookup {
@@ -126,7 +130,9 @@ impl Lookups {
             && witness.is_current(host.federation())
         {
             lookup.witnesses.insert(witness.relay);
-            lookup.is_known_somewhere |= !witness.statement.heads.is_empty();
+            if !witness.statement.heads.is_empty() {
+                lookup.holders.insert(witness.relay);
+            }
         }
     }
 
@@ -157,13 +163,14 @@ impl Lookups {
 }
 
 impl InFlight {
-    /// Counts an empty answer. It takes a majority's word, and if any of them holds a record, which may
-    /// be of no use, the same answer from a second relay.
+    /// Counts an empty answer. Saved keys may be at only two relays, while the other three lag.
     fn believe_empty(&mut self, host: &mut dyn Host) -> bool {
         self.empty_answers += 1;
-        host.relay().into_iter().for_each(|relay| _ = self.empty_at.insert(relay));
-        let is_witnessed = self.witnesses.len() >= MAJORITY && self.empty_answers >= EMPTY_ANSWERS_PER_RELAY;
-        let is_believed = is_witnessed && (!self.is_known_somewhere || self.empty_at.len() > 1);
+        if let Some(relay) = host.relay().filter(|relay| self.holders.contains(*relay)) {
+            let count = &mut self.empty_while_holding[relay.index()];
+            *count = count.saturating_add(1);
+        }
+        let is_believed = self.is_nothing_saved() || self.is_nothing_usable();
         let rounds = self.empty_answers / EMPTY_ANSWERS_PER_RELAY;
         if !is_believed
             && self.empty_answers.is_multiple_of(EMPTY_ANSWERS_PER_RELAY)
@@ -172,5 +179,19 @@ impl InFlight {
             host.change_relay();
         }
         is_believed
+    }
+
+    fn is_nothing_saved(&self) -> bool {
+        let lacking = self.witnesses.len() - self.holders.len();
+        if self.holders.is_empty() && lacking > RELAYS - SAVED_RELAYS {
+            self.empty_answers >= EMPTY_ANSWERS_PER_RELAY
+        } else {
+            self.empty_answers >= EMPTY_ANSWERS_IN_DOUBT && lacking >= MAJORITY && self.holders.len() <= 1
+        }
+    }
+
+    /// A relay's first such answer may have been made before it had the record.
+    fn is_nothing_usable(&self) -> bool {
+        self.empty_while_holding.iter().filter(|count| **count > 1).count() > 1
     }
 }

@@ -10,4 +10,5 @@ mod faulty;
 mod founding;
 mod invites;
 mod joining;
+mod lookups;
 mod support;
