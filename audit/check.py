@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from common import Event, read_events
+from common import KILLED, Event, read_events
 from history import SPREAD, History, TeamHistory, is_final, is_within, name
 from leaks import TOLD
 from stalls import plays, print_table
@@ -149,7 +149,8 @@ def unconfirmed_goes_out(_: History, team: TeamHistory) -> Problems:
 def faults_cost_only_time(_: History, team: TeamHistory) -> Problems:
     for call in team.calls:
         is_outsider = call["end"] > team.visit(call).removal_asked and call["op"] != "export"
-        if call["exit"] not in (0, 3) and not (call["exit"] == 1 and (is_outsider or call["op"] == "forbidden")):
+        may_be_refused = is_outsider or call["op"] == "forbidden"
+        if call["exit"] not in (0, 3, KILLED) and not (call["exit"] == 1 and may_be_refused):
             yield f"{name(call)} exited with {call['exit']}: {call['err']}"
     for op in ("show", "status"):
         answered = {call["device"] for call in team.of(op) if is_final(call)}

@@ -10,6 +10,8 @@ Event = dict[str, Any]
 RELAYS = ["washington", "frankfurt", "tokyo", "sao-paulo", "sydney"]
 # Every title and value holds this, so that a search can tell whether a relay stored plaintext.
 CANARY = "PLAINTEXT-CANARY"
+# Recorded as the exit code of a call that the audit killed on purpose. No process can give it.
+KILLED = 256
 
 
 class Journal:

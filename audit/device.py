@@ -1,15 +1,17 @@
 """One device home, driven through the command line, with every call recorded."""
 
+import contextlib
 import hashlib
 import json
 import random
 import subprocess
 import threading
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from common import RELAYS, Event, Journal
+from common import KILLED, RELAYS, Event, Journal
 
 # A command that outlives its own --timeout by this many seconds is recorded as hung.
 HUNG_AFTER = 60
@@ -30,35 +32,37 @@ class Setting:
 
 class Device:
     def __init__(self, setting: Setting, name: str, team: int, birth: list[str] | None = None) -> None:
-        """A new user, unless `birth` is another command that sets up a home."""
+        """A new user, unless its home exists or `birth` is another command that sets one up."""
         self.setting, self.name, self.team = setting, name, team
         self.random = random.Random(name)
         self.phase = "setup"
         self.relay: str | None = None
         self._board: dict[str, str] = {}
         self._edits = 0
+        self._life: float | None = None
         self._watch: tuple[subprocess.Popen[str], threading.Thread] | None = None
         self.recovery_key = setting.homes / f"{name}.key"
         birth = birth or ["init", "--recovery-key-file", str(self.recovery_key)]
-        made = self.call("init", [*birth, "--federation", str(setting.federation)])
+        is_copy = (setting.homes / name).exists()
+        made = self.call("init", ["whoami"] if is_copy else [*birth, "--federation", str(setting.federation)])
         self.user: str = made["out"]
         self.is_published: bool = made["exit"] == 0
 
     def call(self, op: str, words: list[str], **facts: str) -> Event:
         relay = self._pick_relay()
         event = self._event(op) | facts | {"relay": relay}
-        options = [] if op == "export" else self._options(relay)
+        options = [] if op == "export" or words == ["whoami"] else self._options(relay)
         try:
             done = subprocess.run(
                 self._command(words + options),
                 capture_output=True,
                 text=True,
-                timeout=self.setting.timeout + HUNG_AFTER,
+                timeout=self._life or self.setting.timeout + HUNG_AFTER,
                 check=False,
             )
             code, out, err = done.returncode, done.stdout.strip(), done.stderr.strip()
         except subprocess.TimeoutExpired:
-            code, out, err = -1, "", "hung"
+            code, out, err = (KILLED, "", "killed") if self._life else (-1, "", "hung")
         event |= {"end": time.time(), "exit": code, "err": err}
         if out and op in ("show", "export"):
             event |= self._difference(out)
@@ -70,6 +74,13 @@ class Device:
             event["out"] = out
         self.setting.journal.write(event)
         return event | {"out": out}
+
+    @contextlib.contextmanager
+    def dying_after(self, seconds: float) -> Iterator[None]:
+        """Calls in the block get SIGKILL if they last that long."""
+        self._life = seconds
+        yield
+        self._life = None
 
     def edit(self, group: str, canary: str, key: str | None = None) -> Event:
         self._edits += 1

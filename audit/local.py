@@ -19,11 +19,11 @@ def script(name: str, *words: str | Path) -> list[str]:
 
 
 @contextlib.contextmanager
-def recording(program: Path, folder: Path, out: Path, teams: int) -> Iterator[None]:
+def recording(program: Path, folder: Path, out: Path, teams: int, is_fragile: bool) -> Iterator[None]:
     """Devices make load throughout the block, and then take their last readings."""
     stop = folder / "stop"
     load = script("record", "--program", program, "--federation", folder / "formed/devices.toml", "--teams", str(teams))
-    load += map(str, ["--homes", folder / "homes", "--out", out / "clients.jsonl"])
+    load += map(str, ["--homes", folder / "homes", "--out", out / "clients.jsonl", *["--fragile"] * is_fragile])
     with subprocess.Popen([*load, "--seconds", "3600", "--stop-file", stop], stdout=subprocess.PIPE) as recorder:
         try:
             assert recorder.stdout
@@ -54,6 +54,7 @@ def main() -> None:
     parser.add_argument("--faults", nargs="+", choices=PLAYS, help="play just these")
     parser.add_argument("--more", dest="faults", action="store_const", const=MORE, help="play the second list")
     parser.add_argument("--trim", action="store_true", help="take snapshots and trim boards often")
+    parser.add_argument("--fragile", action="store_true", help="kill and copy devices too")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--teams", type=int, default=6)
     args = parser.parse_args()
@@ -62,7 +63,7 @@ def main() -> None:
     try:
         operators = Operators(program, folder, Crew())
         operators.form(args.trim)
-        with recording(program, folder, folder, args.teams):
+        with recording(program, folder, folder, args.teams, args.fragile):
             faults = Faults(operators, Journal(folder / "faults.jsonl"), 12, args.seed)
             faults.play_all(args.faults or (FULL if args.full else QUICK))
     finally:

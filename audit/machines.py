@@ -25,7 +25,7 @@ def load(args: argparse.Namespace, operators: Operators) -> None:
         crew.meet()
         end = time.time() + COUNTDOWN + args.seconds
         if crew.is_at(CLIENT):
-            loads.enter_context(recording(args.program, args.dir, args.out, args.teams))
+            loads.enter_context(recording(args.program, args.dir, args.out, args.teams, args.fragile))
         crew.meet()
         journal = Journal((args.out if crew.is_at(CLIENT) else args.dir) / "faults.jsonl")
         Faults(operators, journal, args.hold, args.seed).play_all(args.faults)
@@ -65,6 +65,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0, help="chooses the relays")
     parser.add_argument("--teams", type=int, default=4)
     parser.add_argument("--trim", action="store_true", help="take snapshots and trim boards often")
+    parser.add_argument("--fragile", action="store_true", help="kill and copy devices too")
     args = parser.parse_args()
     args.program, args.dir = args.program.resolve(), args.dir.resolve()
     operators = Operators(args.program, args.dir, Apart(args.hosts, args.index, args.port))

@@ -8,6 +8,7 @@ from pathlib import Path
 from common import Journal
 from device import Setting
 from errands import TeamWithErrands
+from fragile import FragileTeam
 
 
 def main() -> None:
@@ -22,12 +23,14 @@ def main() -> None:
     parser.add_argument("--writers", type=int, default=4, help="in each team")
     parser.add_argument("--pause", type=float, default=0.2, help="mean seconds between a device's calls")
     parser.add_argument("--timeout", type=int, default=4, help="passed to every command")
+    parser.add_argument("--fragile", action="store_true", help="kill and copy devices too")
     args = parser.parse_args()
     args.homes.mkdir(parents=True)
     journal = Journal(args.out)
     setting = Setting(args.program.resolve(), args.federation.resolve(), args.homes, journal, args.timeout)
+    kind = FragileTeam if args.fragile else TeamWithErrands
     with ThreadPoolExecutor(args.teams) as pool:
-        teams = list(pool.map(lambda n: TeamWithErrands(setting, n, args.writers, args.pause), range(args.teams)))
+        teams = list(pool.map(lambda n: kind(setting, n, args.writers, args.pause), range(args.teams)))
         print(f"load starts at {time.time():.1f}", flush=True)
         plays = [pool.submit(team.play, time.time() + args.seconds) for team in teams]
         while not all(play.done() for play in plays):

@@ -57,16 +57,19 @@ class Team:
 
     def write(self, writer: Device) -> None:
         while time.time() < self.end:
-            draw = writer.random.random()
-            if draw < 0.05:
-                writer.change("rotate", self.group)
-            elif draw < 0.10:
-                writer.status(self.group)
-            elif draw < 0.25:
-                writer.edit(self.group, CANARY, writer.random.choice(["contested", f"own-{writer.name}"]))
-            else:
-                writer.edit(self.group, CANARY)
+            self.write_once(writer)
             time.sleep(writer.random.uniform(0, 2 * self.pause))
+
+    def write_once(self, writer: Device) -> None:
+        draw = writer.random.random()
+        if draw < 0.05:
+            writer.change("rotate", self.group)
+        elif draw < 0.10:
+            writer.status(self.group)
+        elif draw < 0.25:
+            writer.edit(self.group, CANARY, writer.random.choice(["contested", f"own-{writer.name}"]))
+        else:
+            writer.edit(self.group, CANARY)
 
     def read(self) -> None:
         while time.time() < self.end:
