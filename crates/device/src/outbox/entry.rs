@@ -87,6 +87,11 @@ impl Entry {
         self.edits().is_some_and(|edits| edits.contains(edit))
     }
 
+    /// A light board's edit has no ticket. Edits that were merged have the last one's.
+    pub fn may_be_stored(&self) -> bool {
+        self.ticket > 0 || self.rows.end > self.rows.start + 1
+    }
+
     pub fn is_verbatim(&self) -> bool {
         matches!(self.cargo, Cargo::Record(_))
     }

@@ -368,7 +368,9 @@ impl Queue {
         if let Some(edits) = entry.edits().filter(|_| is_saved) {
             context.rows.put(Table::Saved.of_stream(self.topic, edits.first.stream), &edits.sequences().end);
         }
-        entry.rows.clone().for_each(|row| context.rows.delete(Table::Outbox.numbered(self.topic, row)));
+        if entry.may_be_stored() {
+            entry.rows.clone().for_each(|row| context.rows.delete(Table::Outbox.numbered(self.topic, row)));
+        }
         if entry.proof.is_some() {
             context.rows.delete(Table::Proof.numbered(self.topic, entry.rows.end - 1));
         }
