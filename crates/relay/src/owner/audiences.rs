@@ -3,14 +3,17 @@
 use std::collections::BTreeSet;
 
 use bytes::{Bytes, BytesMut};
+use indexmap::IndexMap;
 use smallvec::SmallVec;
 use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::{Interest, ToDevice};
+use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
 use tessellate_wire::{Map, Set, Time, Topic, encode};
 
 use super::downlinks::{Downlinks, LinkNumber, name_of};
+use super::lookahead::{guess_index, prefetch};
 use super::pacing::Pacing;
 use crate::blocked::Blocked;
 use crate::epochs::Caller;
@@ -23,7 +26,7 @@ pub struct Audiences {
     pub links: Downlinks,
     /// Live runs are slices of this, which saves two allocations each. None is held for more than a second.
     encoded: BytesMut,
-    by_topic: Map<Topic, Audience>,
+    by_topic: IndexMap<Topic, Audience, MapHasher>,
     by_session: Map<u64, SessionTopics>,
     /// When each topic that holds records back lets them go.
     releases: BTreeSet<(Time, Topic)>,
@@ -69,11 +72,15 @@ impl Audiences {
         self.by_topic.get(topic).map_or(&[], |audience| &audience.listeners)
     }
 
-    /// Whether a new record would be passed on, or hinted at.
-    pub fn is_heard(&self, topic: &Topic) -> bool {
-        self.by_topic.get(topic).is_some_and(|audience| {
-            audience.has_untold | !audience.live_links.is_empty() | audience.pacing.is_holding()
-        })
+    pub fn guess_index(&self, topic: &Topic) -> usize {
+        guess_index(&self.by_topic, topic)
+    }
+
+    pub fn prefetch(&self, index: usize) {
+        if let Some((topic, audience)) = self.by_topic.get_index(index) {
+            prefetch(topic);
+            prefetch(audience);
+        }
     }
 
     pub fn topics(&self) -> impl Iterator<Item = Topic> {
@@ -225,7 +232,7 @@ impl Audiences {
             self.links.send(link, Down::Leave { session: name_of(session), topic });
         }
         if audience.listeners.is_empty() {
-            self.by_topic.remove(&topic);
+            self.by_topic.swap_remove(&topic);
         }
     }
 }

@@ -29,8 +29,6 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 /// Well within the time that a device gives its relay to deliver what a witness named.
 const PULL_WITNESSED_WITHIN: Duration = Duration::from_millis(700);
 const MAX_WITNESSED: usize = 16_384;
-/// Few enough that what is fetched for them stays in the processor's cache.
-const WARMED_ENTRIES: usize = 64;
 const MAX_PENDING_BYTES: usize = 128 << 20;
 
 #[derive(Default)]
@@ -135,13 +133,10 @@ impl<S: Store> Owner<S> {
         self.drop_copy(&id);
         let chains =
             batch.entries.iter().zip(&leaves).map(|(entry, leaves)| (entry.run.after, copy.digests(leaves)));
-        let (ends, mut places) = (Head::ends_of(chains), Vec::new());
+        let ends = Head::ends_of(chains);
+        let lookahead = self.look_ahead(&batch.entries.iter().map(|entry| entry.topic).collect::<Vec<_>>());
         for (index, ((entry, leaves), end)) in batch.entries.iter().zip(leaves).zip(ends).enumerate() {
-            if index % WARMED_ENTRIES == 0 {
-                let next = batch.entries[index..].iter().take(WARMED_ENTRIES);
-                places = self.warm(&next.map(|entry| entry.topic).collect::<Vec<_>>(), &[]);
-            }
-            self.last_topic = places[index % WARMED_ENTRIES];
+            self.step_to(&lookahead, index);
             let mut is_held = false;
             let need = self.try_cover(&mut copy, entry, &leaves, end, &mut is_held);
             if is_held {

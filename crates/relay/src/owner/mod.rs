@@ -12,6 +12,7 @@ mod feed;
 mod fetches;
 mod follower;
 mod host;
+mod lookahead;
 mod lookup;
 mod moves;
 mod new_logs;

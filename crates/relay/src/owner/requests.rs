@@ -25,16 +25,14 @@ const MAX_HANDED_IN: usize = 4096;
 
 impl<S: Store> Owner<S> {
     pub fn handle_ups(&mut self, link: LinkNumber, messages: Vec<Up>) {
-        let submitted = messages.iter().filter_map(|message| match message {
-            Up::Request { request: Request::Submit { topic, .. }, device, .. } => Some((*topic, *device)),
-            _ => None,
-        });
-        let (topics, authors): (Vec<_>, Vec<_>) = submitted.unzip();
-        let mut places = self.warm(&topics, &authors).into_iter();
+        let submitted = |message: &Up| submission(message).map(|(topic, _)| *topic);
+        let lookahead = self.look_ahead(&messages.iter().filter_map(submitted).collect::<Vec<_>>());
         let mut digests = Record::digests(messages.iter().filter_map(lone_record)).into_iter();
+        let mut submissions = 0;
         for message in messages {
-            if matches!(message, Up::Request { request: Request::Submit { .. }, .. }) {
-                self.last_topic = places.next().unwrap_or_default();
+            if submission(&message).is_some() {
+                self.step_to(&lookahead, submissions);
+                submissions += 1;
             }
             let digest = lone_record(&message).and_then(|_| digests.next());
             self.handle_up(link, message, digest);
@@ -279,8 +277,13 @@ impl<S: Store> Owner<S> {
     }
 }
 
+fn submission(message: &Up) -> Option<(&Topic, &Records)> {
+    let Up::Request { request: Request::Submit { topic, records, .. }, .. } = message else { return None };
+    Some((topic, records))
+}
+
 /// Of a submission that holds just one, as most do. Those of many submissions are hashed side by side.
 fn lone_record(message: &Up) -> Option<(&Topic, &[u8])> {
-    let Up::Request { request: Request::Submit { topic, records, .. }, .. } = message else { return None };
-    Some((topic, codec::decode(&records.0).ok()?))
+    let (topic, records) = submission(message)?;
+    Some((topic, codec::decode_first(&records.0).ok().filter(|(_, rest)| rest.is_empty())?.0))
 }

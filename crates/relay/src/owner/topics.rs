@@ -1,7 +1,5 @@
 //! The cache of busy topics. An idle topic is only rows on disk.
 
-use std::hint::black_box;
-
 use smallvec::SmallVec;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, Heads, LogId, Run};
@@ -113,37 +111,6 @@ impl<S: Store> Owner<S> {
         let state = &mut self.topics[self.last_topic];
         state.idle_sweeps = 0;
         state
-    }
-
-    /// Draws what appending to these topics will touch into the processor's cache. In a short loop the
-    /// misses overlap. Met one at a time, they cost more than the appends. An origin also names their authors.
-    /// Returns a guess at `last_topic` for each, which saves looking it up again.
-    pub(super) fn warm(&self, topics: &[Topic], authors: &[DeviceId]) -> Vec<usize> {
-        let indices: Vec<_> =
-            topics.iter().map(|topic| self.topics.get_index_of(topic).unwrap_or(usize::MAX)).collect();
-        let places: Vec<_> =
-            indices.iter().map(|index| self.topics.get_index(*index).map(|(_, state)| state)).collect();
-        let states = || places.iter().flatten();
-        for state in states() {
-            black_box((
-                state.logs.len(),
-                state.standing,
-                state.noted_era,
-                state.idle_sweeps,
-                state.parked.is_empty(),
-                state.uncounted_bytes,
-            ));
-        }
-        for (state, author) in places.iter().zip(authors) {
-            black_box(state.and_then(|state| state.access.get(author)));
-        }
-        for state in states() {
-            state.logs.iter().for_each(|span| _ = black_box((span.log, span.head.position)));
-            state.first_hand.iter().for_each(|(log, _)| _ = black_box(*log));
-        }
-        topics.iter().for_each(|topic| _ = black_box(self.audiences.is_heard(topic)));
-        self.store.warm(topics);
-        indices
     }
 
     /// Looks at a topic without caching it, so that listing every group leaves memory flat.
