@@ -175,7 +175,7 @@ impl<S: Store> Node<S> {
 
     /// While set, new records are refused and the remaining room is kept for consensus.
     pub fn set_disk_nearly_full(&mut self, is_nearly_full: bool) {
-        self.owner.is_disk_nearly_full = is_nearly_full;
+        self.owner.set_disk_nearly_full(is_nearly_full);
     }
 
     /// While set, devices are told to try again shortly and background repair waits.

@@ -75,7 +75,7 @@ pub struct Owner<S> {
     pub cx: Context,
     pub store: S,
     pub audiences: Audiences,
-    pub is_disk_nearly_full: bool,
+    is_disk_nearly_full: bool,
     pub is_disk_behind: bool,
     epochs: Epochs,
     when_synced: WhenSynced,

@@ -30,6 +30,13 @@ impl Reserve {
 }
 
 impl<S: Store> Owner<S> {
+    pub fn set_disk_nearly_full(&mut self, is_nearly_full: bool) {
+        // Peers would otherwise list what was turned away only once their eras end.
+        if std::mem::replace(&mut self.is_disk_nearly_full, is_nearly_full) && !is_nearly_full {
+            self.note_outage();
+        }
+    }
+
     /// Whether a peer's records of the topic must be left for later. Intents and mail are small, and membership
     /// needs them. Readers are told, since nothing else would show them that they are missing edits.
     pub(super) fn turns_away(&mut self, topic: Topic) -> bool {

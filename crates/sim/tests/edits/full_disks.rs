@@ -37,6 +37,24 @@ fn a_full_node_copies_no_edits_and_catches_up_once_it_has_room() {
 }
 
 #[test]
+fn catching_up_begins_as_soon_as_there_is_room() {
+    for full_for_s in [3, 6, 9] {
+        let mut world = World::new(3);
+        let ([ann, _], group) = team(&mut world);
+        let full = world.federation().owner(relay(1), group.shard());
+        set_full(&mut world, 1, group, true);
+        for edit in 0..full_for_s * 4 {
+            world.set(ann, group, "key", &edit.to_string());
+            world.run_for(Duration::from_millis(250));
+        }
+        set_full(&mut world, 1, group, false);
+        let is_repaired = |world: &mut World| world.status(full).unwrap().is_repaired;
+        assert!(!is_repaired(&mut world));
+        assert!(world.run_within(Duration::from_secs(2), is_repaired), "after {full_for_s} s");
+    }
+}
+
+#[test]
 fn four_full_nodes_vouch_for_no_edit_and_still_commit_a_removal() {
     let mut world = World::new(2);
     let ([ann, bob, eve], group) = team(&mut world);
