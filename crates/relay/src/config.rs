@@ -46,6 +46,7 @@ pub struct Limits {
     pub user_groups_per_month: u64,
     /// From one user to another.
     pub invitations_per_month: u64,
+    /// Keep it below what the machine's link carries. Live edits share any queue that forms there.
     pub backfill_bytes_per_s: u64,
     pub repair_bytes_per_s: u64,
     /// Read for each class of catching up before live work gets its next turn.
@@ -83,7 +84,7 @@ impl Default for Limits {
             user_bytes_per_month: 50 << 30,
             user_groups_per_month: 50_000,
             invitations_per_month: 20_000,
-            backfill_bytes_per_s: 400 << 20,
+            backfill_bytes_per_s: 128 << 20,
             repair_bytes_per_s: 200 << 20,
             read_bytes_per_turn: 256 << 10,
             batch_spacing_us: 4_000,
