@@ -25,3 +25,9 @@ For the third, the options were these. Only the last was built.
 
 With three or more disks full, a board that is being edited now never reports synced. That is the true answer.
 A restart forgets the list, and the node is then like any other that is behind, until the board's next edit.
+
+## When there is room again
+
+The audit found that a relay then took 9 to 10 s to be ready, where one with an empty disk takes 0.6 s. It was waiting for its
+peers' eras to end. Getting room now counts as the end of an outage, which asks them to end their eras at once.
+A writer at the one relay that had room still sends again only when its timer runs out, within 8 s.

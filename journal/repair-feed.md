@@ -64,5 +64,13 @@ One topic is still pulled from one peer at a time, 512 KiB a round trip: about 1
 | One node, 30,000 edits a second | 30 s | 7.9 s | 3.8 |
 | 16 owners on separate machines, 120,000 edits a second, with snapshots | 50 s | 2.4 to 7.9 s | 6.3 for the slowest |
 
-A node copies 130,000 to 140,000 records a second beside its live work. An hour at the peak is 1.44 billion records, or about 290 GB.
-By extrapolation, 48 owners would take under four minutes if the links carry 11 Gbit/s, and less where snapshots have replaced records.
+## After 0.2.0
+
+[Catching up under load](catching-up-under-load.md) tells what changed. At e67c860, three runs each on 16 quiet processors, none void:
+
+| One node a relay | Missed | Repaired in | Times as fast | Records a second |
+|---|---|---|---|---|
+| 10,000 edits a second | 30 s | 2.46, 2.42, 2.64 s | 12.2 (11.4 to 12.4) | 119,000 to 129,000 |
+| 30,000 edits a second | 30 s | 6.16, 5.28, 4.85 s | 5.7 (4.9 to 6.2) | 159,000 to 199,000 |
+
+The times include starting the process and dialling. An hour at the peak is 1.44 billion records, or about 290 GB.

@@ -43,6 +43,18 @@ about 43 bytes of head for each crash of a node that took edits for the board. N
 board of 1.0 MB, and a newcomer takes 0.17 s. But one that came at the very end of the burst of edits took 16 s, where with both
 boards open it takes 0.2 s. The checker has to verify every record since its last visit, and falls behind a writer at full speed.
 
+## Keeping up with a burst
+
+Four things kept the checker behind (4ebea61).
+
+- It closed the board after each check, and started again for the next. It now lingers for 3 s.
+- A check reads all that follows the snapshot a second time. Far behind, it now makes a fresh snapshot, which the busy writer can confirm at once.
+- The relay gave writers with the board open 4 s to confirm first. That is cut short once there are records enough for four more snapshots.
+- Snapshots that were overtaken during their download stayed on the device for ever.
+
+At e67c860, in three runs on eight quiet processors with three newcomers each, the slowest one straight after the millionth edit took
+0.25 to 0.31 s. The worst moment is earlier: straight after the first burst, of 90,000 edits, one newcomer took 2.3, 0.3 and 2.1 s.
+
 ## A board that falls quiet
 
 Under load, 8 of 16 runs of the closed-board test had not trimmed after 50 s. Only a new record or subscriber made a relay look

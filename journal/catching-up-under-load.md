@@ -1,0 +1,41 @@
+# Catching up while short of processor time
+
+## The problem
+
+The audit loads relays that have one core each. There a drain took 30 s, a replaced operator had not caught up after 60 s and stalled
+editors for 23 s, and an empty disk stalled them for 5.9 s. On a quiet machine none of it showed. Each cause was a
+rule that is right for a node with time to spare, and that feeds on itself without.
+
+This entry was written afterwards, from the commits. The steps were not measured one by one.
+
+| What fed on itself | Now | Commit |
+|---|---|---|
+| A turn read until the socket was empty, which it never was. Turns took seconds, trunks timed out, and repair took one step a turn. | Reading is cheap, so frames are read and queued. Live frames get 40 ms a turn, and repair 4 ms or as much as they took. | fddf824 |
+| Batches that had waited were still handled one by one, at two signatures each. | After half a second they are all dropped together. One pull fetches the records of hundreds. | fddf824 |
+| A node that was merely behind pulled records that were in its own queue, and then checked them a second time against the disk. | Needless pulls triple the wait before the next, up to 2 s. Repeats are checked 1,000 times a second at most. | 4b52d67, 2eb42cb |
+| That patience then delayed the pulls after a real outage. | An outage resets it for 3 s. | a05cfe5 |
+| Acknowledgements wait for a turn to end. Congestion control took that for a full link, and cut repair to a tenth of its least rate. | Nodes tell each other how long their turns are, and that much delay is excused. | 438e282 |
+| Jitter still shrank the estimate of a link, and live frames then used all of it. | Without a long queue, repair gets at least 30% of what the other lanes send. | 5de863d |
+| Every gap is met in its origin's batches, so one origin got all urgent pulls. | Another relay stands in when that one's window is full. | a05cfe5 |
+| A topic is pulled from one peer at a time, so a slow peer kept many topics from the quick ones. | Each peer has a window of 0.5 to 4 MiB, which follows how promptly it answers. | 0f59d92 |
+| An empty node spent its time on batches that could not fit onto anything. | While overloaded and not yet recovered, it takes no batches for 1.5 s at a time. | 0f59d92 |
+| Editors stayed with a relay that answered pings and saved nothing. | After 1.2 s they leave one that says it is busy, but only for one that is not. | 09764cd |
+| When a majority came back, every writer moved or sent its outbox again at once. | Devices stay, and spread their resending. A liar can use that excuse for a sixth of the time. | 0707f5a, d882e4b |
+
+## What was not done
+
+- **More threads for repair.** These nodes had no processor to run them on.
+- **Slowing writers to the slowest relay.** One slow operator could then throttle everyone. Only devices that send in bulk are braked.
+- **Longer timeouts.** They would have hidden the first row, and cost the 3 s failover.
+
+## Outcome
+
+The [audit](audit.md) at 5de863d, on separate one-core machines. It is one run, and was not void.
+
+| | Before | Now |
+|---|---|---|
+| A drain | 30 s | 4 s; editors stalled 0.6 s |
+| A replaced operator | Not caught up in 60 s; stalled 23 s | 8 s; stalled 1.4 s |
+| An empty disk | Stalled 5.9 s | Stalled 1.3 s |
+
+The hosts were quieter on the second day, so part of the gain may be theirs.
