@@ -266,9 +266,12 @@ impl<D: Document> Content<D> {
         {
             return false;
         }
-        for Accepted { edits, epoch, update, arrival } in
-            self.replica.needed(core, |update| self.document.supplies_missing(update))
-        {
+        let mut has_taken = false;
+        // One that is borrowed may itself wait inside the document, and would hide the one that it waits for.
+        let is_needed = |edits: &Edits, update: &[u8]| {
+            !self.borrowed.contains(&(edits.first, edits.count)) && self.document.supplies_missing(update)
+        };
+        for Accepted { edits, epoch, update, arrival } in self.replica.needed(core, is_needed) {
             if self.borrowed.insert((edits.first, edits.count)) {
                 let is_writer = core.standing(self.group) == Standing::Writer;
                 if is_writer && !update.is_empty() {
@@ -277,10 +280,12 @@ impl<D: Document> Content<D> {
                     self.keep_in_doubt(core, cursor, arrival);
                 }
                 self.queue(edits, epoch, update);
-                self.may_need_doubtful = true;
+                has_taken = true;
             }
         }
-        self.may_need_doubtful
+        // The one that is needed may be waiting for its key or blob.
+        self.may_need_doubtful = has_taken || self.replica.is_blocked;
+        has_taken
     }
 
     fn keep_in_doubt<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor, arrival: Arrival) {

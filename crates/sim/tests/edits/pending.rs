@@ -6,10 +6,10 @@ use rand::{RngExt, SeedableRng};
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, World, ms, relay};
 use tessellate_wire::device::Request;
-use tessellate_wire::{GroupId, RelayId, Rng};
+use tessellate_wire::{GroupId, RelayId, Rng, Topic};
 
 use crate::removal::merge_a_removed_writers_edit;
-use crate::{cut_from_peers, move_to, request_from, team};
+use crate::{cut_from_peers, move_to, pin, request_from, team};
 
 /// Runs for `span`, and returns the longest stretch in which the members' boards were not all the same.
 fn longest_difference(world: &mut World, members: &[Dev], group: GroupId, span: Duration) -> Duration {
@@ -134,4 +134,52 @@ fn witnesses_from_before_a_removal_do_not_settle_its_writers_edits() {
     world.stop_tampering();
     world.run_until("it is synced", |world| world.device(bob).board_status(group).is_synced);
     assert!(world.board(bob, group).contains_key("key"));
+}
+
+/// Relay 4 is cut off while Ann removes Dan and Eve. There Eve builds on Dan's edit, and Bob on hers.
+/// All three are then gone, so Ann must find both by herself.
+fn build_on_two_removed_writers(seed: u64, dans_value: &str) {
+    let mut world = World::new(seed);
+    let ([ann, bob, dan, eve], group) = team(&mut world);
+    for device in [bob, dan, eve] {
+        move_to(&mut world, device, relay(4));
+        pin(&mut world, device, relay(4));
+    }
+    // An oversized edit leaves only once its blob is saved.
+    world.tamper(move |packet| match request_from(packet, dan) {
+        Some(Request::Submit { topic: Topic::Board(_), .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.set(dan, group, "key", dans_value);
+    world.run_for(Duration::from_secs(1));
+    cut_from_peers(&mut world, relay(4));
+    world.stop_tampering();
+    world.reset_connections(dan);
+    for (writer, earlier, value) in [(eve, dans_value, "eve"), (bob, "eve", "bob")] {
+        world.run_until("it has the last edit", |world| {
+            world.board(writer, group).get("key").is_some_and(|value| value == earlier)
+        });
+        world.set(writer, group, "key", value);
+    }
+    world.run_for(ms(100));
+    for device in [dan, eve] {
+        world.commit(ann, group, Change::Remove { user: world.user(device) });
+    }
+    [bob, dan, eve].into_iter().for_each(|device| world.destroy(device));
+    world.close(ann, group);
+    world.heal();
+    world.run_for(Duration::from_secs(30));
+    world.open(ann, group);
+    world.run_until("it is synced", |world| world.device(ann).board_status(group).is_synced);
+    assert_eq!(world.board(ann, group).get("key").map(String::as_str), Some("bob"), "seed {seed}");
+}
+
+#[test]
+fn a_needed_edit_does_not_hide_the_one_that_it_needs_in_turn() {
+    (0..6).for_each(|seed| build_on_two_removed_writers(seed, "dan"));
+}
+
+#[test]
+fn a_needed_edit_is_merged_once_its_blob_has_come() {
+    (0..6).for_each(|seed| build_on_two_removed_writers(seed, &"x".repeat(100_000)));
 }

@@ -8,13 +8,13 @@ use tessellate_wire::record::Record;
 
 use super::opening::Opened;
 use super::{Accepted, Replica, StreamKey, UNKNOWN_SIGNER, Waiting, WaitingKey, parse_edit, stream_of};
-use crate::Store;
 use crate::board::evidence::{Evidence, Hearsay, names_unknown_key};
 use crate::board::kept::Lost;
 use crate::context::Core;
 use crate::cursor::{Arrival, Cursor, Place};
 use crate::membership::Authority;
 use crate::sealing::parse_authored;
+use crate::{Edits, Store};
 
 impl Replica {
     /// Accepts the waiting records whose predecessor, epoch, key, blob or evidence has arrived.
@@ -92,7 +92,7 @@ impl Replica {
     pub fn needed<S: Store>(
         &mut self,
         core: &mut Core<S>,
-        is_needed: impl Fn(&[u8]) -> bool,
+        is_needed: impl Fn(&Edits, &[u8]) -> bool,
     ) -> Vec<Accepted> {
         let mut candidates: Vec<_> = self.pending.waiting.clone().into_iter().collect();
         candidates.sort_by_cached_key(|((stream, ..), waiting)| {
@@ -109,7 +109,7 @@ impl Replica {
                 && matches!(core.authority(self.group, &record.header), Authority::LostIn(_))
                 && let Some(Opened { epoch, update, .. }) = self.open(core, &record, edits)
             {
-                let ends_chain = is_needed(&update);
+                let ends_chain = is_needed(&edits, &update);
                 let arrival = Arrival { record: waiting.record, digest, place };
                 chain.push(Accepted { edits, epoch, update, arrival });
                 if ends_chain {
