@@ -1,15 +1,14 @@
-//! "Saved" and "synced" are true, and the same edits make the same board.
+//! "Saved" is true, and the same edits make the same board.
 
 use std::collections::BTreeMap;
 
 use tessellate_device::{Document, EditId, EditState, YrsDocument};
 use tessellate_wire::codec::decode_first;
-use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Authored, Kind, Record};
-use tessellate_wire::{GroupId, Hash, Map, RelayId, RelaySet, Topic};
+use tessellate_wire::{GroupId, Hash, Map, RelayId, RelaySet, Set, Topic};
 use yrs::{GetString, Map as _, ReadTxn, Transact};
 
 use super::PLAINTEXT;
@@ -21,14 +20,14 @@ pub const TEXT: &str = "text";
 #[derive(Default)]
 pub struct Edits {
     pub made: Vec<Made>,
+    /// The digests of records as devices sent them. A spoiled copy names an edit, and is not one.
+    submitted: Set<Hash>,
     /// The relays that have ever synced each record.
     holders: Map<Hash, RelaySet>,
     /// The same for each edit, however often it was sealed.
     edit_holders: Map<(GroupId, EditId), RelaySet>,
     /// A hash of the board that each set of marks has made.
     boards: Map<(GroupId, Hash), (Dev, Hash)>,
-    /// The marks of the saved edits that a majority held when a device asked for a board that is not synced yet.
-    owed: BTreeMap<(Dev, GroupId), Vec<String>>,
 }
 
 #[derive(Debug, Clone)]
@@ -69,13 +68,22 @@ impl Edits {
         }
     }
 
-    pub fn see_synced(&mut self, relay: RelayId, topic: &Topic, records: &Records) {
+    pub fn see_submitted(&mut self, topic: &Topic, records: &Records) {
+        self.submitted.extend(records.iter().map(|record| Record::digest(topic, record)));
+    }
+
+    /// Returns the edits in the records.
+    pub fn see_synced(&mut self, relay: RelayId, topic: &Topic, records: &Records) -> Vec<(GroupId, EditId)> {
+        let mut held = Vec::new();
         for record in records.iter() {
-            self.holders.entry(Record::digest(topic, record)).or_default().insert(relay);
-            for edit in edits_in(topic, record).into_iter().flatten() {
-                self.edit_holders.entry(edit).or_default().insert(relay);
+            let digest = Record::digest(topic, record);
+            self.holders.entry(digest).or_default().insert(relay);
+            if self.submitted.contains(&digest) {
+                held.extend(edits_in(topic, record).into_iter().flatten());
             }
         }
+        held.iter().for_each(|edit| _ = self.edit_holders.entry(*edit).or_default().insert(relay));
+        held
     }
 
     pub fn see_proof(&self, proof: &SavedProof, liars: RelaySet) {
@@ -110,24 +118,6 @@ impl Edits {
             if made.state != Some(EditState::Saved) {
                 made.state = Some(state);
             }
-        }
-    }
-
-    pub fn see_subscribed(&mut self, device: Dev, group: GroupId, liars: RelaySet) {
-        let is_owed = |made: &&Made| {
-            let holders = self.edit_holders.get(&(group, made.id)).copied().unwrap_or_default();
-            made.group == group
-                && made.state == Some(EditState::Saved)
-                && holders.iter().filter(|relay| !liars.contains(*relay)).count() >= MAJORITY
-        };
-        let marks = || self.made.iter().filter(is_owed).map(|made| made.mark.clone()).collect();
-        self.owed.entry((device, group)).or_insert_with(marks);
-    }
-
-    pub fn see_board_synced(&mut self, device: Dev, group: GroupId, document: &YrsDocument) {
-        let text = read_text(document);
-        for mark in self.owed.remove(&(device, group)).unwrap_or_default() {
-            assert!(text.contains(&mark), "{device:?} calls {group:?} synced without the saved edit {mark}");
         }
     }
 

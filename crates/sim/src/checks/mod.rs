@@ -4,6 +4,7 @@ mod edits;
 mod epochs;
 mod removal;
 mod secrecy;
+mod synced;
 
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ use self::epochs::Epochs;
 use self::removal::Removals;
 pub use self::secrecy::PLAINTEXT;
 use self::secrecy::Secrecy;
+use self::synced::Synced;
 use crate::world::Written;
 use crate::{Dev, Message, Packet, Place, SimDevice};
 
@@ -29,6 +31,7 @@ pub struct Checks {
     pub edits: Edits,
     pub secrecy: Secrecy,
     pub removals: Removals,
+    synced: Synced,
 }
 
 impl Checks {
@@ -40,6 +43,7 @@ impl Checks {
             edits: Edits::default(),
             secrecy: Secrecy::default(),
             removals: Removals::default(),
+            synced: Synced::default(),
         }
     }
 
@@ -51,6 +55,7 @@ impl Checks {
                 Place::Device(device),
             ) => {
                 self.secrecy.see_submitted(device, topic, records);
+                self.edits.see_submitted(topic, records);
             }
             (
                 Message::ToRelay(ToRelay::Request(Request::Subscribe {
@@ -58,7 +63,7 @@ impl Checks {
                     interest: Interest::Live,
                 })),
                 Place::Device(device),
-            ) => self.edits.see_subscribed(device, *group, self.liars),
+            ) => self.synced.see_subscribed(device, *group, &self.edits.made, self.liars),
             (Message::ToDevice(ToDevice::Saved(proof)), Place::Node(node))
                 if !self.liars.contains(node.relay) =>
             {
@@ -109,7 +114,11 @@ impl Checks {
         for item in written {
             match item {
                 Written::Row(value) => self.epochs.see_synced_row(node, value),
-                Written::Records(topic, records) => self.edits.see_synced(node.relay, &topic, &records),
+                Written::Records(topic, records) => {
+                    for edit in self.edits.see_synced(node.relay, &topic, &records) {
+                        self.synced.see_held(node.relay, edit, self.epochs.newest(edit.0).unwrap_or(0));
+                    }
+                }
             }
         }
     }
@@ -129,10 +138,10 @@ impl Checks {
                     self.edits.see_board(device, *group, document);
                 }
             }
-            Event::Synced { group } if core.board_status(*group).is_synced => {
-                if let Some(document) = core.document(*group).filter(|_| !self.epochs.are_forks_allowed) {
-                    self.edits.see_board_synced(device, *group, document);
-                }
+            Event::Synced { group }
+                if core.board_status(*group).is_synced && !self.epochs.are_forks_allowed =>
+            {
+                self.synced.see_synced(device, core, *group, self.liars)
             }
             Event::Membership(event) => {
                 self.epochs.see_event(device, event);
