@@ -88,6 +88,7 @@ impl Member {
         self.roster = decision.roster;
         self.mls = mls;
         self.prepared = None;
+        self.rehearsal.take_if(|rehearsal| rehearsal.previous != self.roster.fingerprint());
         self.root = root;
         self.pending.handle_epoch(root);
         Ok(decision.transition)

@@ -2,9 +2,11 @@
 
 mod follow;
 mod propose;
+mod rehearsal;
 mod seeds;
 
 use bytes::Bytes;
+use rehearsal::Rehearsal;
 use seeds::{Nonce, Pending, Root};
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{Hash, Rng};
@@ -27,6 +29,7 @@ pub struct Member {
     pending: Pending,
     /// Saves making the latest proposal's commit again when it is chosen.
     prepared: Option<Box<Prepared>>,
+    rehearsal: Option<Box<Rehearsal>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -130,6 +133,7 @@ impl Member {
             root: None,
             pending: Pending::default(),
             prepared: None,
+            rehearsal: None,
         }
     }
 

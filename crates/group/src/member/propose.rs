@@ -37,7 +37,14 @@ impl Member {
     /// that are not waiting or would remove this device.
     /// The epoch does not move until the chosen value, this or another, is given to [`Member::process`].
     pub fn propose(&mut self, intents: &[Intent], unix_s: u64, rng: &mut Rng) -> Result<EpochValue, Error> {
-        let built = self.build(self.keyed()?, Basis::Previous, intents, unix_s, random_bytes(rng))?;
+        // Taken, since a nonce must serve for one proposal only.
+        let rehearsal =
+            self.rehearsal.take().filter(|rehearsal| rehearsal.previous == self.roster.fingerprint());
+        let build = |nonce| self.build(self.keyed()?, Basis::Previous, intents, unix_s, nonce);
+        let built = match rehearsal {
+            Some(mut rehearsal) => rehearsal.agreements.lend(|| build(rehearsal.nonce)),
+            None => build(random_bytes(rng)),
+        }?;
         Ok(self.offer(built))
     }
 

@@ -81,7 +81,11 @@ impl Member {
 
     /// For a commit that starts the next epoch.
     pub(super) fn commit_seeds(&self, root: Root, nonce: &[u8]) -> CommitSeeds {
-        let label = (self.roster.fingerprint(), nonce);
+        self.commit_seeds_after(self.roster.fingerprint(), root, nonce)
+    }
+
+    pub(super) fn commit_seeds_after(&self, previous: Hash, root: Root, nonce: &[u8]) -> CommitSeeds {
+        let label = (previous, nonce);
         CommitSeeds {
             basis: self.identity.secret("tessellate new MLS group", &label),
             commit: self.identity.secret("tessellate commit", &(root, label)),

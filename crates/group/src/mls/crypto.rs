@@ -22,8 +22,8 @@ use tessellate_wire::Rng;
 use tessellate_wire::crypto::Seed;
 use zeroize::Zeroizing;
 
-use super::sealing;
 use super::signatures::verifies;
+use super::{agreements, sealing};
 
 pub const CIPHER_SUITE: CipherSuite = CipherSuite::CURVE25519_AES128;
 
@@ -230,7 +230,7 @@ impl DhType for SeededDh {
     }
 
     fn dh(&self, secret: &HpkeSecretKey, public: &HpkePublicKey) -> Result<Vec<u8>> {
-        self.ecdh.dh(secret, public).map_err(failed)
+        agreements::recall_or(secret, public, || self.ecdh.dh(secret, public).map_err(failed))
     }
 
     fn to_public(&self, secret: &HpkeSecretKey) -> Result<HpkePublicKey> {

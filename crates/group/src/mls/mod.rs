@@ -1,5 +1,6 @@
 //! The bridge to mls-rs.
 
+mod agreements;
 mod commit;
 mod crypto;
 mod keyed;
@@ -9,6 +10,7 @@ mod public;
 mod sealing;
 mod signatures;
 
+pub use agreements::Agreements;
 pub use commit::ParsedCommit;
 pub use keyed::{Keyed, PackageSecret};
 pub use leaf::{Leaves, NewLeaf};

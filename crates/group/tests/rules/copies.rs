@@ -115,3 +115,34 @@ fn offers_that_release_0_1_0_left_undecided_are_still_followed() {
         assert_eq!(member.status(), Status::Active);
     }
 }
+
+#[test]
+fn a_rehearsed_commit_is_followed_by_members_and_remade_by_a_copy() {
+    let mut world = World::with(&[Editor; 5]);
+    let twin = copy(&mut world, FOUNDER);
+    let (first, second) = (world.remove(FOUNDER, 1), world.remove(FOUNDER, 2));
+    let open = world.propose(FOUNDER, &[first]).unwrap();
+    world.with_member(FOUNDER, Member::rehearse);
+    world.choose(&open);
+
+    let (rng_before, unix_s) = (world.rng.clone(), world.unix_s);
+    let rehearsed = world.propose(FOUNDER, std::slice::from_ref(&second)).unwrap();
+    assert!(world.rng == rng_before, "the rehearsal's nonce went unused");
+    let again = world.with_member(FOUNDER, |member, rng| member.clone().propose(&[second], unix_s, rng));
+    assert_ne!(again.unwrap().hash(), rehearsed.hash(), "a nonce served twice");
+    world.choose(&rehearsed);
+    world.assert_keys_follow_seats();
+    assert_eq!(world.member(twin).status(), Status::Active);
+}
+
+#[test]
+fn a_rehearsal_is_dropped_when_another_value_is_chosen() {
+    let mut world = World::with(&[Editor; 3]);
+    let (first, second) = (world.remove(FOUNDER, 1), world.remove(FOUNDER, 2));
+    world.propose(FOUNDER, std::slice::from_ref(&first)).unwrap();
+    world.with_member(FOUNDER, Member::rehearse);
+    world.commit(3, &[first]);
+    let rng_before = world.rng.clone();
+    assert_eq!(world.commit(FOUNDER, &[second]), [COMMITTED]);
+    assert!(world.rng != rng_before, "the commit drew no nonce of its own");
+}

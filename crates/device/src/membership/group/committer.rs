@@ -28,6 +28,9 @@ const STALLED_PREPARES: u32 = 3;
 /// A large value takes longer to build, send and validate than the proposer waits before repeating it.
 const TIME_PER_BYTE: Duration = Duration::from_micros(2);
 
+/// A rehearsal keeps the device busy, so what it has just sent gets this long to leave.
+const REHEARSAL_DELAY: Duration = Duration::from_millis(30);
+
 pub(super) struct Committer {
     group: GroupId,
     key: SecretKey,
@@ -53,6 +56,7 @@ struct Turn {
     /// An intent was left for another member.
     has_skipped: bool,
     prepares: u32,
+    rehearse_at: Option<Time>,
 }
 
 impl Committer {
@@ -170,6 +174,20 @@ impl Committer {
         }
     }
 
+    /// Starts on the next commit while relays answer. Returns when to be called again.
+    fn use_the_wait(&mut self, host: &mut dyn Host, member: &mut Member) -> Option<Time> {
+        let (turn, now) = (self.turn.as_mut()?, host.clock().now);
+        let planned = turn.rehearse_at.take();
+        if self.unsent.is_some() || !member.should_rehearse(&turn.intents) {
+            return None;
+        }
+        turn.rehearse_at = Some(planned.unwrap_or(now + REHEARSAL_DELAY)).filter(|at| now < *at);
+        if turn.rehearse_at.is_none() {
+            member.rehearse(host.rng());
+        }
+        turn.rehearse_at
+    }
+
     /// Call once the group's rows are written. The commit may hold an intent of the device's own, and rest on its
     /// seed, that are not yet durable. Nothing else in it needs the disk.
     pub fn send_accept(&mut self, host: &mut dyn Host, are_own_intents_durable: bool) {
@@ -211,7 +229,8 @@ impl Replica {
             }
         }
         self.committer.advance(host, &mut self.member, reset);
-        self.committer.proposer.as_ref()?.deadline()
+        let rehearse_at = self.committer.use_the_wait(host, &mut self.member);
+        self.committer.proposer.as_ref()?.deadline().into_iter().chain(rehearse_at).min()
     }
 }
 
