@@ -83,7 +83,7 @@ impl Draft<'_> {
             self.check_newcomer(user, link.joined.saturating_sub(1))?;
         }
         self.seat_member(package)?.invited_by = Some(pass.leaf);
-        self.roster.users.entry(user).or_insert(invite.role);
+        self.roster.users.insert(user, self.roster.role(user).unwrap_or(invite.role));
         Ok(())
     }
 
@@ -143,7 +143,7 @@ impl Draft<'_> {
         self.added.insert(device, leaf);
         let package_to_keep = (kind != SeatKind::Device).then(|| Box::new(package.clone()));
         let seat = Seat { package: package_to_keep, ..self.new_seat(&package.credential, kind) };
-        Ok(self.roster.seats.entry(device).or_insert(seat))
+        Ok(self.roster.seats.insert(device, seat))
     }
 
     fn new_seat(&self, credential: &Credential, kind: SeatKind) -> Seat {

@@ -3,12 +3,14 @@
 mod admission;
 mod draft;
 mod removal;
+mod sorted;
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
 pub(crate) use draft::{Decision, Draft};
 use serde::{Deserialize, Serialize};
+use sorted::SortedMap;
 use tessellate_wire::{DeviceId, GroupId, Hash, UserId};
 
 use crate::history::HistoryDigest;
@@ -25,8 +27,8 @@ pub struct Roster {
     last_committer: Option<DeviceId>,
     last_revocation: u64,
     is_deleted: bool,
-    users: BTreeMap<UserId, Role>,
-    seats: BTreeMap<DeviceId, Seat>,
+    users: SortedMap<UserId, Role>,
+    seats: SortedMap<DeviceId, Seat>,
     invites: BTreeMap<DeviceId, Invite>,
     /// The epoch of each user's latest removal, while an older intent or link could still undo it.
     removed_in: BTreeMap<UserId, u64>,
@@ -254,8 +256,8 @@ impl Roster {
             last_committer: None,
             last_revocation: 0,
             is_deleted: false,
-            users: BTreeMap::new(),
-            seats: BTreeMap::new(),
+            users: SortedMap::new(),
+            seats: SortedMap::new(),
             invites: BTreeMap::new(),
             removed_in: BTreeMap::new(),
             revoked: BTreeMap::new(),
