@@ -214,7 +214,12 @@ fn work(arguments: &WorkArguments) -> Result<()> {
     if own_workers > 0 {
         rustix::process::nice(HEAVY_NICENESS)?;
     }
-    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(threads).enable_all().build()?;
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if teams.iter().any(|team| workload.has_burst(team.class)) {
+        // A thread otherwise looks at its timers once in 61 turns, and a turn that follows a commit takes 20 ms.
+        builder.event_interval(1);
+    }
+    let runtime = builder.worker_threads(threads).enable_all().build()?;
     let (tally, histories) = runtime.block_on(worker::work(workload, seed, share, federation, start))?;
     runtime.shutdown_background();
     if let Some(path) = &arguments.history {

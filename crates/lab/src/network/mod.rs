@@ -1,6 +1,7 @@
 //! The emulated wide-area network: what it should be like at each moment, and the links that make it so.
 
 pub mod access;
+pub mod carrier;
 pub mod trunks;
 
 use tessellate_wire::ids::{MAJORITY, RELAYS};

@@ -12,6 +12,7 @@ use super::recorder::Recorder;
 use super::{Run, background, edits, lock};
 use crate::history::Seat;
 use crate::network::access::Access;
+use crate::network::carrier;
 use crate::time::Micros;
 use crate::workload::Region;
 
@@ -32,6 +33,16 @@ pub struct Opening {
     pub is_viewer: bool,
 }
 
+/// What a device runs on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Processors {
+    /// Its turns come at once.
+    Ample,
+    /// It queues behind the heavy work of its team.
+    Contended,
+    Background,
+}
+
 impl Device {
     /// Ends once others can add the device's user.
     pub async fn enrol(
@@ -39,7 +50,7 @@ impl Device {
         region: Region,
         seed: u64,
         enrolment: Enrolment,
-        is_in_background: bool,
+        processors: Processors,
     ) -> Result<Arc<Device>> {
         let recorder =
             Arc::new(Recorder::new(Access::new(run.network.clone(), run.clock.clone(), region, seed)));
@@ -47,14 +58,19 @@ impl Device {
         let (observer, access) = (recorder.clone(), recorder.access.clone());
         let dialer: Dialer = Arc::new(move |node, address| {
             let access = access.clone();
-            Box::pin(async move { Ok(Box::new(access.dial(node.relay, &address).await?) as Box<dyn Socket>) })
+            Box::pin(async move {
+                Ok(match processors {
+                    Processors::Contended => Box::new(carrier::dial(access, node.relay, address).await?),
+                    _ => Box::new(access.dial(node.relay, &address).await?) as Box<dyn Socket>,
+                })
+            })
         });
         let mut options = Options::new(run.config.federation.clone());
         options.config = run.config.clone();
         options.config.preferred_relay = Some(region);
         let options = options.dialer(dialer).on_event(move |event| observer.observe(event));
         let client = {
-            let _runtime = is_in_background.then(background::enter);
+            let _runtime = (processors == Processors::Background).then(background::enter);
             Client::create(MemoryStorage::default(), options, enrolment)?
         };
         recorder.record().client = Some(client.clone());

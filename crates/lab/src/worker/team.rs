@@ -11,7 +11,7 @@ use tessellate_wire::{GroupId, RelayId};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use super::device::{Device, Opening, step};
+use super::device::{Device, Opening, Processors, step};
 use super::{Run, changes, edits, lock};
 use crate::check;
 use crate::history::{Change, ChangeKind, GroupHistory, Seat};
@@ -115,8 +115,14 @@ impl Team {
         let is_reader = (self.plan.writers..self.plan.founders).contains(&device);
         let is_full = (0..self.plan.groups.len()).any(|group| self.plan.is_full(group, device));
         let is_timed = self.class().edits_per_s > 0.0 && is_full;
-        let yields = self.class().readers_yield && is_reader && !is_timed;
-        self.run.enrolling.pass(Device::enrol(&self.run, region, seed, enrolment, yields)).await
+        let processors = if self.class().readers_yield && is_reader && !is_timed {
+            Processors::Background
+        } else if self.run.workload.has_burst(self.plan.class) {
+            Processors::Contended
+        } else {
+            Processors::Ample
+        };
+        self.run.enrolling.pass(Device::enrol(&self.run, region, seed, enrolment, processors)).await
     }
 
     async fn found(&self, index: usize) -> Result<Arc<TeamGroup>> {

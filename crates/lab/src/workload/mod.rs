@@ -109,6 +109,14 @@ impl Workload {
         Ok(workload)
     }
 
+    /// Whether hundreds of these teams' devices will want a processor at once, while their waits are measured.
+    pub fn has_burst(&self, class: usize) -> bool {
+        let mut events = self.phases.iter().flat_map(|phase| &phase.events);
+        events.any(|event| {
+            matches!(event.action, Action::Burst { .. }) && event.teams == self.teams[class].name
+        })
+    }
+
     pub fn timeline(&self) -> Timeline {
         Timeline::new(&self.phases, self.drain_s)
     }
