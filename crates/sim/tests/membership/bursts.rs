@@ -48,16 +48,26 @@ fn start_burst(world: &mut World, each: usize) -> Burst {
     }
 }
 
-#[test]
-fn sixty_proposers_share_a_few_commits() {
-    let mut world = World::new(1);
-    let burst = start_burst(&mut world, 20);
+fn assert_few_commits(world: &mut World, each: usize) {
+    let burst = start_burst(world, each);
     for (device, change) in burst.changes {
         let epoch = world.await_outcome(device, change).unwrap().epoch;
         assert!(epoch <= burst.first_epoch + 6, "a change waited until epoch {epoch}");
     }
     world.assert_members(burst.group, &burst.staying);
+}
+
+#[test]
+fn sixty_proposers_share_a_few_commits() {
+    let mut world = World::new(1);
+    assert_few_commits(&mut world, 20);
     world.settle();
+}
+
+/// The group is large enough for its committer to rehearse commits.
+#[test]
+fn three_hundred_proposers_share_a_few_commits() {
+    assert_few_commits(&mut World::new(5), 100);
 }
 
 #[test]
