@@ -83,9 +83,7 @@ fn show(board: &Board, format: Format) -> anyhow::Result<()> {
     if format.json {
         return output::line(Value::Object(entries));
     }
-    entries.iter().try_for_each(|(key, value)| {
-        output::line(format_args!("{}\t{}", output::printable(key), output::cell(value)))
-    })
+    output::lines(entries.iter().map(|(key, value)| output::printable(key) + "\t" + &output::cell(value)))
 }
 
 async fn watch(session: &Session, group: GroupId) -> anyhow::Result<()> {

@@ -1,7 +1,7 @@
 //! Results, on standard output.
 
 use std::fmt::Display;
-use std::io::Write;
+use std::io::{BufWriter, Write};
 
 use serde_json::Value;
 
@@ -15,19 +15,23 @@ pub struct Format {
 impl Format {
     /// Prints an array of objects, or else one line of tab-separated `columns` for each.
     pub fn table(self, columns: &[&str], rows: impl IntoIterator<Item = Value>) -> anyhow::Result<()> {
-        let mut rows = rows.into_iter();
+        let rows = rows.into_iter();
         if self.json {
             return line(Value::from_iter(rows));
         }
-        rows.try_for_each(|row| {
-            line(columns.iter().map(|column| cell(&row[column])).collect::<Vec<_>>().join("\t"))
-        })
+        lines(rows.map(|row| columns.iter().map(|column| cell(&row[column])).collect::<Vec<_>>().join("\t")))
     }
 }
 
 /// Unlike `println!`, it survives a closed pipe.
 pub fn line(text: impl Display) -> anyhow::Result<()> {
-    Ok(writeln!(std::io::stdout(), "{text}")?)
+    lines([text])
+}
+
+pub fn lines(texts: impl IntoIterator<Item = impl Display>) -> anyhow::Result<()> {
+    let mut output = BufWriter::new(std::io::stdout().lock());
+    texts.into_iter().try_for_each(|text| writeln!(output, "{text}"))?;
+    Ok(output.flush()?)
 }
 
 pub fn cell(value: &Value) -> String {
