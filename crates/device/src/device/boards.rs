@@ -152,10 +152,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Stores and uploads an attachment. The app puts the id in the document.
     pub fn add_attachment(&mut self, group: GroupId, content: &[u8]) -> Result<BlobId, Error> {
         self.check_writable(group).and(check_size("an attachment", content, MAX_BLOB_BYTES))?;
-        let content = Bytes::copy_from_slice(content);
-        let blob = self.outbox.push_blob(&mut self.core, group, &content);
-        blob::store(&mut self.core.context.rows, Topic::Blob(group, blob), &content);
-        Ok(blob)
+        Ok(self.outbox.push_attachment(&mut self.core, group, &Bytes::copy_from_slice(content)))
     }
 
     /// The attachment, if the device has it. If not, it is fetched and

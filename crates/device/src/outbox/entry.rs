@@ -21,17 +21,9 @@ use crate::{EditId, Edits, Store};
 pub(crate) enum Cargo {
     /// With a `blob`, the update travels in that and the record only points to it. A blob without
     /// an update is an attachment that is released.
-    Edits {
-        edits: Edits,
-        update: Bytes,
-        blob: Option<BlobId>,
-    },
-    Chunk {
-        stream: StreamId,
-        index: u64,
-        count: u64,
-        data: Bytes,
-    },
+    Edits { edits: Edits, update: Bytes, blob: Option<BlobId> },
+    /// In the store, an attachment's has no `data`: that is in the attachment's own row.
+    Chunk { stream: StreamId, index: u64, count: u64, data: Bytes },
     /// Signed already, and sent as it is.
     Record(Bytes),
 }

@@ -54,7 +54,17 @@ pub(crate) struct Permit {
 impl Outbox {
     pub fn load<S: Store>(context: &mut Context<S>) -> Outbox {
         let mut outbox = Outbox::default();
-        for (topic, row, cargo) in context.rows.scan(&Table::Outbox.key()) {
+        for (topic, row, mut cargo) in context.rows.scan(&Table::Outbox.key()) {
+            if let Cargo::Chunk { index, data, .. } = &mut cargo
+                && data.is_empty()
+            {
+                let Some(stored) = context.rows.get_bytes(&Table::Chunk.numbered(topic, *index)) else {
+                    // The attachment was removed before its upload ended.
+                    context.rows.delete(Table::Outbox.numbered(topic, row));
+                    continue;
+                };
+                *data = stored;
+            }
             outbox.enqueue(context, topic, row, cargo);
         }
         outbox.load_gates(context);
@@ -107,7 +117,26 @@ impl Outbox {
         edits
     }
 
-    pub fn push_blob<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
+    /// Also stores the attachment. The outbox's own rows leave the data out, which halves what is written.
+    pub fn push_attachment<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        group: GroupId,
+        content: &Bytes,
+    ) -> BlobId {
+        let (stream, context) = (core.context.new_stream(), &mut core.context);
+        let blob = blob::id(core.id, stream);
+        let topic = Topic::Blob(group, blob);
+        blob::store(&mut context.rows, topic, content);
+        for (index, count, data) in blob::chunks(content) {
+            let chunk = |data| Cargo::Chunk { stream, index, count, data };
+            context.rows.put(Table::Outbox.numbered(topic, index), &chunk(Bytes::new()));
+            self.enqueue(context, topic, index, chunk(data));
+        }
+        blob
+    }
+
+    fn push_blob<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
         let stream = core.context.new_stream();
         self.push_chunks(core, group, stream, content)
     }

@@ -129,6 +129,32 @@ fn an_attachment_survives_its_uploader_crashing_and_is_fetched_only_on_demand() 
 }
 
 #[test]
+fn a_restart_resumes_an_empty_attachment_and_drops_a_removed_one() {
+    let mut world = World::new(3);
+    let ([ann, bob], group) = team(&mut world);
+    world.isolate(ann);
+    let [empty, removed] = [Vec::new(), vec![7; 2_000_000]]
+        .map(|content| world.act(ann, |core| core.add_attachment(group, &content)).unwrap());
+    world.act(ann, |core| core.remove_attachment(group, removed)).unwrap();
+    world.run_for(ms(300));
+    world.restart(ann);
+    world.heal();
+    let later = world.set(ann, group, "later", "1");
+    world.run_until("later edits are saved", |world| world.is_saved(later));
+
+    let fetch = |world: &mut World, blob| {
+        let ask = |_| {
+            world.run_for(Duration::from_secs(1));
+            world.act(bob, |core| core.attachment(group, blob))
+        };
+        (0..60).map(ask).find_map(Result::transpose).map(|answer| answer.map(|content| content.len()))
+    };
+    assert_eq!(fetch(&mut world, empty), Some(Ok(0)));
+    assert_eq!(fetch(&mut world, removed), Some(Err(Error::NoSuchAttachment)));
+    world.settle();
+}
+
+#[test]
 fn an_attachment_that_is_removed_while_it_downloads_is_never_returned_in_part() {
     let mut world = World::new(3);
     world.device_config.page_bytes = 1;
