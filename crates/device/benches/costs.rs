@@ -5,10 +5,10 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use ed25519_dalek::{Signature, VerifyingKey, verify_batch};
 use rand::SeedableRng;
 use tessellate_device::{Document, YrsDocument};
-use tessellate_wire::record::{Header, Kind, Record};
+use tessellate_wire::crypto::hold_together;
+use tessellate_wire::record::{Authored, Header, Kind, Record};
 use tessellate_wire::{DeviceId, GroupId, Rng, SecretKey, StreamId, Topic};
 use yrs::{Map, WriteTxn};
 
@@ -49,12 +49,9 @@ fn signatures() {
     for size in [4, PAGE] {
         time(&format!("Verify in batches of {size}"), PAGE, || {
             for batch in records.chunks(size) {
-                let keys = vec![VerifyingKey::from_bytes(&author.0).expect("it is a key"); size];
-                let hashes: Vec<_> = batch.iter().map(|record| record.signed_hash(&topic)).collect();
-                let messages: Vec<&[u8]> = hashes.iter().map(|hash| &hash.0[..]).collect();
-                let signatures: Vec<_> =
-                    batch.iter().map(|record| Signature::from_bytes(&record.signature.0)).collect();
-                assert!(verify_batch(&messages, &signatures, &keys).is_ok());
+                let signed =
+                    |record: &Authored| (author.key(), record.signed_hash(&topic).0, record.signature);
+                assert!(hold_together(batch.iter().map(signed)));
             }
         });
     }

@@ -2,9 +2,11 @@
 
 pub mod batch;
 pub(crate) mod side_by_side;
+mod together;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
+pub use together::hold_together;
 
 use crate::{Rng, byte_string, codec, ed25519, signature_memo};
 

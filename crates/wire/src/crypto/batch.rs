@@ -7,7 +7,7 @@ use std::cell::RefCell;
 
 use ed25519_dalek::VerifyingKey;
 
-use super::{PublicKey, Signature};
+use super::{PublicKey, Signature, hold_together};
 
 /// A signature that was taken as valid and has yet to be checked.
 struct Unchecked {
@@ -47,11 +47,8 @@ pub fn holds_alone(key: PublicKey, message: &[u8], signature: Signature) -> bool
 }
 
 fn all_hold(all: &[Unchecked]) -> bool {
-    let messages: Vec<_> = all.iter().map(|each| &each.message[..]).collect();
-    let signatures: Vec<_> = all.iter().map(|each| each.signature.0.into()).collect();
-    let keys: Result<Vec<_>, _> = all.iter().map(|each| VerifyingKey::from_bytes(&each.key.0)).collect();
     // A batch also fails some crafted signatures that are valid alone.
-    keys.and_then(|keys| ed25519_dalek::verify_batch(&messages, &signatures, &keys)).is_ok()
+    hold_together(all.iter().map(|each| (each.key, &each.message, each.signature)))
         || all.iter().all(|each| holds_alone(each.key, &each.message, each.signature))
 }
 
