@@ -97,8 +97,10 @@ impl TeamPlan {
 
         let groups = (0..class.groups).map(|group| {
             // From the quiet end, so that full groups are not busier than their share.
+            // No full device keeps up with a whole team that writes as fast as it can.
+            let is_within_team = class.count == 1 || class.window.is_some();
             let nth =
-                if class.count == 1 { class.groups - 1 - group } else { (class.count - 1 - number) / sizes };
+                if is_within_team { class.groups - 1 - group } else { (class.count - 1 - number) / sizes };
             let is_full = is_chosen(nth, class.full_share);
             GroupPlan {
                 weight: zipf(class, group * class.count + number) / total_weight,
