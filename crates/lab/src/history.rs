@@ -37,6 +37,8 @@ pub struct Seat {
     pub forked_in: Option<u64>,
     /// When the SDK would not take an edit.
     pub edits_turned_down: Vec<Micros>,
+    /// When those edits were made that the SDK took, and later reported as refused.
+    pub edits_refused: Vec<Micros>,
     /// By stream and sequence number.
     pub sent: BTreeMap<StreamId, Vec<Sent>>,
     pub got: Map<StreamId, Ranges>,
@@ -132,6 +134,7 @@ impl Seat {
             epochs: Vec::new(),
             forked_in: None,
             edits_turned_down: Vec::new(),
+            edits_refused: Vec::new(),
             sent: BTreeMap::new(),
             got: Map::default(),
             arrivals: None,

@@ -101,10 +101,16 @@ impl<'a> Group<'a> {
     }
 
     /// An edit may go unsaved if its author went away, or was removed before it could be saved.
+    /// An author that has yet to hear that it was added again still edits from its old seat, and must be told no.
     pub fn is_owed_saving(&self, author: usize, edit: &Sent) -> bool {
+        let seat = self.seats[author];
         let mut removals = self.changes.iter().filter(|change| change.removes(author));
-        let was_outside = removals.any(|removal| edit.made < self.added_again(author, removal));
-        !self.seats[author].is_away && !was_outside
+        let was_outside = removals.any(|removal| {
+            let had_old_seat = removal.committed_in().is_some_and(|epoch| edit.made < seat.reached(epoch));
+            edit.made < self.added_again(author, removal)
+                || had_old_seat && seat.edits_refused.contains(&edit.made)
+        });
+        !seat.is_away && !was_outside
     }
 
     /// When the first device learned that a removed one had been added again. Asking opens nothing.

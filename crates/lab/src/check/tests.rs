@@ -130,6 +130,32 @@ fn each_kind_of_leak_to_a_removed_device_is_caught() {
 }
 
 #[test]
+fn a_device_that_is_added_again_unawares_must_have_its_edits_saved_or_refused() {
+    let unsaved = |made: Micros, is_refused: bool| {
+        broken("", |history| {
+            let (kind, outcome) = (ChangeKind::Add(CAROL..CAROL + 1), Outcome::Committed { epoch: 3 });
+            history.changes.push(Change {
+                asker: ALICE,
+                kind,
+                asked: 35 * SECOND,
+                ended: 36 * SECOND,
+                outcome,
+            });
+            for (seat, at) in history.seats.iter_mut().zip([36, 36, 50]) {
+                enter(seat, 3, at * SECOND);
+            }
+            let carol = &mut history.seats[CAROL];
+            (carol.is_member, carol.is_viewer) = (true, false);
+            carol.sent_mut(stream(CAROL), 0..1, made);
+            carol.edits_refused.extend(is_refused.then_some(made));
+        })
+    };
+    assert_eq!(unsaved(40 * SECOND, true), []);
+    assert_eq!(unsaved(40 * SECOND, false), [Promise::Progress]);
+    assert_eq!(unsaved(51 * SECOND, true), [Promise::Progress]);
+}
+
+#[test]
 fn only_a_committed_add_ends_a_removal() {
     let asked_back_at_35 = |edited_at: Micros, outcome: Outcome| {
         broken("", |history| {

@@ -66,6 +66,10 @@ impl Recorder {
                 self.with_seat(*group, |seat| seat.sent_mut(edits.first.stream, sequences(edits), now).len());
             }
             Event::Edits { group, edits, state: EditState::Saved } => self.saved(*group, edits, now),
+            Event::Edits { group, edits, state: EditState::Refused } => self.with_seat(*group, |seat| {
+                let refused = seat.sent_mut(edits.first.stream, sequences(edits), now).to_vec();
+                seat.edits_refused.extend(refused.iter().map(|edit| edit.made));
+            }),
             Event::Rebuilt { group } => self.with_seat(*group, |seat| seat.got.clear()),
             Event::Synced { group } => self.with_seat(*group, |seat| seat.synced(now)),
             Event::Connectivity(connectivity) => self.connectivity(*connectivity, now),
