@@ -45,6 +45,7 @@ It passed 2,000 seeds and failed 19 of 100,000, at 4d44dac:
 | 2, such as 92697 | The check counted a copy that a liar had spoiled, since its header still named the edit. | The check now counts only records as devices sent them. That also makes the check of "saved" stricter. |
 | 7, such as 52656 | The edit raced its author's removal, and one signer lied or lost its disk. It counts only when the other's pledge comes, about half a minute later. | Not mended. The check excuses it, and the guarantees say so. |
 
+The second and third rows were mended together, and told apart by whether the document had a gap.
 Comparing boards at rest had hidden the first two for good, because some writer always came back and published the records again.
 
 For the last, a reader cannot tell such an edit from one that will never count: both lie under one fence. The signer could publish its pledge
