@@ -1,5 +1,8 @@
 //! Rules whose breach needs a race so narrow that thousands of seeds do not meet it.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Lie, Message, Place, World, ms, relay};
 use tessellate_wire::device::ToDevice;
@@ -100,8 +103,17 @@ fn an_edit_is_not_saved_without_what_it_builds_on() {
     world.run_until("Bob sees it", |world| world.board(bob, group).contains_key("key"));
     world.destroy(ann);
     world.isolate(relay(0));
+    let has_receipts = Rc::new(Cell::new(false));
+    let seen = has_receipts.clone();
+    world.tamper(move |packet| {
+        let is_saved = matches!(packet.message, Message::ToDevice(ToDevice::Saved(_)));
+        seen.update(|seen| seen || (is_saved && packet.to == bob.into()));
+        Fate::Deliver
+    });
     let edit = world.set(bob, group, "key", "second");
     world.run_for(ms(600));
+    // Bob's device would hold the edit back anyway, so the relays' rule is checked apart.
+    assert!(!has_receipts.get(), "a relay that lacks Ann's edit signed for Bob's");
     assert!(!world.is_saved(edit), "the receipt of a relay that lacks Ann's edit counted");
 
     world.stop_tampering();
