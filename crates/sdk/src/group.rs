@@ -64,6 +64,12 @@ impl Group {
         self.client.shared.wait_for(|state| Ok(is_flushed(&state.device).then_some(()))).await
     }
 
+    /// Like [`Group::flush`], for attachments. A quota can hold one up for good.
+    pub async fn flush_attachments(&self) -> Result<()> {
+        let is_flushed = |device: &Core| device.board_status(self.id).unsaved_attachments == 0;
+        self.client.shared.wait_for(|state| Ok(is_flushed(&state.device).then_some(()))).await
+    }
+
     /// `None` if the device has never heard of the group.
     pub fn info(&self) -> Result<Option<GroupInfo>> {
         self.client.shared.read(|state| Ok(state.device.membership().group(self.id).cloned()))

@@ -61,7 +61,7 @@ impl Command {
             Command::Whoami(session) => {
                 Session::resume(&home, session, async |session| output::line(session.client.user())).await
             }
-            Command::Sync(session) => Session::resume(&home, session, Session::sync_everything).await,
+            Command::Sync(session) => Session::resume(&home, session, Session::sync_with_attachments).await,
             Command::Device(Family { command, session }) => command.run(&home, session).await,
             Command::Group(Family { command, session }) => {
                 Session::resume(&home, session, async |session| command.run(session).await).await

@@ -141,6 +141,15 @@ impl Session {
         self.confirm(sync_and_flush_all(&self.client)).await
     }
 
+    /// Other commands do not wait for earlier attachments, which may be large or over a quota.
+    pub async fn sync_with_attachments(&self) -> anyhow::Result<()> {
+        self.sync_everything().await?;
+        for info in self.client.groups()? {
+            self.confirm(self.client.group(info.group).flush_attachments()).await?;
+        }
+        Ok(())
+    }
+
     async fn run(self, work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>) -> anyhow::Result<()> {
         let result = work(&self).await;
         if self

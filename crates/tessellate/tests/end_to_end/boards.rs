@@ -82,6 +82,23 @@ fn attachments_are_added_fetched_and_removed() {
     bob.refused(&["attachment", "get", &group, &"5a".repeat(16)], "attachment");
 }
 
+#[test]
+fn sync_ends_only_once_an_attachment_that_was_added_offline_is_saved() {
+    const SIZE: usize = 5_000_000;
+    let mut relays = Relays::start();
+    let [alice, bob] = ["alice", "bob"].map(|name| relays.user(name));
+    let group = alice.group_with(&[&bob]);
+    let (file, fetched) = (relays.path("photo.png"), relays.path("fetched"));
+    std::fs::write(&file, noise(SIZE)).unwrap();
+    relays.kill(0..5);
+    let id = alice.unconfirmed(&["attachment", "add", &group, file.to_str().unwrap()]);
+    relays.restart(0..5);
+
+    alice.ok(&["sync"]);
+    bob.ok(&["attachment", "get", &group, &id, "--output", fetched.to_str().unwrap()]);
+    assert!(std::fs::read(&fetched).unwrap() == noise(SIZE));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_download_cut_at_nine_tenths_resumes_while_edits_flow() {
     const SIZE: usize = 50_000_000;
