@@ -28,7 +28,9 @@ const GAP_WITHIN: Duration = Duration::from_secs(2);
 pub(super) struct Full<D> {
     pub content: Content<D>,
     pub presence: Presence,
-    pub offers: Offers,
+    offers: Offers,
+    /// The relay has named its snapshots since a blob was found to be gone.
+    are_offers_fresh: bool,
     pub audit: Option<Box<Audit>>,
     draft: Draft,
     /// How many records were waiting at the last look, and when to see whether that has gone down.
@@ -45,7 +47,16 @@ enum Draft {
 impl<D: Document> Full<D> {
     pub fn new(content: Content<D>) -> Full<D> {
         let (presence, offers, audit) = Default::default();
-        Full { content, presence, offers, audit, draft: Draft::None, waiting: 0, gap_check: None }
+        Full {
+            content,
+            presence,
+            offers,
+            are_offers_fresh: false,
+            audit,
+            draft: Draft::None,
+            waiting: 0,
+            gap_check: None,
+        }
     }
 
     pub fn handle_snapshot_wanted(&mut self, outbox: &Outbox, confirm: Option<&[u8]>) {
@@ -121,15 +132,24 @@ impl<D: Document> Full<D> {
         is_loading || (early_bytes > MAX_EARLY_BYTES / 16 && !core.membership.is_current(group))
     }
 
-    /// Whether every removed writer's edit has been judged. If one needs witnesses for that, they are called.
+    pub fn handle_offers(&mut self, offers: Offers) {
+        (self.offers, self.are_offers_fresh) = (offers, self.content.replica.lacks_blob);
+    }
+
+    /// Whether no record that has been read is about to be merged or shed. Calls witnesses if one needs them.
     pub fn is_settled<S: Store>(&self, core: &mut Core<S>, feed: &Feed, witnesses: &mut Witnesses) -> bool {
-        let awaits_evidence = self.content.replica.awaits_evidence(core, &feed.cursor, witnesses.epoch);
+        let (replica, soon) = (&self.content.replica, core.context.now() + SOON);
+        let awaits_evidence = replica.awaits_evidence(core, &feed.cursor, witnesses.epoch);
         if awaits_evidence && !witnesses.is_asking() {
-            let at = core.context.now() + SOON;
-            witnesses.ask_by(at);
-            core.context.agenda.wake(feed.topic, at);
+            witnesses.ask_by(soon);
         }
-        !awaits_evidence && self.content.is_complete() && !self.content.awaits_verdict(core)
+        if awaits_evidence || replica.awaits_epoch(core) {
+            core.context.agenda.wake(feed.topic, soon);
+            return false;
+        }
+        // Relays free a blob once a snapshot has its edit.
+        let awaits_snapshot = replica.lacks_blob && !self.are_offers_fresh;
+        !awaits_snapshot && self.content.is_complete() && !self.content.awaits_verdict(core)
     }
 
     fn call_witnesses_early<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed, witnesses: &mut Witnesses) {

@@ -45,7 +45,7 @@ pub(crate) struct Board<D> {
     #[cfg(feature = "light")]
     tally: light::Tally,
     is_caught_up: bool,
-    /// Witnesses have confirmed it, and no removed writer's edit is about to be merged or shed.
+    /// Witnesses have confirmed it, and no record is about to be merged or shed.
     is_synced: bool,
     /// When to subscribe again, to hear of snapshots that replace what the relay no longer has.
     renew_at: Option<Time>,
@@ -151,7 +151,7 @@ impl<D: Document> Board<D> {
             self.tally = light::Tally::after_skip();
         }
         if let Some(full) = &mut self.full {
-            full.offers = Offers::new(snapshots, trimmed);
+            full.handle_offers(Offers::new(snapshots, trimmed));
         }
     }
 
@@ -257,6 +257,7 @@ impl<D: Document> Board<D> {
         // The board has had one more look since the witnesses first agreed, to judge what is in doubt.
         if was_synced
             && !self.is_synced
+            && !is_loading
             && self.full.as_ref().is_none_or(|full| full.is_settled(core, &self.feed, &mut self.witnesses))
         {
             self.is_synced = true;

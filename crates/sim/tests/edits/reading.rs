@@ -2,14 +2,17 @@
 
 use std::time::Duration;
 
+use tessellate_device::membership::Change;
 use tessellate_device::{EditId, Error, Event, Store};
-use tessellate_sim::{Dev, Message, Packet, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::log::{Head, LogId, Records, Run};
+use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{DeviceId, StreamId, Topic};
 
-use crate::{await_key, count_events, cut_from_peers, message_to, meter, move_to, relay_of, team};
+use crate::{await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, relay_of, team};
 
 #[test]
 fn a_reader_that_keeps_changing_relay_gets_each_saved_edit_once() {
@@ -187,4 +190,30 @@ fn a_relay_takes_an_edit_once_however_many_writers_hand_it_in() {
     let logs = world.store(world.federation().owner(relay(0), group.shard())).logs(&Topic::Board(group));
     let taken = logs.iter().filter(|span| span.log.relay == relay(0)).map(|span| span.head.position);
     assert_eq!(taken.sum::<u64>(), 1);
+}
+
+/// Only relay 4 has learnt the epoch, so its witness might be a liar's. The others hold an edit that is sealed in it.
+#[test]
+fn a_reader_is_not_synced_while_it_fetches_the_epoch_of_a_saved_edit() {
+    let mut world = World::new(7);
+    let ([ann, bob], group) = team(&mut world);
+    move_to(&mut world, bob, relay(4));
+    pin(&mut world, ann, relay(0));
+    world.tamper(|packet| match &packet.message {
+        Message::Peer(PeerMessage::Epoch(
+            EpochPeerMessage::Prepare { .. } | EpochPeerMessage::Accept { .. },
+        )) => Fate::Deliver,
+        Message::Peer(PeerMessage::Epoch(_)) if packet.to.relay() != Some(relay(4)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.commit(bob, group, Change::Rotate);
+    let edit = world.set(bob, group, "key", "1");
+    world.run_for(Duration::from_secs(1));
+    assert!(world.is_saved(edit) && world.board(ann, group).is_empty());
+    world.act(ann, |core| core.sync_board(group));
+    let is_synced = |world: &mut World| world.device(ann).board_status(group).is_synced;
+    assert!(!world.run_within(Duration::from_secs(5), is_synced));
+    world.stop_tampering();
+    world.run_until("it is synced", is_synced);
+    assert!(world.board(ann, group).contains_key("key"));
 }

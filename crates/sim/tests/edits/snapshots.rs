@@ -405,3 +405,26 @@ fn a_relay_that_learns_of_a_snapshot_from_a_liar_first_still_offers_its_confirma
     pin(&mut world, newcomer, relay(3));
     open_from_snapshot(&mut world, newcomer, group);
 }
+
+/// The reader has the record, and relays free its blob before it has that.
+#[test]
+fn a_reader_is_not_synced_without_a_removed_writers_edit_that_only_a_snapshot_still_has() {
+    let mut world = world(13, 20);
+    let ([ann, _, eve], group) = team(&mut world);
+    let newcomer = absent_viewer(&mut world, ann, group);
+    world.set(eve, group, "large", &"x".repeat(60_000));
+    world.run_for(Duration::from_secs(2));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.tamper(move |packet| match request_from(packet, newcomer) {
+        Some(Request::Fetch { topic: Topic::Blob(..), .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.start(newcomer);
+    world.open(newcomer, group);
+    world.run_for(Duration::from_secs(2));
+    write(&mut world, ann, group, 40);
+    await_trim(&mut world, group);
+    world.stop_tampering();
+    world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
+    assert!(world.board(newcomer, group).contains_key("large"));
+}

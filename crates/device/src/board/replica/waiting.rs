@@ -86,6 +86,13 @@ impl Replica {
         })
     }
 
+    /// Whether a record waits for an epoch that the device is still fetching. It gives up on one that never comes.
+    pub fn awaits_epoch<S: Store>(&self, core: &Core<S>) -> bool {
+        let mut records = self.pending.waiting.values().filter_map(|waiting| parse_authored(&waiting.record));
+        !core.membership.is_current(self.group)
+            && records.any(|record| Some(record.header.epoch) > core.epoch(self.group))
+    }
+
     /// Finds a doubtful record that a counting edit builds on, and returns its stream up to there.
     /// They stay waiting, so that the streams depend on the logs alone and are equal on every device.
     /// An edit may have been sent both alone and merged with later ones. The record that ends first is chosen.
