@@ -43,10 +43,14 @@ It passed 2,000 seeds and failed 19 of 100,000, at 4d44dac:
 | 6, such as 18713 | An edit built on one removed writer's record, and that on another's. The reader borrowed the first, which then waited inside the document and still looked needed. So the second was never reached. | Mended. With no writer left to publish them again, the saved edit was never applied. |
 | 4, such as 56667 | The needed record was oversized. The reader looked once, started the download and did not look again. | Mended. |
 | 2, such as 92697 | The check counted a copy that a liar had spoiled, since its header still named the edit. | The check now counts only records as devices sent them. That also makes the check of "saved" stricter. |
-| 7, such as 52656 | The edit raced its author's removal, and one signer lied or lost its disk. It counts only when the other's pledge comes, about half a minute later. | Not mended. The check excuses it, and the guarantees say so. |
+| 54502, 95140 | A removed writer's oversized edit was in a snapshot, and relays had freed its blob. A missing blob of a removed writer blocks nothing, since it may never have existed. | Mended: the reader first asks for the snapshots again. We had put these in the next row, as both runs lose a disk. They still failed once that was excused. |
+| 5, such as 52656 | The edit raced its author's removal, and one signer lied. It counts only when the other's pledge comes, about half a minute later. | Not mended. The check excuses it, and the guarantees say so. |
 
 The second and third rows were mended together, and told apart by whether the document had a gap.
 Comparing boards at rest had hidden the first two for good, because some writer always came back and published the records again.
 
-For the last, a reader cannot tell such an edit from one that will never count: both lie under one fence. The signer could publish its pledge
+The next sweep added 74945. The edit was sealed in an epoch that only one witness knew, and one witness alone may be lying. A reader now
+waits while it holds records of an epoch that it is still fetching. That ends, because it gives up on an epoch that never comes.
+
+For the last row, a reader cannot tell such an edit from one that will never count: both lie under one fence. The signer could publish its pledge
 with its fence. That takes a scan of the pledge rows at every removal, and still fails while the signer is out of reach, so it was not built.
