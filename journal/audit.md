@@ -1,7 +1,7 @@
-# Four audits
+# Five audits
 
 Each was made by a model that wrote none of the system and did not read its implementation, so the verdicts here are
-model-labelled. The harness is in [audit/](../audit/README.md). The last two ran on separate machines, with real power
+model-labelled. The harness is in [audit/](../audit/README.md). The last three ran on separate machines, with real power
 loss and partitions. None played a lying relay.
 
 ## The first
@@ -229,3 +229,50 @@ A second model checked the exception for partitions. It found these gaps. Each c
 
 Runs D to G were checked again with all four, and their verdicts stayed. H and I had them from the start. Run A kept no history, so its three excused leaks now count against it.
 Each arrived before its partition ended, so the new rule would excuse them too.
+
+## The fifth
+
+It listed 38 promises and checked 28. Ten virtual machines on one network took part: six with one core for the relays and the spare,
+and four with eight for the devices. The lab made 2,260 edits a second. No run on them was void, and each was played once.
+
+### Before the last fixes
+
+| Run | Commit | Faults | Failed on | Longest stall with one relay harmed |
+|---|---|---|---|---|
+| J | 5de863d | As C | **One `show` lacked a saved edit.** | 1.6 s |
+| K | 5de863d | As A | **Three did.** | 1.8 s |
+| L | d7dbac4 | The second list | Nothing | 1.9 s |
+
+**A read lacked the edit of a writer who was being removed.** Seven reads in J and K exited with 0 without an edit that had been saved
+0.4 to 1.1 s earlier. Each time, the author's removal committed during the read. The old allowance of 3 s had hidden this.
+d7dbac4 has the fix, and no read in run L lacked an earlier edit.
+
+**A disk that had room again took 9 to 10 s to catch up** in run L, against 0.6 s for a damaged one that started from nothing. That breaks no rule.
+
+**A removed guest's edit counted,** in one run on a single machine. Two relays were down when the removal committed. Then the other three
+went down, the two came up, and the guest wrote there. The guarantees list this under what cannot hold, and the checker does not excuse it.
+It was left so, since the record cannot show what a relay knew. Any run with a `_decides` fault can therefore fail by chance.
+
+**Devices now crash too.** The guarantees promise that, and no audit had played it. With `--fragile --full --trim` on one machine,
+all 17 rules held over 3,116 kills. The first draft woke a backup with no member online, which the guarantees exclude, and failed for that reason.
+A copy that its twin's key rotation had left behind saved nothing for as long as no majority was up, 12 s.
+
+### On one quiet machine
+
+Three runs each on 83c7c57, with 32 cores. None had a violation.
+
+| | Longest stall, s | |
+|---|---|---|
+| `scripts/drill` | 0.8, 2.1, 0.7 | Valid. On a crowded machine it was 7.1, and void. |
+| `workloads/faults.toml`, one fault at a time with a majority up | 2.6 in each, with trunks cut | **Void each time:** 1% of edits were made 167 to 334 ms late. |
+| The same, in its mixed phase | 4.7, 4.2, 5.1 | |
+
+### Changes to the tests since 0.2.0
+
+| Change | As strict? |
+|---|---|
+| Every void run fails, a read in calm owes edits after 0.5 s, and three rules are new. | Stricter |
+| A status with no epoch is read, and a link is tried only once it is revoked. | Yes. The old code was wrong. |
+| The load lasts 280 s, not 270 (a3679d7). | No. Four runs had failed by outlasting it. The faults of J and K ended after 221 and 263 s. |
+| A relay counts as lost if any machine with devices misses it. | Only if the checker's list of faults is compared with what was applied. It matched. |
+| `peak` runs most readers of large groups at the lowest priority, and leaves its fault phases out of the top-level figures. | The verdict is. The generator has less to do on time. |
