@@ -20,9 +20,9 @@ Seen is the excess at p99, in ms. Every run served 1.02 bytes for each one neede
 
 | Commit | Washington's cores a node | Seen: calm, storm | Last board | What it showed |
 |---|---|---|---|---|
-| 1e54d24 | 4 | 11.7, 13.9 | 12.8 s | It can be met. But "saved" went from 20 to 119 ms, and stayed there. |
-| 1e54d24 | 4 | 11.7, 22.3 | 15.5 s | One slow node was 90% busy for 13 s, with spikes of 340 ms. |
-| 1e54d24 | 4 | 12.2, 22.4 | 17.4 s | For the first 2 s the machines were full, and the echo took 50 ms too. |
+| a111aa3 | 4 | 11.7, 13.9 | 12.8 s | It can be met. But "saved" went from 20 to 119 ms, and stayed there. |
+| a111aa3 | 4 | 11.7, 22.3 | 15.5 s | One slow node was 90% busy for 13 s, with spikes of 340 ms. |
+| a111aa3 | 4 | 12.2, 22.4 | 17.4 s | For the first 2 s the machines were full, and the echo took 50 ms too. |
 | The same, pacing off | 4 | 12.0, 1,098 | 14.2 s | Live devices fled to Frankfurt, and stalled for 5.5 s. |
 | 773b6f2, one handshake thread | 4 | 15.3, 39.9; void | 23.5 s | No help. Greetings took as much processor time as handshakes. |
 | 773b6f2 | 8 | 13.8, 171 | 14.3 s | Processors were 35% used, and the echo lost up to 45% of its packets. |
