@@ -43,3 +43,25 @@ Pacing handshakes to a fixed rate was not built: it would also hold up the devic
 | Cut the rate when all trunks show a standing queue | Not built. A busy node looks the same, so it needs a floor that still serves the storm in 30 s: 100 MiB/s, for the busiest node's 2.6 GB. That is nearly the fixed rate below. |
 | Read each device's delay from the kernel | Not built. A phone's own link hides the relay's. |
 | A lower default: 128 MiB/s a node, from 400 | Chosen. It spends the time that the target allows. An operator with a slower link must lower it. |
+
+## Outcome
+
+Four runs in a row at b4cd97e, on fresh machines, with eight cores for each of Washington's nodes. Three relays had four cores and the crowd's
+machines seven. None was void or had a violation.
+
+| Run | Seen: calm, storm | Rise | Washington alone, in the storm | Saved: calm, storm | Last board | Served for each byte needed |
+|---|---|---|---|---|---|---|
+| 1 | 16.5, 20.4 | 3.8 | 40 | 31, 47 | 20.3 s | 1.02 |
+| 2 | 18.1, 24.7 | 6.7 | 33 | 27, 42 | 19.0 s | 1.03 |
+| 3 | 19.8, 20.4 | 0.5 | 23 | 28, 32 | 19.4 s | 1.02 |
+| Pacing off | 18.4, 545 | 526 | 1,262 | 33, 692 | 25.0 s | 1.14 |
+
+What these do not show:
+
+- The hosts were busier than before, so calm was 17 to 20 ms and not 12. That flatters the rise. Against 12 it would be 8, 13 and 8.
+- The measure is over all regions and 40 s. Viewers in Washington alone rose by 23, 15 and 3 ms, and the second and third second of
+  the storm reached 190 ms. The network still drops packets while 50,000 devices shake hands.
+- The four-core machines missed by under a millisecond in two runs of three, and were not tried again after the fixes.
+- In run 2, while Washington was away and Frankfurt took 42,000 edits a second, editors stalled for up to 7.6 s. Frankfurt's machine was
+  sending about 2,000 TCP segments a second again, on links with no loss set, and its main threads had time to spare. So we put it down to that
+  machine's tunnel. The other nine runs stalled for 1.4 s at most there.

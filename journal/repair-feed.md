@@ -73,4 +73,9 @@ One topic is still pulled from one peer at a time, 512 KiB a round trip: about 1
 | 10,000 edits a second | 30 s | 2.46, 2.42, 2.64 s | 12.2 (11.4 to 12.4) | 119,000 to 129,000 |
 | 30,000 edits a second | 30 s | 6.16, 5.28, 4.85 s | 5.7 (4.9 to 6.2) | 159,000 to 199,000 |
 
-The times include starting the process and dialling. An hour at the peak is 1.44 billion records, or about 290 GB.
+The times include starting the process and dialling. A longer outage spreads that cost: on a busy machine, 300 s at 10,000 edits
+a second took 11.9 s, which is 25 times as fast.
+
+An hour at the peak is 1.44 billion records, or about 290 GB.
+With 32 nodes a relay, each misses 45 million records in that hour. At the slowest rate above it needs 6.3 minutes, and the relay's
+links must carry 6 Gbit/s. That is an extrapolation: nothing longer than five minutes was played, and the peers' files were in memory.

@@ -55,6 +55,19 @@ Four things kept the checker behind (4ebea61).
 At e67c860, in three runs on eight quiet processors with three newcomers each, the slowest one straight after the millionth edit took
 0.25 to 0.31 s. The worst moment is earlier: straight after the first burst, of 90,000 edits, one newcomer took 2.3, 0.3 and 2.1 s.
 
+## Ten times the board
+
+One run of `long_history -- 10000000 10000`, on a busy machine:
+
+| Edits | The board | Newcomer, at once and later | A relay's table | All its files | Its memory | The devices' memory |
+|---|---|---|---|---|---|---|
+| 1 million | 1.4 MB | 0.18, 0.14 s | 1.8 MB | 96 MB | 43 MB | 196 MB |
+| 10 million | 11.0 MB | 1.55, 1.83 s | 21.8 MB | 130 MB | 64 MB | 1,389 MB |
+
+For eight times the board, time grew 9 and 13 times. A new snapshot is due after records of about its own size, so what a newcomer replays
+is proportional to the board, but lies anywhere between none and that much. One run cannot tell that from slightly faster growth.
+The board itself grows here by a byte for each edit, since Yjs keeps a mark for what is overwritten. The records came to over 1.4 GB.
+
 ## A board that falls quiet
 
 Under load, 8 of 16 runs of the closed-board test had not trimmed after 50 s. Only a new record or subscriber made a relay look
