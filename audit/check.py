@@ -85,11 +85,18 @@ def removed_read_nothing(history: History, team: TeamHistory) -> Problems:
                 yield f"{name(call)} read {edit['value']}, made after its removal was confirmed"
 
 
-def removed_write_nothing(history: History, team: TeamHistory) -> Problems:
+def late_edits_that_count(history: History, team: TeamHistory) -> Iterator[tuple[Event, bool]]:
+    """Each, and whether the guarantees excuse it."""
     kept = {value for board in team.final_boards().values() for value in board.values()}
     for edit in team.edits.values():
         is_late = edit["start"] > team.visit(edit).removed and not history.is_partitioned(edit, SPREAD)
         if is_late and (edit["exit"] == 0 or edit["value"] in kept):
+            yield edit, history.only_reached_the_unaware(edit, team.visit(edit))
+
+
+def removed_write_nothing(history: History, team: TeamHistory) -> Problems:
+    for edit, is_excused in late_edits_that_count(history, team):
+        if not is_excused:
             yield f"{name(edit)} counted after its removal was confirmed"
 
 
@@ -264,6 +271,8 @@ def describe(history: History) -> None:
                 ages += [call["start"] - min(missed)] if missed else []
     print(f"reads that exited with 0 without an edit saved earlier: {len(ages)}, by up to {max(ages, default=0):.1f} s")
     print(f"edits that a removed device read, partitions included: {overheard}")
+    unheard = sum(is_excused for team in history.teams for _, is_excused in late_edits_that_count(history, team))
+    print(f"edits of a removed device that counted, at two relays that had missed the removal: {unheard}")
 
 
 def tally(calls: list[Event]) -> str:

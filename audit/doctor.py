@@ -6,8 +6,10 @@ from collections.abc import Callable
 
 from check import check, events_from_arguments
 from common import Event
-from history import History, TeamHistory, is_final
+from history import SPREAD, History, TeamHistory, is_final
 from leaks import leaks
+
+Forgery = Callable[[History, TeamHistory], None]
 
 
 def last(team: TeamHistory, op: str, device: str) -> Event:
@@ -60,8 +62,40 @@ def read_last_edit(history: History, team: TeamHistory, read: Event) -> None:
 
 
 def removed_write_nothing(history: History, team: TeamHistory) -> None:
+    count_a_late_edit(history, team)
+
+
+def count_a_late_edit(history: History, team: TeamHistory) -> Event:
     late = (edit for edit in team.edits.values() if edit["start"] > team.visit(edit).removed)
-    next(edit for edit in late if not history.is_partitioned(edit))["exit"] = 0
+    owed = (edit for edit in late if not history.only_reached_the_unaware(edit, team.visit(edit)))
+    edit = next(edit for edit in owed if not history.is_partitioned(edit, SPREAD))
+    edit["exit"] = 0
+    return edit
+
+
+def near_miss(first: list[int], second: list[int], lead: float = 0.01, gap: float = 0, lag: float = 0.01) -> Forgery:
+    """A late edit counts, after two outages that differ in one way from those that would excuse it."""
+
+    def late_edit_near_the_exception(history: History, team: TeamHistory) -> None:
+        edit = count_a_late_edit(history, team)
+        asked, switch = team.visit(edit).removal_asked, edit["start"] - 0.1
+        # Real faults between the two would hide a checker that excuses too much.
+        for fault in history.of("fault"):
+            if asked - lead <= fault["start"] <= switch:
+                history.events.remove(fault)
+        history.events += [outage(first, asked - lead, switch - gap), outage(second, switch, edit["start"] + lag)]
+
+    return late_edit_near_the_exception
+
+
+NEAR_MISSES = [
+    near_miss([0], [1, 2, 3, 4]),
+    near_miss([0, 1], [2, 3]),
+    near_miss([0, 1], [1, 2, 3]),
+    near_miss([0, 1], [2, 3, 4], lead=-0.01),
+    near_miss([0, 1], [2, 3, 4], gap=1),
+    near_miss([0, 1], [2, 3, 4], lag=-0.01),
+]
 
 
 def no_commit_without_majority(history: History, team: TeamHistory) -> None:
@@ -151,9 +185,10 @@ def main() -> None:
     missed = []
     honest = check(json.loads(one_team))
     # Each rule has a forgery of the same name above.
-    forgeries: list[tuple[str, Callable[[History, TeamHistory], None]]] = [(rule, globals()[rule]) for rule in honest]
+    forgeries: list[tuple[str, Forgery]] = [(rule, globals()[rule]) for rule in honest]
     forgeries += [(lab_finds_nothing.__name__, forge) for forge in (void_run, leak_after_heal)]
     forgeries += [(removed_read_nothing.__name__, revoked_reads)]
+    forgeries += [(removed_write_nothing.__name__, forge) for forge in NEAR_MISSES]
     for rule, forge in forgeries:
         history = History(json.loads(one_team))
         forge(history, history.teams[0])

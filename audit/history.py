@@ -1,5 +1,6 @@
 """A record, indexed for the checks."""
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
@@ -12,6 +13,8 @@ from witness import faults_from
 SPREAD = 3.0
 # The same with no fault at all.
 CALM_SPREAD = 0.5
+# Faults this many seconds apart, or fewer, leave relays no time together between them.
+HANDOVER = 0.5
 Board = dict[str, str]
 
 
@@ -109,6 +112,19 @@ class History:
     def is_partitioned(self, call: Event, grace: float = 0) -> bool:
         cuts = (fault for fault in self.faults if fault["kind"] == "partition")
         return any(cut["start"] <= call["end"] and call["start"] <= cut["end"] + grace for cut in cuts)
+
+    def only_reached_the_unaware(self, edit: Event, visit: Visit) -> bool:
+        """Two relays were down from before a removal until the other three went down, and the edit was made then."""
+        outages = sorted((fault for fault in self.faults if fault["kind"] == "down"), key=lambda fault: fault["start"])
+        return any(
+            len(first["relays"]) == 2
+            and sorted(first["relays"] + second["relays"]) == list(range(5))
+            and second["start"] - first["end"] <= HANDOVER
+            and first["start"] < visit.removal_asked < second["start"] < edit["start"] < second["end"]
+            # A rebooted relay counts as down, but it runs and has kept what it knew.
+            and second["name"] != "reboot_decides"
+            for first, second in itertools.pairwise(outages)
+        )
 
 
 def is_final(call: Event) -> bool:

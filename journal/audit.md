@@ -250,8 +250,9 @@ d7dbac4 has the fix, and no read in run L lacked an earlier edit.
 **A disk that had room again took 9 to 10 s to catch up** in run L, against 0.6 s for a damaged one that started from nothing. That breaks no rule.
 
 **A removed guest's edit counted,** in one run on a single machine. Two relays were down when the removal committed. Then the other three
-went down, the two came up, and the guest wrote there. The guarantees list this under what cannot hold, and the checker does not excuse it.
-It was left so, since the record cannot show what a relay knew. Any run with a `_decides` fault can therefore fail by chance.
+went down, the two came up, and the guest wrote there. The guarantees list this under what cannot hold, so the rule asked for more than is promised.
+It now excuses that sequence of faults alone and prints how often it did. Six forgeries that each differ from it in one way must still fail.
+For that one case the rule is less strict than before.
 
 **Devices now crash too.** The guarantees promise that, and no audit had played it. With `--fragile --full --trim` on one machine,
 all 17 rules held over 3,116 kills. The first draft woke a backup with no member online, which the guarantees exclude, and failed for that reason.
