@@ -86,6 +86,11 @@ impl Checks {
             },
             _ => {}
         }
+        if let (Message::ToDevice(ToDevice::Witness(witness)), Place::Device(device)) =
+            (&packet.message, packet.to)
+        {
+            self.synced.see_witness(device, witness);
+        }
         self.removals.see(packet);
         self.see_forgery(packet);
     }
@@ -106,6 +111,9 @@ impl Checks {
         self.epochs.see_start(node, boot);
         if boot != Boot::Current {
             self.removals.forget(node);
+        }
+        if matches!(boot, Boot::Lost | Boot::Unproven) {
+            self.synced.forgetful.insert(node.relay);
         }
         self.see_synced(node, contents);
     }

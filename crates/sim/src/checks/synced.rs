@@ -4,8 +4,10 @@ use std::collections::BTreeMap;
 
 use tessellate_device::membership::Authority;
 use tessellate_device::{EditId, EditState};
-use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::{GroupId, Map, RelayId, RelaySet};
+use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::limits::SAVED_RELAYS;
+use tessellate_wire::receipt::Witness;
+use tessellate_wire::{GroupId, Map, RelayId, RelaySet, Topic};
 
 use super::edits::{Made, read_text};
 use crate::{Dev, SimDevice};
@@ -15,6 +17,10 @@ pub struct Synced {
     /// The group's newest epoch when each relay first synced the edit.
     arrivals: Map<(GroupId, EditId), BTreeMap<RelayId, u64>>,
     owed: BTreeMap<(Dev, GroupId), Vec<Made>>,
+    /// The epoch in each relay's last witness that a device was sent since it subscribed.
+    witnessed: BTreeMap<(Dev, GroupId), BTreeMap<RelayId, u64>>,
+    /// Relays that may have lost data at some time.
+    pub forgetful: RelaySet,
 }
 
 impl Synced {
@@ -23,32 +29,48 @@ impl Synced {
     }
 
     pub fn see_subscribed(&mut self, device: Dev, group: GroupId, made: &[Made], liars: RelaySet) {
+        self.witnessed.remove(&(device, group));
         if !self.owed.contains_key(&(device, group)) {
             let is_owed = |made: &&Made| {
                 made.group == group
                     && made.state == Some(EditState::Saved)
-                    && self.honest_holders(made, liars, u64::MAX) >= MAJORITY
+                    && self.holders(made, u64::MAX).filter(|relay| !liars.contains(*relay)).count()
+                        >= MAJORITY
             };
             let owed = made.iter().filter(is_owed).cloned().collect();
             self.owed.insert((device, group), owed);
         }
     }
 
-    /// An edit that raced its author's removal may count only later, when a fence or a pledge has come.
-    pub fn see_synced(&mut self, device: Dev, core: &mut SimDevice, group: GroupId, liars: RelaySet) {
-        let Some(text) = core.document(group).map(read_text) else { return };
-        let owed = self.owed.remove(&(device, group)).unwrap_or_default();
-        for made in owed.iter().filter(|made| !text.contains(&made.mark)) {
-            let has_raced = removal_of(core, made).is_some_and(|epoch| {
-                self.honest_holders(made, liars, epoch) + liars.len() < RelayId::ALL.len()
-            });
-            assert!(has_raced, "{device:?} calls {group:?} synced without the saved edit {made:?}");
+    pub fn see_witness(&mut self, device: Dev, witness: &Witness) {
+        if let (Topic::Board(group), Some(epoch)) = (witness.statement.topic, witness.statement.epoch) {
+            self.witnessed.entry((device, group)).or_default().insert(witness.relay, epoch);
         }
     }
 
-    fn honest_holders(&self, made: &Made, liars: RelaySet, before_epoch: u64) -> usize {
+    /// An edit that raced its author's removal is excused until the device has heard from two sound relays
+    /// that held it in time. It counts later, when a fence or a pledge has come.
+    pub fn see_synced(&mut self, device: Dev, core: &mut SimDevice, group: GroupId, liars: RelaySet) {
+        let Some(text) = core.document(group).map(read_text) else { return };
+        let owed = self.owed.remove(&(device, group)).unwrap_or_default();
+        let witnessed = self.witnessed.get(&(device, group));
+        for made in owed.iter().filter(|made| !text.contains(&made.mark)) {
+            let is_excused = removal_of(core, made).is_some_and(|removal| {
+                let holders: RelaySet = self.holders(made, removal).chain(liars.iter()).collect();
+                let has_shown_fence = |relay: &RelayId| {
+                    !liars.contains(*relay)
+                        && !self.forgetful.contains(*relay)
+                        && witnessed.and_then(|epochs| epochs.get(relay)) >= Some(&removal)
+                };
+                holders.len() < RELAYS && holders.iter().filter(has_shown_fence).count() < SAVED_RELAYS
+            });
+            assert!(is_excused, "{device:?} calls {group:?} synced without the saved edit {made:?}");
+        }
+    }
+
+    fn holders(&self, made: &Made, before_epoch: u64) -> impl Iterator<Item = RelayId> {
         let arrivals = self.arrivals.get(&(made.group, made.id)).into_iter().flatten();
-        arrivals.filter(|(relay, epoch)| !liars.contains(**relay) && **epoch < before_epoch).count()
+        arrivals.filter(move |(_, epoch)| **epoch < before_epoch).map(|(relay, _)| *relay)
     }
 }
 
