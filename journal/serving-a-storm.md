@@ -65,7 +65,7 @@ These came after 0.2.0 (58a96d9, 5b8402d). They were not measured one by one.
 | A device that heard nothing for 1.5 s dialled all four other relays. A crowd's handshakes take longer than that, so every relay met the storm. That is why the rise was equal in all regions. | The SDK reports each step of a handshake. A device with no live work waits 3 s for the next step, and then dials one other relay. An edit ends the wait. | A longer fixed wait would slow every start against a relay that is silent. |
 | Its timers for requests ran while it sat in the lobby. | It is four times as patient until it is admitted, and while its relay says `Crowded`. | |
 | Live devices dialled their busy home about eight times each, which cost that node half a core for 20 s. | Other relays name a returning one only once it would take them. | |
-| A returning node was busy until its whole repair was done, or for 6 s, and away from home each edit takes a round trip more. | It is busy only while live records wait over half a second for what it missed (`owner/readiness.rs`). Quiet boards are repaired afterwards. | Never being busy brings editors home to a board that lacks its last minute. |
+| A returning node was busy until its whole repair was done, or for 6 s, and away from home each edit takes a round trip more. | It is busy only while live records wait over half a second for what it missed (`owner/repair/readiness.rs`). Quiet boards are repaired afterwards. | Never being busy brings editors home to a board that lacks its last minute. |
 
 The last matters more than it seems. A quarter of all timed deliveries involve Washington, so devices that stay away for 1.7 s
 of a 40 s phase are its slowest 1%, at about 97 ms.

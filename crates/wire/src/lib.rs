@@ -6,7 +6,6 @@ pub mod charter;
 pub mod codec;
 pub mod crypto;
 pub mod device;
-mod ed25519;
 pub mod epoch;
 pub mod federation;
 pub mod hashing;
@@ -22,7 +21,6 @@ pub mod receipt;
 pub mod record;
 pub mod refusal;
 pub mod repair;
-pub mod signature_memo;
 pub mod time;
 
 pub use charter::Charter;

@@ -15,8 +15,8 @@ use tessellate_wire::{
 };
 
 use super::Owner;
-use super::audiences::{Audiences, Seat};
 use super::durable::WhenSynced;
+use super::serving::audiences::{Audiences, Seat};
 use crate::context::Context;
 use crate::epochs::{self, Access, Caller, Epochs, Host, Learned};
 use crate::job::Work;

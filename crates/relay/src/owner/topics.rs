@@ -8,10 +8,10 @@ use tessellate_wire::repair::Holding;
 use tessellate_wire::{DeviceId, GroupId, Hash, Map, Set, Topic};
 
 use super::Owner;
-use super::backfill::LOOKUP_BYTES;
-use super::parked::Parked;
-use super::snapshot_questions::SnapshotWatch;
-use super::usage::is_of_snapshot;
+use super::replication::parked::Parked;
+use super::serving::backfill::LOOKUP_BYTES;
+use super::space::snapshot_questions::SnapshotWatch;
+use super::space::usage::is_of_snapshot;
 use crate::budget::Budget;
 use crate::epochs::{Access, Standing};
 

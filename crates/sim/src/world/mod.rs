@@ -125,7 +125,7 @@ impl World {
     }
 
     pub fn with(setup: Setup) -> World {
-        tessellate_wire::signature_memo::start();
+        tessellate_wire::crypto::signature_memo::start();
         let mut rng = Rng::seed_from_u64(setup.seed);
         let signers =
             RelayId::ALL.map(|relay| RelaySigner { relay, key: 0, secret: SecretKey::generate(&mut rng) });

@@ -11,7 +11,7 @@ use tessellate_wire::link::Pace;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{GroupId, Refusal, Time, Topic};
 
-use super::Owner;
+use crate::owner::Owner;
 
 const SPACING: Duration = Duration::from_millis(30);
 
@@ -44,7 +44,7 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    pub(super) fn spread_presence(&mut self) {
+    pub(in crate::owner) fn spread_presence(&mut self) {
         if self.presence.deadline().is_none_or(|due| due > self.cx.now()) {
             return;
         }
@@ -65,7 +65,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn show_presence(&mut self, group: GroupId, record: Bytes, author: Option<u64>) {
+    pub(in crate::owner) fn show_presence(&mut self, group: GroupId, record: Bytes, author: Option<u64>) {
         if record.len() <= MAX_PRESENCE_BYTES {
             self.audiences.fan_out(
                 Topic::Board(group),

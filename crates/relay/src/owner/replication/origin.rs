@@ -17,10 +17,10 @@ use tessellate_wire::receipt::{Receipt, SavedProof, Stored, Taken};
 use tessellate_wire::record::Record;
 use tessellate_wire::{Federation, Hash, Map, NodeId, RelaySet, Time, Topic, encode};
 
-use super::Owner;
-use super::downlinks::Downlinks;
 use super::open_batch::{Leaf, OpenBatch, Size};
 use crate::beats::{Haste, UNHURRIED_SYNC};
+use crate::owner::Owner;
+use crate::owner::serving::downlinks::Downlinks;
 
 /// After this a batch is left to repair, and its authors resend.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
@@ -96,13 +96,13 @@ impl Origin {
 
 impl<S: Store> Owner<S> {
     /// Appends at most a batch of records to this relay's log of the topic.
-    pub(super) fn take(&mut self, topic: Topic, records: Records, session: Option<u64>) {
+    pub(in crate::owner) fn take(&mut self, topic: Topic, records: Records, session: Option<u64>) {
         let digests: SmallVec<[Hash; 2]> =
             records.iter().map(|record| Record::digest(&topic, record)).collect();
         self.take_hashed(topic, records, &digests, session);
     }
 
-    pub(super) fn take_hashed(
+    pub(in crate::owner) fn take_hashed(
         &mut self,
         topic: Topic,
         records: Records,
@@ -132,7 +132,7 @@ impl<S: Store> Owner<S> {
         self.append(topic, &run, head, session);
     }
 
-    pub(super) fn seal_batches(&mut self) {
+    pub(in crate::owner) fn seal_batches(&mut self) {
         while let Some(batch) = self.origin.open.pop() {
             self.seal(batch);
         }
@@ -140,7 +140,7 @@ impl<S: Store> Owner<S> {
 
     /// The origin checks only the signatures that its own receipt rests on. The author checks them all.
     /// A peer's receipt that must be on this node's disk first comes back from the node itself.
-    pub(super) fn handle_receipt(&mut self, from: NodeId, receipt: Receipt) {
+    pub(in crate::owner) fn handle_receipt(&mut self, from: NodeId, receipt: Receipt) {
         let Stored { root, ref except, ref stale } = receipt.statement;
         if from != self.cx.id {
             if receipt.relay != from.relay || except.len().max(stale.len()) > MAX_BATCH_RECORDS {
@@ -185,7 +185,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn resend_batches(&mut self) {
+    pub(in crate::owner) fn resend_batches(&mut self) {
         let now = self.cx.now();
         while let Some((_, root)) =
             self.origin.sent_order.pop_front_if(|(sent, _)| now - *sent > GIVE_UP_AFTER)

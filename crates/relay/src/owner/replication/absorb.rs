@@ -11,8 +11,8 @@ use tessellate_wire::record::Record;
 use tessellate_wire::repair::TopicPage;
 use tessellate_wire::{Hash, RelayId, Topic};
 
-use super::Owner;
-use super::topics::{TopicState, hash_at};
+use crate::owner::Owner;
+use crate::owner::topics::{TopicState, hash_at};
 
 /// The store finds a hash inside an append by hashing from its start. After a pull, every live entry that was
 /// waiting for it asks for one.
@@ -50,7 +50,7 @@ impl<S: Store> Owner<S> {
     }
 
     /// Returns whether the rest of the run's log can be had from the teller. `had` is what was here on asking.
-    pub(super) fn absorb_pulled(
+    pub(in crate::owner) fn absorb_pulled(
         &mut self,
         teller: RelayId,
         page: &TopicPage,
@@ -123,7 +123,7 @@ impl<S: Store> Owner<S> {
 
     /// Stores a run as a new log, under a branch's name if its own is taken. One that does not begin at the
     /// start is grafted onto a snapshot.
-    pub(super) fn start_log(
+    pub(in crate::owner) fn start_log(
         &mut self,
         topic: Topic,
         teller: RelayId,

@@ -5,7 +5,7 @@ use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::link::Pace;
 use tessellate_wire::{Refusal, Set, Time, Topic};
 
-use super::Owner;
+use crate::owner::Owner;
 
 const MAX_LISTED: usize = 65_536;
 
@@ -39,7 +39,7 @@ impl<S: Store> Owner<S> {
 
     /// Whether a peer's records of the topic must be left for later. Intents and mail are small, and membership
     /// needs them. Readers are told, since nothing else would show them that they are missing edits.
-    pub(super) fn turns_away(&mut self, topic: Topic) -> bool {
+    pub(in crate::owner) fn turns_away(&mut self, topic: Topic) -> bool {
         if !self.is_disk_nearly_full || !is_bulky(&topic) {
             return false;
         }
@@ -55,7 +55,7 @@ impl<S: Store> Owner<S> {
         true
     }
 
-    pub(super) fn tend_reserve(&mut self) {
+    pub(in crate::owner) fn tend_reserve(&mut self) {
         self.reserve.told = Set::default();
         if self.reserve.short_at.is_some_and(|at| self.repair.has_caught_up_since(at)) {
             self.reserve = Reserve::default();

@@ -5,7 +5,7 @@ use tessellate_wire::log::{Head, Heads, LogId, head_of};
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{Hash, Topic};
 
-use super::topics::{TopicState, hash_at};
+use crate::owner::topics::{TopicState, hash_at};
 
 const TYPICAL_RECORD_BYTES: u64 = 200;
 const TYPICAL_CHUNK_BYTES: u64 = 48 * 1024;

@@ -1,14 +1,16 @@
 //! Hashes (SHA-256) and signatures (Ed25519), each bound to a named purpose.
 
 pub mod batch;
+mod ed25519;
 pub(crate) mod side_by_side;
+pub mod signature_memo;
 mod together;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 pub use together::hold_together;
 
-use crate::{Rng, byte_string, codec, ed25519, signature_memo};
+use crate::{Rng, byte_string, codec};
 
 byte_string!(Hash, 32);
 byte_string!(PublicKey, 32);

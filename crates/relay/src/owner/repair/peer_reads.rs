@@ -8,11 +8,11 @@ use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, RepairMessage, TopicPage};
 use tessellate_wire::{NodeId, Time, Topic};
 
-use super::Owner;
-use super::backfill::{BURST, LOOKUP_BYTES, read_page};
 use super::feed::Listing;
-use super::topics::hash_at;
 use crate::budget::Budget;
+use crate::owner::Owner;
+use crate::owner::serving::backfill::{BURST, LOOKUP_BYTES, read_page};
+use crate::owner::topics::hash_at;
 
 pub const PULL_BYTES: usize = 512 * 1024;
 const MAX_QUEUED_PER_PEER: usize = 32;
@@ -62,7 +62,7 @@ impl PeerReads {
 
 impl<S: Store> Owner<S> {
     /// Each queue gets a share of every turn, so that none can starve another.
-    pub(super) fn serve_peers(&mut self) {
+    pub(in crate::owner) fn serve_peers(&mut self) {
         let (now, allowed) = (self.cx.now(), self.cx.turn_bytes);
         if !self.peer_reads.budget.wait(now, BURST).is_zero() {
             return;

@@ -6,8 +6,8 @@ use tessellate_wire::log::Records;
 use tessellate_wire::record::{Authored, Kind, Record};
 use tessellate_wire::{BlobId, GroupId, Refusal, Topic};
 
-use super::Owner;
-use super::rows::Table;
+use crate::owner::Owner;
+use crate::owner::rows::Table;
 
 /// A busy board's usage row is rewritten this seldom. A quota needs no more precision.
 pub const COUNTING_STEP_BYTES: u64 = 256 * 1024;
@@ -16,7 +16,7 @@ pub const NEGLIGIBLE_BYTES: u64 = 16 * 1024;
 const MAX_KEYS_RECORDS: u64 = 200_000;
 
 impl<S: Store> Owner<S> {
-    pub(super) fn count_usage(&mut self, topic: Topic, bytes: usize) {
+    pub(in crate::owner) fn count_usage(&mut self, topic: Topic, bytes: usize) {
         let state = self.topic(&topic);
         state.uncounted_bytes += bytes as u64;
         if state.uncounted_bytes >= COUNTING_STEP_BYTES {
@@ -25,14 +25,14 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn settle_usage(&mut self, topic: Topic, bytes: u64) {
+    pub(in crate::owner) fn settle_usage(&mut self, topic: Topic, bytes: u64) {
         if bytes >= NEGLIGIBLE_BYTES {
             self.change_usage(topic, |used| used + bytes);
         }
     }
 
     /// A full group must still be able to change its members, delete things and take the snapshot that frees them.
-    pub(super) fn check_quota(&mut self, topic: Topic, records: &Records) -> Result<(), Refusal> {
+    pub(in crate::owner) fn check_quota(&mut self, topic: Topic, records: &Records) -> Result<(), Refusal> {
         let group = match topic {
             Topic::Keys(_) if self.record_count(topic) >= MAX_KEYS_RECORDS => {
                 return Err(Refusal::Quota("a user's key packages".into()));
@@ -87,7 +87,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn is_released(&self, topic: &Topic) -> bool {
+    pub(in crate::owner) fn is_released(&self, topic: &Topic) -> bool {
         matches!(topic, Topic::Blob(..)) && Table::Released.get::<()>(&self.store, &topic.key()).is_some()
     }
 
@@ -97,7 +97,7 @@ impl<S: Store> Owner<S> {
         self.erase(topic);
     }
 
-    pub(super) fn erase_group(&mut self, group: GroupId) {
+    pub(in crate::owner) fn erase_group(&mut self, group: GroupId) {
         while let Some(topic) =
             self.store.topics(&group.0, 1).pop().filter(|topic| topic.group() == Some(group))
         {

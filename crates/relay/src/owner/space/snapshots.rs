@@ -7,9 +7,9 @@ use tessellate_wire::log::{Heads, Records, head_of};
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
 use tessellate_wire::{DeviceId, GroupId, Hash, RelaySet, Topic, decode};
 
-use super::Owner;
-use super::rows::Table;
 use crate::epochs::Access;
+use crate::owner::Owner;
+use crate::owner::rows::Table;
 
 const MAX_UNCONFIRMED: usize = 16;
 const MAX_RECORDS_FROM_VOUCHER: usize = 8;
@@ -82,7 +82,7 @@ fn includes(outer: &Heads, inner: &Heads) -> bool {
 }
 
 impl<S: Store> Owner<S> {
-    pub(super) fn inspect_board_record(&mut self, group: GroupId, header: &Header, bytes: &[u8]) {
+    pub(in crate::owner) fn inspect_board_record(&mut self, group: GroupId, header: &Header, bytes: &[u8]) {
         let state = self.topic(&Topic::Board(group));
         let is_due = state.snapshots.count(header.kind);
         let epoch = header.epoch;
@@ -98,7 +98,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn snapshot_notices(&self, topic: &Topic) -> Records {
+    pub(in crate::owner) fn snapshot_notices(&self, topic: &Topic) -> Records {
         let Topic::Board(group) = topic else { return Records::default() };
         let snapshots = self.snapshots_of(*group);
         let mut offered: Vec<&Snapshot> = snapshots.standing().collect();

@@ -13,10 +13,10 @@ use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Authored, Header, Kind, Record};
 use tessellate_wire::{GroupId, Hash, Refusal, Topic, codec};
 
-use super::Owner;
 use super::audiences::Seat;
 use super::downlinks::LinkNumber;
 use crate::epochs::{Access, Caller};
+use crate::owner::Owner;
 
 const GROUP_BURST: Duration = Duration::from_secs(2);
 /// Past this many refused topics, the owner forgets a session and all its subscriptions.
@@ -62,7 +62,13 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn refuse(&mut self, session: u64, topic: Topic, operation: Operation, refusal: Refusal) {
+    pub(in crate::owner) fn refuse(
+        &mut self,
+        session: u64,
+        topic: Topic,
+        operation: Operation,
+        refusal: Refusal,
+    ) {
         self.cx.counters.refusals += 1;
         self.audiences.links.reply(session, Pace::Now, &ToDevice::Refused { topic, operation, refusal });
     }
@@ -265,7 +271,7 @@ impl<S: Store> Owner<S> {
         records.iter().filter(is_news).collect()
     }
 
-    pub(super) fn take_all(&mut self, topic: Topic, mut records: Records, session: Option<u64>) {
+    pub(in crate::owner) fn take_all(&mut self, topic: Topic, mut records: Records, session: Option<u64>) {
         while records.iter().nth(MAX_BATCH_RECORDS).is_some() {
             let (first, rest) = records.split_at(MAX_BATCH_RECORDS);
             self.take(topic, first, session);

@@ -13,10 +13,10 @@ use tessellate_wire::log::Run;
 use tessellate_wire::{Map, Set, Time, Topic, encode};
 
 use super::downlinks::{Downlinks, LinkNumber, name_of};
-use super::lookahead::{guess_index, prefetch};
 use super::pacing::Pacing;
 use crate::blocked::Blocked;
 use crate::epochs::Caller;
+use crate::owner::lookahead::{guess_index, prefetch};
 
 const ENCODED_BYTES: usize = 32 << 10;
 const RUN_FIELD_BYTES: usize = 128;

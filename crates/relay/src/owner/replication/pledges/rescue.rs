@@ -11,7 +11,7 @@ use tessellate_wire::{GroupId, Hash, Map, Set, Topic, decode};
 
 use super::{BatchRow, number_of, row_id};
 use crate::owner::Owner;
-use crate::owner::absorb::branches_of;
+use crate::owner::replication::absorb::branches_of;
 use crate::owner::rows::Table;
 
 const READ_BYTES: usize = 128 * 1024;

@@ -14,9 +14,9 @@ use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Mark, RepairMessage};
 use tessellate_wire::{NodeId, Set, Time, Topic};
 
-use super::Owner;
-use super::backfill::LOOKUP_BYTES;
-use super::rows::Table;
+use crate::owner::Owner;
+use crate::owner::rows::Table;
+use crate::owner::serving::backfill::LOOKUP_BYTES;
 
 const ERA: Duration = Duration::from_secs(10);
 const ROW_TOPICS: usize = 512;
@@ -121,14 +121,14 @@ impl Feed {
 }
 
 impl<S: Store> Owner<S> {
-    pub(super) fn note_change(&mut self, topic: Topic) {
+    pub(in crate::owner) fn note_change(&mut self, topic: Topic) {
         let era = self.feed.era;
         if std::mem::replace(&mut self.topic(&topic).noted_era, era) != era {
             self.feed.unwritten.push(topic);
         }
     }
 
-    pub(super) fn prune_feed(&mut self) {
+    pub(in crate::owner) fn prune_feed(&mut self) {
         let feed = &mut self.feed;
         let stored =
             self.cx.peers.iter().map(|(peer, _)| feed.followers.get(&peer).copied().unwrap_or(0)).min();

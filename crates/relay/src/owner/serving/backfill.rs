@@ -14,11 +14,11 @@ use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::{Heads, Run, head_of};
 use tessellate_wire::{Refusal, Time, Topic, encode};
 
-use super::Owner;
 use super::downlinks::{LinkNumber, name_of};
 use super::fetches::{Fetch, Fetches};
 use crate::budget::Budget;
 use crate::epochs::Caller;
+use crate::owner::Owner;
 
 /// Finding a topic on the disk takes about as long as passing on this many bytes.
 pub const LOOKUP_BYTES: usize = 4096;
@@ -95,7 +95,7 @@ impl<S: Store> Owner<S> {
     }
 
     /// Both kinds of fetch get a share of every turn, so that neither can starve the other.
-    pub(super) fn serve_fetches(&mut self) {
+    pub(in crate::owner) fn serve_fetches(&mut self) {
         let (now, allowed) = (self.cx.now(), self.cx.turn_bytes);
         if !self.backfill.budget.wait(now, BURST).is_zero() {
             return;
@@ -120,7 +120,7 @@ impl<S: Store> Owner<S> {
     }
 
     /// Forgets the gateways that have gone or are owed nothing.
-    pub(super) fn tidy_backfill(&mut self) {
+    pub(in crate::owner) fn tidy_backfill(&mut self) {
         self.backfill.gateways.retain(|link, gateway| {
             self.audiences.links.is_open(*link) && gateway.fetches.sessions() + gateway.owed_bytes > 0
         });

@@ -22,9 +22,9 @@ use tessellate_wire::{Set, Time, Topic};
 
 use self::rescue::PledgeIndex;
 use self::review::Review;
-use super::Owner;
-use super::rows::Table;
 use crate::beats::Haste;
+use crate::owner::Owner;
+use crate::owner::rows::Table;
 
 /// Longer than any relay gives or passes on receipts for a batch.
 const OPEN_FOR: Duration = Duration::from_secs(6);
@@ -147,7 +147,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn handle_pledge_message(&mut self, from: NodeId, message: PledgeMessage) {
+    pub(in crate::owner) fn handle_pledge_message(&mut self, from: NodeId, message: PledgeMessage) {
         let now = self.cx.now();
         match message {
             PledgeMessage::Covered(roots) => {
@@ -172,7 +172,7 @@ impl<S: Store> Owner<S> {
     }
 
     /// Call it just before a commit. A row that goes soon is never flushed.
-    pub(super) fn tell_covered(&mut self) {
+    pub(in crate::owner) fn tell_covered(&mut self) {
         if self.cx.now() - self.pledges.told_at < TELL_EVERY {
             return;
         }
@@ -185,7 +185,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn tend_pledges(&mut self) {
+    pub(in crate::owner) fn tend_pledges(&mut self) {
         let now = self.cx.now();
         while let Some((_, root)) = self.pledges.heard_order.pop_front_if(|(at, _)| now - *at > OPEN_FOR) {
             self.pledges.heard.remove(&root);

@@ -18,12 +18,12 @@ use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{GroupId, Hash, Map, NodeId, Time, Topic};
 
-use super::Owner;
 use super::absorb::Absorbed;
 use super::parked::{BatchId, Need, Slot};
 use super::patience::Patience;
 use crate::beats::Haste;
 use crate::epochs::Access;
+use crate::owner::Owner;
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 /// Well within the time that a device gives its relay to deliver what a witness named.
@@ -97,7 +97,7 @@ impl Copy {
 }
 
 impl<S: Store> Owner<S> {
-    pub(super) fn handle_batch(&mut self, from: NodeId, batch: Batch) {
+    pub(in crate::owner) fn handle_batch(&mut self, from: NodeId, batch: Batch) {
         let mut records = Vec::with_capacity(2 * batch.entries.len());
         let mut leaves = Vec::with_capacity(batch.entries.len());
         for entry in &batch.entries {
@@ -175,7 +175,7 @@ impl<S: Store> Owner<S> {
     }
 
     /// Call after the topic has grown.
-    pub(super) fn retry_parked(&mut self, topic: Topic) {
+    pub(in crate::owner) fn retry_parked(&mut self, topic: Topic) {
         while !self.topic(&topic).parked.is_empty() {
             let appended = self.cx.counters.records_copied;
             let state = self.topic(&topic);
@@ -186,7 +186,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn retry_revoked(&mut self) {
+    pub(in crate::owner) fn retry_revoked(&mut self) {
         while let Some(group) = self.copies.newly_revoked.pop() {
             for slot in self.topic(&Topic::Board(group)).parked.take_awaiting_revocation() {
                 let Some(topic) = self.retry(slot) else { continue };
@@ -197,7 +197,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn sign_improved_copies(&mut self) {
+    pub(in crate::owner) fn sign_improved_copies(&mut self) {
         self.copies.haste = None;
         for batch in std::mem::take(&mut self.copies.improved) {
             let Some(mut copy) = self.copies.pending.remove(&batch) else { continue };
@@ -213,7 +213,7 @@ impl<S: Store> Owner<S> {
     }
 
     /// On a busy board a witness is nearly always ahead, by records that are in a batch.
-    pub(super) fn want_unless_on_its_way(&mut self, from: NodeId, holding: Holding) {
+    pub(in crate::owner) fn want_unless_on_its_way(&mut self, from: NodeId, holding: Holding) {
         let is_ahead = self.topics.get(&holding.topic).is_some_and(|state| {
             holding.heads.len() <= 2 * RELAYS
                 && holding.heads.iter().any(|(log, head)| state.head(*log).position < head.position)
@@ -225,7 +225,7 @@ impl<S: Store> Owner<S> {
         self.copies.witnessed.push_back((due, from, holding));
     }
 
-    pub(super) fn expire_copies(&mut self) {
+    pub(in crate::owner) fn expire_copies(&mut self) {
         let (now, wait) = (self.cx.now(), self.copies.patience.wait());
         while let Some((_, from, holding)) = self.copies.witnessed.pop_front_if(|(due, ..)| *due <= now) {
             self.want_now(from, holding);

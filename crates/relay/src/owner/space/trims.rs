@@ -9,11 +9,11 @@ use tessellate_wire::record::{Record, SnapshotNotice};
 use tessellate_wire::repair::TopicPage;
 use tessellate_wire::{BlobId, GroupId, RelayId, Time, Topic, decode};
 
-use super::Owner;
-use super::absorb::branches_of;
-use super::rows::Table;
 use super::snapshots::Snapshot;
-use super::topics::hash_at;
+use crate::owner::Owner;
+use crate::owner::replication::absorb::branches_of;
+use crate::owner::rows::Table;
+use crate::owner::topics::hash_at;
 
 const TRIMS_PER_TICK: usize = 16;
 const MAX_NOTICES_FROM_PEER: usize = 32;
@@ -41,7 +41,7 @@ impl<S: Store> Owner<S> {
 
     /// Three relays had the blob before its notice was written. So once this node has caught up with three
     /// others, it has the blob too.
-    pub(super) fn trim_due(&mut self) {
+    pub(in crate::owner) fn trim_due(&mut self) {
         let grace = Duration::from_secs(self.cx.limits.trim_grace_s);
         for _ in 0..TRIMS_PER_TICK {
             let is_due = |(learned, ..): &mut (Time, GroupId, BlobId)| {
@@ -55,7 +55,7 @@ impl<S: Store> Owner<S> {
     }
 
     /// Lets this node's logs begin where a peer's do, as far as confirmed snapshots cover the difference.
-    pub(super) fn adopt_snapshots(&mut self, topic: Topic, teller: RelayId, page: &TopicPage) {
+    pub(in crate::owner) fn adopt_snapshots(&mut self, topic: Topic, teller: RelayId, page: &TopicPage) {
         let Topic::Board(group) = topic else { return };
         for record in page.snapshots.iter().take(MAX_NOTICES_FROM_PEER) {
             self.note_snapshot(group, record);
@@ -83,7 +83,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn is_under_snapshot(&self, topic: Topic, log: LogId, base: Head) -> bool {
+    pub(in crate::owner) fn is_under_snapshot(&self, topic: Topic, log: LogId, base: Head) -> bool {
         let Topic::Board(group) = topic else { return false };
         self.snapshots_of(group).standing().any(|snapshot| covers_base(&snapshot.notice.covers, log, base))
     }
@@ -158,7 +158,7 @@ impl<S: Store> Owner<S> {
         self.save_snapshots(group, snapshots);
     }
 
-    pub(super) fn trim(&mut self, topic: Topic, log: LogId, base: Head) {
+    pub(in crate::owner) fn trim(&mut self, topic: Topic, log: LogId, base: Head) {
         self.store.trim(&topic, log, base);
         let logs = self.store.logs(&topic);
         self.topic(&topic).logs = logs.into();

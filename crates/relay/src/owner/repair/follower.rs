@@ -10,9 +10,9 @@ use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Holding, Mark, RepairMessage};
 use tessellate_wire::{NodeId, RelayId, Time, encode};
 
-use super::Owner;
 use super::pulls::Pulls;
-use super::rows::Table;
+use crate::owner::Owner;
+use crate::owner::rows::Table;
 
 const POLL_EVERY: Duration = Duration::from_secs(2);
 /// Doubles a few times, since a late answer is of no use once the question has been asked again.
@@ -84,12 +84,12 @@ impl Repair {
 }
 
 impl<S: Store> Owner<S> {
-    pub(super) fn note_outage(&mut self) {
+    pub(in crate::owner) fn note_outage(&mut self) {
         self.repair.ask_up_to_now();
         self.copies.patience.note_outage();
     }
 
-    pub(super) fn update_sources(&mut self) {
+    pub(in crate::owner) fn update_sources(&mut self) {
         let mut earlier = std::mem::take(&mut self.repair.sources);
         for (node, peer) in self.cx.peers.iter() {
             let source =
@@ -106,7 +106,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn handle_changes(&mut self, from: NodeId, changes: Changes) {
+    pub(in crate::owner) fn handle_changes(&mut self, from: NodeId, changes: Changes) {
         let now = self.cx.now();
         let Some(source) = self.repair.sources.get_mut(&from) else { return };
         let Some((_, asked_at)) = source.question.take_if(|(id, _)| *id == changes.id) else { return };
@@ -126,7 +126,7 @@ impl<S: Store> Owner<S> {
         self.follow_feeds();
     }
 
-    pub(super) fn follow_feeds(&mut self) {
+    pub(in crate::owner) fn follow_feeds(&mut self) {
         let now = self.cx.now();
         for (node, source) in &mut self.repair.sources {
             let backlog = source.backlog();

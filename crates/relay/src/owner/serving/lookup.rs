@@ -9,10 +9,10 @@ use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::{DeviceId, Refusal, Topic, UserId};
 
-use super::Owner;
 use super::backfill::{Page, read_page};
 use crate::epochs::Caller;
 use crate::job::Work;
+use crate::owner::Owner;
 use crate::{Job, Output};
 
 const MAX_RUNNING: usize = 8192;

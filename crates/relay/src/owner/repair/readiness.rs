@@ -9,8 +9,8 @@ use tessellate_storage::Store;
 use tessellate_wire::Time;
 use tessellate_wire::ids::MAJORITY;
 
-use super::Owner;
-use super::patience::Patience;
+use crate::owner::Owner;
+use crate::owner::replication::patience::Patience;
 
 /// With this many topics in use waiting for repair, the node calls itself busy.
 const BUSY_BACKLOG: usize = 256;
@@ -34,7 +34,7 @@ pub struct Readiness {
 }
 
 impl<S: Store> Owner<S> {
-    pub(super) fn review_readiness(&mut self) {
+    pub(in crate::owner) fn review_readiness(&mut self) {
         let now = self.cx.now();
         let back_for = self.time_since_return(now);
         if back_for.is_some_and(|back_for| back_for < FRESH_RETURN) {

@@ -10,13 +10,13 @@ use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{Holding, RepairMessage, TopicPage};
 use tessellate_wire::{Map, NodeId, Time, Topic};
 
-use super::Owner;
 use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::follower::{Repair, Source};
-use super::new_logs::NewLogs;
 use super::peer_reads::PULL_BYTES;
 use super::pull_window::PullWindow;
-use super::topics::TopicState;
+use crate::owner::Owner;
+use crate::owner::replication::new_logs::NewLogs;
+use crate::owner::topics::TopicState;
 
 /// For urgent and other pulls apart, like each peer's window.
 const PULLS_PER_PEER: usize = 28;
@@ -98,7 +98,7 @@ impl Pulls {
 
 impl<S: Store> Owner<S> {
     /// A head whose hash is zero claims only its position.
-    pub(super) fn want_now(&mut self, peer: NodeId, holding: Holding) {
+    pub(in crate::owner) fn want_now(&mut self, peer: NodeId, holding: Holding) {
         self.asks_for_epochs(peer, &holding);
         if self.lacks(&holding) && !self.turns_away(holding.topic) {
             self.repair.pulls.push_urgent(peer, holding);
@@ -106,7 +106,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn start_pulls(&mut self) {
+    pub(in crate::owner) fn start_pulls(&mut self) {
         if !std::mem::take(&mut self.repair.pulls.has_work) {
             return;
         }
@@ -129,7 +129,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn handle_pulled(&mut self, from: NodeId, id: u64, pages: Vec<TopicPage>) {
+    pub(in crate::owner) fn handle_pulled(&mut self, from: NodeId, id: u64, pages: Vec<TopicPage>) {
         if self.repair.pulls.in_flight.get(&id).is_none_or(|pull| pull.peer != from) {
             return;
         }
@@ -177,7 +177,7 @@ impl<S: Store> Owner<S> {
         self.follow_feeds();
     }
 
-    pub(super) fn expire_pulls(&mut self) {
+    pub(in crate::owner) fn expire_pulls(&mut self) {
         let (now, peers) = (self.cx.now(), &self.cx.peers);
         let is_lost = |_: &u64, pull: &mut Pull| {
             now - pull.heard_at > PULL_TIMEOUT

@@ -8,9 +8,9 @@ use std::time::Duration;
 use tessellate_storage::Store;
 use tessellate_wire::{Map, Refusal, Time, Topic, UserId};
 
-use super::Owner;
 use super::usage::{COUNTING_STEP_BYTES, NEGLIGIBLE_BYTES};
 use crate::budget::Budget;
+use crate::owner::Owner;
 use crate::rows::Table;
 
 const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -41,7 +41,7 @@ enum Account {
 }
 
 impl<S: Store> Owner<S> {
-    pub(super) fn charge_records(
+    pub(in crate::owner) fn charge_records(
         &mut self,
         user: UserId,
         topic: Topic,
@@ -65,7 +65,7 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    pub(super) fn charge_group(&mut self, user: UserId) -> Result<(), Refusal> {
+    pub(in crate::owner) fn charge_group(&mut self, user: UserId) -> Result<(), Refusal> {
         if self.is_spent(user, Account::Groups) {
             return Err(Refusal::Quota("the groups that one user may create in a month".into()));
         }
@@ -73,7 +73,7 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    pub(super) fn settle_allowances(&mut self) {
+    pub(in crate::owner) fn settle_allowances(&mut self) {
         for (user, writing) in std::mem::take(&mut self.allowances.0) {
             if writing.uncounted_bytes >= NEGLIGIBLE_BYTES {
                 self.spend(user, Account::Bytes, writing.uncounted_bytes);

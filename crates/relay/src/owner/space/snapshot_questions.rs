@@ -13,10 +13,10 @@ use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::record::Kind;
 use tessellate_wire::{GroupId, Map, Time, Topic};
 
-use super::Owner;
-use super::audiences::Seat;
 use super::snapshots::{Snapshot, Snapshots};
 use crate::epochs::Access;
+use crate::owner::Owner;
+use crate::owner::serving::audiences::Seat;
 
 /// A new snapshot must replace at least about its own size in records.
 const TYPICAL_RECORD_BYTES: u64 = 256;
@@ -99,7 +99,7 @@ impl SnapshotWatch {
 }
 
 impl<S: Store> Owner<S> {
-    pub(super) fn consider_snapshot(&mut self, group: GroupId) {
+    pub(in crate::owner) fn consider_snapshot(&mut self, group: GroupId) {
         let (Need { left, unconfirmed }, now) = (self.weigh_snapshots(group), self.cx.now());
         let (usual, is_over_quota) = (self.cx.limits.snapshot_after_records, self.is_over_quota(group));
         let is_due = left == 0 || unconfirmed.is_some();
@@ -126,7 +126,7 @@ impl<S: Store> Owner<S> {
     }
 
     /// So one is being made, whichever relay asked. A chunk that comes after its notice delays no confirmation.
-    pub(super) fn handle_snapshot_chunk(&mut self, group: GroupId) {
+    pub(in crate::owner) fn handle_snapshot_chunk(&mut self, group: GroupId) {
         if self.snapshot_questions.open.get(&group).is_none_or(|question| question.stage != Stage::Proposed)
             && !self.audiences.listeners(&Topic::Board(group)).is_empty()
         {
@@ -153,7 +153,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn repeat_snapshot_questions(&mut self) {
+    pub(in crate::owner) fn repeat_snapshot_questions(&mut self) {
         let now = self.cx.now();
         while let Some(&(_, group)) = self.snapshot_questions.timers.first().filter(|(at, _)| *at <= now) {
             self.repeat_question(group);

@@ -9,9 +9,9 @@ use tessellate_wire::receipt::{Holds, Witness};
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{NodeId, RelaySet, Topic};
 
-use super::Owner;
-use super::topics::{TopicState, hash_at};
 use crate::beats::Haste;
+use crate::owner::Owner;
+use crate::owner::topics::{TopicState, hash_at};
 
 impl<S: Store> Owner<S> {
     pub(super) fn ask_witnesses(
@@ -34,7 +34,7 @@ impl<S: Store> Owner<S> {
     }
 
     /// A node that may have lost data, or has turned some away, never says "that is all".
-    pub(super) fn bear_witness(&mut self, to: NodeId, asker: Asker, topic: Topic, nonce: u64) {
+    pub(in crate::owner) fn bear_witness(&mut self, to: NodeId, asker: Asker, topic: Topic, nonce: u64) {
         if self.repair.repairing_since.is_none()
             && !self.reserve.has_gap_in(&topic)
             && self.cx.owns(topic.shard())
@@ -47,7 +47,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(super) fn handle_witness(&mut self, from: NodeId, asker: Asker, witness: Witness) {
+    pub(in crate::owner) fn handle_witness(&mut self, from: NodeId, asker: Asker, witness: Witness) {
         let Holds { topic, epoch, ref heads, .. } = witness.statement;
         if from != self.cx.id && self.cx.owns(topic.shard()) {
             self.want_unless_on_its_way(from, Holding { topic, epoch, heads: heads.clone() });

@@ -1,0 +1,9 @@
+//! Finding and fetching what live copying has missed, and answering peers that do the same.
+
+mod claims;
+pub mod feed;
+pub mod follower;
+pub mod peer_reads;
+mod pull_window;
+mod pulls;
+pub mod readiness;

@@ -1,0 +1,10 @@
+//! Live records on their way from an origin to the other relays, and the receipts that come back.
+
+pub mod absorb;
+pub mod copies;
+pub mod new_logs;
+mod open_batch;
+pub mod origin;
+pub mod parked;
+pub mod patience;
+pub mod pledges;

@@ -1,0 +1,11 @@
+//! Devices' requests and subscriptions, and what is sent to them.
+
+pub mod audiences;
+pub mod backfill;
+pub mod downlinks;
+mod fetches;
+pub mod lookup;
+mod pacing;
+pub mod presence;
+mod requests;
+mod witness;
