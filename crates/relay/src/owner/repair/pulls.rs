@@ -170,9 +170,8 @@ impl<S: Store> Owner<S> {
             asked.heads.retain(|(log, _)| !out_of_reach.contains(log));
             self.retry_parked(topic);
         }
-        if self.cx.counters.records_repaired == repaired {
-            self.give_way(&mut pull);
-        }
+        // Urgent pulls go first, so one that brings nothing would keep its topics from every other peer.
+        pull.is_urgent &= self.cx.counters.records_repaired > repaired;
         self.requeue(pull);
         self.follow_feeds();
     }
@@ -275,8 +274,8 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// Urgent pulls go first, so a peer whose pulls bring nothing could keep their topics from every other.
-    /// The urgency passes to the others that have something.
+    /// Passes an unanswered pull's urgency to the other peers that have something. An empty answer must not do so:
+    /// peers that have all freed a blob would pass it round for ever, ahead of the pulls that would end their claims.
     fn give_way(&mut self, pull: &mut Pull) {
         if !std::mem::take(&mut pull.is_urgent) {
             return;
