@@ -101,6 +101,7 @@ impl Edits {
 
     pub fn see_state(
         &mut self,
+        device: Dev,
         group: GroupId,
         edits: &tessellate_device::Edits,
         state: EditState,
@@ -114,6 +115,10 @@ impl Edits {
                     holders.len() >= SAVED_RELAYS,
                     "shown as saved when only {holders:?} had synced: {made:?}"
                 );
+            }
+            // A copy may have made durable what its original then lost in a power cut.
+            if made.state.is_none() {
+                made.device = device;
             }
             if made.state != Some(EditState::Saved) {
                 made.state = Some(state);

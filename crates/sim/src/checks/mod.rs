@@ -137,7 +137,9 @@ impl Checks {
 
     pub fn see_event(&mut self, device: Dev, core: &mut SimDevice, event: &Event) {
         match event {
-            Event::Edits { group, edits, state } => self.edits.see_state(*group, edits, *state, self.liars),
+            Event::Edits { group, edits, state } => {
+                self.edits.see_state(device, *group, edits, *state, self.liars)
+            }
             Event::Merged { group, .. } | Event::SnapshotMerged { group, .. } => {
                 if let Event::Merged { edits, .. } = event {
                     self.edits.see_merged(*group, edits, self.epochs.entered(device, *group));
