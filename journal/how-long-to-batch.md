@@ -39,3 +39,16 @@ others within 24 ms. A batch names the peers that should hurry, and their receip
 
 The first two rows also differ by some work on gateways. If the nearest peer dies, the next one's receipt is up to 32 ms late
 until the silence is noticed.
+
+## Back to 4 ms
+
+At 8 ms, `steady` had got slower (seen 16 to 20 ms, saved 27 to 39) for 4% less CPU. The wait is the first target, so I compared both on a
+sixteenth of the peak, on separate machines, changing `write_spacing_us` along with it:
+
+| Both spacings | Seen p99 | Saved p99 | Relay cores |
+|---|---|---|---|
+| 8,000 | 47 ms | 56 ms | 6.4 |
+| 4,000 | 35 ms | 48 ms | 6.9 |
+
+These are single runs on noisy hosts. The CPU target is out of reach either way, and the latency target is not, so the default is 4,000 again. The three beats stay. An origin
+that takes over 10,000 records a second stretches its batches up to four times, which keeps the saving where it is large.
