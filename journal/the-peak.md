@@ -104,7 +104,7 @@ our machines busy, the median node used 0.5 cores and none under 0.33. We seem t
 
 **The second** found a wrong answer that no seed had. An add was refused because "no user has published keys", for users whose keys were saved.
 All were in one node's shards. A device believed an empty answer from two relays even when witnesses showed a record, taking it for
-a record of no use, and two overloaded owners gave just that. Three empty witnesses were believed too, although saved means two relays. Now it takes four that hold nothing,
+a record of no use. It believed three empty witnesses too, although saved means two relays. With overloaded owners either would do it, and both reproduce in the simulator. Now it takes four that hold nothing,
 or two that hold a record and still answer empty (`crates/sim/tests/membership/lookups.rs`).
 
 **The third** set up as fast as 121 workers could, about 12,000 groups a second. The owners of three of the 34 ranges, at all five relays
