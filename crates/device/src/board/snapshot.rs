@@ -105,13 +105,15 @@ impl Snapshot {
     }
 
     fn merge_into<S: Store, D: Document>(
-        self,
+        mut self,
         core: &mut Core<S>,
         content: &mut Content<D>,
         feed: &mut Feed,
         trimmed: &Heads,
     ) {
         let (reach, cursor) = (reach(&self.covers, trimmed, feed), &mut feed.cursor);
+        // A log that is not followed holds other records here, which other fences cover.
+        self.pending.keep_places(|(log, _)| reach.iter().any(|(followed, _)| *followed == log));
         apply_all(&mut content.document, &[&self.state]);
         content.note_applied(self.state);
         content.replica.absorb(&self.streams, self.pending);

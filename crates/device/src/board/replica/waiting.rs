@@ -7,7 +7,9 @@ use tessellate_wire::Hash;
 use tessellate_wire::record::Record;
 
 use super::opening::Opened;
-use super::{Accepted, Replica, StreamKey, UNKNOWN_SIGNER, Waiting, WaitingKey, parse_edit, stream_of};
+use super::{
+    Accepted, Pending, Replica, StreamKey, UNKNOWN_SIGNER, Waiting, WaitingKey, parse_edit, stream_of,
+};
 use crate::board::evidence::{Evidence, Hearsay, names_unknown_key};
 use crate::board::kept::Lost;
 use crate::context::Core;
@@ -15,6 +17,16 @@ use crate::cursor::{Arrival, Cursor, Place};
 use crate::membership::Authority;
 use crate::sealing::parse_authored;
 use crate::{Edits, Store};
+
+impl Pending {
+    /// A record that is left with no place goes too. It waits again once it is read.
+    pub fn keep_places(&mut self, is_kept: impl Fn(Place) -> bool) {
+        self.waiting.retain(|_, waiting| {
+            waiting.places.retain(|place| is_kept(*place));
+            !waiting.places.is_empty()
+        });
+    }
+}
 
 impl Replica {
     /// Accepts the waiting records whose predecessor, epoch, key, blob or evidence has arrived.
@@ -147,10 +159,7 @@ impl Replica {
     pub fn forget_unread(&mut self, cursor: &Cursor) {
         self.hearsay.retain(|hearsay| cursor.has_read(hearsay.place));
         self.has_pending_changed |= !self.pending.waiting.is_empty();
-        self.pending.waiting.retain(|_, waiting| {
-            waiting.places.retain(|place| cursor.has_read(*place));
-            !waiting.places.is_empty()
-        });
+        self.pending.keep_places(|place| cursor.has_read(place));
     }
 
     pub fn waiting_places(&self) -> impl Iterator<Item = Place> {
