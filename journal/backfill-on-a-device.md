@@ -68,3 +68,16 @@ The same benchmark, in the release profile on a busy machine, with a trim grace 
 Untrimmed, the last would be 2 GB at each relay. The files beyond the table are the write-ahead log, which stops growing.
 The board itself grows with its age, since Yjs keeps a tombstone for each run of moves. The devices' process holds about 300 times
 the encoded size, and where that goes has not been profiled.
+
+## One term for each author
+
+A newcomer's sync of 100,000 single edits, with no snapshot, was the slowest of all operations, and half of it was signatures. The library's batch
+has a term for each signature's key, with a full-length factor, although a history has few authors. Our own adds up each key's
+factors first. What remains is mostly decompressing each signature's point, which no batch avoids.
+
+| Three alternating runs on a busy machine | The library's batch | Ours |
+|---|---|---|
+| µs a record, in batches of 1,000 | 9.3 to 13.2 | 7.6 to 8.7 |
+| The newcomer's sync, ms | 850 to 1,059 | 839 to 897 |
+
+So the sync gains a tenth at most, which is within the noise. Merging the edits that a writer makes in one turn would remove most of such a board's signatures, and was not tried.

@@ -63,8 +63,79 @@ about 1.2 s. But 2,000 members following even a small epoch keep all 32 processo
 of that is mls-rs copying the tree twice, in memory that no cache holds. Meanwhile every message of the committer's waits in the same queue. That is why
 readers now yield: they do all their work, and the last has followed the burst after 5 or 6 s.
 
-For comparison, [one change a commit](batching-commits.md) takes 32 s for 99 changes under one committer. [With duelling proposers](one-committer.md), none of
-300 commits in 2 s, and at best 155 in 120 s.
+## Second pass: from 2.2 s
+
+Release 0.2.0 still missed the limit. Three savings came first, and their separate figures were lost. An adder of 2,000 hashed every
+waiting intent for each receipt, about a second in all. A joiner copied the tree once more to store it. A committer waited
+for a sync that its proposal did not depend on.
+
+Timelines on 32 quiet vCPUs then showed where a cycle of 0.6 to 0.8 s went:
+
+| Step | Time | What was done |
+|---|---|---|
+| Building the commit | 0.11 to 0.32 s | Rehearsal |
+| From built to the committer's own relay | 0.01 s, but often 0.1 to 0.4 | A defect of the lab |
+| On to the farthest relay | 0.15 s, but up to 0.6 | Parity |
+| Votes and release | 0.2 s | Nothing: it is distance |
+| 510 devices follow, on 32 processors | 0.35 to 0.65 s | A flat roster |
+
+**Rehearsal.** A removal in a blank tree needs a key agreement for nearly every member, and the commit's ephemeral key follows from
+its nonce and not from its intents. So while the committer waits for votes, it makes a commit with the next nonce, throws it away and keeps
+the agreements. Only the real commit leaves the device, and the nonce is then gone. Builds of 25 intents or more took a median of
+0.15 s without it (24 builds) and 0.08 s with it (26). It costs a committer of a large group a second build for each epoch.
+
+**Parity for proposals.** A proposal is 70 to 100 packets to each of four peers, so at 0.1% loss about a third lose one. A removal waits
+for every relay, so that cost a round trip of up to 0.33 s. Large consensus frames now share [the live records' parity](trunks/README.md).
+Without it 4 of 24 proposals took over 0.3 s to reach the last relay, the worst 0.60 s. With it 2 of 25 did, the worst 0.33 s.
+The sample is small, and the commit's message has 5 of 26 from a miscount. In a test at 0.3% loss, 10 of 60 such frames needed a second try without it, and at most 2 may with it.
+
+**A flat roster.** We had put a member's cost down to mls-rs, but a profile gave 21% to our own roster: two B-trees that each epoch copies,
+encodes and drops, and that each removal scans. As sorted arrays, with the same encoding, they take about 5%. What is left is mls-rs (57%, most
+of it copying and dropping the tree) and signatures (19%).
+
+**The lab's links stood still.** A device's emulated link was polled by the device's own task. So a message that was written at once
+left only at that task's next turn, behind hundreds of others' commits, and each arrival queued twice. The runtime also looked at its timers
+once in 61 turns, so asks began late, and their wait is timed from when they were due. Other threads now carry a bursting team's links.
+Devices still queue for processors, and do the same work. This changes the measure and not the product, so the table shows both.
+
+### Whole runs
+
+All of `workloads/burst.toml`, with all 2,000 online, alone on 32 vCPUs. Every run is listed, in seconds, and none was void or had a violation.
+
+| Machine | Build | Burst (limit 2) | Committer killed (4) | 2,000 have joined (10) | Revoking (5) |
+|---|---|---|---|---|---|
+| A | Release 0.2.0 | 2.34, 2.80, 2.20 | 3.67, 3.59, 3.29 | 14.2, 12.1, 9.0 | 2.0, 1.7, 1.6 |
+| A | Three savings, rehearsal and parity | 2.51, 2.13, 2.05 | 3.64, 3.29, 3.28 | 11.3, 8.4, 8.5 | 1.9, 1.3, 1.6 |
+| B | Also the flat roster | 2.92, 2.29 | 3.87, 3.13 | 12.6, 10.0 | 2.3, 1.8 |
+| B | Also the lab's links carried (9cee076) | **2.41, 2.26, 2.04, 2.07** | 3.59, 2.98, 3.46, 3.36 | **11.3, 10.7, 9.8, 10.1** | 1.8, 1.5, 1.6, 1.9 |
+
+**The burst still misses its limit in every run, and onboarding meets its own only on a quick machine.** Both machines shared their hosts, and the first
+figures of the first three rows come from their busiest minutes. B was also slow: opening a large board, which nothing here changed, took 238 ms against an earlier 149.
+So rows from A and B cannot be compared. Side by side on one machine, the flat roster and [a cheaper batch](backfill-on-a-device.md) took a member's burst from 28 ms to 16
+(medians of six) and left a join at about 45.
+
+In the last row a burst took 3 or 4 epochs, a connected device received 165 to 219 KB in that phase (averaged over all teams; with the group alone, 385 to 490 KB in
+earlier runs), and newcomers had saved an edit 2.4 to 3.0 s after their add was asked. In onboarding they had after 9.8 to 11.5 s, of which the commit took 2.9 to 3.8.
+
+We expected the lab's mended links to bring the burst to about 1.7 s. They did close their gap, to 0.01 to 0.03 s. But the last epoch is released at 2.0 to 2.7 s
+from the first ask, and its authors then wait up to 0.6 s more behind other devices. Processors remain the limit: 510 devices need about half a second of all 32
+for each epoch. Real devices would not share them, but we have not shown that. The lab keeps a group in one process, and spreading one over machines is the next step.
+
+## Against one change a commit
+
+300 proposers within a second, over the five regions' delays. All are in virtual time, where computing is free.
+
+| Design | Done in 2 s | The last outcome, from the first request |
+|---|---|---|
+| [Duelling proposers](one-committer.md), one change a commit | 0 | Never without backoff. With the best, 155 of 300 in 120 s. |
+| [One committer](batching-commits.md), one change a commit | About 6, at three a second | 32.5 s for 99, so about 100 s |
+| One committer that batches | 300 | 1.7 s, in 4 epochs |
+
+## Bursts under faults
+
+`workloads/burst-faults.toml` fails a relay in the middle of each of five bursts. Its first run reported an edit that was never saved.
+The author was in the partitioned region, was removed and added again meanwhile, and went on editing from its old seat. The SDK
+refused those edits, as documented, and the checker had not allowed for that. It now does, but only for edits that were reported as refused.
 
 ## Gathering intents, which lost
 
@@ -86,4 +157,6 @@ It saves a tenth of the bytes and gains no time, even where processors are the l
 | Tell the committer before the epoch is released | It would save 0.17 s an epoch, but no device may hear of a removal before every relay that answers enforces it. |
 | Choose the best-placed committer | From proposal to release took 0.34 s from Washington and 0.38 s from Sydney, since release waits for all five. |
 | Skip the tree's signatures on joining | They are over half of a join, but RFC 9420 requires them. |
-| Huge pages for the lab's heap | Joins alone were 13% quicker. A burst was not. |
+| Huge pages for the lab's heap | Joins alone were 13% quicker. A burst was not. Heavy teams' workers now have them. |
+| A patched mls-rs that copies the tree once | It should save a fifth of a member's work, but we would have to carry a fork of the whole library. |
+| Run the devices that wait ahead of other writers in the lab | It would lower the figure and help no real device. |

@@ -49,3 +49,9 @@ An earlier run of the last row, beside a build on four of its CPUs, was void at 
 
 A lone keystroke's profile is flat. Waking threads is a third, for two syncs and three arrivals; checking three receipts is a tenth.
 Dropping the second sync would halve the wake-ups for the disk, but that sync is what keeps a proof through a power loss. It stays.
+
+## An attachment was written twice
+
+Its chunks went into the outbox and into the attachment's own rows, so 135 ms passed before the first byte of 10 MB left. The outbox's rows now leave the data
+out, and a restart reads it from the attachment. In three alternating runs on a busy machine, an upload took 271 to 323 ms against 318 to 356. Most of the rest is the
+upload window, which starts at 256 KiB and grows by half each round trip. It stays, since it keeps edits from queueing behind an upload on a slow link.
