@@ -1,5 +1,7 @@
 //! Backfill and repair: crowds, slow readers, cut downloads and relays that were away.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use tessellate_sdk::{Board, Client, Options, Role};
 
@@ -104,8 +106,11 @@ async fn a_relay_that_was_away_copies_quiet_groups_and_its_devices_come_home() {
     }))
     .await;
     fill(&busy, 3_000, 10).await;
+    // For five seconds origins would send their batches again, which leaves less to repair.
+    tokio::time::sleep(Duration::from_secs(6)).await;
     relays.restart([0]);
     relays.wait_until(|report| report.core.peers.iter().all(|peer| peer.lag.is_some()));
-    assert!(relays.node(0).report().unwrap().core.records_repaired >= 3_100);
+    // Each quiet group has an edit, a title and an invitation.
+    assert!(relays.node(0).report().unwrap().core.records_repaired >= 3_300);
     eventually(|| relays.node(0).report().unwrap().core.sessions == 1);
 }
