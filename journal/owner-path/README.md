@@ -75,3 +75,5 @@ queued entry then costs a read of the table. We tuned on 3,000 groups and 8 s, w
 
 Next to try: an origin stops sending live batches to a peer that is over a second behind, until that peer has repaired; and a peer
 leaves a repeat out of its receipt when checking it would need the table.
+
+What came of that is in [saturation](../saturation/README.md).

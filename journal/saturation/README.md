@@ -46,7 +46,7 @@ Shares are of all the relays' threads, from `perf record -e cpu-clock -g` on a b
 | **Topics are prefetched** two, four and six appends ahead, one link of the pointer chain at each. | Warming 11.5% | About 7%, lookups included |
 
 The lazy index is the one change of design. The index served reads, and under this load nearly nothing is read before it is
-flushed. Reading costs no more than before, since each mark is indexed once, by the first read of its group.
+flushed. Each mark is indexed at most once, by the first read of its group, so that read is slower than before.
 
 We had "warmed" 64 topics at a time with ordinary reads, to stay in safe Rust. Such a loop overlaps its misses with each other, but not
 with any work. The prefetch instruction needs one `unsafe` line.
@@ -58,8 +58,8 @@ with any work. The prefetch instruction needs one `unsafe` line.
 
 ## Tried and not kept
 
-On an otherwise idle Zen 3 machine, single runs of `saturate --time-scale 0.35 --relay-cpus 0-5`. It has no AVX-512, and is about a
-third slower than the Zen 5 machine of the tables above when that is quiet.
+On an otherwise idle Zen 3 machine, single runs of `saturate --time-scale 0.35 --relay-cpus 0-5`. It has no AVX-512, unlike the
+Zen 5 machine of the tables above.
 
 | Build | Thousand edits a second | µs an edit | Relays' memory, MiB |
 |---|---|---|---|
@@ -95,6 +95,31 @@ Profiles of the same on the busy machine show two causes.
   includes the host finding them. Each node touches two tails and two log files once, about 0.5 GB, and a run this short is over before
   that is paid off. A node that stays under 35 MB/s also keeps writing its heap through the page cache, so a slow run stays slow.
 
-The workload now warms up for 30 s. We did not lower the flood's threshold: a returning relay's repair would cross it, and the
+The workload now warms up for 30 s. **That did not cure it:** with 15 s of warm-up and 0.6 of a processor a node, one node a relay saved
+174,000 a second at 16.8 µs, and two saved 233,000 at 24.1, which is 1.34 times. So fresh pages at the start are not the whole of it. That
+run was not profiled. It also has twice the groups and busy threads on one machine's caches and disk, and no run has separated
+those from the hop. The test that would is one machine for each node.
+
+We did not lower the flood's threshold: a returning relay's repair would cross it, and the
 devices that ask for those records next would be served from the disk.
 
+## Where it ended
+
+`saturate` at full size and length, `--relay-cpus 0-5 --nats`, on the idle Zen 3 machine. **The decline is cured, and the target is missed.**
+
+| Commit | Thousand edits a second | µs an edit | NATS 2.15.1 in the same run | Throughput | CPU an edit |
+|---|---|---|---|---|---|
+| 6f2e27c | 232 | 22.8 | 107 at 54.1 | 2.2 times | 42% |
+| ff5043e | 230 | 23.6 | 95 at 60.7 | 2.4 times | 39% |
+
+Readers are about 0.2 s behind at p99, where they were 10 s. The relays use 5.3 to 5.4 of their six processors, and the busiest main
+thread is 95 to 98% busy. So only a lower cost would help, and it would have to fall by a further 15 to 20%.
+
+The profile is flat: copying is 13%, AES-GCM for TLS and QUIC 7%, SHA-256 8%, and prefetching and finding topics about 7%. The flush's thread
+takes 13% and the log's 5%, their copying included. NATS is spared the encryption, the hashing and the signatures.
+
+Not built: decoding a device's records without an allocation each, prefetching the gateway's listeners, `O_DIRECT` for the log, and a shorter
+pledge row, which by its fields is nearly a fifth of the log's bytes. The profile puts each at 1 to 2%.
+
+**A wrong alarm.** ef41ada undid one of the generator's savings in the belief that it left a restarted device's outbox rows on disk. The
+test written for that passed without the fix: such entries have ticket 1, not 0. The saving is back, and the test stays.
