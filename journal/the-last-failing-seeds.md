@@ -43,3 +43,16 @@ a device and has no trusted one left.
 - **A peer that never answers.** The script for the last point hung for another reason. An urgent pull that timed out stayed urgent, so one peer
   that kept naming records and sent none held a board from the other three for ever. We had mended this for pulls with an empty answer, and not for those
   with none. The urgency now passes to the peers that have something.
+
+## Fresh seeds
+
+Seeds 0 to 100,000 all passed at 8488268. Since those had guided the mends, we ran the next 100,000 (at a71cd40), and five failed. Four were
+made by mends on this page.
+
+| Seed | Cause | Mend |
+|---|---|---|
+| 110290, 112904, 147145 | We had passed urgency on after an empty answer too. Peers that had all freed a blob passed it round for ever, and the node never counted as repaired. | Only after no answer. |
+| 154371 | A newcomer did not follow one of a snapshot's logs, since its relay had another story under that name, but kept the places of waiting records in it. Two fences over the other story then made a removed writer's unsaved edits count, on that board alone. | Those places are dropped. No script covers this; the seed shows it only at that commit. |
+| 156453 | A copy of a device reported an edit as stored, and the original then lost it in a power cut. The check asked the original. | It asks the device that first reported the edit. |
+
+So a clean sweep shows that failures are rarer than about 1 in 30,000 seeds, and no more than that.

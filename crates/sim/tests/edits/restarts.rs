@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use tessellate_sim::{Fate, Message, Packet, Setup, World, ms, relay};
-use tessellate_wire::NodeId;
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{NodeId, Topic};
 
 use crate::{await_key, message_to, meter, pin, relay_of, request_from, team};
 
@@ -72,4 +74,28 @@ fn a_board_with_many_finished_logs_saves_at_once_after_more_crashes() {
             "after crash {crash}"
         );
     }
+}
+
+/// As when they have all freed a blob since they listed it. One of the pulls is urgent.
+#[test]
+fn a_wiped_relay_is_repaired_although_no_peer_still_has_what_it_listed() {
+    let mut world = World::new(3);
+    let ([ann, _], group) = team(&mut world);
+    world.set(ann, group, "early", "1");
+    world.run_for(Duration::from_secs(2));
+    world.tamper(|packet| match &mut packet.message {
+        Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) => {
+            for page in pages.iter_mut().filter(|page| matches!(page.holding.topic, Topic::Board(_))) {
+                (page.holding.heads, page.runs) = Default::default();
+            }
+            Fate::Delay(ms(500))
+        }
+        _ => Fate::Deliver,
+    });
+    let node = world.federation().owner(relay(3), group.shard());
+    world.wipe(node);
+    world.start(node);
+    world.run_for(ms(1_000));
+    world.set(ann, group, "live", "1");
+    world.run_until("it is repaired", |world| world.status(node).is_some_and(|status| status.is_repaired));
 }
