@@ -55,4 +55,7 @@ made by mends on this page.
 | 154371 | A newcomer did not follow one of a snapshot's logs, since its relay had another story under that name, but kept the places of waiting records in it. Two fences over the other story then made a removed writer's unsaved edits count, on that board alone. | Those places are dropped. No script covers this; the seed shows it only at that commit. |
 | 156453 | A copy of a device reported an edit as stored, and the original then lost it in a power cut. The check asked the original. | It asks the device that first reported the edit. |
 
-So a clean sweep shows that failures are rarer than about 1 in 30,000 seeds, and no more than that.
+So a clean sweep of the seeds that guided the work says little about the rest.
+
+The last sweep, at 13434d0, failed 88263: a reader that had been synced went home, met the liar's stories under other names, and was still
+reading them again, one record to a page, when the minute ended. That is the cost which [second stories](second-stories.md) left unbuilt. It is not mended.
