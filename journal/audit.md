@@ -258,6 +258,68 @@ For that one case the rule is less strict than before.
 all 17 rules held over 3,116 kills. The first draft woke a backup with no member online, which the guarantees exclude, and failed for that reason.
 A copy that its twin's key rotation had left behind saved nothing for as long as no majority was up, 12 s.
 
+### On d841e32, the final code
+
+**The audit does not pass.** No answer was wrong, but three runs of five broke a rule on time. Nothing that they found has been mended,
+and none was played again. The checker caught 28 of 28 forgeries in each, and none of the exceptions for removals was used.
+
+| Run | Faults | Command-line calls | Failed on |
+|---|---|---|---|
+| M | As A | 18,600 | Nothing |
+| N | 20 cuts of 6 s | 12,800 | Nothing, once its faults were supplied; see below |
+| O | As B | 13,300 | **An editor stalled for 3.1 s in the shard move. The last fault outlasted the load.** |
+| P | As C | 10,900 | **An editor stalled for 13.5 s when an operator was replaced.** |
+| Q | The second list | 16,100 | **With four disks full, two live viewers of four printed no new edit in 12 s.** |
+
+| Promises | Verdict |
+|---|---|
+| 1 to 17, 19 to 21, 24, 25, 28 | Hold |
+| 18 and 22: edits are seen with one relay, and a full disk costs only time | `one_relay_carries_edits` is **broken** with four full disks. It holds with four relays dead or cut off. |
+| 23: devices crash and are copied | Not played in these runs. |
+| 26: the lab finds nothing | No violation in any run. **Broken** in O, whose last fault had no lab load. |
+| 27: no stall over 3 s | **Broken** in the shard move and the change of operator. It holds in every other fault of one relay. |
+
+The longest stalls, in seconds:
+
+| Fault | 5de863d and d7dbac4 (J, K, L) | d841e32 |
+|---|---|---|
+| One relay killed; without power; paused | 0.2; 0.9; 1.6 | 0.3; 1.2; 1.6 |
+| One relay cut off; its sends lost; nothing reaches it; cut from its peers | 1.6; 1.2; 1.8; 1.3 | 1.7; 1.7; 2.2; 1.6 |
+| An empty disk, just after a pause of three | 1.3 | 2.3, 2.1 |
+| An old disk; damaged; slow; full | 0.2; 0.2; 0.9; 0.3 | 0.8, 0.3; 0.3; 0.9; 0.1 |
+| Growing from one node to four | 0.2 | 2.1, 0.3 |
+| Rolling restarts | up to 0.5 | up to 1.5 |
+| Adding a node and draining the old one | 0.6 | **3.1**, 1.4 |
+| A new operator | 1.4 | 2.9, **13.5** |
+| A rotated key; a replaced machine | 0.3; 1.9 | 1.7; 0.5 |
+| Two relays killed; paused | up to 1.1; 1.6 | up to 1.9, and 22.4 just after P's new operator; 2.0 |
+| Three killed; paused | 0.3; 1.8 | 1.2; 2.3 |
+| Ten kills in quick succession | 2.1 | 2.6, 3.7 |
+| All five without power; killed | 4.1; 3.2 | 4.4; 3.6 |
+| Two cut from their peers; one way | 1.0; 0.2 | 1.5; 0.3 |
+| No majority anywhere, for 14 s | 13.7 | 14.7 |
+| Clients with two relays; with one, for 14 s | 1.9; 16.1 | 3.0; 18.3 |
+| Four killed; four disks full | 15.1; 21.6 | 18.4; 18.5 |
+
+**The machines were slower.** Their hosts took 9 to 10% of the relays' processor time in O, P and Q, against 1.5% in J. During the shard move and the
+change of operator the spare ran three or four nodes on one core, with none of it idle. In P's last fault two of the three live relays were on that core.
+
+To tell the machines from the code, run J's programs played P's faults on like machines, with 9% taken. They stalled for 3.1 s in the shard move and 6.8 s
+with the new operator, which caught up in 63 s against P's 44. So there is no sign that the code got worse. There is one sample of each.
+
+**P's long stall was in seeing.** It began as the old operator left, and ended when the new node logged that it had recovered its votes, 13 s after its start.
+A device may stay at a node that cannot serve its group yet. This is a guess from the times alone.
+
+**With four disks full, few of the command line's edits get out.** No `board set` can be saved then, and in Q few were even seen. Run L passed on two or three edits for each viewer.
+When only one relay was full, it now caught up in 0.9 s.
+
+**The comparison run gave a wrong answer, on the older code.** Just as two relays were killed, a newcomer's `show` exited with 0 without five edits.
+Their authors had been removed 2 to 21 s earlier, while the new operator was catching up. In J and K the removal came during the read, so the cause may differ
+from the one that d7dbac4 mends. O and P play the same sequence and did not show it.
+
+**N's witnesses did not start,** since the previous run's still held their ports. With no fault on record the checker took a stall of 9.3 s for one in calm, and failed the run.
+The same record passes with the times at which the cuts were applied. Nothing shows independently that each cut held.
+
 ### On one quiet machine
 
 Three runs each on 83c7c57, with 32 cores. None had a violation.
@@ -274,6 +336,6 @@ Three runs each on 83c7c57, with 32 cores. None had a violation.
 |---|---|
 | Every void run fails, a read in calm owes edits after 0.5 s, and three rules are new. | Stricter |
 | A status with no epoch is read, and a link is tried only once it is revoked. | Yes. The old code was wrong. |
-| The load lasts 280 s, not 270 (a3679d7). | No. Four runs had failed by outlasting it. The faults of J and K ended after 221 and 263 s. |
+| The load lasts 280 s, not 270 (a3679d7). | No. Four runs had failed by outlasting it. The faults of J ended after 221 s, and those of P after 271. |
 | A relay counts as lost if any machine with devices misses it. | Only if the checker's list of faults is compared with what was applied. It matched. |
 | `peak` runs most readers of large groups at the lowest priority, and leaves its fault phases out of the top-level figures. | The verdict is. The generator has less to do on time. |
