@@ -98,7 +98,7 @@ our machines busy, the median node used 0.5 cores and none under 0.33. We seem t
 
 | | Commit | Nodes a relay | Seen, saved | Cores | History |
 |---|---|---|---|---|---|
-| Second | a467dd5 | 32 | 33, 45 | 90 | Seven teams failed in set-up. Nothing else, through a burst, a relay's death and a storm. |
+| Second | 50fa844 with ee8c9f8 | 32 | 33, 45 | 90 | Seven teams failed in set-up. Nothing else, through a burst, a relay's death and a storm. |
 | Third | f82aaad | 34 | | | Given up in set-up |
 | Fourth | f82aaad | 34 | 161, 163 | 95 | No violation, but void: one load machine ran out of descriptors |
 
