@@ -11,6 +11,7 @@ mod session;
 mod strain;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
@@ -264,6 +265,9 @@ impl Link {
         if self.settles_at <= now && std::mem::take(&mut self.leaves_when_settled) {
             self.want_to_leave(now);
         }
+        if self.lull_at_busy_relay().is_some_and(|lull| lull.contains(&now)) {
+            self.probe();
+        }
         let is_queued = self.is_queued(now);
         let least = if is_queued || now < self.settles_at { SETTLING_PATIENCE } else { 1 };
         let patience = self.strain.factor(now).max(least);
@@ -294,8 +298,13 @@ impl Link {
             .map(Attempt::expiry)
             .chain(self.next_dial(now))
             .chain(session)
+            .chain(self.lull_at_busy_relay().map(|lull| lull.start).filter(|start| now < *start))
             .chain(self.leaves_when_settled.then_some(self.settles_at))
             .min()
+    }
+
+    fn lull_at_busy_relay(&self) -> Option<Range<Time>> {
+        self.session.as_ref().and_then(|session| session.busy).and(self.lull())
     }
 
     /// Whether the device is waiting its turn to be admitted or served, with no live work that a delay would hold up.

@@ -1,6 +1,7 @@
 //! A round of dialling: which relays to try, in what order, and why.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
@@ -21,6 +22,8 @@ const STAGGER: Duration = Duration::from_millis(300);
 const IN_USE_WITHIN: Duration = Duration::from_secs(15);
 /// Longer than a relay that is about to save, or has only just been reached, takes.
 const KEPT_WAITING: Duration = Duration::from_millis(1200);
+/// A node that has only restarted is busy for less.
+const STILL_BUSY: Duration = Duration::from_millis(900);
 const SEEK_RELIEF_EVERY: Duration = Duration::from_secs(2);
 /// A relay must be this much nearer to be worth moving to.
 const WORTH_MOVING: Duration = Duration::from_millis(40);
@@ -34,7 +37,7 @@ pub(super) enum Goal {
     SecondOpinion,
     /// Its relay hears from no majority.
     Majority,
-    /// Its relay says that it is busy, and saves nothing.
+    /// Its relay says that it is busy, and saves or delivers nothing.
     Relief,
     /// It is not at the preferred or the nearest relay.
     Home,
@@ -97,7 +100,10 @@ impl Link {
                     Some(Goal::SecondOpinion)
                 } else if self.reachable().len() < MAJORITY {
                     Some(Goal::Majority)
-                } else if session.is_busy && self.is_kept_waiting(now) {
+                } else if session
+                    .busy
+                    .is_some_and(|busy| self.is_kept_waiting(now) || self.is_kept_blind(busy, now))
+                {
                     Some(Goal::Relief)
                 } else if self.home().is_some_and(|home| home != session.node.relay) {
                     Some(Goal::Home)
@@ -174,6 +180,17 @@ impl Link {
 
     fn is_kept_waiting(&self, now: Time) -> bool {
         self.unsaved_since().is_some_and(|since| (KEPT_WAITING..EDITING_FOR).contains(&(now - since)))
+    }
+
+    /// A node that is catching up may save edits, and yet pass on none. Only its word tells that from a lull.
+    fn is_kept_blind(&self, (first, last): (Time, Time), now: Time) -> bool {
+        self.lull().is_some_and(|lull| lull.contains(&now) && lull.contains(&last))
+            && last - first >= STILL_BUSY
+    }
+
+    /// When a board that was lively has delivered nothing for a while, but is still in use.
+    pub(super) fn lull(&self) -> Option<Range<Time>> {
+        self.delivered_at.map(|at| at + KEPT_WAITING..at + IN_USE_WITHIN)
     }
 
     /// The first edit since anything was saved.

@@ -42,7 +42,8 @@ pub(super) struct Session {
     pub reachable: Option<RelaySet>,
     /// When it last said that it has a queue.
     pub crowded_at: Option<Time>,
-    pub is_busy: bool,
+    /// The first and the last of the pongs in a row that have called the relay busy.
+    pub busy: Option<(Time, Time)>,
     pub active_at: Time,
     pub edited_at: Time,
     pub wants_probe: bool,
@@ -74,7 +75,7 @@ impl Session {
             node,
             reachable: None,
             crowded_at: None,
-            is_busy: false,
+            busy: None,
             active_at: now,
             edited_at: now,
             wants_probe: false,
@@ -124,7 +125,7 @@ impl Session {
     }
 
     pub fn handle_pong(&mut self, now: Time, is_busy: bool) {
-        self.is_busy = is_busy;
+        self.busy = is_busy.then(|| (self.busy.map_or(now, |(first, _)| first), now));
         self.round_trip = (now - self.pinged_at).min(SLOWEST_ROUND_TRIP);
         self.least_round_trip = self.least_round_trip.min(self.round_trip);
         self.awaits_pong = false;

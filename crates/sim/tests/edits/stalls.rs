@@ -210,3 +210,44 @@ fn relays_that_return_catch_up_before_saved_edits_are_sent_again() {
     office.carries_on_for(12);
     assert!(submitted.get() > 75, "the earlier edits still need third receipts");
 }
+
+/// The first relay starts its sessions afresh, calls itself busy, and saves edits but passes none on.
+fn blind_the_first_relay(office: &mut Office) {
+    office.world.tamper(|packet| match packet.message {
+        _ if packet.from.relay() != Some(relay(0)) => Fate::Deliver,
+        Message::ToDevice(ToDevice::Run { .. } | ToDevice::Page { .. }) => Fate::Drop,
+        Message::ToDevice(ToDevice::Pong { reachable, round_trips_ms, .. }) => {
+            let message = Message::ToDevice(ToDevice::Pong { reachable, is_busy: true, round_trips_ms });
+            Fate::Replace(vec![Packet { from: packet.from, to: packet.to, message }])
+        }
+        _ => Fate::Deliver,
+    });
+    let viewer = office.editors[0].0;
+    office.world.reset_connections(viewer);
+    office.world.act(viewer, |device| device.reconnect_now());
+}
+
+#[test]
+fn a_viewer_leaves_a_busy_relay_that_passes_nothing_on() {
+    let mut office = Office::new(11);
+    let [viewer, author] = [0, 1].map(|seat| office.editors[seat].0);
+    blind_the_first_relay(&mut office);
+    office.carries_on_for(1);
+    assert_eq!(relay_of(&office.world, viewer), Some(relay(0)));
+    office.world.set(author, office.group, "news", "1");
+    office.carries_on_for(2);
+    assert!(office.world.board(viewer, office.group).contains_key("news"));
+}
+
+#[test]
+fn a_lull_at_a_relay_that_was_busy_for_a_moment_moves_nobody() {
+    let mut office = Office::new(12);
+    let viewer = office.editors[0].0;
+    blind_the_first_relay(&mut office);
+    office.world.run_for(ms(600));
+    office.world.stop_tampering();
+    for _ in 0..40 {
+        office.world.run_for(ms(500));
+        assert_eq!(relay_of(&office.world, viewer), Some(relay(0)));
+    }
+}
