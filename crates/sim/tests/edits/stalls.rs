@@ -9,6 +9,7 @@ use tessellate_device::EditId;
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{GroupId, RelayId, Rng};
 
 use crate::{cut_from_peers, meter, relay_of, team};
@@ -223,8 +224,11 @@ fn blind_the_first_relay(office: &mut Office) {
         _ => Fate::Deliver,
     });
     let viewer = office.editors[0].0;
+    (1..5).for_each(|seat| office.world.cut(viewer, relay(seat)));
     office.world.reset_connections(viewer);
-    office.world.act(viewer, |device| device.reconnect_now());
+    office.world.run_until("it is offline", |world| relay_of(world, viewer).is_none());
+    office.world.run_until("it is back", |world| relay_of(world, viewer).is_some());
+    office.world.heal();
 }
 
 #[test]
@@ -232,10 +236,9 @@ fn a_viewer_leaves_a_busy_relay_that_passes_nothing_on() {
     let mut office = Office::new(11);
     let [viewer, author] = [0, 1].map(|seat| office.editors[seat].0);
     blind_the_first_relay(&mut office);
-    office.carries_on_for(1);
     assert_eq!(relay_of(&office.world, viewer), Some(relay(0)));
     office.world.set(author, office.group, "news", "1");
-    office.carries_on_for(2);
+    office.carries_on_for(3);
     assert!(office.world.board(viewer, office.group).contains_key("news"));
 }
 
@@ -244,10 +247,34 @@ fn a_lull_at_a_relay_that_was_busy_for_a_moment_moves_nobody() {
     let mut office = Office::new(12);
     let viewer = office.editors[0].0;
     blind_the_first_relay(&mut office);
-    office.world.run_for(ms(600));
+    office.world.run_for(ms(300));
     office.world.stop_tampering();
     for _ in 0..40 {
         office.world.run_for(ms(500));
         assert_eq!(relay_of(&office.world, viewer), Some(relay(0)));
     }
+}
+
+#[test]
+fn nobody_comes_home_to_a_node_that_has_yet_to_recover_its_groups() {
+    let mut office = Office::new(13);
+    let native = office.editors[0].0;
+    office.strike(World::kill, &[0]);
+    office.carries_on_for(3);
+    office.world.wipe(relay(0));
+    office.world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(_) | PeerMessage::Batch(_))
+            if packet.to.relay() == Some(relay(0)) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    office.world.start(relay(0));
+    for _ in 0..15 {
+        office.carries_on_for(1);
+        assert_ne!(relay_of(&office.world, native), Some(relay(0)));
+    }
+    office.world.stop_tampering();
+    office.world.run_until("it is home", |world| relay_of(world, native) == Some(relay(0)));
 }

@@ -1,7 +1,7 @@
 //! Whether devices that other relays are serving should come back to this one yet.
 //!
 //! Away from home, every edit of theirs takes a round trip more. So they need not wait for the whole repair, but
-//! only until live records fit onto what the node holds, or what they lack comes promptly.
+//! only until the node knows their groups, and live records fit onto what it holds or what they lack comes promptly.
 
 use std::time::Duration;
 
@@ -42,6 +42,7 @@ impl<S: Store> Owner<S> {
         }
         let is_behind = back_for.is_some_and(|back_for| {
             back_for < FIRST_BATCHES
+                || !self.epochs.is_recovered()
                 || self.copies.waiting_since().is_some_and(|since| now - since > PROMPT_REPAIR)
         });
         if is_behind || self.reserve.has_left_gaps() || self.repair.pulls.urgent_backlog() > BUSY_BACKLOG {
