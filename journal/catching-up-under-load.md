@@ -40,12 +40,21 @@ The [audit](audit.md) at 5de863d, on separate one-core machines. It is one run, 
 
 The hosts were quieter on the second day, so part of the gain may be theirs.
 
+## Viewers at a node that cannot serve them
+
+On hosts that took a fifth of the core, the audit had a viewer see nothing for 13.5 s while an operator was replaced. It ended when the new node had recovered its groups. Saves
+took under 4 s, so the device had no reason to leave. Two changes followed, each with a test in `crates/sim/tests/edits/stalls.rs`:
+
+- A node calls itself busy until it has recovered its groups, so nobody comes home to it before.
+- A device whose board has delivered nothing for 1.2 s asks a busy relay again, and leaves if it has said so for 0.9 s. One busy answer would not do: after all five
+  restart every device would dial four other relays.
+
 ## What is left
 
-The final audit, on hosts that took 18% of the core, had three nodes on one core during a shard move, and an editor saw nothing for 3.1 s. The long waits came
+The same audit, on hosts that took 18% of the core, had three nodes on one core during a shard move, and an editor saw nothing for 3.1 s. The long waits came
 2 to 7 s after the new node started, and were for seeing: saves in the same seconds took 0.4 to 1.3 s. Gateways use their own relay's owner as soon as it
 answers, although it is empty and passes on no live record until it has pulled that board. Saves that succeed give a device no reason to leave.
 
 The fix should be for gateways to keep using another relay's owner while their own says that it is catching up. That needs a word in the link's frames, a rule for
-when all five say so, and the same for an owner in the gateway's own process. It is not built. Two smaller changes were thought through and would not cover the case:
-leaving a busy gateway that delivers nothing, since the gateway is often another node than the owner; and an owner that ignores probes, since a new node is never probed.
+when all five say so, and the same for an owner in the gateway's own process. It is not built. The changes above help only where the gateway is itself
+the busy node. An owner that ignores probes would not help either, since a new node is never probed.
