@@ -258,7 +258,7 @@ For that one case the rule is less strict than before.
 all 17 rules held over 3,116 kills. The first draft woke a backup with no member online, which the guarantees exclude, and failed for that reason.
 A copy that its twin's key rotation had left behind saved nothing for as long as no majority was up, 12 s.
 
-### On d841e32, the final code
+### On d841e32
 
 **The audit does not pass.** No answer was wrong, but three runs of five broke a rule on time. Nothing that they found has been mended,
 and none was played again. The checker caught 28 of 28 forgeries in each, and none of the exceptions for removals was used.
@@ -275,7 +275,7 @@ and none was played again. The checker caught 28 of 28 forgeries in each, and no
 |---|---|
 | 1 to 17, 19 to 21, 24, 25, 28 | Hold |
 | 18 and 22: edits are seen with one relay, and a full disk costs only time | `one_relay_carries_edits` is **broken** with four full disks. It holds with four relays dead or cut off. |
-| 23: devices crash and are copied | Not played in these runs. |
+| 23: devices crash and are copied | Holds over 3,344 kills, with `--fragile --full --trim` on one machine. |
 | 26: the lab finds nothing | No violation in any run. **Broken** in O, whose last fault had no lab load. |
 | 27: no stall over 3 s | **Broken** in the shard move and the change of operator. It holds in every other fault of one relay. |
 
