@@ -52,3 +52,6 @@ sixteenth of the peak, on separate machines, changing `write_spacing_us` along w
 
 These are single runs on noisy hosts. The CPU target is out of reach either way, and the latency target is not, so the default is 4,000 again. The three beats stay. An origin
 that takes over 10,000 records a second stretches its batches up to four times, which keeps the saving where it is large.
+
+**What it cost.** On one quiet machine, six runs of `steady` each against 0.2.0 gave seen 16 ms against 21, saved 38 against 37, and 204 µs an edit against 179. So "saved" gained
+nothing there and its tail varies more (30 to 77), which I had not expected. The releases differ in much else, including the wait for what an edit builds on, and twice as many syncs on one shared disk may be the cause.
