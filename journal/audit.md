@@ -260,8 +260,8 @@ A copy that its twin's key rotation had left behind saved nothing for as long as
 
 ### On d841e32
 
-**The audit does not pass.** No answer was wrong, but three runs of five broke a rule on time. Nothing that they found has been mended,
-and none was played again. The checker caught 28 of 28 forgeries in each, and none of the exceptions for removals was used.
+**The audit does not pass.** No answer was wrong, but three runs of five broke a rule on time. None was played
+again on this code. The checker caught 28 of 28 forgeries in each, and none of the exceptions for removals was used.
 
 | Run | Faults | Command-line calls | Failed on |
 |---|---|---|---|
@@ -319,6 +319,30 @@ from the one that d7dbac4 mends. O and P play the same sequence and did not show
 
 **N's witnesses did not start,** since the previous run's still held their ports. With no fault on record the checker took a stall of 9.3 s for one in calm, and failed the run.
 The same record passes with the times at which the cuts were applied. Nothing shows independently that each cut held.
+
+### On 87aa402, the final code
+
+Two changes followed run P: a device leaves a busy node that passes nothing on, and a node is busy until it has recovered its groups.
+Their author played the faults of P and Q again with the unchanged harness, and the auditor checked the records. Hosts took 11 and 12% of the relays' time.
+Power loss, partitions, run O's faults and `--fragile` were not played on this code.
+
+**Both runs fail.** No board, epoch or member list was wrong, no saved edit was lost, and the checker caught 28 of 28 forgeries. None of this is mended.
+
+| Run | Faults | Command-line calls | Broken | What happened |
+|---|---|---|---|---|
+| R | As P | 10,800 | `editors_carry_on` | An editor stalled for 3.8 s when an operator was replaced, against 13.5 s. |
+| | | | `nodes_recover`, `lab_finds_nothing` | The new operator had not caught up in 60 s, against 44 s. That outlasted the load, and the last fault was not played. |
+| | | | `faults_cost_only_time` | A member's `board set` exited with 1. |
+| S | As Q | 11,500 | `editors_carry_on` | An editor stalled for 3.6 s when a machine was replaced, against 0.5 s. That took 26 s, against 6. |
+
+So promises 14, 16, 26 and 27 are broken, and the others that these runs cover hold. Other faults of one relay stalled editors for at most 2.6 s, in the shard move.
+
+**The refusal is run I's case again.** An add was confirmed 0.1 s before the three relays that knew of it went down. The newcomer's `board set` then said
+"cannot tell yet whether this device is in the group, so nothing was changed". That is true, but the command line promises exit code 3 and a kept edit.
+
+**After four full disks, relays took 52 s to recover,** against 7 s in Q and 9 s in L. An editor stalled for 62 s, against 18.5, and an edit took 84 s to be seen.
+No rule limits that. All five machines were nearly out of processor time, with 14 to 24% taken by their hosts. One sample cannot say whether they or the two changes are the cause.
+Every live viewer did print new edits during that fault, as in L.
 
 ### On one quiet machine
 
