@@ -49,6 +49,10 @@ took under 4 s, so the device had no reason to leave. Two changes followed, each
 - A device whose board has delivered nothing for 1.2 s asks a busy relay again, and leaves if it has said so for 0.9 s. One busy answer would not do: after all five
   restart every device would dial four other relays.
 
+The same faults then gave 3.8 s, so the audit still fails. Its second list also took 52 s to recover from four full disks, against 7 s before, on slower hosts. To see whether these
+changes did that, I ran both builds side by side with all five relays on one processor and four disks full for 12 s. At 1,250 edits a second the longest stall was 19.7 s without them and 21.2 s
+with them. At 2,250 neither had recovered when the run ended, in two runs each. So starvation alone is enough, and a small cost of the changes is not ruled out.
+
 ## What is left
 
 The same audit, on hosts that took 18% of the core, had three nodes on one core during a shard move, and an editor saw nothing for 3.1 s. The long waits came
