@@ -166,3 +166,4 @@ It saves a tenth of the bytes and gains no time, even where processors are the l
 Three whole runs of `burst.toml` at ef83b22, with seeds 11 to 13, on a Zen 5 machine that ran nothing else. All were valid and had no violation.
 The slowest change of the burst took 1.88, 1.68 and 1.65 s, takeover 2.75, 2.61 and 2.62 s, and onboarding 7.0, 8.6 and 8.4 s. So the limits are met there and
 missed on the shared machine, and the difference is the processors that 2,000 devices share. The previous release was not run beside it.
+A fourth run, at 87aa402 with seed 14, gave 1.88, 1.99 and 7.9 s.

@@ -53,6 +53,10 @@ The same faults then gave 3.8 s, so the audit still fails. Its second list also 
 changes did that, I ran both builds side by side with all five relays on one processor and four disks full for 12 s. At 1,250 edits a second the longest stall was 19.7 s without them and 21.2 s
 with them. At 2,250 neither had recovered when the run ended, in two runs each. So starvation alone is enough, and a small cost of the changes is not ruled out.
 
+Those starved runs ended with hundreds of violations, nearly all for work that was not done yet. Some were of `removal_holds`, so I read eight histories. In seven the device had been added again,
+and the checker did not count that because the asker had no outcome yet. In the eighth a removal took 6.7 s, and the removed device got an old-epoch edit that was made just after someone was told. That fits
+relays that lag by more than the 2 s for which a removal waits, which the guarantees now name. I did not trace it.
+
 ## What is left
 
 The same audit, on hosts that took 18% of the core, had three nodes on one core during a shard move, and an editor saw nothing for 3.1 s. The long waits came
