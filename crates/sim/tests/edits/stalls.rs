@@ -159,6 +159,15 @@ fn when_a_relay_loses_its_peers_just_after_a_vain_search_for_a_majority() {
     office.carries_on_for(8);
 }
 
+/// Makes a pong say that its relay is busy, and delivers anything else.
+fn call_busy(packet: &Packet) -> Fate {
+    let Message::ToDevice(ToDevice::Pong { reachable, round_trips_ms, .. }) = packet.message else {
+        return Fate::Deliver;
+    };
+    let message = Message::ToDevice(ToDevice::Pong { reachable, is_busy: true, round_trips_ms });
+    Fate::Replace(vec![Packet { from: packet.from, to: packet.to, message }])
+}
+
 #[test]
 fn when_the_nearest_refuge_is_too_busy_to_save() {
     let mut office = Office::new(8);
@@ -171,11 +180,7 @@ fn when_the_nearest_refuge_is_too_busy_to_save() {
     office.world.tamper(move |packet| match packet.message {
         _ if !refuge.covers(packet.from) => Fate::Deliver,
         Message::ToDevice(ToDevice::Saved(_)) => Fate::Drop,
-        Message::ToDevice(ToDevice::Pong { reachable, round_trips_ms, .. }) => {
-            let message = Message::ToDevice(ToDevice::Pong { reachable, is_busy: true, round_trips_ms });
-            Fate::Replace(vec![Packet { from: packet.from, to: packet.to, message }])
-        }
-        _ => Fate::Deliver,
+        _ => call_busy(packet),
     });
     office.carries_on_for(15);
 }
@@ -217,11 +222,7 @@ fn blind_the_first_relay(office: &mut Office) {
     office.world.tamper(|packet| match packet.message {
         _ if packet.from.relay() != Some(relay(0)) => Fate::Deliver,
         Message::ToDevice(ToDevice::Run { .. } | ToDevice::Page { .. }) => Fate::Drop,
-        Message::ToDevice(ToDevice::Pong { reachable, round_trips_ms, .. }) => {
-            let message = Message::ToDevice(ToDevice::Pong { reachable, is_busy: true, round_trips_ms });
-            Fate::Replace(vec![Packet { from: packet.from, to: packet.to, message }])
-        }
-        _ => Fate::Deliver,
+        _ => call_busy(packet),
     });
     let viewer = office.editors[0].0;
     (1..5).for_each(|seat| office.world.cut(viewer, relay(seat)));
