@@ -34,6 +34,10 @@ impl Exchange {
         Exchange { due, ..Exchange::default() }
     }
 
+    pub fn is_asked(&self) -> bool {
+        self.is_asked
+    }
+
     /// Whether to send the request now. If so, it counts as sent.
     pub fn should_ask<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) -> bool {
         let due = if self.is_asked { context.link.allowing_for_crowd(self.due) } else { self.due };

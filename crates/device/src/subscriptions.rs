@@ -67,7 +67,9 @@ impl Subscriptions {
 
     pub fn handle_heads(&mut self, topic: Topic) {
         if let Some(subscription) = self.by_topic.get_mut(&topic) {
-            (subscription.request, subscription.knows_epoch) = (None, true);
+            // These may answer an earlier request. One that has yet to go out can ask for something else.
+            subscription.request.take_if(|request| request.is_asked());
+            subscription.knows_epoch = true;
         }
     }
 

@@ -106,6 +106,24 @@ fn only_the_newest_presence_is_sent() {
 }
 
 #[test]
+fn a_board_is_live_though_an_older_subscription_is_answered_as_it_opens() {
+    let mut world = World::new(4);
+    let ([ann, bob], group) = team(&mut world);
+    world.run_for(Duration::from_secs(1));
+    world.close(bob, group);
+    world.run_for(Duration::from_micros(200));
+    // The answer and the app's call then fall in one turn.
+    world.pause(bob);
+    world.run_for(ms(100));
+    world.open(bob, group);
+    world.resume(bob);
+    world.run_for(Duration::from_secs(1));
+    world.act(ann, |core| core.set_presence(group, vec![7])).unwrap();
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(count_events(&world, bob, |event| matches!(event, Event::Presence { .. })), 1);
+}
+
+#[test]
 fn an_update_that_is_not_yjs_is_skipped_by_everyone() {
     let mut world = World::new(5);
     let ([ann, bob], group) = team(&mut world);
