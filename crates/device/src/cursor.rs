@@ -7,6 +7,11 @@ use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::Record;
 use tessellate_wire::{Hash, Topic};
 
+use crate::renaming::Renaming;
+
+/// Of this many relays, one tells the truth.
+const WITH_ONE_HONEST: usize = 2;
+
 /// Where a record lies: its log, and the number of records up to and including it.
 pub(crate) type Place = (LogId, u64);
 
@@ -94,13 +99,16 @@ impl Cursor {
         }
     }
 
-    /// Whether the device has read all that a witness holds, under whichever names its own relay uses.
-    pub fn covers(&self, heads: &Heads) -> bool {
-        heads.iter().all(|&(log, head)| {
-            // A graft's start was skipped on the word of a snapshot, which spoke only of its family.
-            let stands_for = |own: LogId| !own.is_graft() || log.is_branch() || own.is_family_of(log);
-            self.relation(log, head).is_covered() || self.logs_with(head).any(stands_for)
-        })
+    /// Whether the device has read up to a witness's head, under whichever name its own relay uses.
+    /// `witnessed` are the heads of all witnesses in the round.
+    pub fn covers(&self, log: LogId, head: Head, witnessed: &[&Heads]) -> bool {
+        // A graft's start was skipped on the word of a snapshot, which spoke only of its family.
+        let stands_for = |own: LogId| !own.is_graft() || log.is_branch() || own.is_family_of(log);
+        match self.relation(log, head) {
+            Relation::Read => true,
+            Relation::Confirmed if self.is_rightly_named(log, witnessed) => true,
+            _ => self.logs_with(head).any(stands_for),
+        }
     }
 
     /// How many records lie between the cursor and `heads`.
@@ -208,6 +216,21 @@ impl Cursor {
                 self.jump(log, head);
             }
         }
+    }
+
+    pub fn rename(&mut self, renaming: &Renaming) {
+        self.logs.iter_mut().for_each(|log| renaming.apply(&mut log.id));
+    }
+
+    /// A head in the confirmed part can be matched only by name, and the own relay may have passed off a longer
+    /// log under that name. So an honest witness must call it the same, and none may know of a second story.
+    fn is_rightly_named(&self, log: LogId, witnessed: &[&Heads]) -> bool {
+        let is_branch_of_it = |(other, _): &(LogId, Head)| other.is_branch() && other.is_family_of(log);
+        let is_it =
+            |&(other, head): &(LogId, Head)| other == log && self.relation(log, head) == Relation::Read;
+        !self.keeps_trail
+            || (witnessed.iter().filter(|heads| heads.iter().any(is_it)).count() >= WITH_ONE_HONEST
+                && !witnessed.iter().any(|heads| heads.iter().any(is_branch_of_it)))
     }
 
     fn log(&self, id: LogId) -> Option<&Log> {

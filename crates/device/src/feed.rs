@@ -9,6 +9,7 @@ use crate::context::Context;
 use crate::cursor::{Arrival, Cursor, Place, Relation};
 use crate::exchange::Exchange;
 use crate::membership::Host;
+use crate::renaming::Renaming;
 
 /// Live runs that wait for backfill. Beyond this they are dropped, and fetched in their turn.
 const EARLY_BYTES: usize = 1 << 20;
@@ -76,7 +77,12 @@ impl Feed {
         self.is_subscribed() && !self.is_behind()
     }
 
-    pub fn handle_heads(&mut self, heads: Heads) {
+    /// The caller renames the places that it holds.
+    pub fn handle_heads(&mut self, heads: Heads) -> Renaming {
+        let renaming = Renaming::towards(&heads, &self.cursor);
+        self.cursor.rename(&renaming);
+        self.early.iter_mut().for_each(|run| renaming.apply(&mut run.log));
+        self.splices.iter_mut().for_each(|(log, _)| renaming.apply(log));
         for &(log, head) in &heads {
             if self.cursor.relation(log, head) == Relation::Conflicts {
                 self.cursor.step_back(log, head);
@@ -89,6 +95,7 @@ impl Feed {
         self.early.retain(|run| end_of(run) <= head_of(&heads, run.log).position);
         self.count_early();
         self.target = Some(heads);
+        renaming
     }
 
     /// A witness holds `head` under a name that the device does not know. If the own relay has it in a log
@@ -100,6 +107,18 @@ impl Feed {
                 && self.cursor.logs_with(head).next().is_none()
             {
                 self.step_back(log, head);
+            }
+        }
+    }
+
+    /// Steps back in each log that the own relay holds less of than is confirmed, unless witnesses bear out its name.
+    pub fn reread_unproven(&mut self, held: &Heads, witnessed: &[&Heads]) {
+        for &(log, head) in held {
+            if self.cursor.relation(log, head) == Relation::Confirmed
+                && !self.cursor.covers(log, head, witnessed)
+            {
+                self.step_back(log, head);
+                self.target.iter_mut().for_each(|target| target.push((log, head)));
             }
         }
     }

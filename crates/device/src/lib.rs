@@ -21,6 +21,7 @@ mod link;
 mod mailbox;
 pub mod membership;
 mod outbox;
+mod renaming;
 mod rows;
 mod sealing;
 mod store;

@@ -6,6 +6,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::log::{Head, LogId};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{RelayId, RelaySet, Time, Topic};
 
@@ -175,9 +176,10 @@ impl Witnesses {
                 feed.reread_if_misnamed(head);
             }
         }
+        let witnessed: Vec<_> = round.answers.iter().map(|witness| &witness.statement.heads).collect();
+        let is_read = |&(log, head): &(LogId, Head)| feed.cursor.covers(log, head, &witnessed);
         let covered: Vec<&Witness> = (round.answers.iter())
-            .filter(|witness| witness.statement.epoch <= epoch)
-            .filter(|witness| feed.cursor.covers(&witness.statement.heads))
+            .filter(|witness| witness.statement.epoch <= epoch && witness.statement.heads.iter().all(is_read))
             .collect();
         let uncovered = round.answers.len() - covered.len();
         if !awaits_epoch && (!is_complete || (feed.is_behind() && uncovered > 0)) {
@@ -214,6 +216,10 @@ impl Witnesses {
         }
         if is_expired {
             context.link.probe();
+            let own = round.answers.iter().find(|witness| Some(witness.relay) == context.relay());
+            if let Some(own) = own.filter(|_| uncovered > 1) {
+                feed.reread_unproven(&own.statement.heads, &witnessed);
+            }
             let has_failed_before = self.failures > 0
                 || (round.asked.len() == RELAYS && context.link.is_on_probation(context.now()));
             if reachable.len() >= MAJORITY && (uncovered > 1 || has_failed_before) {

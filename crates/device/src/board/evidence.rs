@@ -9,6 +9,7 @@ use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::{Federation, GroupId, Hash, RelayId, RelaySet, Time};
 
 use crate::cursor::{Cursor, Place, Relation};
+use crate::renaming::Renaming;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Evidence {
@@ -83,6 +84,10 @@ impl Evidence {
             }
         }
         is_news
+    }
+
+    pub fn rename(&mut self, renaming: &Renaming) {
+        self.found_in.values_mut().flatten().for_each(|log| renaming.apply(log));
     }
 
     /// Whether two relays held the record before they knew of the epoch `lost_in`, or signed for it.

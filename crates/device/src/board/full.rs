@@ -13,6 +13,7 @@ use crate::context::{Core, Standing};
 use crate::cursor::Cursor;
 use crate::feed::Feed;
 use crate::outbox::Outbox;
+use crate::renaming::Renaming;
 use crate::witnesses::Witnesses;
 use crate::{Document, Store};
 
@@ -83,6 +84,12 @@ impl<D: Document> Full<D> {
         if matches!(self.draft, Draft::None) && self.audit.as_deref().is_some_and(is_stale) {
             self.draft = Draft::Wanted;
         }
+    }
+
+    pub fn rename(&mut self, renaming: &Renaming) {
+        self.content.kept.rename(renaming);
+        self.content.replica.rename(renaming);
+        self.audit = None;
     }
 
     /// Call it before anything is read from where the cursor has stepped back to.

@@ -17,6 +17,7 @@ use crate::Store;
 use crate::context::Core;
 use crate::cursor::{Arrival, Cursor, Place};
 use crate::membership::Authority;
+use crate::renaming::Renaming;
 use crate::rows::{Rows, Table};
 use crate::sealing::parse_authored;
 
@@ -41,6 +42,7 @@ pub(super) struct Kept {
     next_serial: u64,
     /// Rows are named by the serial number after their last record.
     rows: VecDeque<u64>,
+    are_rows_outdated: bool,
     have_overlaps_changed: bool,
     pub bytes: usize,
 }
@@ -79,6 +81,7 @@ impl Kept {
             is_doubt_old: false,
             next_serial: 0,
             rows,
+            are_rows_outdated: false,
             have_overlaps_changed,
             bytes: 0,
         }
@@ -197,6 +200,12 @@ impl Kept {
         }
     }
 
+    pub fn rename(&mut self, renaming: &Renaming) {
+        let places = self.records.iter_mut().filter_map(|merged| merged.place.as_mut());
+        places.for_each(|(log, _)| renaming.apply(log));
+        self.are_rows_outdated = true;
+    }
+
     /// The records that a relay with these heads lacks. A removed writer's are among them, since an own
     /// edit that builds on one makes it count.
     pub fn missing(&self, heads: &Heads) -> Vec<Bytes> {
@@ -292,6 +301,9 @@ impl Kept {
 
     pub fn checkpoint<S: Store>(&mut self, rows: &mut Rows<S>) {
         let topic = Topic::Board(self.group);
+        if std::mem::take(&mut self.are_rows_outdated) {
+            self.rows.drain(..).for_each(|end| rows.delete(Table::Kept.numbered(topic, end)));
+        }
         let stored = self.rows.back().copied().unwrap_or(0);
         let fresh = self.records.range(self.records.partition_point(|merged| merged.serial < stored)..);
         let row: Row = fresh.map(|merged| (merged.record.clone(), merged.place)).collect();

@@ -10,6 +10,8 @@ mod late_relays;
 mod leaving;
 mod liars;
 mod lone_copies;
+mod names;
+mod new_operator;
 mod outbox;
 mod overlaps;
 mod pending;

@@ -14,7 +14,7 @@ use crate::snapshots::{await_trim, trimmed_at, world, write};
 use crate::{await_key, count_events, message_to, meter, move_to, relay_of, team};
 
 /// Relay 4 goes on with one of its logs at each peer, with a record for each letter.
-fn tell_stories(world: &mut World, group: GroupId, stories: &[(usize, u64, &str)]) {
+pub fn tell_stories(world: &mut World, group: GroupId, stories: &[(usize, u64, &str)]) {
     world.distrust(relay(4));
     for &(peer, run, letters) in stories {
         let (log, records) = (LogId { relay: relay(4), run }, letters.bytes().map(|byte| [byte]).collect());

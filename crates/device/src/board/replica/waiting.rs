@@ -15,6 +15,7 @@ use crate::board::kept::Lost;
 use crate::context::Core;
 use crate::cursor::{Arrival, Cursor, Place};
 use crate::membership::Authority;
+use crate::renaming::Renaming;
 use crate::sealing::parse_authored;
 use crate::{Edits, Store};
 
@@ -160,6 +161,17 @@ impl Replica {
         self.hearsay.retain(|hearsay| cursor.has_read(hearsay.place));
         self.has_pending_changed |= !self.pending.waiting.is_empty();
         self.pending.keep_places(|place| cursor.has_read(place));
+    }
+
+    pub fn rename(&mut self, renaming: &Renaming) {
+        let places = self.pending.waiting.values_mut().flat_map(|waiting| &mut waiting.places);
+        places.for_each(|(log, _)| renaming.apply(log));
+        self.pending.evidence.rename(renaming);
+        for hearsay in &mut self.hearsay {
+            renaming.apply(&mut hearsay.place.0);
+            hearsay.evidence.rename(renaming);
+        }
+        self.has_pending_changed = true;
     }
 
     pub fn waiting_places(&self) -> impl Iterator<Item = Place> {

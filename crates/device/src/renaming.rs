@@ -1,0 +1,73 @@
+//! Taking on a relay's names for a liar's stories, so that what is read need not be read again.
+//!
+//! Each relay keeps the story that it heard first under the log's own name, and the others as branches.
+//! A wrong guess here costs only a second reading, since the next run contradicts it.
+
+use tessellate_wire::log::{Head, Heads, LogId};
+
+use crate::cursor::{Cursor, Relation};
+
+/// Exchanges of two names, in order. So no two logs ever end under one.
+#[derive(Debug, Default)]
+pub(crate) struct Renaming(Vec<(LogId, LogId)>);
+
+/// How likely a log that the device has read is to be one of the relay's. The fields are in order of weight.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Likeness {
+    has_same_end: bool,
+    has_same_name: bool,
+    records_spared: u64,
+    relays_length: u64,
+}
+
+impl Renaming {
+    /// Gives each of the cursor's logs the name that it most likely has at a relay with these heads.
+    pub fn towards(heads: &Heads, cursor: &Cursor) -> Renaming {
+        let read = cursor.heads();
+        if !heads.iter().chain(&read).any(|(log, _)| log.is_branch()) {
+            return Renaming::default();
+        }
+        let pairs = read.iter().flat_map(|own| heads.iter().map(move |held| (*own, *held)));
+        let mut pairs: Vec<_> =
+            pairs.filter_map(|(own, held)| Some((likeness(cursor, own, held)?, own.0, held.0))).collect();
+        pairs.sort_by(|one, other| other.0.cmp(&one.0));
+        let (mut renaming, mut chosen) = (Renaming::default(), Vec::new());
+        for (_, old, new) in pairs {
+            if chosen.iter().all(|pair: &(LogId, LogId)| pair.0 != old && pair.1 != new) {
+                chosen.push((old, new));
+                renaming.0.extend(Some((renaming.of(old), new)).filter(|(now, new)| now != new));
+            }
+        }
+        renaming
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn apply(&self, log: &mut LogId) {
+        *log = self.of(*log);
+    }
+
+    fn of(&self, log: LogId) -> LogId {
+        self.0.iter().fold(log, |log, &(one, other)| match log {
+            _ if log == one => other,
+            _ if log == other => one,
+            _ => log,
+        })
+    }
+}
+
+/// A graft keeps its name, which says that its start was never read.
+fn likeness(cursor: &Cursor, (own, end): (LogId, Head), (held, head): (LogId, Head)) -> Option<Likeness> {
+    let may_be_same = own.is_family_of(held)
+        && !own.is_graft()
+        && !held.is_graft()
+        && matches!(cursor.relation(own, head), Relation::Read | Relation::Ahead);
+    may_be_same.then(|| Likeness {
+        has_same_end: end == head,
+        has_same_name: own == held,
+        records_spared: end.position.min(head.position),
+        relays_length: head.position,
+    })
+}

@@ -1,0 +1,111 @@
+//! A log's name proves nothing: relays call a liar's stories what they like, and a liar may misname any log.
+
+use std::time::Duration;
+
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::log::{LogId, Run};
+use tessellate_wire::{GroupId, Topic};
+
+use crate::liars::logs_at;
+use crate::snapshots::write;
+use crate::stories::tell_stories;
+use crate::{await_key, message_to, meter, move_to, team};
+
+fn await_sync(world: &mut World, device: Dev, group: GroupId) {
+    world.act(device, |core| core.sync_board(group));
+    world.run_until("it is synced", |world| world.device(device).board_status(group).is_synced);
+}
+
+/// Relay 4 gives the device every record of `long` a second time as `short`, and none of the true `short`.
+fn pass_off(world: &mut World, device: Dev, long: LogId, short: LogId) {
+    world.distrust(relay(4));
+    world.tamper(move |packet| {
+        match &mut packet.message {
+            _ if (packet.from.relay(), packet.to) != (Some(relay(4)), device.into()) => {}
+            Message::ToDevice(ToDevice::Run { run, .. }) if run.log == short => return Fate::Drop,
+            Message::ToDevice(ToDevice::Heads { heads, .. }) => heads.retain(|(log, _)| *log != short),
+            Message::ToDevice(ToDevice::Page { runs, .. }) => {
+                runs.retain(|run| run.log != short);
+                let copy = runs.iter().find(|run| run.log == long).cloned();
+                runs.extend(copy.map(|run| Run { log: short, ..run }));
+            }
+            _ => {}
+        }
+        Fate::Deliver
+    });
+}
+
+/// Every witness's head of Bob's log then lies in what Cat takes for read and confirmed.
+#[test]
+fn a_liar_cannot_hide_a_log_behind_a_longer_one_under_its_name() {
+    let mut world = World::new(1);
+    let ([ann, bob, cat], group) = team(&mut world);
+    world.close(cat, group);
+    move_to(&mut world, cat, relay(4));
+    write(&mut world, ann, group, 30);
+    let other = world.group_of(bob, &[]);
+    world.set(bob, other, "key", "1");
+    world.run_for(Duration::from_secs(2));
+    // A node's logs have one name on every board.
+    let [long, short] = [(group, 0), (other, 1)].map(|(group, seat)| {
+        logs_at(&mut world, relay(4), group).into_iter().find(|(log, _)| log.relay == relay(seat)).unwrap().0
+    });
+    pass_off(&mut world, cat, long, short);
+    world.open(cat, group);
+    await_sync(&mut world, cat, group);
+
+    world.set(bob, group, "hidden", "1");
+    world.run_for(Duration::from_secs(2));
+    await_sync(&mut world, cat, group);
+    assert!(world.board(cat, group).contains_key("hidden"));
+}
+
+/// Relays 0 and 1 each keep the story that they heard first under the log's own name.
+fn with_a_long_story_under_two_names(seed: u64) -> (World, [Dev; 2], GroupId) {
+    let mut world = World::new(seed);
+    world.device_config.page_bytes = 1;
+    let (devices, group) = team(&mut world);
+    tell_stories(&mut world, group, &[(0, 1, &"a".repeat(100)), (1, 1, "xyz")]);
+    world.run_for(Duration::from_secs(60));
+    devices.into_iter().for_each(|device| await_sync(&mut world, device, group));
+    (world, devices, group)
+}
+
+/// How many records the device reads in pages from now until it is synced at that relay.
+fn paged_on_moving(world: &mut World, device: Dev, group: GroupId, seat: usize) -> usize {
+    let records = meter(world, move |packet| match message_to(packet, device) {
+        Some(ToDevice::Page { topic: Topic::Board(_), runs, .. }) => {
+            runs.iter().map(|run| run.records.iter().count()).sum()
+        }
+        _ => 0,
+    });
+    move_to(world, device, relay(seat));
+    world.open(device, group);
+    await_sync(world, device, group);
+    world.run_for(Duration::from_secs(20));
+    records.get()
+}
+
+#[test]
+fn a_reader_does_not_read_again_what_its_next_relay_calls_otherwise() {
+    let (mut world, [ann, bob], group) = with_a_long_story_under_two_names(2);
+    assert_eq!(paged_on_moving(&mut world, ann, group, 1), 0);
+    assert_eq!(paged_on_moving(&mut world, bob, group, 0), 0);
+}
+
+#[test]
+fn a_reader_goes_on_where_it_was_in_a_story_that_has_grown_under_another_name() {
+    let (mut world, [ann, bob], group) = with_a_long_story_under_two_names(3);
+    world.close(ann, group);
+    tell_stories(&mut world, group, &[(0, 1, "bbbbb")]);
+    world.run_for(Duration::from_secs(30));
+    assert_eq!(paged_on_moving(&mut world, ann, group, 1), 5);
+
+    // The new names are stored.
+    world.run_for(ms(2000));
+    world.restart(ann);
+    world.set(bob, group, "last", "1");
+    await_key(&mut world, ann, group, "last");
+    assert!(paged_on_moving(&mut world, ann, group, 1) <= 1);
+}
