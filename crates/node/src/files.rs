@@ -44,7 +44,7 @@ impl KeyFile {
 
     /// Only the owner can read the file.
     pub fn save(&self, path: &Path) -> anyhow::Result<()> {
-        replace_with_mode(path, toml::to_string(self)?.as_bytes(), 0o600)
+        replace_private(path, toml::to_string(self)?.as_bytes())
     }
 
     /// The key here that is some relay's current one.
@@ -72,6 +72,11 @@ pub fn new_secret() -> SecretKey {
 /// Writes a file durably. A reader, or a crash, finds the old contents or the new.
 pub fn replace(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
     replace_with_mode(path, contents, 0o644)
+}
+
+/// Like [`replace`], for a file that only its owner may read.
+pub fn replace_private(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
+    replace_with_mode(path, contents, 0o600)
 }
 
 /// Removes a file durably, if it is there.

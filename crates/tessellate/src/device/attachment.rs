@@ -42,7 +42,7 @@ impl Command {
         match self {
             Command::Add { group, file } => add(session, group, &file).await,
             Command::Get { group, attachment, output } => {
-                let board = session.prepare_board(group).await?;
+                let board = session.prepare_to_read(group).await?;
                 let content = session.confirm(board.attachment(attachment)).await?;
                 match output {
                     Some(path) => std::fs::write(&path, content)

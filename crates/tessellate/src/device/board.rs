@@ -1,6 +1,7 @@
 //! Reading and editing the map called `board` in a group's document.
 
 use clap::Subcommand;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tessellate_sdk::yrs::types::ToJson;
 use tessellate_sdk::yrs::updates::decoder::Decode;
@@ -40,17 +41,28 @@ pub enum Command {
     Export { group: GroupId },
 }
 
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Edit {
+    Set { key: String, value: String },
+    Unset { key: String },
+}
+
+impl Edit {
+    pub fn apply(self, transaction: &mut TransactionMut) {
+        let map = transaction.get_or_insert_map(MAP);
+        match self {
+            Edit::Set { key, value } => _ = map.insert(transaction, key, value),
+            Edit::Unset { key } => _ = map.remove(transaction, &key),
+        }
+    }
+}
+
 impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            Command::Set { group, key, value } => {
-                let board = session.prepare_board(group).await?;
-                save(session, &board, |edit| _ = edit.get_or_insert_map(MAP).insert(edit, key, value)).await
-            }
-            Command::Unset { group, key } => {
-                let board = session.prepare_board(group).await?;
-                save(session, &board, |edit| _ = edit.get_or_insert_map(MAP).remove(edit, &key)).await
-            }
+            Command::Set { group, key, value } => edit(session, group, Edit::Set { key, value }).await,
+            Command::Unset { group, key } => edit(session, group, Edit::Unset { key }).await,
             Command::Show { group, format } => session.report(group, |board| show(board, format)).await,
             Command::Watch { group } => watch(session, group).await,
             Command::Export { group } => export(&session.client.group(group).open_board()?),
@@ -78,6 +90,16 @@ pub fn entries(document: &impl ReadTxn, map: &str) -> serde_json::Result<serde_j
         .collect()
 }
 
+async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<()> {
+    match session.read_board(group).await? {
+        Some(board) => save(session, &board, |transaction| edit.apply(transaction)).await,
+        None => {
+            session.postponed.push(group, edit)?;
+            Err(session.not_confirmed()?.into())
+        }
+    }
+}
+
 fn show(board: &Board, format: Format) -> anyhow::Result<()> {
     let entries = board.read(|document| entries(document, MAP))??;
     if format.json {
@@ -88,7 +110,7 @@ fn show(board: &Board, format: Format) -> anyhow::Result<()> {
 
 async fn watch(session: &Session, group: GroupId) -> anyhow::Result<()> {
     let mut events = session.client.events();
-    let board = session.prepare_board(group).await?;
+    let board = session.prepare_to_read(group).await?;
     let mut shown = None;
     loop {
         let current = Value::Object(board.read(|document| entries(document, MAP))??);

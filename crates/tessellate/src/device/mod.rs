@@ -7,6 +7,7 @@ mod group;
 mod invite;
 mod notices;
 mod output;
+mod postponed;
 mod session;
 
 use std::path::PathBuf;

@@ -6,14 +6,15 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, anyhow, bail};
 use futures_util::future::try_join_all;
-use tessellate_sdk::{Board, Client, Connectivity, Enrolment, Error, FederationFile, Group, GroupId};
-use tessellate_sdk::{Options, Pending, RelayId, SqliteStorage, Status, Store};
+use tessellate_sdk::{Board, Client, Connectivity, EditState, Enrolment, Error, Event, FederationFile};
+use tessellate_sdk::{Group, GroupId, Options, Pending, RelayId, SqliteStorage, Status, Store};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::notices::Notices;
+use super::postponed::Postponed;
 
 const FEDERATION_FILE: &str = "federation.toml";
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
@@ -35,6 +36,7 @@ pub struct NotConfirmed(String);
 
 pub struct Session {
     pub client: Client,
+    pub postponed: Postponed,
     deadline: Instant,
     notices: watch::Receiver<Notices>,
 }
@@ -53,7 +55,7 @@ impl Session {
         }
         let (options, notices) = options(FederationFile::load(&path)?, &arguments)?;
         let client = Client::open(open_storage(home, deadline).await?, options)?;
-        Session { client, deadline, notices }.run(work).await
+        Session { client, postponed: Postponed::in_home(home), deadline, notices }.run(work).await
     }
 
     /// Sets up a device in `home`, and runs `work` as that device. Calls `enrolment` only if the home is free.
@@ -72,29 +74,40 @@ impl Session {
             bail!("{} already holds a device", home.display());
         }
         write_private(OpenOptions::new().create(true).truncate(true), &home.join(FEDERATION_FILE), &text)?;
-        Session { client: Client::create(storage, options, enrolment()?)?, deadline, notices }.run(work).await
+        let client = Client::create(storage, options, enrolment()?)?;
+        Session { client, postponed: Postponed::in_home(home), deadline, notices }.run(work).await
     }
 
     /// Fails with [`NotConfirmed`] at the deadline.
     pub async fn confirm<T>(&self, wait: impl Future<Output = Result<T, Error>>) -> anyhow::Result<T> {
         match self.wait_until(self.deadline, wait).await? {
             Some(value) => Ok(value),
-            None => Err(NotConfirmed(self.reason_for_delay()?).into()),
+            None => Err(self.not_confirmed()?.into()),
         }
+    }
+
+    pub fn not_confirmed(&self) -> Result<NotConfirmed, Error> {
+        self.reason_for_delay().map(NotConfirmed)
     }
 
     /// Joins the group if invited, sends what is waiting and commits waiting intents. It gives up on that
     /// halfway to the deadline, so that the caller's own request still has a chance.
     pub async fn prepare(&self, group: GroupId) -> anyhow::Result<Group> {
         let group = self.client.group(group);
+        if !self.knows_standing(&group).await? {
+            return Err(self.cannot_tell());
+        }
         self.wait_until(self.halfway(), sync_and_flush(&group)).await?;
-        self.await_membership(&group).await?;
         Ok(group)
     }
 
     /// Like [`Session::prepare`], and reads the board, so that an edit replaces what others wrote before it.
-    pub async fn prepare_board(&self, group: GroupId) -> anyhow::Result<Board> {
+    /// `None` if the device cannot tell by the deadline whether it is in the group.
+    pub async fn read_board(&self, group: GroupId) -> anyhow::Result<Option<Board>> {
         let board = self.client.group(group).open_board()?;
+        if !self.knows_standing(board.group()).await? {
+            return Ok(None);
+        }
         let caught_up = async {
             tokio::select! {
                 biased;
@@ -103,8 +116,20 @@ impl Session {
             }
         };
         self.wait_until(self.halfway(), caught_up).await?;
-        self.await_membership(board.group()).await?;
-        Ok(board)
+        Ok(Some(board))
+    }
+
+    /// [`Session::read_board`] for a change that cannot be postponed.
+    pub async fn prepare_board(&self, group: GroupId) -> anyhow::Result<Board> {
+        self.read_board(group).await?.ok_or_else(|| self.cannot_tell())
+    }
+
+    /// [`Session::read_board`] for a command that changes nothing.
+    pub async fn prepare_to_read(&self, group: GroupId) -> anyhow::Result<Board> {
+        match self.read_board(group).await? {
+            Some(board) => Ok(board),
+            None => Err(self.not_confirmed()?.into()),
+        }
     }
 
     /// Prepares the group, asks for a change and waits until it commits.
@@ -123,13 +148,12 @@ impl Session {
         print: impl FnOnce(&Board) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let board = self.client.group(group).open_board()?;
-        let synced = self
-            .confirm(async {
-                board.sync().await?;
-                board.group().flush().await
-            })
-            .await;
-        print_unless_failed(synced, || print(&board))
+        let synced = async {
+            self.confirm_postponed(group).await?;
+            self.confirm(board.sync()).await?;
+            self.confirm(board.group().flush()).await
+        };
+        print_unless_failed(synced.await, || print(&board))
     }
 
     /// [`Session::prepare`] for every group.
@@ -138,6 +162,9 @@ impl Session {
     }
 
     pub async fn sync_everything(&self) -> anyhow::Result<()> {
+        for group in self.postponed.groups()? {
+            self.confirm_postponed(group).await?;
+        }
         self.confirm(sync_and_flush_all(&self.client)).await
     }
 
@@ -181,14 +208,64 @@ impl Session {
         }
     }
 
-    /// A device that has yet to find its Welcome must not report that it is no member.
-    async fn await_membership(&self, group: &Group) -> anyhow::Result<()> {
-        let is_unknown = group.info()?.is_none_or(|info| info.status == Status::Joining);
-        if is_unknown && self.wait_until(self.deadline, group.sync()).await?.is_none() {
-            let reason = self.reason_for_delay()?;
-            bail!("cannot tell yet whether this device is in the group, so nothing was changed: {reason}");
+    /// A device that has yet to find its Welcome must not report that it is no member, even if it was once
+    /// removed. Fails if it is none.
+    async fn knows_standing(&self, group: &Group) -> anyhow::Result<bool> {
+        if !self.send_postponed(group.id()).await? {
+            return Ok(false);
         }
-        Ok(())
+        let is_outside = |status| matches!(status, Status::Joining | Status::Removed);
+        Ok(group.info()?.is_some_and(|info| !is_outside(info.status))
+            || self.wait_until(self.deadline, group.sync()).await?.is_some())
+    }
+
+    /// Moves the group's postponed edits to the outbox, or drops them if the device may not write. Returns
+    /// whether none is left.
+    async fn send_postponed(&self, group: GroupId) -> anyhow::Result<bool> {
+        let edits = self.postponed.edits(group)?;
+        if edits.is_empty() {
+            return Ok(true);
+        }
+        let board = self.client.group(group).open_board()?;
+        let made = async {
+            if self.wait_until(self.deadline, board.sync()).await?.is_none() {
+                return Ok(false);
+            }
+            let mut events = self.client.events();
+            let Some(made) = board.edit(|change| edits.into_iter().for_each(|edit| edit.apply(change)))?
+            else {
+                return Ok(true);
+            };
+            // Until the outbox is on disk, the file is the only copy that would outlast a crash.
+            let is_stored = |event| {
+                matches!(event, Event::Edits { edits, state: EditState::Local | EditState::Saved, .. }
+                    if edits.contains(made))
+            };
+            let stored = async { while events.recv().await.is_ok_and(|event| !is_stored(event)) {} };
+            // Closing the client stores it in any case.
+            _ = timeout_at(self.deadline, stored).await;
+            anyhow::Ok(true)
+        };
+        let is_done = made.await.or_else(|error| match error.downcast_ref() {
+            Some(cause @ (Error::NotMember | Error::ReadOnly)) => {
+                eprintln!("note: an earlier edit was refused: {cause}");
+                Ok(true)
+            }
+            _ => Err(error),
+        })?;
+        if is_done {
+            self.postponed.forget(group)?;
+        }
+        Ok(is_done)
+    }
+
+    async fn confirm_postponed(&self, group: GroupId) -> anyhow::Result<()> {
+        if self.send_postponed(group).await? { Ok(()) } else { Err(self.not_confirmed()?.into()) }
+    }
+
+    fn cannot_tell(&self) -> anyhow::Error {
+        let reason = self.reason_for_delay().unwrap_or_else(|error| error.to_string());
+        anyhow!("cannot tell yet whether this device is in the group, so nothing was changed: {reason}")
     }
 
     /// Without a majority no sync can end, and the device's own relay has all that can be had.

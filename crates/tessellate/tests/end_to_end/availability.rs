@@ -53,20 +53,42 @@ fn without_a_majority_edits_are_saved_and_changes_wait() {
 }
 
 #[test]
-fn a_newcomer_that_reaches_only_stale_relays_is_not_told_that_it_is_no_member() {
+fn a_newcomer_that_reaches_only_stale_relays_keeps_its_edits_and_a_stranger_does_not() {
     let mut relays = Relays::start();
-    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
-    let group = alice.group_with(&[]);
+    let [alice, bob, former, viewer, stranger] =
+        ["alice", "bob", "former", "viewer", "stranger"].map(|name| relays.user(name));
+    let group = alice.group_with(&[&former]);
+    ["a", "stale"].iter().for_each(|key| former.set(&group, key, "old"));
+    alice.ok(&["group", "remove", &group, &former.user]);
+    former.refused(&["board", "show", &group], "not a member");
     relays.kill(0..2);
-    alice.ok(&["group", "add", &group, &bob.user]);
+    alice.ok(&["group", "add", &group, &bob.user, &former.user]);
+    alice.ok(&["group", "add", &group, &viewer.user, "--role", "viewer"]);
     relays.kill(2..5);
     relays.restart(0..2);
-    bob.refused(&["board", "set", &group, "a", "early", "--timeout", "3"], "cannot tell yet");
+    bob.unconfirmed(&["board", "set", &group, "a", "first"]);
+    bob.unconfirmed(&["board", "set", &group, "a", "second"]);
+    bob.unconfirmed(&["board", "unset", &group, "stale"]);
+    bob.unconfirmed(&["sync"]);
     bob.refused(&["group", "rotate", &group, "--timeout", "3"], "cannot tell yet");
+    former.unconfirmed(&["board", "set", &group, "b", "back"]);
+    for outsider in [&viewer, &stranger] {
+        outsider.unconfirmed(&["board", "set", &group, "c", "forbidden"]);
+    }
 
     relays.restart(2..5);
-    bob.set(&group, "b", "later");
-    assert_eq!(alice.board(&group), json!({ "b": "later" }));
+    bob.ok(&["sync"]);
+    former.set(&group, "d", "later");
+    for outsider in [&viewer, &stranger] {
+        let outcome = outsider.run(&["sync"]);
+        assert!(outcome.stderr.contains("an earlier edit was refused"), "{outcome:?}");
+    }
+    stranger.refused(&["board", "set", &group, "c", "forbidden"], "not a member");
+    alice.ok(&["group", "add", &group, &stranger.user]);
+    alice.set(&group, "d", "last");
+    for reader in [&bob, &stranger, &alice] {
+        assert_eq!(reader.board(&group), json!({ "a": "second", "b": "back", "d": "last" }));
+    }
 }
 
 #[test]
