@@ -33,6 +33,9 @@ pub struct Seat {
     /// Whether it has the board open, and so must end up with every saved edit.
     pub is_viewer: bool,
     pub epochs: Vec<Entered>,
+    /// While an add of it has no outcome: the epoch that gave it its seat, by another member's word.
+    #[serde(default)]
+    pub seated_in: Option<u64>,
     /// The SDK saw two certificates for this epoch.
     pub forked_in: Option<u64>,
     /// When the SDK would not take an edit.
@@ -132,6 +135,7 @@ impl Seat {
             watching: Vec::new(),
             is_viewer: false,
             epochs: Vec::new(),
+            seated_in: None,
             forked_in: None,
             edits_turned_down: Vec::new(),
             edits_refused: Vec::new(),

@@ -84,6 +84,11 @@ impl Group {
         self.client.with_membership(|membership, host| Ok(membership.user_of(host, self.id, device)))
     }
 
+    /// The epoch that gave the device its present seat. `None` if it has none.
+    pub fn seated_in(&self, device: DeviceId) -> Result<Option<u64>> {
+        self.client.with_membership(|membership, host| Ok(membership.seated_in(host, self.id, device)))
+    }
+
     /// Adds every device of each user, online or not. [`Committed::left_out`] names any who could not be added.
     pub fn add(&self, users: &[UserId], role: Role) -> Result<Pending> {
         self.change(Change::Add { users: users.to_vec(), role })

@@ -54,6 +54,11 @@ impl Membership {
         self.roster(host, group)?.user_of(device)
     }
 
+    /// The epoch that gave the device its present seat.
+    pub fn seated_in(&mut self, host: &mut impl Host, group: GroupId, device: DeviceId) -> Option<u64> {
+        Some(self.roster(host, group)?.seat(device)?.joined)
+    }
+
     /// If the key is missing, try again after the next [`super::Event::Epoch`].
     pub fn content_key(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) -> Option<ContentKey> {
         if let Some(key) = self.groups.get(group)?.newest_key(epoch) {

@@ -10,7 +10,7 @@ pub mod tests;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{Map, StreamId};
 
-use crate::history::{Change, GroupHistory, Seat, Sent};
+use crate::history::{Change, GroupHistory, Outcome, Seat, Sent};
 use crate::network::Network;
 use crate::time::{Micros, NEVER};
 
@@ -116,12 +116,23 @@ impl<'a> Group<'a> {
     /// When the first device learned that a removed one had been added again. Asking opens nothing.
     fn added_again(&self, seat: usize, removal: &Change) -> Micros {
         let adds = self.changes.iter().filter(|change| change.adds(seat) && change.asked > removal.asked);
-        adds.filter_map(|add| self.first_told(add)).min().unwrap_or(NEVER)
+        let told = |add: &Change| match add.outcome {
+            // Its asker has not heard, but another member has seen the new seat.
+            Outcome::Waiting => {
+                let epoch = self.seats[seat].seated_in?;
+                (epoch > removal.committed_in()?).then(|| self.first_reached(epoch))
+            }
+            _ => self.first_told(add),
+        };
+        adds.filter_map(told).min().unwrap_or(NEVER)
     }
 
     /// When the first device learned that the change was committed.
     fn first_told(&self, change: &Change) -> Option<Micros> {
-        let epoch = change.committed_in()?;
-        self.seats.iter().map(|seat| seat.reached(epoch)).chain([change.ended]).min()
+        Some(self.first_reached(change.committed_in()?).min(change.ended))
+    }
+
+    fn first_reached(&self, epoch: u64) -> Micros {
+        self.seats.iter().map(|seat| seat.reached(epoch)).min().unwrap_or(NEVER)
     }
 }

@@ -173,6 +173,27 @@ fn only_a_committed_add_ends_a_removal() {
 }
 
 #[test]
+fn an_add_with_no_outcome_ends_a_removal_only_from_the_epoch_in_which_others_saw_it_commit() {
+    let is_leak = |seated_in: Option<u64>, entered: &[(u64, Micros)], edited_at: Micros| {
+        broken("", |history| {
+            let (kind, outcome) = (ChangeKind::Add(CAROL..CAROL + 1), Outcome::Waiting);
+            history.changes.push(Change { asker: ALICE, kind, asked: 35 * SECOND, ended: NEVER, outcome });
+            enter(&mut history.seats[BOB], 3, 40 * SECOND);
+            enter(&mut history.seats[BOB], 4, 45 * SECOND);
+            history.seats[CAROL].seated_in = seated_in;
+            entered.iter().for_each(|(epoch, at)| enter(&mut history.seats[CAROL], *epoch, at * SECOND));
+            edit(history, BOB, edited_at * SECOND, 2, &[CAROL]);
+        })
+        .contains(&Promise::RemovalHolds)
+    };
+    assert!(!is_leak(Some(4), &[(4, 46)], 50));
+    assert!(is_leak(None, &[(4, 46)], 50), "nobody else has seen the add");
+    assert!(is_leak(Some(1), &[(4, 46)], 50), "that is the seat which was removed");
+    assert!(is_leak(Some(4), &[(3, 41), (4, 46)], 50), "it entered an epoch before the add");
+    assert!(is_leak(Some(4), &[(4, 46)], 42), "it got an edit before the add");
+}
+
+#[test]
 fn a_partition_excuses_only_a_sender_that_did_not_know() {
     let split = "{ at_s = 15, for_s = 40, do = 'partition', relays = [3, 4] }";
     assert_eq!(broken(split, |history| edit(history, BOB, 21 * SECOND + 1, 1, &[ALICE, CAROL])), []);

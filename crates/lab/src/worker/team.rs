@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use super::device::{Device, Opening, Processors, step};
 use super::{Run, changes, edits, lock};
 use crate::check;
-use crate::history::{Change, ChangeKind, GroupHistory, Seat};
+use crate::history::{Change, ChangeKind, GroupHistory, Outcome, Seat};
 use crate::plan::{TeamPlan, Weights, derive_seed, is_chosen};
 use crate::time::Micros;
 use crate::workload::{Action, TeamClass};
@@ -210,9 +210,23 @@ impl Team {
         self.devices.iter().for_each(|device| device.record_board(group.id));
         let outsider = Seat::new(self.plan.regions[0]);
         let changes = lock(&group.changes).clone();
+        self.record_unreported_seats(group.id, &changes);
         let records: Vec<_> = self.devices.iter().map(|device| device.recorder.record()).collect();
         let seats = records.iter().map(|record| record.seats.get(&group.id).unwrap_or(&outsider));
         check::Group::new(seats.collect(), &changes).outstanding().next().is_none()
+    }
+
+    /// An add can commit without its asker hearing of it. The added device's own word would prove nothing.
+    fn record_unreported_seats(&self, group: GroupId, changes: &[Change]) {
+        let waiting = changes.iter().filter(|change| change.outcome == Outcome::Waiting);
+        let is_added = |seat: &usize| waiting.clone().any(|change| change.adds(*seat));
+        let was_removed = |seat: &usize| changes.iter().any(|change| change.removes(*seat));
+        for seat in (0..self.devices.len()).filter(is_added).filter(was_removed) {
+            let (added, id) = (&self.devices[seat], self.devices[seat].client.device());
+            let others = self.devices.iter().filter(|other| other.client.device() != id);
+            let epoch = others.filter_map(|other| other.client.group(group).seated_in(id).ok()?).max();
+            added.recorder.with_seat(group, |seat| seat.seated_in = epoch);
+        }
     }
 
     fn histories(&self) -> Vec<GroupHistory> {
