@@ -13,6 +13,14 @@ const LONGEST_TICK: Duration = Duration::from_millis(500);
 const FIRST_CONTACT: Duration = Duration::from_millis(2500);
 /// Links that are mended together come back up to this far apart, since each end redials on its own timer.
 const RETURN_SPREAD: Duration = Duration::from_millis(1500);
+/// A round trip beyond this is not distance.
+const FURTHEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A starved node answers in bursts, whose last answers are prompt.
+const LAG_REMEMBERED_FOR: Duration = Duration::from_secs(5);
+/// An overloaded node answers pings first, so they do not show how late it is with the rest.
+const LAG_WHEN_BUSY: Duration = Duration::from_secs(2);
+/// A liar can feign any.
+const LONGEST_LAG: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Peers(BTreeMap<NodeId, Peer>);
@@ -34,11 +42,24 @@ pub struct Peer {
     heard_at: Option<Time>,
     returned_at: Option<Time>,
     round_trip: Duration,
+    is_busy: bool,
+    /// The most that a recent answer was late, and when that came.
+    lateness: (Duration, Time),
 }
 
 impl Peer {
     pub fn round_trip(&self) -> Option<Duration> {
         self.is_up.then_some(self.round_trip)
+    }
+
+    /// How far behind it seems to be in handling what it is sent.
+    pub fn lag(&self, now: Time) -> Duration {
+        self.lateness(now).max(if self.is_up && self.is_busy { LAG_WHEN_BUSY } else { Duration::ZERO })
+    }
+
+    fn lateness(&self, now: Time) -> Duration {
+        let (lateness, at) = self.lateness;
+        if now - at <= LAG_REMEMBERED_FOR + lateness { lateness } else { Duration::ZERO }
     }
 }
 
@@ -98,7 +119,8 @@ impl Peers {
     /// Wider than being up, which takes a ping and its answer. While a partition heals, it holds of every peer.
     pub fn is_in_touch(&self, node: NodeId, now: Time) -> bool {
         let is_within = |time: Option<Time>, span| time.is_some_and(|at| now - at <= span);
-        self.get(node).is_some_and(|peer| peer.is_up || is_within(peer.heard_at, SILENCE))
+        self.get(node)
+            .is_some_and(|peer| peer.is_up || is_within(peer.heard_at, SILENCE + peer.lateness(now)))
             || self.0.values().any(|peer| is_within(peer.returned_at, RETURN_SPREAD))
     }
 
@@ -117,6 +139,11 @@ impl Peers {
         let sample = (now - sent).min(SILENCE);
         peer.round_trip = if peer.is_up { (peer.round_trip * 3 + sample) / 4 } else { sample };
         (peer.answered_at, peer.can_vote, peer.is_repaired) = (now, can_vote, is_repaired);
+        let lateness = (now - sent).saturating_sub(FURTHEST_ROUND_TRIP).min(LONGEST_LAG);
+        if lateness >= peer.lateness(now) {
+            peer.lateness = (lateness, now);
+        }
+        peer.is_busy = is_busy;
         peer.is_catching_up = is_busy && (peer.is_catching_up || is_back);
         if can_vote {
             (peer.silence, peer.checked_at) = (Duration::ZERO, Some(now));

@@ -35,6 +35,8 @@ pub trait Host {
     fn silence(&self, peer: NodeId) -> Duration;
     /// The other relays whose owner of the group has been heard lately, or is likely to be soon.
     fn relays_in_touch(&self, group: GroupId) -> RelaySet;
+    /// How far behind the peer seems to be in handling what it is sent.
+    fn lag(&self, peer: NodeId) -> Duration;
     /// May be lost, repeated or reordered.
     fn send(&mut self, to: NodeId, message: EpochPeerMessage);
     /// Leaves once everything written so far is durable. Sending to this node itself is allowed, and

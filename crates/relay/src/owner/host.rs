@@ -127,6 +127,10 @@ impl<S: Store> Host for OwnerHost<'_, S> {
         self.cx.peers.get(peer).map_or(Duration::ZERO, |peer| peer.silence)
     }
 
+    fn lag(&self, peer: NodeId) -> Duration {
+        self.cx.peers.get(peer).map_or(Duration::ZERO, |peer| peer.lag(self.cx.now()))
+    }
+
     fn relays_in_touch(&self, group: GroupId) -> RelaySet {
         let owner = |relay: &RelayId| self.cx.federation.owner(*relay, group.shard());
         self.cx

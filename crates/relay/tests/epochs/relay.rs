@@ -72,6 +72,10 @@ impl Host for Surroundings {
         self.clock.now - self.heard_at[&peer.relay]
     }
 
+    fn lag(&self, _: NodeId) -> Duration {
+        Duration::ZERO
+    }
+
     fn relays_in_touch(&self, _: GroupId) -> RelaySet {
         self.answering.iter().map(|peer| peer.relay).collect()
     }

@@ -182,6 +182,66 @@ fn relays_that_have_just_started_wait_for_one_that_they_have_yet_to_hear() {
     assert_bobs_next_edit_is_kept_from_eve(world, [ann, bob, eve], group, earlier);
 }
 
+/// Relay 4 falls behind in all that its peers send it, slowly enough to stay in touch.
+#[test]
+fn a_removal_waits_for_a_relay_that_is_seconds_behind() {
+    let (mut world, [ann, bob, eve], group) = with_eve_at_relay_4(8);
+    let lag = Rc::new(Cell::new(Duration::ZERO));
+    let delay = lag.clone();
+    world.tamper(move |packet| match packet.message {
+        Message::Peer(_) if packet.to.relay() == Some(relay(4)) => Fate::Delay(delay.get()),
+        _ => Fate::Deliver,
+    });
+    for step in 1..=20 {
+        lag.set(ms(200 * step));
+        world.run_for(ms(500));
+    }
+    world.run_for(Duration::from_secs(5));
+    let earlier = world.group(ann, group).unwrap().epoch;
+    world.change(ann, group, Change::Remove { user: world.user(eve) });
+    assert_bobs_next_edit_is_kept_from_eve(world, [ann, bob, eve], group, earlier);
+}
+
+fn make_relay_4_say_it_is_busy(world: &mut World) {
+    world.tamper(|packet| {
+        if let Message::Peer(PeerMessage::Pong { is_busy, .. }) = &mut packet.message {
+            *is_busy |= packet.from.relay() == Some(relay(4));
+        }
+        Fate::Deliver
+    });
+    world.run_for(Duration::from_secs(1));
+}
+
+/// An overloaded node answers heartbeats first.
+#[test]
+fn a_removal_waits_for_a_busy_relay_that_is_slow_only_with_epochs() {
+    let (mut world, [ann, bob, eve], group) = with_eve_at_relay_4(9);
+    make_relay_4_say_it_is_busy(&mut world);
+    world.tamper(
+        |packet| if is_epoch_news_for(packet, relay(4)) { Fate::Delay(ms(2500)) } else { Fate::Deliver },
+    );
+    let earlier = world.group(ann, group).unwrap().epoch;
+    world.change(ann, group, Change::Remove { user: world.user(eve) });
+    assert_bobs_next_edit_is_kept_from_eve(world, [ann, bob, eve], group, earlier);
+}
+
+#[test]
+fn a_relay_that_feigns_overload_delays_a_removal_by_ten_seconds_at_most() {
+    let (mut world, [ann, _, eve], group) = with_eve_at_relay_4(10);
+    make_relay_4_say_it_is_busy(&mut world);
+    world.tamper(|packet| match packet.message {
+        _ if is_epoch_news_for(packet, relay(4)) => Fate::Drop,
+        Message::Peer(PeerMessage::Ping { .. }) if packet.to.relay() == Some(relay(4)) => {
+            Fate::Delay(Duration::from_secs(20))
+        }
+        _ => Fate::Deliver,
+    });
+    world.run_for(Duration::from_secs(25));
+    let asked_at = world.now();
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    assert!(world.now() - asked_at < Duration::from_secs(11));
+}
+
 /// As when two owners stand in for one that is down, and only the other knows of a removal.
 #[test]
 fn a_gateway_passes_an_owners_records_only_to_the_sessions_that_it_seated() {

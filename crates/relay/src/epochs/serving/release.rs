@@ -13,8 +13,9 @@ use tessellate_wire::{DeviceId, RelayId, Set};
 use super::{Group, Host, Unreleased};
 use crate::epochs::rows::{self, SeatRow, Welcomes};
 
-/// A relay that answers heartbeats but never takes the epoch delays it this long at most.
-const LONGEST_WITHHOLDING: Duration = Duration::from_millis(2000);
+/// A relay that answers heartbeats but never takes the epoch delays it this long, and twice its lag more:
+/// once to hear of the epoch, and once to fetch it.
+const WITHHOLDING: Duration = Duration::from_millis(2000);
 const WITHHOLDING_POLL: Duration = Duration::from_millis(100);
 /// After this long, a peer's word that it holds the epoch may have been lost.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -105,10 +106,12 @@ impl<H: Host> Group<'_, H> {
                 || in_touch.contains(relay)
                 || peers().filter(holds).any(|holder| self.audience.heard_by[holder.index()].contains(relay))
         };
+        let has_had_time = |relay: RelayId| {
+            waited >= WITHHOLDING + 2 * self.host.lag(self.host.federation().owner(relay, self.id.shard()))
+        };
         let may_release = !next.revokes
             || self.audience.in_use >= epoch
-            || waited >= LONGEST_WITHHOLDING
-            || peers().all(|relay| holds(&relay) || !is_awaited(relay));
+            || peers().all(|relay| holds(&relay) || !is_awaited(relay) || has_had_time(relay));
         if !may_release {
             self.wake_by(self.now + WITHHOLDING_POLL);
             if waited >= ASK_AGAIN_AFTER {
