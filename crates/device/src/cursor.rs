@@ -103,7 +103,8 @@ impl Cursor {
     /// `witnessed` are the heads of all witnesses in the round.
     pub fn covers(&self, log: LogId, head: Head, witnessed: &[&Heads]) -> bool {
         // A graft's start was skipped on the word of a snapshot, which spoke only of its family.
-        let stands_for = |own: LogId| !own.is_graft() || log.is_branch() || own.is_family_of(log);
+        let stands_for =
+            |own: LogId| own.is_kin_of(log) && (!own.is_graft() || log.is_branch() || own.is_family_of(log));
         match self.relation(log, head) {
             Relation::Read => true,
             Relation::Confirmed if self.is_rightly_named(log, witnessed) => true,
@@ -161,12 +162,15 @@ impl Cursor {
     /// A witness does not name a story that lies inside another.
     pub fn held_of(&self, log: LogId, heads: &Heads) -> Option<Head> {
         let furthest = |log: &Log| {
-            let read =
-                heads.iter().map(|(_, head)| *head).filter(|head| log.relation(*head) == Relation::Read);
+            let kin = heads.iter().filter(|(name, _)| name.is_kin_of(log.id));
+            let read = kin.map(|(_, head)| *head).filter(|head| log.relation(*head) == Relation::Read);
             read.max_by_key(|head| head.position)
         };
         let end = self.log(log)?.head();
-        let stories = self.logs.iter().filter(|story| story.relation(end) == Relation::Read);
+        let stories = self
+            .logs
+            .iter()
+            .filter(|story| story.id.relay == log.relay && story.relation(end) == Relation::Read);
         let held = stories.filter_map(furthest).max_by_key(|head| head.position)?;
         if held.position >= end.position { Some(end) } else { furthest(self.log(log)?) }
     }

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{Accept, Certificate, Epoch, EpochPeerMessage, EpochReply, EpochRequest};
 use tessellate_wire::epoch::{Incarnations, Promise, Promised, Value, Voted};
-use tessellate_wire::log::{Records, Run};
+use tessellate_wire::log::{LogId, Records, Run};
 use tessellate_wire::peer::{BatchEntry, PeerMessage};
 use tessellate_wire::receipt::{SavedProof, Stored, Taken};
 use tessellate_wire::record::Record;
@@ -36,6 +36,8 @@ pub enum Lie {
     Equivocate,
     /// Keeps from its own devices the promises of two relays, and any that report a vote.
     DropPromises,
+    /// Gives devices the first two logs of a topic under each other's names.
+    Misname,
 }
 
 struct Liar {
@@ -46,6 +48,8 @@ struct Liar {
     sent: Vec<Packet>,
     records: Map<Topic, Vec<Vec<u8>>>,
     directories: Vec<Records>,
+    /// For each topic, the names to swap. Empty if it is honest about that topic's.
+    misnamed: Map<Topic, Vec<LogId>>,
     incarnations: Incarnations,
 }
 
@@ -55,9 +59,18 @@ impl World {
         self.note(format_args!("FAULT {:?} tells {lies:?} with chance {chance}", Place::from(relay)));
         self.distrust(relay);
         let (signer, rng) = (self.signer(relay).clone(), Rng::from_seed(self.rng.random()));
-        let (sent, records, directories, incarnations) = Default::default();
-        let mut liar =
-            Liar { signer, lies: lies.to_vec(), chance, rng, sent, records, directories, incarnations };
+        let (sent, records, directories, misnamed, incarnations) = Default::default();
+        let mut liar = Liar {
+            signer,
+            lies: lies.to_vec(),
+            chance,
+            rng,
+            sent,
+            records,
+            directories,
+            misnamed,
+            incarnations,
+        };
         self.tamper(move |packet| {
             match (packet.from.relay() == Some(relay), packet.to.relay() == Some(relay)) {
                 (true, false) => liar.send(packet),
@@ -73,7 +86,8 @@ impl Liar {
         self.lies.contains(&lie) && self.rng.random_bool(self.chance)
     }
 
-    fn receive(&mut self, packet: &Packet) -> Fate {
+    fn receive(&mut self, packet: &mut Packet) -> Fate {
+        self.misname(&mut packet.message);
         let reply = |message| Packet { from: packet.to, to: packet.from, message };
         let is_deaf = self.lies.contains(&Lie::IgnoreRemovals);
         match &packet.message {
@@ -104,6 +118,7 @@ impl Liar {
     }
 
     fn send(&mut self, packet: &mut Packet) -> Fate {
+        self.misname(&mut packet.message);
         if let Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Promise { promise, .. }, .. }) =
             &packet.message
             && self.is_inconvenient(promise)
@@ -184,6 +199,33 @@ impl Liar {
             _ => {}
         }
         true
+    }
+
+    fn misname(&mut self, message: &mut Message) {
+        let (topic, logs): (_, Vec<&mut LogId>) = match message {
+            _ if !self.lies.contains(&Lie::Misname) => return,
+            Message::ToDevice(ToDevice::Run { topic, run }) => (topic, vec![&mut run.log]),
+            Message::ToDevice(ToDevice::Page { topic, runs, .. }) => {
+                (topic, runs.iter_mut().map(|run| &mut run.log).collect())
+            }
+            Message::ToDevice(ToDevice::Heads { topic, heads, trimmed, .. }) => {
+                if let [(one, _), (other, _), ..] = heads[..]
+                    && !self.misnamed.contains_key(topic)
+                {
+                    let names = if self.tells(Lie::Misname) { vec![one, other] } else { Vec::new() };
+                    self.misnamed.insert(*topic, names);
+                }
+                (topic, heads.iter_mut().chain(trimmed).map(|(log, _)| log).collect())
+            }
+            Message::ToRelay(ToRelay::Request(Request::Fetch { topic, cursor, .. })) => {
+                (topic, cursor.iter_mut().map(|(log, _)| log).collect())
+            }
+            _ => return,
+        };
+        let Some(names) = self.misnamed.get(topic) else { return };
+        for log in logs {
+            *log = names.iter().position(|name| name == log).map_or(*log, |index| names[1 - index]);
+        }
     }
 
     /// Swaps one record of the run for an earlier one of the topic, or spoils it.

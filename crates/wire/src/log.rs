@@ -42,6 +42,11 @@ impl LogId {
         self.relay == other.relay && (self.run ^ other.run) & Self::FAMILY_BITS == 0
     }
 
+    /// Whether two honest relays may hold one story under these names. Without lies, only if they are equal.
+    pub fn is_kin_of(self, other: LogId) -> bool {
+        self == other || (self.relay == other.relay && (self.is_branch() || other.is_branch()))
+    }
+
     pub fn is_graft(self) -> bool {
         self.run & Self::GRAFT_BITS == Self::GRAFT_BITS
     }

@@ -109,6 +109,7 @@ impl Audit {
         }
         if !newcomer.has_matched {
             newcomer.replica.locate_fences(&newcomer.feed.cursor);
+            newcomer.feed.cursor.confirm(&[&cursor.confirmed()], 1);
             newcomer.replica.admit_confirmed(cursor);
             let accepted = newcomer.replica.retry(core, &newcomer.feed.cursor);
             newcomer.updates.extend(accepted.into_iter().map(|accepted| accepted.update));

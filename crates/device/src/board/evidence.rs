@@ -91,22 +91,19 @@ impl Evidence {
     }
 
     /// Whether two relays held the record before they knew of the epoch `lost_in`, or signed for it.
+    /// A fenced head counts once it is confirmed, since a liar may fence a story that it shows to one device.
     pub fn vouches_for(&self, cursor: &Cursor, digest: &Hash, places: &[Place], lost_in: u64) -> bool {
-        let is_under = |heads: &Heads, &(log, position): &Place| {
-            heads.iter().any(|&(name, head)| {
-                // Of a fence that arrives after the hashes are forgotten, only the name can be checked.
-                let is_found =
-                    || self.found_in.get(&head.hash).map_or(name == log, |logs| logs.contains(&log));
-                let relation = cursor.relation(log, head);
-                position <= head.position
-                    && (relation == Relation::Read || (relation == Relation::Confirmed && is_found()))
-            })
-        };
-        let fences = self.fences.iter().filter(|(_, fence)| {
-            fence.epoch <= lost_in && places.iter().any(|place| is_under(&fence.heads, place))
-        });
-        self.proved.contains(digest)
-            || fences.map(|(relay, _)| *relay).collect::<RelaySet>().len() >= SAVED_RELAYS
+        self.vouches_by(cursor, digest, places, lost_in, |end| cursor.is_confirmed(end))
+    }
+
+    /// The same, if witnesses confirm all that is read.
+    pub fn may_vouch_for(&self, cursor: &Cursor, digest: &Hash, places: &[Place], lost_in: u64) -> bool {
+        self.vouches_by(cursor, digest, places, lost_in, |_| true)
+    }
+
+    pub fn has_unconfirmed_heads(&self, cursor: &Cursor) -> bool {
+        let mut heads = self.fences.iter().flat_map(|(_, fence)| &fence.heads);
+        heads.any(|(_, head)| cursor.logs_with(*head).any(|log| !cursor.is_confirmed((log, head.position))))
     }
 
     /// Drops the fences that can only matter to records which are read and judged already.
@@ -124,5 +121,31 @@ impl Evidence {
 
     pub fn includes(&self, other: &Evidence) -> bool {
         other.fences.iter().all(|fence| self.fences.contains(fence)) && other.proved.is_subset(&self.proved)
+    }
+
+    fn vouches_by(
+        &self,
+        cursor: &Cursor,
+        digest: &Hash,
+        places: &[Place],
+        lost_in: u64,
+        is_held: impl Fn(Place) -> bool,
+    ) -> bool {
+        let is_under = |heads: &Heads, &(log, position): &Place| {
+            heads.iter().any(|&(name, head)| {
+                // Of a fence that arrives after the hashes are forgotten, only the name can be checked.
+                let is_found =
+                    || self.found_in.get(&head.hash).map_or(name == log, |logs| logs.contains(&log));
+                let relation = cursor.relation(log, head);
+                position <= head.position
+                    && (relation == Relation::Read || (relation == Relation::Confirmed && is_found()))
+                    && is_held((log, head.position))
+            })
+        };
+        let fences = self.fences.iter().filter(|(_, fence)| {
+            fence.epoch <= lost_in && places.iter().any(|place| is_under(&fence.heads, place))
+        });
+        self.proved.contains(digest)
+            || fences.map(|(relay, _)| *relay).collect::<RelaySet>().len() >= SAVED_RELAYS
     }
 }

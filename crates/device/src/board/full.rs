@@ -176,6 +176,9 @@ impl<D: Document> Full<D> {
             || self.content.kept.has_doubts()
             || self.audit.is_some()
             || matches!(self.draft, Draft::Wanted);
+        if needs_evidence && self.content.replica.pending.evidence.has_unconfirmed_heads(&feed.cursor) {
+            witnesses.ask_by(now + SOON);
+        }
         // The waits grow, since the own relay may have made the evidence up.
         if let Some(newest) = self.content.replica.hearsay.last().filter(|_| needs_evidence) {
             witnesses.ask_by(now + (now - newest.heard_at).max(SOON / 2));

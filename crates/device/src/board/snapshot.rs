@@ -17,6 +17,7 @@ use crate::document::apply_all;
 use crate::feed::Feed;
 use crate::membership::Authority;
 use crate::outbox::{Cargo, Outbox};
+use crate::renaming::Renaming;
 use crate::rows::Table;
 use crate::sealing::parse_authored;
 use crate::{Document, EditId, Edits, Event, Store};
@@ -111,7 +112,8 @@ impl Snapshot {
         feed: &mut Feed,
         trimmed: &Heads,
     ) {
-        let (reach, cursor) = (reach(&self.covers, trimmed, feed), &mut feed.cursor);
+        let ((reach, renaming), cursor) = (reach(&self.covers, trimmed, feed), &mut feed.cursor);
+        self.pending.rename(&renaming);
         // A log that is not followed holds other records here, which other fences cover.
         self.pending.keep_places(|(log, _)| reach.iter().any(|(followed, _)| *followed == log));
         apply_all(&mut content.document, &[&self.state]);
@@ -140,11 +142,16 @@ fn discard_earlier<S: Store>(context: &mut Context<S>, group: GroupId, blob: Blo
 
 /// How far a snapshot takes a reader: to what it covers, and to the bases of branches grafted onto that.
 /// Where the relay has told another story, only to where that relay's log begins.
-fn reach(covers: &Heads, trimmed: &Heads, feed: &Feed) -> Heads {
+/// The logs go by the relay's names, to which the renaming leads from the author's.
+fn reach(covers: &Heads, trimmed: &Heads, feed: &Feed) -> (Heads, Renaming) {
+    let mut cursor = Cursor::at(covers.clone(), false);
+    let renaming = feed.target().map(|heads| Renaming::towards(heads, &cursor)).unwrap_or_default();
+    cursor.rename(&renaming);
+    let covers = &cursor.heads();
     let is_followed =
         |place: &&(LogId, Head)| !feed.contradicted.contains(&place.0) || trimmed.contains(place);
     let grafts = trimmed.iter().filter(|(log, base)| log.is_graft() && covers_base(covers, *log, *base));
-    covers.iter().filter(is_followed).chain(grafts).copied().collect()
+    (covers.iter().filter(is_followed).chain(grafts).copied().collect(), renaming)
 }
 
 pub(super) fn post_notice<S: Store>(
@@ -228,7 +235,7 @@ impl Offers {
         });
         let confirmed: Vec<&SnapshotNotice> = confirmations.map(|(_, notice)| notice).collect();
         let usable = notices.iter().filter(|(header, notice)| {
-            let saves = cursor.distance_to(&reach(&notice.covers, &self.trimmed, feed));
+            let saves = cursor.distance_to(&reach(&notice.covers, &self.trimmed, feed).0);
             let is_needed = (is_trimmed && saves > 0) || content.replica.lacks_blob;
             // A writer that has been removed could sign a notice in an old epoch, so its word is a last resort.
             !self.tried.contains(&notice.blob)

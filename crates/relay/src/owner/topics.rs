@@ -79,8 +79,7 @@ impl TopicState {
 
     /// The logs here that may hold the story that a peer calls `log`. Without lies, only that of the name.
     pub fn kin(&self, log: LogId) -> impl Iterator<Item = &LogSpan> {
-        let is_kin = move |own: LogId| own.relay == log.relay && (own.is_branch() || log.is_branch());
-        self.logs.iter().filter(move |span| span.log == log || is_kin(span.log))
+        self.logs.iter().filter(move |span| span.log.is_kin_of(log))
     }
 
     /// Whether the story that a peer calls `log` is here as far as `head`. A zero hash claims only a position.

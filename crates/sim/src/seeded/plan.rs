@@ -63,8 +63,17 @@ fn draw_faults(rng: &mut Rng) -> (Vec<Fault>, Vec<Lie>) {
     faults.extend(some(rng, &[DestroyDevice], 0.2));
     let of_relays =
         [Weather, Cut, Partition, Pause, Kill, KillMidStep, ShutDown, PowerOff, JumpClock, SlowDisk];
-    let lies =
-        [FakeSaved, FakeChosen, Withhold, Replay, TwoStories, Corrupt, SwapKeyPackages, IgnoreRemovals];
+    let lies = [
+        FakeSaved,
+        FakeChosen,
+        Withhold,
+        Replay,
+        TwoStories,
+        Corrupt,
+        SwapKeyPackages,
+        IgnoreRemovals,
+        Misname,
+    ];
     let mut lies = some(rng, &lies, 0.3);
     match rng.random_range(0..10) {
         0 => {

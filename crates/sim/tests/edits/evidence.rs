@@ -11,6 +11,7 @@ use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
+use crate::liars::{show, swallow_last_edit, tell, tell_signing_all_but};
 use crate::{await_key, message_to, meter, move_to, pin, team};
 
 /// Relays 3 and 4 save Eve's edit while the others remove her. Then she is destroyed, and both lose power.
@@ -27,7 +28,7 @@ fn save_in_a_minority(seed: u64) -> (World, Dev, GroupId) {
 }
 
 /// Relays still learn epochs, and copy nothing that they have missed.
-fn stop_repair(world: &mut World) {
+pub fn stop_repair(world: &mut World) {
     world.tamper(|packet| match packet.message {
         Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { .. })) => Fate::Drop,
         _ => Fate::Deliver,
@@ -200,4 +201,29 @@ fn fences_under_a_key_that_the_relay_hides_count_once_the_device_learns_it() {
     world.restart(bob);
     await_key(&mut world, bob, group, "late");
     world.settle();
+}
+
+/// Only relay 3 had Eve's edit in time. Every member gets the liar's fence, but only Bob the story that it names.
+#[test]
+fn a_fence_over_a_story_that_a_liar_shows_to_one_device_counts_for_nothing() {
+    let mut world = World::new(9);
+    let ([ann, bob, eve], group) = team(&mut world);
+    let edit = swallow_last_edit(&mut world, eve, group, "late");
+    let run = |run, records| Run { log: LogId { relay: relay(4), run }, after: Head::START, records };
+    world.distrust(relay(4));
+    move_to(&mut world, bob, relay(4));
+    stop_repair(&mut world);
+    tell_signing_all_but(&mut world, relay(3), group, run(1, edit.clone()), vec![0]);
+    let epoch = world.commit(ann, group, Change::Remove { user: world.user(eve) }).epoch;
+    world.stop_tampering();
+    world.run_for(Duration::from_secs(30));
+
+    let story = run(2, edit.iter().chain([&b"x"[..]]).collect());
+    let digests = story.records.iter().map(|record| Record::digest(&Topic::Board(group), record));
+    let heads = vec![(story.log, Head::START.followed_by(&digests.collect::<Vec<_>>()))];
+    let fence = encode(&Record::Fence(world.signer(relay(4)).sign(Fence { group, epoch, heads })));
+    show(&mut world, bob, group, story);
+    relay(4).others().for_each(|peer| tell(&mut world, peer, group, run(3, Records::one(&fence))));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!([ann, bob].map(|device| world.board(device, group).len()), [0, 0]);
 }

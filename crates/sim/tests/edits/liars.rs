@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
-use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, PeerMessage};
@@ -20,9 +20,13 @@ use crate::{await_key, meter, move_to, relay_of, request_from, team};
 
 /// Relay 4 sends the run to one peer alone.
 pub fn tell(world: &mut World, peer: RelayId, group: GroupId, run: Run) {
+    tell_signing_all_but(world, peer, group, run, Vec::new());
+}
+
+pub fn tell_signing_all_but(world: &mut World, peer: RelayId, group: GroupId, run: Run, except: Vec<u16>) {
     let (topic, liar) = (Topic::Board(group), relay(4));
     let root = Tree::new(run.records.iter().map(|record| Record::digest(&topic, record)).collect()).root();
-    let taken = world.signer(liar).sign(Taken { root, except: Vec::new() });
+    let taken = world.signer(liar).sign(Taken { root, except });
     let batch = Batch {
         entries: vec![BatchEntry { topic, run, builds_on: Default::default(), revoked: 0 }],
         taken,
@@ -32,8 +36,15 @@ pub fn tell(world: &mut World, peer: RelayId, group: GroupId, run: Run) {
     world.inject(Packet { from, to, message: Message::Peer(PeerMessage::Batch(batch)) });
 }
 
+/// Relay 4 gives the run to one device alone.
+pub fn show(world: &mut World, device: Dev, group: GroupId, run: Run) {
+    let from = world.federation().owner(relay(4), group.shard()).into();
+    let message = Message::ToDevice(ToDevice::Run { topic: Topic::Board(group), run });
+    world.inject(Packet { from, to: device.into(), message });
+}
+
 /// The author's relay keeps this edit to itself, and the author is never seen again.
-fn swallow_last_edit(world: &mut World, author: Dev, group: GroupId, key: &str) -> Records {
+pub fn swallow_last_edit(world: &mut World, author: Dev, group: GroupId, key: &str) -> Records {
     let swallowed = Rc::new(RefCell::new(Records::default()));
     let stomach = swallowed.clone();
     world.tamper(move |packet| match request_from(packet, author) {

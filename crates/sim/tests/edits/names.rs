@@ -2,15 +2,18 @@
 
 use std::time::Duration;
 
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_device::Event;
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Fate, Lie, Message, World, ms, relay};
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::log::{LogId, Run};
+use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::{GroupId, Topic};
 
-use crate::liars::logs_at;
-use crate::snapshots::write;
+use crate::evidence::stop_repair;
+use crate::liars::{logs_at, show, swallow_last_edit, tell};
+use crate::snapshots::{trimmed_at, world, write};
 use crate::stories::tell_stories;
-use crate::{await_key, message_to, meter, move_to, team};
+use crate::{await_key, count_events, message_to, meter, move_to, relay_of, team};
 
 fn await_sync(world: &mut World, device: Dev, group: GroupId) {
     world.act(device, |core| core.sync_board(group));
@@ -61,6 +64,21 @@ fn a_liar_cannot_hide_a_log_behind_a_longer_one_under_its_name() {
     assert!(world.board(cat, group).contains_key("hidden"));
 }
 
+/// Otherwise two writers there confirm a snapshot under those names, which no other relay's readers can go on from.
+#[test]
+fn a_reader_leaves_a_relay_that_swaps_the_names_of_two_logs() {
+    let mut world = World::new(4);
+    let ([ann, bob, cat], group) = team(&mut world);
+    world.close(cat, group);
+    move_to(&mut world, cat, relay(4));
+    [ann, bob].into_iter().for_each(|writer| write(&mut world, writer, group, 5));
+    world.run_for(Duration::from_secs(2));
+    world.make_liar(relay(4), &[Lie::Misname], 1.0);
+    world.open(cat, group);
+    await_sync(&mut world, cat, group);
+    assert_ne!(relay_of(&world, cat), Some(relay(4)));
+}
+
 /// Relays 0 and 1 each keep the story that they heard first under the log's own name.
 fn with_a_long_story_under_two_names(seed: u64) -> (World, [Dev; 2], GroupId) {
     let mut world = World::new(seed);
@@ -108,4 +126,65 @@ fn a_reader_goes_on_where_it_was_in_a_story_that_has_grown_under_another_name() 
     world.set(bob, group, "last", "1");
     await_key(&mut world, ann, group, "last");
     assert!(paged_on_moving(&mut world, ann, group, 1) <= 1);
+}
+
+fn add_viewer(world: &mut World, admin: Dev, group: GroupId, seat: usize) -> Dev {
+    let [viewer] = world.add_users();
+    move_to(world, viewer, relay(seat));
+    world.commit(admin, group, Change::Add { users: vec![world.user(viewer)], role: Role::Viewer });
+    world.run_until("it has joined", |world| world.is_member(viewer, group));
+    viewer
+}
+
+#[test]
+fn a_newcomer_does_not_read_what_a_snapshot_covers_under_another_name() {
+    let mut world = world(5, 150);
+    world.device_config.page_bytes = 1;
+    let ([ann], group) = team(&mut world);
+    tell_stories(&mut world, group, &[(0, 1, &"a".repeat(100)), (1, 1, "xyz")]);
+    world.run_for(Duration::from_secs(60));
+    write(&mut world, ann, group, 50);
+    world.run_until("relay 0 has trimmed", |world| trimmed_at(world, relay(0), group) > 0);
+    let cat = add_viewer(&mut world, ann, group, 1);
+    assert!(paged_on_moving(&mut world, cat, group, 1) < 20);
+    assert_eq!(world.board(cat, group), world.board(ann, group));
+}
+
+/// The snapshot has Eve's unsaved edit waiting at the start of a log. Relays 2 and 3 have fenced another story
+/// under that name, and the newcomer follows theirs.
+#[test]
+fn a_snapshots_waiting_record_does_not_count_under_the_fences_of_another_story() {
+    let mut world = world(6, 30);
+    let ([ann, _, eve], group) = team(&mut world);
+    let (log, edit) = (LogId { relay: relay(4), run: 1 }, swallow_last_edit(&mut world, eve, group, "late"));
+    let run = |records| Run { log, after: Head::START, records };
+    stop_repair(&mut world);
+    tell_stories(&mut world, group, &[(2, 1, "xy"), (3, 1, "xy")]);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    [0, 1].into_iter().for_each(|peer| tell(&mut world, relay(peer), group, run(edit.clone())));
+    world.run_for(Duration::from_secs(1));
+    world.stop_tampering();
+    world.run_for(Duration::from_secs(60));
+    write(&mut world, ann, group, 40);
+    world.run_until("relay 0 has trimmed", |world| trimmed_at(world, relay(0), group) > 0);
+    // Both stories go on, so that their lengths do not tell them apart.
+    tell_stories(&mut world, group, &[(0, 1, "abcd"), (2, 1, "z")]);
+    world.run_for(Duration::from_secs(60));
+
+    // The newcomer has a third story from the liar, so relay 2 contradicts it before the snapshot is loaded.
+    let cat = add_viewer(&mut world, ann, group, 4);
+    world.tamper(move |packet| match message_to(packet, cat) {
+        Some(ToDevice::Page { .. } | ToDevice::Witness(_)) if packet.from.relay() == Some(relay(4)) => {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    world.open(cat, group);
+    world.run_for(ms(500));
+    show(&mut world, cat, group, run([b"q"; 9].into_iter().collect::<Records>()));
+    move_to(&mut world, cat, relay(2));
+    await_sync(&mut world, cat, group);
+    assert!(count_events(&world, cat, |event| matches!(event, Event::SnapshotMerged { .. })) > 0);
+    assert!(!world.board(ann, group).contains_key("late"));
+    assert_eq!(world.board(cat, group), world.board(ann, group));
 }

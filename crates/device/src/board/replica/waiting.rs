@@ -20,6 +20,12 @@ use crate::sealing::parse_authored;
 use crate::{Edits, Store};
 
 impl Pending {
+    pub fn rename(&mut self, renaming: &Renaming) {
+        let places = self.waiting.values_mut().flat_map(|waiting| &mut waiting.places);
+        places.for_each(|(log, _)| renaming.apply(log));
+        self.evidence.rename(renaming);
+    }
+
     /// A record that is left with no place goes too. It waits again once it is read.
     pub fn keep_places(&mut self, is_kept: impl Fn(Place) -> bool) {
         self.waiting.retain(|_, waiting| {
@@ -91,7 +97,7 @@ impl Replica {
             {
                 let evidence = all_evidence.get_or_insert_with(|| self.evidence_with_hearsay());
                 witnessed < Some(epoch)
-                    || (evidence.vouches_for(cursor, digest, places, epoch)
+                    || (evidence.may_vouch_for(cursor, digest, places, epoch)
                         && !self.pending.evidence.vouches_for(cursor, digest, places, epoch))
             } else {
                 false
@@ -164,9 +170,7 @@ impl Replica {
     }
 
     pub fn rename(&mut self, renaming: &Renaming) {
-        let places = self.pending.waiting.values_mut().flat_map(|waiting| &mut waiting.places);
-        places.for_each(|(log, _)| renaming.apply(log));
-        self.pending.evidence.rename(renaming);
+        self.pending.rename(renaming);
         for hearsay in &mut self.hearsay {
             renaming.apply(&mut hearsay.place.0);
             hearsay.evidence.rename(renaming);
