@@ -14,7 +14,7 @@ use tessellate_wire::record::Header;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
-use crate::{await_key, cut_from_peers, message_to, meter, move_to, pin, team};
+use crate::{await_key, cut_from_peers, message_to, meter, move_to, pin, relay_of, team};
 
 /// Ann is the admin, at relay 0. The others can reach only relay 4.
 fn with_eve_at_relay_4(seed: u64) -> (World, [Dev; 3], GroupId) {
@@ -296,4 +296,35 @@ fn a_relay_that_claims_a_removal_holds_up_only_its_own_records() {
         assert!(world.is_saved(edit) && world.board(bob, group).contains_key(&key), "edit {key} was late");
     }
     await_key(&mut world, ann, group, "cat");
+}
+
+/// Relays 0 and 4 miss three removals, relay 1 forgets them, and the other two are down. Only Ann can bring them.
+#[test]
+fn stale_relays_get_the_next_removal_from_a_device_while_they_withhold_one() {
+    let stale = [0, 1, 4];
+    for seats in (0..27).map(|number| [1, 3, 9].map(|digit| stale[number / digit % 3])) {
+        let mut world = World::new(11);
+        let ([ann, bob, eve, cat, dan], group) = team(&mut world);
+        let forgetful = world.federation().owner(relay(1), group.shard());
+        let old_disk = world.copy_disk(forgetful);
+        [bob, eve, cat, dan].into_iter().for_each(|device| world.kill(device));
+        [0, 4].into_iter().for_each(|seat| world.kill(relay(seat)));
+        for device in [cat, dan, eve] {
+            world.commit(ann, group, Change::Remove { user: world.user(device) });
+        }
+        (1..4).for_each(|seat| world.kill(relay(seat)));
+        world.restore_disk(forgetful, old_disk);
+        stale.into_iter().for_each(|seat| world.start(relay(seat)));
+        [ann, bob, eve]
+            .into_iter()
+            .zip(seats)
+            .for_each(|(device, seat)| pin(&mut world, device, relay(seat)));
+        world.run_until("Ann is back", |world| relay_of(world, ann) == Some(relay(seats[0])));
+        world.run_for(ms(1500));
+        let handed = handed_to(&mut world, eve);
+        [bob, eve].into_iter().for_each(|device| world.start(device));
+        world.set(bob, group, "secret", "1");
+        world.run_for(Duration::from_secs(10));
+        assert_eq!(handed.get(), 0, "at relays {seats:?}");
+    }
 }

@@ -35,6 +35,8 @@ pub struct Audience {
     welcomes_resume_at: Time,
     /// Sessions that asked who enforces an epoch.
     askers: BTreeMap<u64, u64>,
+    /// Sessions that have brought an epoch, and may have the next.
+    carriers: BTreeMap<u64, u64>,
     /// Devices whose intents the unreleased epochs decide.
     authors: Set<DeviceId>,
 }
@@ -60,6 +62,7 @@ impl Audience {
             unwelcomed: BTreeSet::new(),
             welcomes_resume_at: Time::default(),
             askers: BTreeMap::new(),
+            carriers: BTreeMap::new(),
             authors: Set::default(),
         }
     }
@@ -149,6 +152,7 @@ impl<H: Host> Group<'_, H> {
                     self.probe();
                 }
                 self.seat(caller, None)?;
+                self.audience.carriers.insert(session, number);
                 self.reply(session, EpochReply::Newest(self.audience.released.saturating_sub(1)));
             }
             EpochRequest::AskEnforced { epoch } => {

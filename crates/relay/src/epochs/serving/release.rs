@@ -93,6 +93,18 @@ impl<H: Host> Group<'_, H> {
             self.announce(first, &moved);
             self.busy.turns.note_release(self.now);
         }
+        self.answer_carriers();
+    }
+
+    /// They know of the epoch anyway. The next may be another removal, which must not wait for this one's release.
+    fn answer_carriers(&mut self) {
+        let slot = self.slot();
+        let carriers: Vec<_> = self.audience.carriers.extract_if(.., |_, epoch| *epoch < slot).collect();
+        for (session, epoch) in carriers {
+            if self.audience.withholds(epoch) {
+                self.reply(session, EpochReply::Newest(epoch));
+            }
+        }
     }
 
     fn may_release_next(&mut self) -> bool {
