@@ -112,6 +112,11 @@ impl Cursor {
         }
     }
 
+    /// Whether the head may lie in a story whose hashes are forgotten.
+    pub fn may_cover(&self, log: LogId, head: Head) -> bool {
+        self.logs.iter().any(|own| own.id.is_kin_of(log) && own.relation(head) == Relation::Confirmed)
+    }
+
     /// How many records lie between the cursor and `heads`.
     pub fn distance_to(&self, heads: &Heads) -> u64 {
         let gaps = heads.iter().map(|(log, head)| head.position.saturating_sub(self.position(*log)));

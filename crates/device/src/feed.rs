@@ -78,8 +78,8 @@ impl Feed {
     }
 
     /// The caller renames the places that it holds.
-    pub fn handle_heads(&mut self, heads: Heads) -> Renaming {
-        let renaming = Renaming::towards(&heads, &self.cursor);
+    pub fn handle_heads(&mut self, heads: Heads, trimmed: &Heads) -> Renaming {
+        let renaming = Renaming::towards(&heads, trimmed, &self.cursor);
         self.cursor.rename(&renaming);
         self.early.iter_mut().for_each(|run| renaming.apply(&mut run.log));
         self.splices.iter_mut().for_each(|(log, _)| renaming.apply(log));

@@ -22,7 +22,8 @@ struct Likeness {
 
 impl Renaming {
     /// Gives each of the cursor's logs the name that it most likely has at a relay with these heads.
-    pub fn towards(heads: &Heads, cursor: &Cursor) -> Renaming {
+    /// Renames nothing if that would leave a log before where the relay has `trimmed` it.
+    pub fn towards(heads: &Heads, trimmed: &Heads, cursor: &Cursor) -> Renaming {
         let read = cursor.heads();
         if !heads.iter().chain(&read).any(|(log, _)| log.is_branch()) {
             return Renaming::default();
@@ -38,7 +39,11 @@ impl Renaming {
                 renaming.0.extend(Some((renaming.of(old), new)).filter(|(now, new)| now != new));
             }
         }
-        renaming
+        let renamed = Cursor::at(read.iter().map(|&(log, end)| (renaming.of(log), end)).collect(), false);
+        let is_stranded = |&(log, base): &(LogId, Head)| {
+            cursor.has_read((log, base.position)) && !renamed.has_read((log, base.position))
+        };
+        if trimmed.iter().any(is_stranded) { Renaming::default() } else { renaming }
     }
 
     pub fn is_empty(&self) -> bool {

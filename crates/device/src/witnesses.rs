@@ -6,7 +6,7 @@ use rand::RngExt;
 use rand::seq::SliceRandom;
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
-use tessellate_wire::log::{Head, LogId};
+use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{RelayId, RelaySet, Time, Topic};
 
@@ -177,11 +177,7 @@ impl Witnesses {
             }
         }
         let witnessed: Vec<_> = round.answers.iter().map(|witness| &witness.statement.heads).collect();
-        let is_read = |&(log, head): &(LogId, Head)| feed.cursor.covers(log, head, &witnessed);
-        let covered: Vec<&Witness> = (round.answers.iter())
-            .filter(|witness| witness.statement.epoch <= epoch && witness.statement.heads.iter().all(is_read))
-            .collect();
-        let uncovered = round.answers.len() - covered.len();
+        let (covered, uncovered) = sort_out(&round.answers, feed, epoch, &witnessed);
         if !awaits_epoch && (!is_complete || (feed.is_behind() && uncovered > 0)) {
             round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
         }
@@ -216,8 +212,10 @@ impl Witnesses {
         }
         if is_expired {
             context.link.probe();
+            let is_majority_unproven =
+                round.asked.len() == RELAYS && witnessed.len() >= MAJORITY && covered.len() < MAJORITY;
             let own = round.answers.iter().find(|witness| Some(witness.relay) == context.relay());
-            if let Some(own) = own.filter(|_| uncovered > 1) {
+            if let Some(own) = own.filter(|_| is_majority_unproven) {
                 feed.reread_unproven(&own.statement.heads, &witnessed);
             }
             let has_failed_before = self.failures > 0
@@ -231,4 +229,21 @@ impl Witnesses {
         }
         false
     }
+}
+
+/// The witnesses that hold nothing unread, and how many do. One whose heads can be neither matched nor
+/// refuted is in neither: it does not count, and is not waited for.
+fn sort_out<'a>(
+    answers: &'a [Witness],
+    feed: &Feed,
+    epoch: Option<u64>,
+    witnessed: &[&Heads],
+) -> (Vec<&'a Witness>, usize) {
+    let is_read = |&(log, head): &(LogId, Head)| feed.cursor.covers(log, head, witnessed);
+    let may_be_read =
+        |held: &(LogId, Head)| is_read(held) || (!feed.is_behind() && feed.cursor.may_cover(held.0, held.1));
+    let in_step = answers.iter().filter(|witness| witness.statement.epoch <= epoch);
+    let plausible = in_step.filter(|witness| witness.statement.heads.iter().all(may_be_read));
+    let uncovered = answers.len() - plausible.clone().count();
+    (plausible.filter(|witness| witness.statement.heads.iter().all(is_read)).collect(), uncovered)
 }

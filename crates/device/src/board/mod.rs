@@ -143,7 +143,7 @@ impl<D: Document> Board<D> {
     pub fn handle_heads(&mut self, outbox: &mut Outbox, heads: Heads, trimmed: Heads, snapshots: Records) {
         #[cfg(feature = "light")]
         self.tally.finish_skimming(&mut self.feed);
-        let renaming = self.feed.handle_heads(heads);
+        let renaming = self.feed.handle_heads(heads, &trimmed);
         self.full.iter_mut().filter(|_| !renaming.is_empty()).for_each(|full| full.rename(&renaming));
         self.notice_retreat(outbox);
         #[cfg(feature = "light")]

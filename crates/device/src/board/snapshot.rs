@@ -145,7 +145,7 @@ fn discard_earlier<S: Store>(context: &mut Context<S>, group: GroupId, blob: Blo
 /// The logs go by the relay's names, to which the renaming leads from the author's.
 fn reach(covers: &Heads, trimmed: &Heads, feed: &Feed) -> (Heads, Renaming) {
     let mut cursor = Cursor::at(covers.clone(), false);
-    let renaming = feed.target().map(|heads| Renaming::towards(heads, &cursor)).unwrap_or_default();
+    let renaming = feed.target().map(|heads| Renaming::towards(heads, trimmed, &cursor)).unwrap_or_default();
     cursor.rename(&renaming);
     let covers = &cursor.heads();
     let is_followed =

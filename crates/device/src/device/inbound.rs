@@ -187,7 +187,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 .mailboxes
                 .get_mut(&topic)
                 .into_iter()
-                .for_each(|mailbox| _ = mailbox.feed.handle_heads(heads.clone()));
+                .for_each(|mailbox| _ = mailbox.feed.handle_heads(heads.clone(), &trimmed));
         };
         core.membership.handle_relay_epoch(&mut core.context, group, epoch);
         self.outbox.touch_uploads(&mut core.context);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::log::{Head, LogId, Records, Run, covers_base};
+use tessellate_wire::log::{Head, LogId, Records, Run, covers_base, head_of};
 use tessellate_wire::record::{Record, SnapshotNotice};
 use tessellate_wire::repair::TopicPage;
 use tessellate_wire::{BlobId, GroupId, RelayId, Time, Topic, decode};
@@ -62,7 +62,11 @@ impl<S: Store> Owner<S> {
             self.note_voucher(group, teller, record);
         }
         for &(log, base) in &page.trimmed {
-            if self.peek(&topic, |state, store| state.holds(store, &topic, log, base)) {
+            // The base of a story that is held may be trimmed here too, and would become a log that never grows.
+            let mut places = [base, head_of(&page.holding.heads, log)]
+                .into_iter()
+                .filter(|place| place.position >= base.position);
+            if places.any(|place| self.peek(&topic, |state, store| state.holds(store, &topic, log, place))) {
                 continue;
             }
             if self.is_under_snapshot(topic, log, base) {
