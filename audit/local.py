@@ -38,9 +38,12 @@ def recording(program: Path, folder: Path, out: Path, teams: int, is_fragile: bo
         raise SystemExit("the record was cut short")
 
 
-def verdict(homes: Path, out: Path) -> None:
+def require_plaintext(homes: Path) -> None:
     if not scan(homes)["leaks"]:
         raise SystemExit("the search for plaintext finds none even on the devices")
+
+
+def verdict(out: Path) -> None:
     records = sorted(out.glob("*.jsonl"))
     codes = [subprocess.run(script(name, *records), check=False).returncode for name in ("check", "doctor")]
     raise SystemExit(1 if any(codes) else 0)
@@ -73,7 +76,8 @@ def main() -> None:
             node.stop()
             node.forget_memory()
             scans.write(scan(path))
-    verdict(folder / "homes", folder)
+    require_plaintext(folder / "homes")
+    verdict(folder)
 
 
 if __name__ == "__main__":

@@ -9,7 +9,7 @@ from background import COUNTDOWN, Background, Share
 from common import Journal
 from crew import CLIENT, Apart
 from faults import FULL, MORE, PLAYS, Faults
-from local import recording, verdict
+from local import recording, require_plaintext, verdict
 from operators import Operators
 from relay import scan
 
@@ -33,8 +33,8 @@ def load(args: argparse.Namespace, operators: Operators) -> None:
             time.sleep(max(0, end - time.time()))
 
 
-def judge(args: argparse.Namespace, operators: Operators) -> None:
-    """Gathers every machine's records at the client's, and checks them there."""
+def gather(args: argparse.Namespace, operators: Operators) -> None:
+    """Brings every machine's records to the client's."""
     crew, out = operators.crew, args.out
     if not crew.is_at(CLIENT):
         scans = Journal(out / f"scans-{args.index}.jsonl")
@@ -45,12 +45,12 @@ def judge(args: argparse.Namespace, operators: Operators) -> None:
     if crew.is_at(CLIENT):
         for name, text in (record for records in gathered for record in records.items()):
             (out / name).write_text(text)
-        verdict(args.dir / "homes", out)
+        require_plaintext(args.dir / "homes")
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("step", choices=["run", "judge"])
+    parser.add_argument("step", choices=["run", "gather", "judge"], help="judge gathers, and then checks")
     parser.add_argument("--hosts", nargs="+", required=True, help="five relays, the spare, the client, and the lab's")
     parser.add_argument("--index", type=int, required=True, help="this machine's place among them")
     parser.add_argument("--port", type=int, default=7300, help="where they meet, on the client's machine")
@@ -73,7 +73,9 @@ def main() -> None:
         operators.form(args.trim)
         load(args, operators)
     else:
-        judge(args, operators)
+        gather(args, operators)
+    if args.step == "judge" and args.index == CLIENT:
+        verdict(args.out)
 
 
 if __name__ == "__main__":
