@@ -1,0 +1,106 @@
+"""A member hands a removal to the two relays that missed it. From then on, the removed device may get no new edit."""
+
+import argparse
+import itertools
+import time
+from dataclasses import replace
+from pathlib import Path
+
+from common import CANARY, RELAYS, Journal
+from crew import Crew
+from device import Device, Setting
+from operators import Operators
+from relay import Node
+from team import together
+
+KNOWING, UNAWARE = slice(0, 3), slice(3, 5)
+# Seconds after the two relays start at which each device connects.
+WRITER_AT, ADMIN_AT, GUEST_AT = 0.2, 0.2, 0.6
+# With no majority, `board set` reads for half its timeout before it sends.
+WRITER_TIMEOUT = 2
+
+
+class Case:
+    def __init__(self, setting: Setting, number: int, is_second: bool, is_watching: bool, relay: str) -> None:
+        self.is_second, self.is_watching, self.relay = is_second, is_watching, relay
+        self.admin, self.writer, self.guest, self.other = (Device(setting, f"{n}{number}", number) for n in "awgo")
+        self.group = self.admin.call("create", ["group", "create"])["out"]
+        self.change("add", self.writer)
+        self.change("add", self.other)
+        self.change("add", self.guest)
+
+    def change(self, op: str, user: Device) -> None:
+        if self.admin.change(op, self.group, user.user)["exit"] != 0:
+            raise SystemExit("could not set the group up")
+
+    def remove_guest(self) -> None:
+        """The two relays may miss another removal first. The writer knows of that one."""
+        self.admin.relay = self.writer.relay = self.guest.relay = RELAYS[0]
+        self.guest.show(self.group)
+        if self.is_second:
+            self.change("remove", self.other)
+        self.writer.show(self.group)
+        self.change("remove", self.guest)
+        self.admin.relay, self.writer.relay, self.guest.relay = RELAYS[3], self.relay, self.relay
+
+    def write(self) -> None:
+        time.sleep(WRITER_AT)
+        self.writer.setting = replace(self.writer.setting, timeout=WRITER_TIMEOUT)
+        self.writer.edit(self.group, CANARY, "late")
+
+    def hand_over(self) -> None:
+        time.sleep(ADMIN_AT)
+        self.admin.status(self.group)
+
+    def listen(self) -> None:
+        time.sleep(GUEST_AT)
+        if self.is_watching:
+            self.guest.start_watching(self.group)
+            time.sleep(3)
+            self.guest.stop_watching()
+        else:
+            self.guest.edit(self.group, CANARY)
+
+    def has_leaked(self) -> bool:
+        return '"late"' in self.guest.export(self.group)["out"]
+
+
+def play(setting: Setting, nodes: list[Node]) -> list[Case]:
+    kinds = itertools.product([False, True], [False, True], RELAYS[UNAWARE])
+    cases = [Case(setting, number, *kind) for number, kind in enumerate(kinds)]
+    for node in nodes[UNAWARE]:
+        node.stop()
+    together([case.remove_guest for case in cases])
+    for node in nodes[KNOWING]:
+        node.stop()
+    for node in nodes[UNAWARE]:
+        node.start()
+    together([step for case in cases for step in (case.write, case.hand_over, case.listen)])
+    return cases
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--program", type=Path, default=Path("target/release/tessellate"))
+    parser.add_argument("--dir", type=Path, required=True, help="a new folder, which is kept")
+    args = parser.parse_args()
+    program = args.program.resolve()
+    operators = Operators(program, args.dir, Crew())
+    nodes = operators.here(list(range(5)))
+    try:
+        operators.form(trims=False)
+        journal = Journal(args.dir / "clients.jsonl")
+        cases = play(Setting(program, operators.formed / "devices.toml", args.dir / "homes", journal, 10), nodes)
+    finally:
+        for node in nodes:
+            node.stop()
+            node.forget_memory()
+    leaks = [case for case in cases if case.has_leaked()]
+    for case in leaks:
+        print(f"{case.guest.name} got the edit at {case.relay}: {case.is_second=}, {case.is_watching=}")
+    print(f"{len(leaks)} of {len(cases)} removed devices got a late edit")
+    raise SystemExit(1 if leaks else 0)
+
+
+if __name__ == "__main__":
+    main()
