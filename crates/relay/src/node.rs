@@ -27,9 +27,6 @@ const UPS_AT_ONCE: usize = 128;
 const SWEEP: Duration = Duration::from_secs(5);
 /// Long enough to reach the other relays, and to learn how far behind the boards in use are.
 const BUSY_AFTER_RESTART: Duration = Duration::from_secs(1);
-const BUSY_AFTER_OVERLOAD: Duration = Duration::from_secs(3);
-/// For this long an overloaded node that has yet to recover takes no batches. Few would fit onto what it holds.
-const REPAIR_ALONE: Duration = Duration::from_millis(1500);
 /// A turn that live work makes longer than this gets more catching up in proportion, so that it keeps a share.
 const LONG_TURN: Duration = Duration::from_millis(8);
 const MOST_STRETCH: f32 = 8.0;
@@ -38,7 +35,6 @@ pub struct Node<S> {
     gateway: Gateway,
     owner: Owner<S>,
     beats: Beats,
-    takes_batches_from: Time,
     last_turn: Time,
     next_tick: Time,
     next_sweep: Time,
@@ -87,7 +83,6 @@ impl<S: Store> Node<S> {
             gateway: Gateway::default(),
             owner,
             beats: Beats::default(),
-            takes_batches_from: clock.now,
             last_turn: clock.now,
             next_tick: clock.now,
             next_sweep: clock.now,
@@ -124,18 +119,13 @@ impl<S: Store> Node<S> {
 
     /// The driver has authenticated `from.relay`.
     pub fn handle_peer_frame(&mut self, from: NodeId, frame: &[u8]) {
-        self.handle_peer_messages(from, frame, self.owner.cx.now() >= self.takes_batches_from);
+        self.handle_peer_messages(from, frame, self.owner.takes_batches());
     }
 
     /// For a frame that has waited because the node cannot keep up. Its batches are dropped: each costs two
     /// signatures, and one pull fetches the records of hundreds.
     pub fn handle_late_peer_frame(&mut self, from: NodeId, frame: &[u8]) {
-        let cx = &mut self.owner.cx;
-        cx.busy_until = cx.busy_until.max(cx.now() + BUSY_AFTER_OVERLOAD);
-        cx.counters.late_frames += 1;
-        if !self.owner.is_repaired() {
-            self.takes_batches_from = self.owner.cx.now() + REPAIR_ALONE;
-        }
+        self.owner.note_overload();
         self.handle_peer_messages(from, frame, false);
     }
 
@@ -224,9 +214,10 @@ impl<S: Store> Node<S> {
             self.next_tick = now + TICK;
             self.beats.count(now, self.owner.cx.counters.records_taken);
             self.owner.tick();
+            self.exchange_locally();
             self.gateway.tick(&mut self.owner.cx);
-            self.gateway.restart_unlinked(&mut self.owner.cx);
         }
+        self.gateway.restart_unlinked(&mut self.owner.cx);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP;
             self.owner.sweep();

@@ -60,6 +60,8 @@ pub enum Down {
         sessions: Vec<u64>,
         message: Bytes,
     },
+    /// Whether live records are held up at this owner. It is a link's first message, and follows each change.
+    Lagging(bool),
 }
 
 /// How soon a message is worth a socket write.

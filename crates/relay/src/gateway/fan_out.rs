@@ -41,6 +41,7 @@ impl Gateway {
                     self.leave(id, &topic);
                 }
             }
+            Down::Lagging(is_lagging) => self.uplinks.handle_lagging(cx, from, is_lagging),
             Down::Page { sessions, message } => self.pages.push(from, sessions, message),
             Down::FanOut { topic, pace, author, message } => {
                 let author = author.and_then(session_named).map(|(id, _)| id);

@@ -6,6 +6,7 @@ mod lobby;
 mod outlook;
 mod pages;
 mod requests;
+mod routes;
 mod sessions;
 mod uplinks;
 
@@ -117,14 +118,16 @@ impl Gateway {
         }
     }
 
-    /// Restarts every session whose link to an owner has ended, since it may have missed something.
+    /// Restarts every session whose link to an owner has ended, since it may have missed something, and every one
+    /// that has to change owner, since it must not use two for one shard.
     pub fn restart_unlinked(&mut self, cx: &mut Context) {
-        if self.uplinks.broken.is_empty() {
+        let left = self.uplinks.reroute(cx);
+        if left.is_empty() && self.uplinks.broken.is_empty() {
             return;
         }
         let broken = std::mem::take(&mut self.uplinks.broken);
-        for id in self.sessions.matching(|session| session.owners.iter().any(|owner| broken.contains(owner)))
-        {
+        let is_lost = |owner: &NodeId| broken.contains(owner) || left.contains(owner);
+        for id in self.sessions.matching(|session| session.owners.iter().any(is_lost)) {
             let Some(session) = self.sessions.get_mut(id) else { continue };
             session.owners.retain(|owner| !broken.contains(owner));
             if let Stage::Ready { is_restarting, .. } = &mut session.stage {

@@ -108,7 +108,7 @@ impl<S: Store> Owner<S> {
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
             presence: Presence::default(),
-            readiness: Readiness::default(),
+            readiness: Readiness::new(now, boot),
             reserve: Reserve::default(),
             snapshot_questions: SnapshotQuestions::default(),
             allowances: Allowances::default(),

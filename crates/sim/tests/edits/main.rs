@@ -21,6 +21,7 @@ mod restarts;
 mod snapshot_questions;
 mod snapshots;
 mod stalls;
+mod stand_ins;
 mod stories;
 
 use std::cell::Cell;

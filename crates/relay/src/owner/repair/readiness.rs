@@ -1,4 +1,4 @@
-//! Whether devices that other relays are serving should come back to this one yet.
+//! Whether devices that other relays are serving should come back to this one yet, and whether gateways should use it.
 //!
 //! Away from home, every edit of theirs takes a round trip more. So they need not wait for the whole repair, but
 //! only until the node knows their groups, and live records fit onto what it holds or what they lack comes promptly.
@@ -9,6 +9,8 @@ use tessellate_storage::Store;
 use tessellate_wire::Time;
 use tessellate_wire::ids::MAJORITY;
 
+use super::lag::Lag;
+use crate::Boot;
 use crate::owner::Owner;
 use crate::owner::replication::patience::Patience;
 
@@ -25,29 +27,66 @@ const PROMPT_REPAIR: Duration = Duration::from_millis(500);
 const FRESH_RETURN: Duration = Duration::from_secs(2);
 /// A lying peer could make the repair last for ever.
 const LONGEST_RETURN: Duration = Duration::from_secs(60);
+const BUSY_AFTER_OVERLOAD: Duration = Duration::from_secs(3);
+/// For this long an overloaded node that has yet to recover takes no batches. Few would fit onto what it holds.
+const REPAIR_ALONE: Duration = Duration::from_millis(1500);
 
-#[derive(Default)]
 pub struct Readiness {
     /// The last tick at which the node heard from no majority, or that came late.
     out_of_touch_at: Time,
     ticked_at: Time,
+    overloaded_until: Time,
+    takes_batches_from: Time,
+    lag: Lag,
+}
+
+impl Readiness {
+    pub fn new(now: Time, boot: Boot) -> Readiness {
+        Readiness {
+            out_of_touch_at: Time::default(),
+            ticked_at: Time::default(),
+            overloaded_until: now,
+            takes_batches_from: now,
+            lag: Lag::new(now, boot != Boot::First),
+        }
+    }
 }
 
 impl<S: Store> Owner<S> {
+    /// A peer's frame has waited so long that its batches are dropped.
+    pub fn note_overload(&mut self) {
+        let now = self.cx.now();
+        self.readiness.overloaded_until = now + BUSY_AFTER_OVERLOAD;
+        self.cx.busy_until = self.cx.busy_until.max(self.readiness.overloaded_until);
+        self.cx.counters.late_frames += 1;
+        if !self.is_repaired() {
+            self.readiness.takes_batches_from = now + REPAIR_ALONE;
+        }
+    }
+
+    pub fn takes_batches(&self) -> bool {
+        self.cx.now() >= self.readiness.takes_batches_from
+    }
+
     pub(in crate::owner) fn review_readiness(&mut self) {
         let now = self.cx.now();
         let back_for = self.time_since_return(now);
         if back_for.is_some_and(|back_for| back_for < FRESH_RETURN) {
             self.copies.patience = Patience::default();
         }
-        let is_behind = back_for.is_some_and(|back_for| {
-            back_for < FIRST_BATCHES
-                || !self.epochs.is_recovered()
-                || self.copies.waiting_since().is_some_and(|since| now - since > PROMPT_REPAIR)
-        });
+        let records_wait = self.copies.waiting_since().is_some_and(|since| now - since > PROMPT_REPAIR);
+        let is_behind = back_for
+            .is_some_and(|back_for| back_for < FIRST_BATCHES || !self.epochs.is_recovered() || records_wait);
         if is_behind || self.reserve.has_left_gaps() || self.repair.pulls.urgent_backlog() > BUSY_BACKLOG {
             self.cx.busy_until = self.cx.busy_until.max(now + BUSY_FOR);
         }
+        // A liar's batches can wait for ever, so waiting counts only where the node knows of a cause.
+        let has_caught_up = back_for.is_none() && self.is_repaired();
+        let is_held_up = !self.takes_batches()
+            || (back_for.is_some() && !self.epochs.is_recovered())
+            || (records_wait && (!has_caught_up || now < self.readiness.overloaded_until));
+        self.readiness.lag.review(now, is_held_up, has_caught_up);
+        self.audiences.links.set_lagging(self.readiness.lag.is_lagging);
     }
 
     /// `None` once the node has fetched all that it missed.

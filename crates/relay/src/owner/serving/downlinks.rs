@@ -48,9 +48,17 @@ pub struct Downlinks {
     links: BTreeMap<LinkNumber, (NodeId, LinkEnd<Down>)>,
     numbers: BTreeMap<NodeId, LinkNumber>,
     last_number: u32,
+    is_lagging: bool,
 }
 
 impl Downlinks {
+    pub fn set_lagging(&mut self, is_lagging: bool) {
+        if std::mem::replace(&mut self.is_lagging, is_lagging) != is_lagging {
+            self.local.push_back(Down::Lagging(is_lagging));
+            self.links.values_mut().for_each(|(_, end)| end.push(Down::Lagging(is_lagging), 0));
+        }
+    }
+
     /// The link that the frame continues. `None` if a frame was lost, which the gateway is then told.
     pub fn accept(&mut self, cx: &mut Context, from: NodeId, frame: &LinkFrame<Up>) -> Option<LinkNumber> {
         let current = self.numbers.get(&from).copied().filter(|number| self.links[number].1.id == frame.link);
@@ -78,7 +86,7 @@ impl Downlinks {
                 Down::Reply { message, .. } | Down::FanOut { message, .. } | Down::Page { message, .. } => {
                     message.len()
                 }
-                Down::Join { .. } | Down::Leave { .. } => 0,
+                Down::Join { .. } | Down::Leave { .. } | Down::Lagging(_) => 0,
             };
             end.push(message, bytes);
         }
@@ -133,6 +141,7 @@ impl Downlinks {
         };
         self.links.insert(number, (gateway, LinkEnd::new(id, now)));
         self.numbers.insert(gateway, number);
+        self.send(number, Down::Lagging(self.is_lagging));
         number
     }
 

@@ -1,0 +1,100 @@
+//! Gateways use another relay's owner while their own cannot pass on live records.
+
+use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
+use tessellate_wire::GroupId;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::peer::PeerMessage;
+
+use crate::{message_to, meter, pin, relay_of, team};
+
+/// What a node that is short of processor time gets round to last.
+fn starve_first_relay(packet: &mut Packet) -> Fate {
+    match packet.message {
+        Message::Peer(PeerMessage::Repair(_)) if packet.to.relay() == Some(relay(0)) => Fate::Drop,
+        _ => Fate::Deliver,
+    }
+}
+
+/// A viewer that can reach only the first relay, and an author at the second.
+fn viewer_and_author(setup: Setup) -> (World, [Dev; 2], GroupId) {
+    let mut world = World::with(setup);
+    let ([viewer, author], group) = team(&mut world);
+    pin(&mut world, viewer, relay(0));
+    type_for(&mut world, [viewer, author], group, 2);
+    (world, [viewer, author], group)
+}
+
+/// Returns how many fifths of a second the viewer went at most without a new edit.
+fn type_for(world: &mut World, [viewer, author]: [Dev; 2], group: GroupId, seconds: u32) -> u32 {
+    let (mut seen, mut blind, mut longest) = (0, 0, 0);
+    for _ in 0..seconds * 5 {
+        world.set(author, group, &world.now().0.to_string(), "1");
+        world.run_for(ms(200));
+        let count = world.board(viewer, group).len();
+        blind = if std::mem::replace(&mut seen, count) < count { 0 } else { blind + 1 };
+        longest = longest.max(blind);
+    }
+    longest
+}
+
+#[test]
+fn while_an_empty_owner_catches_up() {
+    for gateways in [0, 1] {
+        let (mut world, pair, group) =
+            viewer_and_author(Setup { gateways: [gateways, 0, 0, 0, 0], ..Setup::new(1) });
+        let owner = world.federation().owner(relay(0), group.shard());
+        world.wipe(owner);
+        world.tamper(starve_first_relay);
+        world.start(owner);
+        assert!(type_for(&mut world, pair, group, 90) < 15, "with {gateways} nodes that are only gateways");
+        assert_eq!(relay_of(&world, pair[0]), Some(relay(0)));
+
+        world.stop_tampering();
+        type_for(&mut world, pair, group, 20);
+        let abroad = meter(&mut world, |packet| {
+            let is_link = matches!(packet.message, Message::Peer(PeerMessage::Up(_)));
+            usize::from(is_link && packet.from.relay() != packet.to.relay())
+        });
+        assert!(type_for(&mut world, pair, group, 2) < 3);
+        assert_eq!(abroad.get(), 0, "the gateway is back with its own owner");
+    }
+}
+
+#[test]
+fn while_an_owner_is_too_slow_for_its_batches() {
+    let (mut world, pair, group) = viewer_and_author(Setup { gateways: [1, 0, 0, 0, 0], ..Setup::new(2) });
+    let owner = world.federation().owner(relay(0), group.shard());
+    let peer = world.federation().owner(relay(1), group.shard());
+    world.tamper(starve_first_relay);
+    let mut lost = None;
+    world.tamper(move |packet| match packet.message {
+        Message::Peer(PeerMessage::Batch(ref batch))
+            if packet.to == Place::from(owner)
+                && *lost.get_or_insert(batch.taken.statement.root) == batch.taken.statement.root =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    for second in 0..10 {
+        world.feed_node(owner, |node| node.handle_late_peer_frame(peer, &[]));
+        let blind = type_for(&mut world, pair, group, 1);
+        assert!(second < 2 || blind < 3, "blind in second {second}");
+    }
+}
+
+#[test]
+fn but_not_while_all_five_lag() {
+    let (mut world, pair, group) = viewer_and_author(Setup::new(3));
+    (0..5).for_each(|seat| world.power_off(relay(seat)));
+    world.run_for(ms(500));
+    (0..5).for_each(|seat| world.start(relay(seat)));
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let restarts =
+        meter(&mut world, move |packet| usize::from(message_to(packet, pair[0]) == Some(&ToDevice::Restart)));
+    assert!(type_for(&mut world, pair, group, 10) < 15);
+    assert_eq!(restarts.get(), 0);
+}
