@@ -25,9 +25,6 @@ impl Renaming {
     /// Renames nothing if that would leave a log before where the relay has `trimmed` it.
     pub fn towards(heads: &Heads, trimmed: &Heads, cursor: &Cursor) -> Renaming {
         let read = cursor.heads();
-        if !heads.iter().chain(&read).any(|(log, _)| log.is_branch()) {
-            return Renaming::default();
-        }
         let pairs = read.iter().flat_map(|own| heads.iter().map(move |held| (*own, *held)));
         let mut pairs: Vec<_> =
             pairs.filter_map(|(own, held)| Some((likeness(cursor, own, held)?, own.0, held.0))).collect();
@@ -65,7 +62,8 @@ impl Renaming {
 
 /// A graft keeps its name, which says that its start was never read.
 fn likeness(cursor: &Cursor, (own, end): (LogId, Head), (held, head): (LogId, Head)) -> Option<Likeness> {
-    let may_be_same = own.is_family_of(held)
+    // Unrelated names are exchanged only to undo a lie, before witnesses have borne either out.
+    let may_be_same = (own.is_family_of(held) || (end == head && !cursor.is_confirmed((own, 1))))
         && !own.is_graft()
         && !held.is_graft()
         && matches!(cursor.relation(own, head), Relation::Read | Relation::Ahead);
@@ -75,4 +73,21 @@ fn likeness(cursor: &Cursor, (own, end): (LogId, Head), (held, head): (LogId, He
         records_spared: end.position.min(head.position),
         relays_length: head.position,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::{Hash, RelayId};
+
+    use super::*;
+
+    #[test]
+    fn a_log_keeps_its_name_if_only_that_gets_the_reader_past_a_trim() {
+        let log = LogId { relay: RelayId::ALL[0], run: 1 };
+        let [start, end] = [1, 9].map(|position| Head { position, hash: Hash([position as u8; 32]) });
+        let (branch, cursor) = (log.branch(&end.hash), Cursor::at(vec![(log, end)], true));
+        let heads = vec![(log, start), (branch, end)];
+        assert_eq!(Renaming::towards(&heads, &Heads::new(), &cursor).of(log), branch);
+        assert!(Renaming::towards(&heads, &vec![(log, start)], &cursor).is_empty());
+    }
 }

@@ -49,6 +49,7 @@ pub(crate) struct Board<D> {
     is_synced: bool,
     /// When to subscribe again, to hear of snapshots that replace what the relay no longer has.
     renew_at: Option<Time>,
+    was_page_in_vain: bool,
 }
 
 impl<D: Document> Board<D> {
@@ -189,7 +190,9 @@ impl<D: Document> Board<D> {
             false if is_for_audit => self.feed.postpone_fetch(&mut core.context),
             is_of_use => self.feed.end_fetch(&mut core.context, is_of_use, None),
         }
-        if !do_all_fit {
+        // A log that has been trimmed whole leaves no run that could fail to fit.
+        let was_in_vain = std::mem::replace(&mut self.was_page_in_vain, !has_helped && !is_for_audit);
+        if !do_all_fit || (self.was_page_in_vain && !was_in_vain) {
             self.renew_at = Some(core.context.retry_time(None, 0));
         }
         self.take(core, outbox, arrivals);
@@ -289,6 +292,7 @@ impl<D: Document> Board<D> {
             is_caught_up: false,
             is_synced: false,
             renew_at: None,
+            was_page_in_vain: false,
         };
         board.resync();
         board

@@ -1,5 +1,7 @@
 //! A log's name proves nothing: relays call a liar's stories what they like, and a liar may misname any log.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::Event;
@@ -7,17 +9,28 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Lie, Message, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{Head, LogId, Records, Run};
-use tessellate_wire::{GroupId, Topic};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{GroupId, Hash, Topic};
 
 use crate::evidence::stop_repair;
 use crate::liars::{logs_at, show, swallow_last_edit, tell};
-use crate::snapshots::{trimmed_at, world, write};
+use crate::snapshots::{await_trim, trimmed_at, world, write};
 use crate::stories::tell_stories;
 use crate::{await_key, count_events, message_to, meter, move_to, relay_of, team};
 
 fn await_sync(world: &mut World, device: Dev, group: GroupId) {
     world.act(device, |core| core.sync_board(group));
     world.run_until("it is synced", |world| world.device(device).board_status(group).is_synced);
+}
+
+fn paged_to(world: &mut World, device: Dev) -> Rc<Cell<usize>> {
+    meter(world, move |packet| match message_to(packet, device) {
+        Some(ToDevice::Page { topic: Topic::Board(_), runs, .. }) => {
+            runs.iter().map(|run| run.records.iter().count()).sum()
+        }
+        _ => 0,
+    })
 }
 
 /// Relay 4 gives the device every record of `long` a second time as `short`, and none of the true `short`.
@@ -75,8 +88,10 @@ fn a_reader_leaves_a_relay_that_swaps_the_names_of_two_logs() {
     world.run_for(Duration::from_secs(2));
     world.make_liar(relay(4), &[Lie::Misname], 1.0);
     world.open(cat, group);
+    let records = paged_to(&mut world, cat);
     await_sync(&mut world, cat, group);
     assert_ne!(relay_of(&world, cat), Some(relay(4)));
+    assert_eq!(records.get(), 10, "it reads each record once");
 }
 
 /// Relays 0 and 1 each keep the story that they heard first under the log's own name.
@@ -92,12 +107,7 @@ fn with_a_long_story_under_two_names(seed: u64) -> (World, [Dev; 2], GroupId) {
 
 /// How many records the device reads in pages from now until it is synced at that relay.
 fn paged_on_moving(world: &mut World, device: Dev, group: GroupId, seat: usize) -> usize {
-    let records = meter(world, move |packet| match message_to(packet, device) {
-        Some(ToDevice::Page { topic: Topic::Board(_), runs, .. }) => {
-            runs.iter().map(|run| run.records.iter().count()).sum()
-        }
-        _ => 0,
-    });
+    let records = paged_to(world, device);
     move_to(world, device, relay(seat));
     world.open(device, group);
     await_sync(world, device, group);
@@ -187,4 +197,50 @@ fn a_snapshots_waiting_record_does_not_count_under_the_fences_of_another_story()
     assert!(count_events(&world, cat, |event| matches!(event, Event::SnapshotMerged { .. })) > 0);
     assert!(!world.board(ann, group).contains_key("late"));
     assert_eq!(world.board(cat, group), world.board(ann, group));
+}
+
+/// As when a relay has trimmed a story's start under one name, and holds the rest under another.
+#[test]
+fn two_witnesses_with_a_head_that_cannot_be_matched_hold_up_no_sync() {
+    let mut world = World::new(7);
+    let ([ann], group) = team(&mut world);
+    write(&mut world, ann, group, 5);
+    world.run_for(Duration::from_secs(1));
+    await_sync(&mut world, ann, group);
+    let signers = [2, 3].map(|seat| world.signer(relay(seat)).clone());
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Witness(witness)) = &mut packet.message
+            && let Some(signer) = signers.iter().find(|signer| signer.relay == witness.relay)
+            && let Some(&(log, head)) = witness.statement.heads.first()
+        {
+            witness.statement.heads.push((log.branch(&head.hash), Head { position: 1, ..head }));
+            *witness = signer.sign(witness.statement.clone());
+        }
+        Fate::Deliver
+    });
+    world.act(ann, |core| core.sync_board(group));
+    assert!(world.run_within(ms(1000), |world| world.device(ann).board_status(group).is_synced));
+}
+
+#[test]
+fn a_relay_starts_no_log_at_a_peers_base_for_a_story_that_it_holds() {
+    let mut world = world(8, 20);
+    let ([ann, bob], group) = team(&mut world);
+    write(&mut world, ann, group, 30);
+    await_trim(&mut world, group);
+    let (log, head) = logs_at(&mut world, relay(0), group)[0];
+    let other_name = log.graft(&head.hash);
+    world.tamper(move |packet| {
+        if let Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) = &mut packet.message {
+            for page in pages.iter_mut().filter(|page| page.holding.topic == Topic::Board(group)) {
+                page.trimmed.push((other_name, Head { position: 1, hash: Hash([1; 32]) }));
+                page.holding.heads.push((other_name, head));
+            }
+        }
+        Fate::Deliver
+    });
+    world.cut(relay(0), relay(1));
+    world.set(bob, group, "pulled", "1");
+    await_key(&mut world, ann, group, "pulled");
+    assert!(logs_at(&mut world, relay(0), group).iter().all(|(log, _)| !log.is_graft()));
 }

@@ -428,3 +428,29 @@ fn a_reader_is_not_synced_without_a_removed_writers_edit_that_only_a_snapshot_st
     world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
     assert!(world.board(newcomer, group).contains_key("large"));
 }
+
+/// The page then has no run of that log, and so none that fails to fit.
+#[test]
+fn a_reader_asks_for_snapshots_again_if_a_log_is_trimmed_whole_just_after_it_subscribed() {
+    let mut world = world(21, 5_000);
+    let ([ann, bob, cat, _], group) = team(&mut world);
+    world.close(bob, group);
+    world.set(cat, group, "key", "cat");
+    await_key(&mut world, ann, group, "key");
+    world.run_for(Duration::from_secs(1));
+    world.kill(cat);
+    ask_for_snapshot(&mut world, ann, 0, group);
+    await_trim(&mut world, group);
+    let mut is_first = true;
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Heads { trimmed, snapshots, .. }) = &mut packet.message
+            && packet.to == bob.into()
+            && std::mem::take(&mut is_first)
+        {
+            (*trimmed, *snapshots) = Default::default();
+        }
+        Fate::Deliver
+    });
+    world.open(bob, group);
+    assert!(world.run_within(Duration::from_secs(2), |world| world.board(bob, group).contains_key("key")));
+}
