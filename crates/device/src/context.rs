@@ -164,6 +164,10 @@ impl<S: Store> Host for Context<S> {
         self.link.change_relay_in_time(self.clock.now);
     }
 
+    fn is_relay_on_probation(&self) -> bool {
+        self.link.is_on_probation(self.clock.now)
+    }
+
     fn send(&mut self, request: Request) {
         self.link.send(request, self.clock.now);
     }

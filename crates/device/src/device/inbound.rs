@@ -193,6 +193,10 @@ impl<S: Store, D: Document> Device<S, D> {
         self.outbox.touch_uploads(&mut core.context);
         if let Some(board) = self.boards.get_mut(&group) {
             board.handle_heads(&mut self.outbox, heads, trimmed, snapshots);
+            // Only a member is answered, so this says as much as an invitation that the relay may be hiding.
+            if epoch.is_some() && core.membership.group(group).is_none() {
+                core.membership.handle_invitation(&mut core.context, group);
+            }
         } else if core.context.config.watch_closed_boards && !heads.is_empty() {
             let read = core.context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default();
             if Cursor::at(read, false).distance_to(&heads) > 0 {

@@ -27,6 +27,8 @@ pub trait Host {
     fn reachable(&self) -> RelaySet;
     /// The relay is not helping: try another.
     fn change_relay(&mut self);
+    /// Whether the device has lately left this relay for not helping.
+    fn is_relay_on_probation(&self) -> bool;
     /// Dropped if there is no session.
     fn send(&mut self, request: Request);
     /// Leaves once every row written so far is durable. Dropped if the session has ended by then.

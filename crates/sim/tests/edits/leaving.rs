@@ -100,3 +100,35 @@ fn a_newcomer_whose_relay_hides_its_welcome_joins_within_twenty_seconds() {
     world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
     assert!(world.run_within(Duration::from_secs(20), |world| world.is_member(bob, group)));
 }
+
+#[test]
+fn a_relay_that_has_sat_on_a_change_gets_only_one_more_reminder_when_the_device_is_back() {
+    let mut world = World::new(6);
+    let ([ann], group) = team(&mut world);
+    world.run_for(Duration::from_secs(30));
+    world.distrust(relay(0));
+    // No other relay prompts it in the few seconds before it goes home.
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { .. }, .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.change(ann, group, Change::SetTitle { title: "new".into() });
+    let [_, second] = [(); 2].map(|()| stay(&mut world, ann, relay(0)));
+    assert!(second < Duration::from_secs(10), "{second:?}");
+}
+
+#[test]
+fn a_newcomer_that_opens_the_board_joins_though_its_relay_hides_the_invitation() {
+    let mut world = World::new(7);
+    let ([ann], group) = team(&mut world);
+    let [bob] = world.add_users();
+    move_to(&mut world, bob, relay(4));
+    world.run_for(Duration::from_secs(5));
+    withhold(&mut world, relay(4), bob, |message| {
+        matches!(message, ToDevice::Changed { .. } | ToDevice::Run { topic: Topic::Inbox(_), .. })
+    });
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    world.run_for(Duration::from_secs(1));
+    world.open(bob, group);
+    assert!(world.run_within(Duration::from_secs(2), |world| world.is_member(bob, group)));
+}
