@@ -8,9 +8,8 @@ use std::io::{self, Write};
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-/// What a direct write's memory, offset and length are multiples of.
-const BLOCK_BYTES: usize = 4096;
-const BUFFER_BYTES: usize = 512 << 10;
+use super::direct::{AlignedBuffer, bypass_cache};
+
 /// A flood is this much written of late, which takes 35 MB/s for good or 100 MB/s for six seconds.
 const FLOOD_BYTES: f64 = 500e6;
 const HALF_LIFE: Duration = Duration::from_secs(10);
@@ -18,9 +17,7 @@ const HALF_LIFE: Duration = Duration::from_secs(10);
 pub struct Appender {
     file: File,
     is_direct: bool,
-    /// Never grows, so what follows the first `skipped` bytes stays aligned.
-    buffer: Vec<u8>,
-    skipped: usize,
+    buffer: AlignedBuffer,
 }
 
 /// Tells when the heap is written so fast that caching it would only push everything else out.
@@ -32,39 +29,24 @@ pub struct FloodGauge {
 impl Appender {
     pub fn create(path: &Path, is_flood: bool) -> io::Result<Appender> {
         let file = File::create_new(path)?;
-        let mut buffer = Vec::<u8>::with_capacity(BLOCK_BYTES + BUFFER_BYTES);
-        let skipped = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-        buffer.resize(skipped, 0);
-        Ok(Appender { is_direct: is_flood && bypass_cache(&file), file, buffer, skipped })
+        Ok(Appender { is_direct: is_flood && bypass_cache(&file), file, buffer: AlignedBuffer::new() })
     }
 
-    pub fn append(&mut self, mut bytes: &[u8]) -> io::Result<()> {
-        while let Some((fitting, rest)) = bytes.split_at_checked(BUFFER_BYTES - self.buffered()) {
-            self.buffer.extend_from_slice(fitting);
-            self.write_buffer()?;
-            bytes = rest;
-        }
-        self.buffer.extend_from_slice(bytes);
-        Ok(())
+    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.buffer.append(bytes, |full| self.file.write_all(full))
     }
 
     /// Returns how many bytes of padding that added.
     pub fn sync(&mut self) -> io::Result<u64> {
-        let padding = if self.is_direct { self.buffered().wrapping_neg() % BLOCK_BYTES } else { 0 };
-        self.buffer.resize(self.buffer.len() + padding, 0);
-        self.write_buffer()?;
+        let unpadded = self.buffer.len();
+        if self.is_direct {
+            self.buffer.pad_to_block();
+        }
+        let padding = self.buffer.len() - unpadded;
+        self.file.write_all(&self.buffer)?;
+        self.buffer.resize(0);
         self.file.sync_data()?;
         Ok(padding as u64)
-    }
-
-    fn buffered(&self) -> usize {
-        self.buffer.len() - self.skipped
-    }
-
-    fn write_buffer(&mut self) -> io::Result<()> {
-        self.file.write_all(&self.buffer[self.skipped..])?;
-        self.buffer.truncate(self.skipped);
-        Ok(())
     }
 }
 
@@ -81,24 +63,10 @@ impl FloodGauge {
     }
 }
 
-/// Returns whether the file system allows it.
-#[cfg(target_os = "linux")]
-fn bypass_cache(file: &File) -> bool {
-    use rustix::fs::{AtFlags, OFlags, StatxFlags, fcntl_setfl, statx};
-    let fits = |alignment: u32| BLOCK_BYTES.is_multiple_of(alignment as usize);
-    statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN)
-        .is_ok_and(|needs| fits(needs.stx_dio_mem_align) && fits(needs.stx_dio_offset_align))
-        && fcntl_setfl(file, OFlags::DIRECT).is_ok()
-}
-
-#[cfg(not(target_os = "linux"))]
-fn bypass_cache(_: &File) -> bool {
-    false
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::disk::direct::{BLOCK_BYTES, BUFFER_BYTES};
 
     #[test]
     fn every_value_lies_where_the_lengths_and_the_padding_put_it() {

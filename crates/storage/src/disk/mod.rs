@@ -4,6 +4,7 @@
 //! damaged is moved to `damaged/`, replacing the one before.
 
 mod appender;
+mod direct;
 mod files;
 mod heap;
 mod index;

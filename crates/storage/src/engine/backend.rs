@@ -25,7 +25,7 @@ pub type Outcome<T> = Result<T, Failure>;
 /// The two files of the write-ahead log. Generations of the tail take turns in them.
 pub trait LogFiles {
     fn read(&mut self, file: usize) -> io::Result<Vec<u8>>;
-    /// Until the next sync, a crash may keep any of the write's sectors.
+    /// Until the next sync, a crash may keep any of the write's sectors. What follows the write may be lost.
     fn write(&mut self, file: usize, offset: usize, parts: &[Bytes]) -> io::Result<()>;
     fn sync(&mut self, file: usize) -> io::Result<()>;
 }
