@@ -11,6 +11,7 @@ mod devices;
 mod driver;
 pub mod files;
 mod home;
+mod huge_pages;
 mod jobs;
 mod mailbox;
 mod metrics;

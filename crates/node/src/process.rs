@@ -18,7 +18,7 @@ use crate::jobs::Jobs;
 use crate::mailbox::{Input, Mailbox};
 use crate::trunk::Trunks;
 use crate::watcher::Watcher;
-use crate::{Home, boot, files, services};
+use crate::{Home, boot, files, huge_pages, services};
 
 /// Runs a node until SIGTERM or SIGINT, or until its operator's map drops it.
 ///
@@ -46,13 +46,14 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let services = services::start(&home, watcher.browser_tls(), &mailbox)?;
     let jobs = Jobs::start(home.config.tuning.worker_threads.get(), &mailbox)?;
     watcher.start(mailbox)?;
+    let stored_records = huge_pages::follow_load()?;
     // The store's lock is held, so no other process is this node.
     if let Err(error) = files::replace(&pid_file, format!("{}\n", std::process::id()).as_bytes()) {
         tracing::warn!("{error:#}");
     }
 
     tracing::info!(name, shards = ?home.info.shards, version = env!("CARGO_PKG_VERSION"), "started");
-    let exit = Driver::new(Parts { home, poll, inputs, trunks, jobs }, store, boot).run()?;
+    let exit = Driver::new(Parts { home, poll, inputs, trunks, jobs, stored_records }, store, boot).run()?;
     drop(services);
     if exit == Exit::StartOver {
         return Err(start_over());

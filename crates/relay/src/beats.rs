@@ -10,7 +10,7 @@ use tessellate_wire::Time;
 /// How long a sync that nobody waits for may be put off, in the hope of sharing one.
 pub const UNHURRIED_SYNC: Duration = Duration::from_millis(24);
 
-/// An origin that takes more records than this spaces its batches out in proportion. Larger batches share
+/// An origin that takes more records than this spaces its batches and syncs out in proportion. Larger batches share
 /// their signatures, and a topic's records in one share an entry.
 const BULK_RECORDS_PER_S: f32 = 10_000.0;
 const MOST_STRETCH: f32 = 4.0;
@@ -76,12 +76,12 @@ impl Beats {
 
     /// An edit waits for one batch, but for two syncs and perhaps two links, so those come twice as often.
     fn due(&self, work: Work, spacing: Duration) -> [Option<Time>; 3] {
-        let sync = |haste| match haste {
-            Haste::Hurried => self.sync + spacing / 2,
-            Haste::Unhurried => self.sync + UNHURRIED_SYNC,
-        };
         let stretch = self.records_per_s / BULK_RECORDS_PER_S;
         let batch_spacing = if stretch > 1.0 { spacing.mul_f32(stretch.min(MOST_STRETCH)) } else { spacing };
+        let sync = |haste| match haste {
+            Haste::Hurried => self.sync + batch_spacing / 2,
+            Haste::Unhurried => self.sync + UNHURRIED_SYNC,
+        };
         [
             work.batches.then(|| self.batches + batch_spacing),
             work.links.then(|| self.links + spacing / 2),

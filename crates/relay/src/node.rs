@@ -21,8 +21,8 @@ use crate::{Boot, Job, JobDone, NodeConfig, Status};
 
 /// Heartbeats, resends and repair.
 const TICK: Duration = Duration::from_millis(200);
-/// Few enough that what the owner fetches for them stays in the processor's cache.
-const UPS_AT_ONCE: usize = 128;
+/// Of messages between the gateway and the owner: few enough that they, and what they need, stay in the processor's cache.
+const LOCAL_AT_ONCE: usize = 128;
 /// Freeing what has gone idle.
 const SWEEP: Duration = Duration::from_secs(5);
 /// Long enough to reach the other relays, and to learn how far behind the boards in use are.
@@ -101,7 +101,7 @@ impl<S: Store> Node<S> {
     pub fn handle_device_frame(&mut self, session: SessionId, frame: &[u8]) {
         self.gateway.handle_frame(&mut self.owner.cx, session, frame);
         // Left to the end of a long turn, they would have to be fetched from memory again.
-        if self.gateway.uplinks.local.len() >= UPS_AT_ONCE {
+        if self.gateway.uplinks.local.len() >= LOCAL_AT_ONCE {
             self.exchange_locally();
         }
     }
@@ -137,9 +137,8 @@ impl<S: Store> Node<S> {
             let cx = &mut self.owner.cx;
             match message {
                 Ok(PeerMessage::Down(frame)) => {
-                    for message in self.gateway.uplinks.accept(cx, from, frame) {
-                        self.gateway.handle_down(cx, from, message);
-                    }
+                    let mut messages = self.gateway.uplinks.accept(cx, from, frame);
+                    self.gateway.handle_downs(cx, from, &mut messages);
                 }
                 Ok(PeerMessage::Unlinked { link }) => self.gateway.uplinks.handle_unlinked(cx, from, link),
                 Ok(PeerMessage::Batch(_)) if !takes_batches => {}
@@ -147,6 +146,9 @@ impl<S: Store> Node<S> {
                 Err(error) => tracing::warn!(?from, %error, "dropping the rest of a peer's frame"),
             }
             self.gateway.restart_unlinked(&mut self.owner.cx);
+            if self.owner.audiences.links.local.len() >= LOCAL_AT_ONCE {
+                self.pass_down_locally();
+            }
         }
     }
 
@@ -262,6 +264,11 @@ impl<S: Store> Node<S> {
         Status { sessions: self.gateway.sessions.len(), ..self.owner.status() }
     }
 
+    /// Since the start, from devices and from peers.
+    pub fn stored_records(&self) -> u64 {
+        self.owner.cx.counters.records_taken + self.owner.cx.counters.records_copied
+    }
+
     pub fn store_mut(&mut self) -> &mut S {
         &mut self.owner.store
     }
@@ -279,17 +286,16 @@ impl<S: Store> Node<S> {
 
     /// The gateway and the owner in this process talk as remote ones do, but through queues.
     fn exchange_locally(&mut self) {
-        let id = self.owner.cx.id;
-        loop {
-            if let Some(message) = self.owner.audiences.links.local.pop_front() {
-                self.gateway.handle_down(&mut self.owner.cx, id, message);
-            } else if !self.gateway.uplinks.local.is_empty() {
-                let local = &mut self.gateway.uplinks.local;
-                self.owner
-                    .handle_ups(LinkNumber::LOCAL, local.drain(..local.len().min(UPS_AT_ONCE)).collect());
-            } else {
-                return;
-            }
+        self.pass_down_locally();
+        while !self.gateway.uplinks.local.is_empty() {
+            let local = &mut self.gateway.uplinks.local;
+            self.owner.handle_ups(LinkNumber::LOCAL, local.drain(..local.len().min(LOCAL_AT_ONCE)).collect());
+            self.pass_down_locally();
         }
+    }
+
+    fn pass_down_locally(&mut self) {
+        let Owner { cx, audiences, .. } = &mut self.owner;
+        self.gateway.handle_downs(cx, cx.id, &mut audiences.links.local);
     }
 }

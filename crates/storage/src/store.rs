@@ -38,8 +38,6 @@ pub trait Store {
     fn topics(&self, from: &[u8], limit: usize) -> Vec<Topic>;
     /// `run.after` is the log's head, and `head` is the head after the run.
     fn append(&mut self, topic: &Topic, run: &Run, head: Head);
-    /// A hint that these topics are about to be appended to.
-    fn warm(&self, _topics: &[Topic]) {}
     /// The records from `position` on: as many as fit `max_bytes`, and at least one.
     /// `None` unless `base.position <= position < head.position`.
     fn read(&self, topic: &Topic, log: LogId, position: u64, max_bytes: usize) -> Option<Run>;

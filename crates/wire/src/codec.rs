@@ -33,9 +33,10 @@ impl<B: BufMut> postcard::ser_flavors::Flavor for Appending<'_, B> {
 
     #[inline(always)]
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        // Most numbers take one byte, which is not worth a call to `memcpy`.
-        match bytes {
-            [byte] => self.0.put_u8(*byte),
+        // Most numbers take a byte or two, which is not worth a call to `memcpy`.
+        match *bytes {
+            [byte] => self.0.put_u8(byte),
+            [low, high] => self.0.put_slice(&[low, high]),
             _ => self.0.put_slice(bytes),
         }
         Ok(())
@@ -54,6 +55,7 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     }
 }
 
+#[inline]
 pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
     postcard::take_from_bytes(bytes).map_err(|error| Malformed(error.to_string()))
 }
@@ -68,6 +70,42 @@ pub fn messages<'a, T: Deserialize<'a>>(mut frame: &'a [u8]) -> impl Iterator<It
             Ok(message)
         })
     })
+}
+
+/// Takes fields off the front of an encoding. It agrees with [`decode_first`], and is several times as fast
+/// for the few kinds that a relay reads in every record.
+pub struct Fields<'a>(pub &'a [u8]);
+
+impl<'a> Fields<'a> {
+    #[inline(always)]
+    pub fn number(&mut self) -> Option<u64> {
+        let number;
+        (number, self.0) = match *self.0 {
+            [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
+            [low, high @ ..0x80, ref rest @ ..] => (u64::from(low & 0x7f) | u64::from(high) << 7, rest),
+            _ => postcard::take_from_bytes(self.0).ok()?,
+        };
+        Some(number)
+    }
+
+    #[inline(always)]
+    pub fn bytes(&mut self) -> Option<&'a [u8]> {
+        let length = self.number()?.try_into().ok()?;
+        self.0.split_off(..length)
+    }
+
+    /// Of a [`byte_string`].
+    #[inline(always)]
+    pub fn array<const N: usize>(&mut self) -> Option<[u8; N]> {
+        self.bytes()?.try_into().ok()
+    }
+
+    #[inline(always)]
+    pub fn value<T: Deserialize<'a>>(&mut self) -> Option<T> {
+        let value;
+        (value, self.0) = postcard::take_from_bytes(self.0).ok()?;
+        Some(value)
+    }
 }
 
 /// Declares a fixed-size byte string that is hex in text formats and raw on the wire.

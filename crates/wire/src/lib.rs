@@ -17,6 +17,7 @@ pub mod log;
 pub mod merkle;
 mod packed;
 pub mod peer;
+pub mod prefetch;
 pub mod receipt;
 pub mod record;
 pub mod refusal;

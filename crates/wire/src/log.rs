@@ -3,7 +3,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::crypto::side_by_side::Hashes;
+use crate::codec::Fields;
+use crate::crypto::side_by_side::hash_pairs;
 use crate::{Hash, RelayId, Rng, codec};
 
 /// A relay starts a new `run` whenever it might have lost something, so it never reuses a position.
@@ -66,12 +67,13 @@ pub struct Head {
 
 impl Head {
     pub const START: Head = Head { position: 0, hash: Hash::ZERO };
+    const CHAIN_TAG: u8 = b'c';
 
     /// The head after one more record.
     #[inline]
     #[must_use]
     pub fn next(self, digest: &Hash) -> Head {
-        self.advanced_to(Hash::of_parts(&self.parts_of_next(digest)))
+        self.advanced_to(Hash::of_parts(&[&[Head::CHAIN_TAG], &self.hash.0, &digest.0]))
     }
 
     #[must_use]
@@ -84,23 +86,22 @@ impl Head {
         const FEW_CHAINS: usize = 8;
         let (mut heads, rests): (Vec<Head>, Vec<&[Hash]>) = chains.unzip();
         let mut rests: Vec<(usize, &[Hash])> = rests.into_iter().enumerate().collect();
+        let mut hashes = Vec::with_capacity(rests.len());
         loop {
             rests.retain(|(_, rest)| !rest.is_empty());
             if rests.len() < FEW_CHAINS {
                 rests.into_iter().for_each(|(index, rest)| heads[index] = heads[index].followed_by(rest));
                 return heads;
             }
-            let mut hashes = Hashes::with_capacity(rests.len());
-            rests.iter().for_each(|(index, rest)| hashes.push(&heads[*index].parts_of_next(&rest[0])));
-            for ((index, rest), hash) in rests.iter_mut().zip(hashes.finish()) {
+            hash_pairs(
+                Head::CHAIN_TAG,
+                rests.iter().map(|(index, rest)| [&heads[*index].hash, &rest[0]]),
+                &mut hashes,
+            );
+            for ((index, rest), hash) in rests.iter_mut().zip(hashes.drain(..)) {
                 (heads[*index], *rest) = (heads[*index].advanced_to(hash), &rest[1..]);
             }
         }
-    }
-
-    #[inline]
-    fn parts_of_next<'a>(&'a self, digest: &'a Hash) -> [&'a [u8]; 3] {
-        [b"c", &self.hash.0, &digest.0]
     }
 
     fn advanced_to(self, hash: Hash) -> Head {
@@ -146,12 +147,21 @@ impl Records {
     }
 
     /// Stops at the first broken length; see [`Records::is_well_formed`].
+    #[inline]
     pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
-        codec::messages::<&[u8]>(&self.0).map_while(Result::ok)
+        let mut unread = Fields(&self.0);
+        std::iter::from_fn(move || if unread.0.is_empty() { None } else { unread.bytes() }).fuse()
     }
 
+    #[inline]
     pub fn is_well_formed(&self) -> bool {
-        codec::messages::<&[u8]>(&self.0).all(|record| record.is_ok())
+        let mut unread = Fields(&self.0);
+        while !unread.0.is_empty() {
+            if unread.bytes().is_none() {
+                return false;
+            }
+        }
+        true
     }
 
     /// The first `count` records, and the rest.
@@ -182,6 +192,13 @@ mod tests {
     use super::*;
 
     proptest! {
+        #[test]
+        fn records_are_read_as_the_codec_reads_them(bytes in vec(prop_oneof![0u8..4, 0x80u8..0x82, any::<u8>()], 0..400)) {
+            let (records, decoded) = (Records(bytes.clone().into()), || codec::messages::<&[u8]>(&bytes));
+            prop_assert!(records.iter().eq(decoded().map_while(Result::ok)));
+            prop_assert_eq!(records.is_well_formed(), decoded().all(|record| record.is_ok()));
+        }
+
         #[test]
         fn chains_side_by_side_end_where_each_would(chains in vec(vec(any::<[u8; 32]>().prop_map(Hash), 0..6), 0..40)) {
             let started = || (0..).zip(&chains).map(|(position, digests)| (Head { position, ..Head::START }, &digests[..]));

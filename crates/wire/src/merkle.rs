@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
-use crate::crypto::side_by_side::Hashes;
+use crate::crypto::side_by_side::hash_pairs;
+
+const JOIN_TAG: u8 = b'n';
 
 pub struct Tree {
     /// Leaves first. A node without a sibling moves up unchanged.
@@ -24,9 +26,8 @@ impl Tree {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
             let (pairs, single) = level.as_chunks::<2>();
-            let mut above = Hashes::with_capacity(pairs.len() + single.len());
-            pairs.iter().for_each(|[left, right]| above.push(&parts_of_join(left, right)));
-            let mut above = above.finish();
+            let mut above = Vec::with_capacity(pairs.len() + single.len());
+            hash_pairs(JOIN_TAG, pairs.iter().map(<[Hash; 2]>::each_ref), &mut above);
             above.extend(single);
             levels.push(above);
         }
@@ -87,12 +88,7 @@ impl Proof {
 
 #[inline]
 fn join(left: &Hash, right: &Hash) -> Hash {
-    Hash::of_parts(&parts_of_join(left, right))
-}
-
-#[inline]
-fn parts_of_join<'a>(left: &'a Hash, right: &'a Hash) -> [&'a [u8]; 3] {
-    [b"n", &left.0, &right.0]
+    Hash::of_parts(&[&[JOIN_TAG], &left.0, &right.0])
 }
 
 /// Binding the count fixes the tree's shape, so a leaf has exactly one index.

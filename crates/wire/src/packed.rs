@@ -8,15 +8,17 @@ use indexmap::IndexSet;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use smallvec::SmallVec;
 
+use crate::codec::Fields;
 use crate::limits::MAX_BATCH_RECORDS;
 use crate::log::{Head, LogId, Records, Run};
 use crate::peer::BatchEntry;
-use crate::{Malformed, Topic, codec};
+use crate::{Hash, Malformed, Topic, codec};
 
 /// Room for an ordinary entry's fields other than its records.
 const FIELD_BYTES: usize = 100;
 
-#[derive(Serialize, Deserialize)]
+/// [`take_entry`] reads it back.
+#[derive(Serialize)]
 struct Entry<'a> {
     topic: Topic,
     log: u32,
@@ -53,27 +55,29 @@ pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Bat
 }
 
 fn unpack(logs: &[LogId], bytes: &Bytes) -> Result<Vec<BatchEntry>, Malformed> {
-    let named = |place: u32| {
-        logs.get(place as usize)
-            .copied()
-            .ok_or_else(|| Malformed("a batch names a log that it does not list".into()))
-    };
     let mut entries = Vec::with_capacity(MAX_BATCH_RECORDS.min(bytes.len() / (2 * FIELD_BYTES)));
-    for entry in codec::messages::<Entry>(bytes) {
-        let entry = entry?;
+    let mut fields = Fields(bytes);
+    while !fields.0.is_empty() {
         if entries.len() == MAX_BATCH_RECORDS {
             return Err(Malformed("a batch has too many entries".into()));
         }
-        let mut builds_on = SmallVec::new();
-        for &(place, position) in &entry.builds_on {
-            builds_on.push((named(place)?, position));
-        }
-        let run = Run {
-            log: named(entry.log)?,
-            after: entry.after,
-            records: Records(bytes.slice_ref(entry.records)),
-        };
-        entries.push(BatchEntry { topic: entry.topic, run, builds_on, revoked: entry.revoked });
+        let entry = take_entry(&mut fields, logs, bytes);
+        entries.push(
+            entry.ok_or_else(|| Malformed("an entry is broken, or names a log that is not listed".into()))?,
+        );
     }
     Ok(entries)
+}
+
+#[inline(always)]
+fn take_entry(fields: &mut Fields, logs: &[LogId], bytes: &Bytes) -> Option<BatchEntry> {
+    let take_log = |fields: &mut Fields| logs.get(usize::try_from(fields.number()?).ok()?).copied();
+    let (topic, log) = (fields.value()?, take_log(fields)?);
+    let after = Head { position: fields.number()?, hash: Hash(fields.array()?) };
+    let mut builds_on = SmallVec::new();
+    for _ in 0..fields.number()? {
+        builds_on.push((take_log(fields)?, fields.number()?));
+    }
+    let (revoked, records) = (fields.number()?, Records(bytes.slice_ref(fields.bytes()?)));
+    Some(BatchEntry { topic, run: Run { log, after, records }, builds_on, revoked })
 }

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::codec::Fields;
 use crate::crypto::side_by_side::Hashes;
 use crate::log::Heads;
 use crate::receipt::{Pledge, SavedProof};
@@ -118,8 +119,15 @@ impl Header {
     #[inline]
     pub fn of(record: &[u8]) -> Option<Header> {
         const AUTHORED: u32 = 0;
-        let (variant, rest) = postcard::take_from_bytes::<u32>(record).ok()?;
-        postcard::from_bytes(rest).ok().filter(|_| variant == AUTHORED)
+        let mut fields = Fields(record);
+        fields.value::<u32>().filter(|variant| *variant == AUTHORED)?;
+        Some(Header {
+            kind: fields.value()?,
+            epoch: fields.number()?,
+            author: DeviceId(fields.array()?),
+            stream: StreamId(fields.array()?),
+            sequence: fields.number()?,
+        })
     }
 }
 
@@ -136,5 +144,29 @@ impl Authored<'_> {
 
     fn authorship<'a>(&'a self, topic: &'a Topic) -> Authorship<'a> {
         Authorship(topic, &self.header, serde_bytes::Bytes::new(self.body))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_header_is_read_as_the_codec_reads_it(
+            (epoch, sequence, shift) in (any::<u64>(), any::<u64>(), 0..64),
+            damage in proptest::option::of((0..70usize, any::<u8>())),
+            length in 40..100usize,
+        ) {
+            let (author, stream) = (DeviceId([7; 32]), StreamId([8; 8]));
+            let header = Header { kind: Kind::Chunk, epoch: epoch >> shift, author, stream, sequence: sequence >> shift };
+            let mut bytes = codec::encode(&Record::Authored(Authored { header, body: b"x", signature: Signature([1; 64]) }));
+            damage.inspect(|(index, byte)| bytes[*index] = *byte);
+            bytes.truncate(length);
+            let expected = codec::decode_first::<(u32, Header)>(&bytes).ok().filter(|((variant, _), _)| *variant == 0);
+            prop_assert_eq!(Header::of(&bytes), expected.map(|((_, header), _)| header));
+        }
     }
 }

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::link::{Down, Pace, Up};
+use tessellate_wire::prefetch::{guess_index, prefetch_entry};
 use tessellate_wire::{NodeId, Topic, encode};
 
 use super::Gateway;
@@ -17,9 +18,25 @@ const LIVE_BACKLOG_BYTES: usize = 2 << 20;
 const FAST_READER_BYTES: usize = 24 << 20;
 /// Past this, a device that asks without reading is disconnected.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
+const PREFETCHED_AT_ONCE: usize = 32;
 
 impl Gateway {
-    pub fn handle_down(&mut self, cx: &mut Context, from: NodeId, message: Down) {
+    pub fn handle_downs(&mut self, cx: &mut Context, from: NodeId, messages: &mut Vec<Down>) {
+        let mut messages = messages.drain(..);
+        while !messages.as_slice().is_empty() {
+            for message in messages.as_slice().iter().take(PREFETCHED_AT_ONCE) {
+                if let Down::FanOut { topic, .. } = message {
+                    prefetch_entry(&self.audiences, guess_index(&self.audiences, topic));
+                }
+            }
+            messages
+                .by_ref()
+                .take(PREFETCHED_AT_ONCE)
+                .for_each(|message| self.handle_down(cx, from, message));
+        }
+    }
+
+    pub(super) fn handle_down(&mut self, cx: &mut Context, from: NodeId, message: Down) {
         let session_named = |name: u64| self.sessions.named(name).filter(|(_, s)| s.owners.contains(&from));
         match message {
             Down::Reply { session, pace, message } => {
@@ -58,7 +75,7 @@ impl Gateway {
         let Some(audience) = self.audiences.get_mut(topic) else { return };
         audience.retain(|(member, _)| *member != id);
         if audience.is_empty() {
-            self.audiences.remove(topic);
+            self.audiences.swap_remove(topic);
         }
     }
 

@@ -13,6 +13,7 @@ mod uplinks;
 use std::time::Duration;
 
 pub use admission::{Admission, Verdict};
+use indexmap::IndexMap;
 use lobby::Lobby;
 use outlook::Outlook;
 use pages::Pages;
@@ -20,6 +21,7 @@ use sessions::{Sessions, Stage};
 use smallvec::SmallVec;
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::limits::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::{DeviceId, Map, NodeId, Refusal, Topic, codec};
@@ -42,7 +44,7 @@ pub struct Gateway {
     pub uplinks: Uplinks,
     pub is_draining: bool,
     /// The sessions that get each topic's live records, each with the owner that let it.
-    audiences: Map<Topic, SmallVec<[(SessionId, NodeId); 2]>>,
+    audiences: IndexMap<Topic, SmallVec<[(SessionId, NodeId); 2]>, MapHasher>,
     sessions_of: Map<DeviceId, usize>,
     last_session: u64,
     outlook: Outlook,

@@ -21,6 +21,8 @@ use crate::{Output, SessionId};
 
 const LAZY_WAIT: Duration = Duration::from_secs(1);
 const FULL_FRAME_BYTES: usize = 64 * 1024;
+/// A session with this many messages for one write gets the rest copied as they come, which is cheaper than sharing.
+const SHARED_MESSAGES: usize = 32;
 const READING_MEMORY: Duration = Duration::from_millis(250);
 const RESTART_BITS: u32 = 8;
 
@@ -55,6 +57,8 @@ pub struct Session {
     halved_at: Time,
     /// Shared with every other session that gets them.
     queue: SmallVec<[Bytes; 2]>,
+    /// In place of `queue`, once that has grown long.
+    copied: Vec<u8>,
     queued_bytes: usize,
     due: Option<Time>,
     pub written_at: Time,
@@ -92,6 +96,19 @@ impl Session {
     pub fn name(&self, id: SessionId) -> u64 {
         id.0 << RESTART_BITS | u64::from(self.restarts)
     }
+
+    fn enqueue(&mut self, message: &Bytes) {
+        self.queued_bytes += message.len();
+        if self.queue.len() == SHARED_MESSAGES {
+            self.copied.reserve(FULL_FRAME_BYTES + FULL_FRAME_BYTES / 4);
+            self.queue.drain(..).for_each(|earlier| self.copied.extend_from_slice(&earlier));
+        }
+        if self.copied.is_empty() {
+            self.queue.push(message.clone());
+        } else {
+            self.copied.extend_from_slice(message);
+        }
+    }
 }
 
 impl Sessions {
@@ -111,6 +128,7 @@ impl Sessions {
             lately_read: 0,
             halved_at: now,
             queue: SmallVec::new(),
+            copied: Vec::new(),
             queued_bytes: 0,
             due: None,
             written_at: Time(0),
@@ -159,8 +177,7 @@ impl Sessions {
         let Some(session) = self.open.get_mut(&id).filter(|session| session.backlog() <= max_backlog) else {
             return false;
         };
-        session.queue.push(message.clone());
-        session.queued_bytes += message.len();
+        session.enqueue(message);
         let now = cx.now();
         let due = match pace {
             Pace::Now => now,
@@ -209,7 +226,8 @@ fn write(cx: &mut Context, id: SessionId, session: &mut Session, joined: &mut By
     session.due = None;
     let mut queue = std::mem::take(&mut session.queue);
     let frame = match queue.len() {
-        0 => return,
+        0 if session.copied.is_empty() => return,
+        0 => std::mem::take(&mut session.copied).into(),
         1 => queue.remove(0),
         _ => {
             if !joined.try_reclaim(session.queued_bytes) {

@@ -226,7 +226,7 @@ impl Shared {
                 }
                 FlushWork::Retire(tail) => {
                     // A quiet node gives the memory back instead.
-                    if tail.breadth() < FEW_TOPICS {
+                    if recent.last_topics < FEW_TOPICS {
                         recent = RecentSpans::default();
                     }
                     let tail = Arc::into_inner(tail).filter(|tail| tail.bytes() >= self.options.tail_bytes);

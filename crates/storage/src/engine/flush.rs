@@ -5,7 +5,7 @@ use tessellate_wire::{Map, Topic, codec};
 
 use super::backend::{Outcome, Sink, Table};
 use super::layout::{self, CHECKPOINT, CHUNK, Checkpoint, Chunk, ROW, SPANS};
-use super::tail::Tail;
+use super::tail::{CHANGES_AHEAD, Tail};
 use super::topic_tail::LogTail;
 use crate::LogSpan;
 
@@ -19,6 +19,8 @@ const REMEMBERED_TOPICS: usize = 57_000;
 pub struct RecentSpans {
     newer: Map<Topic, Vec<LogSpan>>,
     older: Map<Topic, Vec<LogSpan>>,
+    /// How many the last flush changed.
+    pub last_topics: usize,
 }
 
 /// Writes the tail and its checkpoint at once. Returns the bytes that trims and removals freed.
@@ -46,6 +48,7 @@ pub fn flush(
                 changes.logs.iter().try_for_each(|log| flush.extend_log(topic, log))
             }
         })?;
+        recent.last_topics = places.len();
         sink(CHECKPOINT, Some(&codec::encode(&checkpoint)))?;
         tail.rows.iter().try_for_each(|(key, value)| sink(&layout::key(ROW, key), value.as_deref()))?;
         places.into_iter().try_for_each(|(topic, place)| {
@@ -125,8 +128,10 @@ impl<T: Table> Flush<'_, T> {
 
 fn write_chunks(tail: &Tail, topic: &Topic, log: &LogTail, value: &mut Vec<u8>, sink: Sink) -> Outcome<()> {
     value.clear();
-    let mut appends = log.pieces_after(log.base.position).iter().peekable();
+    let pieces = log.pieces_after(log.base.position);
+    let (mut appends, mut ahead) = (pieces.iter().peekable(), pieces.iter().skip(CHANGES_AHEAD));
     while let Some(append) = appends.next() {
+        ahead.next().inspect(|piece| tail.prefetch(piece.place));
         if value.is_empty() {
             start_chunk(&tail.chunk(append), log.base, value);
         } else {

@@ -86,10 +86,6 @@ impl<B: Backend> Store for Engine<B> {
         self.active.record(Change::Append { topic: *topic, log, after, head, records: &records.0 });
     }
 
-    fn warm(&self, topics: &[Topic]) {
-        self.active.warm(topics);
-    }
-
     fn read(&self, topic: &Topic, log: LogId, position: u64, max_bytes: usize) -> Option<Run> {
         self.view(|view| view.read(topic, log, position, max_bytes))
     }

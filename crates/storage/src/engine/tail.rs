@@ -7,7 +7,6 @@
 //! sorted into its logs when someone first asks for them.
 
 use std::collections::BTreeMap;
-use std::hint::black_box;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -15,6 +14,7 @@ use bytes::{Bytes, BytesMut};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::log::{Head, LogId};
+use tessellate_wire::prefetch::prefetch;
 use tessellate_wire::{Malformed, Map, Topic, codec};
 
 use super::layout::Chunk;
@@ -67,13 +67,14 @@ type Prefix = u64;
 struct Mark {
     prefix: Prefix,
     place: Place,
-    /// The mark before it with the same prefix, if that had not been indexed.
-    earlier: u32,
 }
 
 #[derive(Default)]
 struct Index {
-    /// For each prefix, the newest mark that `topics` lacks.
+    /// For each mark that came before the last read, the one before it with the same prefix, if that had not been
+    /// indexed.
+    earlier: Vec<u32>,
+    /// For each prefix, the newest of those marks that `topics` lacks.
     unindexed: Map<Prefix, u32>,
     topics: Map<Topic, Arc<TopicTail>>,
 }
@@ -82,8 +83,10 @@ const UNPOISONED: &str = "a panic stops the node";
 const NO_MARK: u32 = u32::MAX;
 /// Roughly what a row or an indexed topic costs, with its allocations.
 const ENTRY_BYTES: usize = 256;
-const CACHE_LINE_BYTES: usize = 64;
-const WARMED_MARKS: usize = 128;
+/// A topic's changes lie all over the commits, so each is prefetched this many before its turn.
+pub const CHANGES_AHEAD: usize = 8;
+/// The end of the tail is prefetched too, since nothing has touched it since the last flush.
+const BYTES_AHEAD: usize = 2048;
 
 impl Tail {
     pub fn with_capacity(bytes: usize) -> Tail {
@@ -93,19 +96,18 @@ impl Tail {
     pub fn record(&mut self, change: Change) {
         let start = self.uncommitted.len();
         codec::encode_into(&change, &mut self.uncommitted);
-        self.note(change, start..self.uncommitted.len());
+        let place = start..self.uncommitted.len();
+        self.uncommitted
+            .spare_capacity_mut()
+            .get(BYTES_AHEAD..BYTES_AHEAD + place.len())
+            .inspect(|next| prefetch(*next));
+        self.note(change, place);
     }
 
     /// Like recording a [`Change::Put`], without another copy of the value.
     pub fn put(&mut self, key: &[u8], value: Bytes) {
         codec::encode_into(&Change::Put(key, &value), &mut self.uncommitted);
         self.set_row(key, Some(value));
-    }
-
-    /// Reads, in a loop short enough for the cache misses to overlap, what appending would.
-    pub fn warm(&self, topics: &[Topic]) {
-        let index = self.index();
-        topics.iter().for_each(|topic| _ = black_box(index.unindexed.get(&prefix_of(&topic.key())).copied()));
     }
 
     /// The changes since the last call, if there are any.
@@ -134,24 +136,20 @@ impl Tail {
         self.bytes + self.uncommitted.len() + ENTRY_BYTES * self.index().topics.len()
     }
 
-    /// About how many groups and users it has changed topics of.
-    pub fn breadth(&self) -> usize {
-        self.index().unindexed.len()
-    }
-
     /// Empties the tail and keeps its memory, which is at least `capacity`.
     pub fn emptied(mut self, capacity: usize) -> Tail {
         self.commits.clear();
         self.uncommitted.reserve(capacity);
         self.rows.clear();
         self.marks.clear();
+        self.index().earlier.clear();
         self.index().unindexed.clear();
         self.index().topics.clear();
         Tail { bytes: 0, removals: 0, ..self }
     }
 
     pub fn changes_to(&self, topic: &Topic) -> Option<Arc<TopicTail>> {
-        let mut index = self.index();
+        let mut index = self.linked_index();
         self.catch_up(&mut index, prefix_of(&topic.key()));
         index.topics.get(topic).cloned()
     }
@@ -159,7 +157,7 @@ impl Tail {
     /// The keys of changed topics, from `from` on, and whether each still has a log. Those after the first
     /// `count` that do may be left out.
     pub fn keys_from(&self, from: &[u8], count: usize) -> Vec<([u8; Topic::KEY_BYTES], bool)> {
-        let mut index = self.index();
+        let mut index = self.linked_index();
         let later = index.unindexed.keys().copied().filter(|prefix| *prefix >= prefix_of(from));
         // All topics of the first prefix may lie before `from`.
         let wanted = count.saturating_add(self.removals + 1).min(index.unindexed.len());
@@ -176,13 +174,10 @@ impl Tail {
     ) -> Result<(), E> {
         let mut marks = self.marks.clone();
         marks.sort_unstable_by_key(|mark| (mark.prefix, mark.place.commit, mark.place.start));
-        let (mut topics, mut done) = (Vec::<(Topic, TopicTail)>::new(), 0usize);
+        let (mut topics, mut ahead) = (Vec::<(Topic, TopicTail)>::new(), marks.iter().skip(CHANGES_AHEAD));
         for kin in marks.chunk_by(|a, b| a.prefix == b.prefix) {
             for mark in kin {
-                if done.is_multiple_of(WARMED_MARKS) {
-                    self.warm_changes(&marks[done..marks.len().min(done + WARMED_MARKS)]);
-                }
-                done += 1;
+                ahead.next().inspect(|mark| self.prefetch(mark.place));
                 let (topic, change) = self.change(mark.place);
                 let index = topics.binary_search_by_key(&topic.key(), |(known, _)| known.key());
                 let index = index.unwrap_or_else(|index| {
@@ -208,17 +203,19 @@ impl Tail {
         &change[change.len() - piece.record_bytes as usize..]
     }
 
+    pub fn prefetch(&self, place: Place) {
+        prefetch(self.encoded(place));
+    }
+
     fn note(&mut self, change: Change, place: Range<usize>) {
         let topic = match change {
             Change::Put(key, value) => return self.set_row(key, Some(Bytes::copy_from_slice(value))),
             Change::Delete(key) => return self.set_row(key, None),
             Change::Append { topic, .. } | Change::Trim(topic, ..) | Change::Remove(topic) => topic,
         };
-        let [commit, start, stop, number] = [self.commits.len(), place.start, place.end, self.marks.len()]
+        let [commit, start, stop] = [self.commits.len(), place.start, place.end]
             .map(|number| u32::try_from(number).expect("a tail is far smaller than 4 GiB"));
-        let (prefix, index) = (prefix_of(&topic.key()), self.index.get_mut().expect(UNPOISONED));
-        let earlier = index.unindexed.insert(prefix, number).unwrap_or(NO_MARK);
-        self.marks.push(Mark { prefix, place: Place { commit, start, stop }, earlier });
+        self.marks.push(Mark { prefix: prefix_of(&topic.key()), place: Place { commit, start, stop } });
         self.removals += usize::from(matches!(change, Change::Remove(_)));
         self.bytes += size_of::<Mark>();
     }
@@ -229,26 +226,29 @@ impl Tail {
         self.bytes -= self.rows.insert(Bytes::copy_from_slice(key), value).as_ref().map_or(0, size);
     }
 
+    /// Chains the marks since the last call to those with the same prefix.
+    fn linked_index(&self) -> MutexGuard<'_, Index> {
+        let mut guard = self.index();
+        let Index { earlier, unindexed, .. } = &mut *guard;
+        for mark in &self.marks[earlier.len()..] {
+            earlier.push(unindexed.insert(mark.prefix, earlier.len() as u32).unwrap_or(NO_MARK));
+        }
+        guard
+    }
+
     /// Indexes the changes to the topics with this prefix.
     fn catch_up(&self, index: &mut Index, prefix: Prefix) {
         let Some(newest) = index.unindexed.get_mut(&prefix) else { return };
-        let mark = |number: u32| self.marks.get(number as usize).copied();
-        let newest = mark(std::mem::replace(newest, NO_MARK));
-        let marks: Vec<Mark> = std::iter::successors(newest, |later| mark(later.earlier)).collect();
-        for marks in marks.rchunks(WARMED_MARKS) {
-            self.warm_changes(marks);
-            for mark in marks.iter().rev() {
-                let (topic, change) = self.change(mark.place);
-                Arc::make_mut(index.topics.entry(topic).or_default()).add(&change, mark.place);
-            }
+        let (mut number, mut places) = (std::mem::replace(newest, NO_MARK), Vec::new());
+        while let Some(mark) = self.marks.get(number as usize) {
+            places.push(mark.place);
+            number = index.earlier[number as usize];
         }
-    }
-
-    /// Like [`Tail::warm`], since a topic's changes lie all over the commits.
-    fn warm_changes(&self, marks: &[Mark]) {
-        for mark in marks {
-            let lines = self.encoded(mark.place).iter().step_by(CACHE_LINE_BYTES).take(8);
-            black_box(lines.fold(0, |all, byte| all | byte));
+        let mut ahead = places.iter().rev().skip(CHANGES_AHEAD);
+        for place in places.iter().rev() {
+            ahead.next().inspect(|place| self.prefetch(**place));
+            let (topic, change) = self.change(*place);
+            Arc::make_mut(index.topics.entry(topic).or_default()).add(&change, *place);
         }
     }
 

@@ -253,7 +253,7 @@ impl<S: Store> Owner<S> {
         let (mut except, mut stale) = (Vec::new(), Vec::new());
         let Topic::Board(group) = topic else { return (except, stale) };
         let revoked = self.topic(&topic).standing.map_or(0, |standing| standing.last_revocation);
-        for (leaf, bytes) in (first_leaf..).zip(records.iter()).filter(|_| revoked > 0) {
+        for (leaf, bytes) in (first_leaf..).take_while(|_| revoked > 0).zip(records.iter()) {
             if let Some(Header { kind, author, epoch, .. }) =
                 Header::of(bytes).filter(|header| header.epoch < revoked)
             {

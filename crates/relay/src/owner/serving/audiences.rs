@@ -5,21 +5,19 @@ use std::collections::BTreeSet;
 use bytes::{Bytes, BytesMut};
 use indexmap::IndexMap;
 use smallvec::SmallVec;
-use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::{Interest, ToDevice};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
+use tessellate_wire::prefetch::{guess_index, prefetch_entry};
 use tessellate_wire::{Map, Set, Time, Topic, encode};
 
 use super::downlinks::{Downlinks, LinkNumber, name_of};
-use super::pacing::Pacing;
+use super::pacing::{Pacing, RUN_FIELD_BYTES};
 use crate::blocked::Blocked;
 use crate::epochs::Caller;
-use crate::owner::lookahead::{guess_index, prefetch};
 
 const ENCODED_BYTES: usize = 32 << 10;
-const RUN_FIELD_BYTES: usize = 128;
 
 #[derive(Default)]
 pub struct Audiences {
@@ -27,6 +25,8 @@ pub struct Audiences {
     /// Live runs are slices of this, which saves two allocations each. None is held for more than a second.
     encoded: BytesMut,
     by_topic: IndexMap<Topic, Audience, MapHasher>,
+    /// Where the audience of the next delivery probably is.
+    pub likely: usize,
     by_session: Map<u64, SessionTopics>,
     /// When each topic that holds records back lets them go.
     releases: BTreeSet<(Time, Topic)>,
@@ -77,10 +77,7 @@ impl Audiences {
     }
 
     pub fn prefetch(&self, index: usize) {
-        if let Some((topic, audience)) = self.by_topic.get_index(index) {
-            prefetch(topic);
-            prefetch(audience);
-        }
+        prefetch_entry(&self.by_topic, index);
     }
 
     pub fn topics(&self) -> impl Iterator<Item = Topic> {
@@ -144,7 +141,11 @@ impl Audiences {
     }
 
     pub fn deliver(&mut self, topic: Topic, run: &Run, author: Option<u64>, now: Time) {
-        let Some(audience) = self.by_topic.get_mut(&topic) else { return };
+        let audience = match self.by_topic.get_index_mut(self.likely) {
+            Some((likely, audience)) if *likely == topic => Some(audience),
+            _ => self.by_topic.get_mut(&topic),
+        };
+        let Some(audience) = audience else { return };
         if std::mem::take(&mut audience.has_untold) {
             let hint = Bytes::from(encode(&ToDevice::Changed { topic }));
             for (caller, seat) in &mut audience.listeners {
@@ -164,7 +165,7 @@ impl Audiences {
             if !self.encoded.try_reclaim(bytes) {
                 self.encoded = BytesMut::with_capacity(bytes.max(ENCODED_BYTES));
             }
-            encode_into(&ToDevice::Run { topic, run: run.clone() }, &mut self.encoded);
+            ToDevice::encode_run(&topic, run, &mut self.encoded);
             let message = self.encoded.split();
             return audience.fan_out(&mut self.links, topic, Pace::Soon, author, message);
         }
@@ -258,10 +259,10 @@ impl Audience {
         author: Option<u64>,
         message: impl Into<Bytes>,
     ) {
-        let message = message.into();
-        for (link, _) in &self.live_links {
+        let copies = std::iter::repeat_n(message.into(), self.live_links.len());
+        for ((link, _), message) in self.live_links.iter().zip(copies) {
             let author = author.filter(|session| LinkNumber::of(*session) == *link).map(name_of);
-            links.send(*link, Down::FanOut { topic, pace, author, message: message.clone() });
+            links.send(*link, Down::FanOut { topic, pace, author, message });
         }
     }
 }

@@ -1,6 +1,6 @@
 //! An owner's links to gateways, through which it reaches sessions.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -40,7 +40,7 @@ pub fn name_of(session: u64) -> u64 {
 #[derive(Default)]
 pub struct Downlinks {
     /// For the gateway in this process.
-    pub local: VecDeque<Down>,
+    pub local: Vec<Down>,
     /// Links that have ended, whose sessions the owner has yet to forget.
     pub ended: Vec<LinkNumber>,
     /// Gateways whose trunk has much still to carry.
@@ -80,7 +80,7 @@ impl Downlinks {
 
     pub fn send(&mut self, link: LinkNumber, message: Down) {
         if link == LinkNumber::LOCAL {
-            self.local.push_back(message);
+            self.local.push(message);
         } else if let Some((_, end)) = self.links.get_mut(&link) {
             let bytes = match &message {
                 Down::Reply { message, .. } | Down::FanOut { message, .. } | Down::Page { message, .. } => {

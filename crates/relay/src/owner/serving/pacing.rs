@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::{Time, Topic};
@@ -19,6 +18,8 @@ const LEAST_DELIVERIES_PER_S: u64 = 50;
 /// So that a board with a few edits a second is never held.
 const BURST: Duration = Duration::from_millis(100);
 const FULL_BYTES: usize = 128 << 10;
+/// Room for a run's message without its records.
+pub const RUN_FIELD_BYTES: usize = 128;
 
 #[derive(Default)]
 pub struct Pacing {
@@ -48,7 +49,7 @@ impl Pacing {
     }
 
     pub fn is_full(&self) -> bool {
-        self.held.iter().map(|run| run.records.len() + size_of::<HeldRun>()).sum::<usize>() >= FULL_BYTES
+        self.bytes() >= FULL_BYTES
     }
 
     pub fn hold(&mut self, run: &Run) {
@@ -70,11 +71,16 @@ impl Pacing {
 
     /// What is held, as encoded messages.
     pub fn release(&mut self, topic: Topic) -> Vec<u8> {
-        let mut messages = Vec::new();
+        let mut messages = Vec::with_capacity(self.bytes());
         for HeldRun { log, after, records, .. } in std::mem::take(&mut self.held) {
             let run = Run { log, after, records: Records(records.into()) };
-            encode_into(&ToDevice::Run { topic, run }, &mut messages);
+            ToDevice::encode_run(&topic, &run, &mut messages);
         }
         messages
+    }
+
+    /// At least what the runs take encoded.
+    fn bytes(&self) -> usize {
+        self.held.iter().map(|run| run.records.len() + RUN_FIELD_BYTES).sum()
     }
 }

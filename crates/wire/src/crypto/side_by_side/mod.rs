@@ -28,7 +28,6 @@ const ROUND_CONSTANTS: [[u32; 4]; 16] = [
 ];
 
 type State = [u32; 8];
-#[cfg(target_arch = "x86_64")]
 type Block = [u8; BLOCK_BYTES];
 
 /// Gives the same hashes as [`Hash::of_parts`].
@@ -71,21 +70,46 @@ impl Hashes {
 
     fn hash_waiting(&mut self) {
         let (blocks, _) = self.waiting.as_chunks::<BLOCK_BYTES>();
-        let (mut states, mut rests) = ([INITIAL; LANES], [&blocks[..0]; LANES]);
-        let mut start = 0;
+        let (mut rests, mut start) = ([&blocks[..0]; LANES], 0);
         for (rest, &end) in rests.iter_mut().zip(&self.ends[..self.count]) {
             (*rest, start) = (&blocks[start..end], end);
         }
-        #[cfg(target_arch = "x86_64")]
-        compress_in_step(&mut states, &mut rests);
-        for (state, rest) in states.iter_mut().zip(rests).take(self.count) {
-            if !rest.is_empty() {
-                compress256(state, rest);
-            }
-            self.done.push(Hash(state.map(u32::to_be_bytes).as_flattened().try_into().expect("32 bytes")));
-        }
+        hash_padded(rests, self.count, &mut self.done);
         self.waiting.clear();
         self.count = 0;
+    }
+}
+
+/// The hash of `tag` and each pair, added to `done`. All have one length, so they share their padding.
+#[inline]
+pub fn hash_pairs<'a>(tag: u8, pairs: impl Iterator<Item = [&'a Hash; 2]>, done: &mut Vec<Hash>) {
+    const MESSAGE_BYTES: usize = 1 + 2 * size_of::<Hash>();
+    let mut padded = [0; 2 * BLOCK_BYTES];
+    (padded[0], padded[MESSAGE_BYTES]) = (tag, 0x80);
+    padded[2 * BLOCK_BYTES - 8..].copy_from_slice(&(8 * MESSAGE_BYTES as u64).to_be_bytes());
+    let (mut messages, mut pairs) = ([padded; LANES], pairs.peekable());
+    while pairs.peek().is_some() {
+        let (mut rests, mut count): ([&[Block]; LANES], _) = ([&[]; LANES], 0);
+        for (message, [left, right]) in messages.iter_mut().zip(&mut pairs) {
+            message[1..33].copy_from_slice(&left.0);
+            message[33..MESSAGE_BYTES].copy_from_slice(&right.0);
+            rests[count] = message.as_chunks().0;
+            count += 1;
+        }
+        hash_padded(rests, count, done);
+    }
+}
+
+/// Adds the hashes of the first `count` messages to `done`. The others are empty.
+fn hash_padded(mut rests: [&[Block]; LANES], count: usize, done: &mut Vec<Hash>) {
+    let mut states = [INITIAL; LANES];
+    #[cfg(target_arch = "x86_64")]
+    compress_in_step(&mut states, &mut rests);
+    for (state, rest) in states.iter_mut().zip(rests).take(count) {
+        if !rest.is_empty() {
+            compress256(state, rest);
+        }
+        done.push(Hash(state.map(u32::to_be_bytes).as_flattened().try_into().expect("32 bytes")));
     }
 }
 
@@ -123,6 +147,14 @@ mod tests {
             messages.iter().for_each(|message| hashes.push(&[b"x", message]));
             let expected: Vec<_> = messages.iter().map(|message| Hash::of_parts(&[b"x", message])).collect();
             prop_assert_eq!(hashes.finish(), expected);
+        }
+
+        #[test]
+        fn pairs_match_hashing_one_at_a_time(pairs in vec(any::<[[u8; 32]; 2]>().prop_map(|pair| pair.map(Hash)), 0..40)) {
+            let mut hashes = Vec::new();
+            hash_pairs(b'x', pairs.iter().map(<[Hash; 2]>::each_ref), &mut hashes);
+            let expected: Vec<_> = pairs.iter().map(|[left, right]| Hash::of_parts(&[b"x", &left.0, &right.0])).collect();
+            prop_assert_eq!(hashes, expected);
         }
     }
 }
