@@ -12,6 +12,8 @@ use std::time::Duration;
 
 const FLOOD_RECORDS_PER_S: u64 = 50_000;
 const INTERVAL_S: u64 = 2;
+/// In intervals. The allocator splits a huge page when it gives part of it back.
+const RENEWED_EVERY: u64 = 8;
 /// Smaller mappings are stacks and the like, and not the allocator's.
 const LEAST_MAPPING_BYTES: usize = 256 << 20;
 
@@ -20,12 +22,16 @@ pub fn follow_load() -> io::Result<Arc<AtomicU64>> {
     let stored = Arc::new(AtomicU64::new(0));
     let count = stored.clone();
     let follow = move || -> io::Result<()> {
-        let mut before = 0;
+        let (mut before, mut flooded) = (0, 0u64);
         loop {
             std::thread::sleep(Duration::from_secs(INTERVAL_S));
             let records = count.load(Relaxed) - before;
             before += records;
-            system::use_huge_pages(records >= FLOOD_RECORDS_PER_S * INTERVAL_S)?;
+            let was_flooded = flooded > 0;
+            flooded = if records >= FLOOD_RECORDS_PER_S * INTERVAL_S { flooded + 1 } else { 0 };
+            if flooded % RENEWED_EVERY == 1 || (was_flooded && flooded == 0) {
+                system::use_huge_pages(flooded > 0)?;
+            }
         }
     };
     // An operator who has allowed them for good, or forbidden them, is left alone.

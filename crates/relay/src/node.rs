@@ -288,8 +288,7 @@ impl<S: Store> Node<S> {
     fn exchange_locally(&mut self) {
         self.pass_down_locally();
         while !self.gateway.uplinks.local.is_empty() {
-            let local = &mut self.gateway.uplinks.local;
-            self.owner.handle_ups(LinkNumber::LOCAL, local.drain(..local.len().min(LOCAL_AT_ONCE)).collect());
+            self.owner.handle_ups(LinkNumber::LOCAL, &mut self.gateway.uplinks.local);
             self.pass_down_locally();
         }
     }

@@ -1,6 +1,6 @@
 //! A gateway's links to owners, and what those show of their health.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tessellate_wire::link::{Down, LinkFrame, Up};
@@ -21,7 +21,7 @@ const LONGEST_PROBATION: Duration = Duration::from_secs(32);
 #[derive(Default)]
 pub struct Uplinks {
     /// For the owner in this process.
-    pub local: VecDeque<Up>,
+    pub local: Vec<Up>,
     /// Owners whose link has ended. Every session that used one must restart.
     pub broken: Vec<NodeId>,
     links: Links,
@@ -121,7 +121,7 @@ impl Uplinks {
 
     pub fn send(&mut self, cx: &mut Context, owner: NodeId, message: Up, bytes: usize) {
         if owner == cx.id {
-            self.local.push_back(message);
+            self.local.push(message);
         } else {
             self.links.open(cx, owner).end.push(message, bytes);
         }

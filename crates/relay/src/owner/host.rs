@@ -62,7 +62,7 @@ impl<S: Store> Owner<S> {
                 self.raise_fence(group, standing.epoch);
             }
         } else {
-            self.topic(&board).access.retain(|_, access| *access == Access::Write);
+            self.topic(&board).access.retain(|(_, access)| *access == Access::Write);
         }
     }
 

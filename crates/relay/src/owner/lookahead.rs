@@ -11,30 +11,33 @@ use super::Owner;
 
 const STEP: usize = 2;
 
-/// Where each topic probably is in the cache of topics, and among the audiences. Nothing relies on that.
-pub struct Lookahead(Vec<[usize; 2]>);
+/// Where each topic probably is in the cache of topics. Nothing relies on that.
+pub struct Lookahead(Vec<usize>);
 
 impl<S: Store> Owner<S> {
     /// For topics that are about to be appended to, in this order.
-    pub(super) fn look_ahead(&self, topics: &[Topic]) -> Lookahead {
-        let places = |topic| [guess_index(&self.topics, topic), self.audiences.guess_index(topic)];
-        Lookahead(topics.iter().map(places).collect())
+    pub(super) fn look_ahead<'a>(&self, topics: impl Iterator<Item = &'a Topic>) -> Lookahead {
+        Lookahead(topics.map(|topic| guess_index(&self.topics, topic)).collect())
     }
 
     /// Call it just before dealing with each of those topics.
     pub(super) fn step_to(&mut self, Lookahead(places): &Lookahead, index: usize) {
-        let entry = |steps: usize| self.topics.get_index(places.get(index + steps * STEP)?[0]);
-        if let Some([topic, audience]) = places.get(index + 3 * STEP) {
-            prefetch_entry(&self.topics, *topic);
-            self.audiences.prefetch(*audience);
-        }
-        if let Some((_, state)) = entry(2) {
-            prefetch(&**state);
-        }
-        if let Some((_, state)) = entry(1) {
+        let place = |steps: usize| places.get(index + steps * STEP).copied();
+        let state = |steps: usize| Some(&**self.topics.get_index(place(steps)?)?.1);
+        place(3).inspect(|place| prefetch_entry(&self.topics, *place));
+        state(2).inspect(|state| prefetch(*state));
+        if let Some(state) = state(1) {
             prefetch(&state.logs[..]);
             prefetch(&state.first_hand[..]);
+            self.audiences.prefetch(state.likely_audience);
         }
-        [self.last_topic, self.audiences.likely] = places[index];
+        self.last_topic = places[index];
+    }
+
+    /// Goes with [`Owner::step_to`] where the topics' writers are checked.
+    pub(super) fn prefetch_access(&self, Lookahead(places): &Lookahead, index: usize) {
+        if let Some((_, state)) = places.get(index + STEP).and_then(|place| self.topics.get_index(*place)) {
+            prefetch(&state.access[..]);
+        }
     }
 }

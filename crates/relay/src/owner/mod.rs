@@ -138,11 +138,11 @@ impl<S: Store> Owner<S> {
                 };
                 self.cx.send(from, Lane::Control, &pong);
             }
-            PeerMessage::Up(frame) => {
+            PeerMessage::Up(mut frame) => {
                 let link = self.audiences.links.accept(&mut self.cx, from, &frame);
                 self.audiences.forget_ended_links();
                 if let Some(link) = link {
-                    self.handle_ups(link, frame.messages);
+                    self.handle_ups(link, &mut frame.messages);
                 }
             }
             _ if !shares_shards => tracing::debug!(?from, "ignoring a node that shares no shard"),

@@ -5,7 +5,7 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::{Header, Record};
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{DeviceId, GroupId, Hash, Map, Set, Topic};
+use tessellate_wire::{DeviceId, GroupId, Hash, Set, Topic};
 
 use super::Owner;
 use super::replication::parked::Parked;
@@ -22,8 +22,8 @@ pub struct TopicState {
     pub logs: SmallVec<[LogSpan; 2]>,
     /// Of the topic's group, if this node knows it.
     pub standing: Option<Standing>,
-    /// Members' rights, as far as they have been asked for since the last epoch.
-    pub access: Map<DeviceId, Access>,
+    /// Members' rights, as far as they have been asked for since the last epoch. In order of their ids.
+    pub access: Vec<(DeviceId, Access)>,
     /// For each log, the furthest head that its own origin has told this node.
     pub first_hand: Heads,
     /// Digests of the records that devices have handed in for others.
@@ -38,6 +38,9 @@ pub struct TopicState {
     pub snapshots: SnapshotWatch,
     /// The feed's era when the topic was last listed in it.
     pub noted_era: u64,
+    /// Where the topic last was among the audiences, and in an open batch. Both are checked before use.
+    pub likely_audience: usize,
+    pub likely_entry: usize,
     idle_sweeps: u8,
 }
 
@@ -141,12 +144,17 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn access(&mut self, group: GroupId, device: DeviceId) -> Access {
         let board = Topic::Board(group);
-        if let Some(access) = self.topic(&board).access.get(&device) {
-            return *access;
+        let find = |known: &[(DeviceId, Access)]| known.binary_search_by(|(id, _)| id.cmp(&device));
+        let known = &self.topic(&board).access;
+        if let Ok(index) = find(known) {
+            return known[index].1;
         }
         let access = self.with_epochs(|epochs, host| epochs.access(host, group, device));
-        if access >= Access::Read {
-            self.topic(&board).access.insert(device, access);
+        let known = &mut self.topic(&board).access;
+        if let Err(index) = find(known)
+            && access >= Access::Read
+        {
+            known.insert(index, (device, access));
         }
         access
     }
@@ -176,7 +184,11 @@ impl<S: Store> Owner<S> {
                 _ => break,
             }
         }
-        self.audiences.deliver(topic, run, author, self.cx.now());
+        let likely = self.topic(&topic).likely_audience;
+        if let Some(audience) = self.audiences.find(&topic, likely) {
+            self.topic(&topic).likely_audience = audience;
+            self.audiences.deliver(audience, run, author, self.cx.now());
+        }
     }
 
     pub(super) fn evict_topics(&mut self) {

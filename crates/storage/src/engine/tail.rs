@@ -84,7 +84,7 @@ const NO_MARK: u32 = u32::MAX;
 /// Roughly what a row or an indexed topic costs, with its allocations.
 const ENTRY_BYTES: usize = 256;
 /// A topic's changes lie all over the commits, so each is prefetched this many before its turn.
-pub const CHANGES_AHEAD: usize = 8;
+pub const CHANGES_AHEAD: usize = 12;
 /// The end of the tail is prefetched too, since nothing has touched it since the last flush.
 const BYTES_AHEAD: usize = 2048;
 

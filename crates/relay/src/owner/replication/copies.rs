@@ -134,7 +134,7 @@ impl<S: Store> Owner<S> {
         let chains =
             batch.entries.iter().zip(&leaves).map(|(entry, leaves)| (entry.run.after, copy.digests(leaves)));
         let ends = Head::ends_of(chains);
-        let lookahead = self.look_ahead(&batch.entries.iter().map(|entry| entry.topic).collect::<Vec<_>>());
+        let lookahead = self.look_ahead(batch.entries.iter().map(|entry| &entry.topic));
         for (index, ((entry, leaves), end)) in batch.entries.iter().zip(leaves).zip(ends).enumerate() {
             self.step_to(&lookahead, index);
             let mut is_held = false;

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::log::{Head, Records};
 use tessellate_wire::peer::BatchEntry;
-use tessellate_wire::{Hash, Map, NodeId, Topic};
+use tessellate_wire::{Hash, NodeId};
 
 const FULL_BYTES: usize = 384 * 1024;
 
@@ -15,7 +15,6 @@ pub struct OpenBatch {
     pub peers: SmallVec<[NodeId; 4]>,
     /// Without their records, and each with its log's head after it.
     entries: Vec<(BatchEntry, Head)>,
-    newest_entry: Map<Topic, usize>,
     leaves: Vec<Leaf>,
     /// In the order of their coming.
     records: Vec<u8>,
@@ -50,7 +49,6 @@ impl OpenBatch {
         OpenBatch {
             peers,
             entries: Vec::with_capacity(expected.leaves),
-            newest_entry: Map::with_capacity_and_hasher(expected.leaves, Default::default()),
             leaves: Vec::with_capacity(expected.leaves),
             records: Vec::with_capacity(expected.bytes),
             parts: Vec::with_capacity(expected.leaves),
@@ -66,28 +64,34 @@ impl OpenBatch {
     }
 
     /// The entry's records come apart, since they are copied. `end` is the log's head after them.
+    /// They join the entry at index `likely` if they continue it. Returns the index of their entry.
     pub fn push(
         &mut self,
         entry: BatchEntry,
         records: &Records,
         end: Head,
         leaves: impl Iterator<Item = Leaf>,
-    ) {
-        let index = self.newest_entry.entry(entry.topic).or_insert(usize::MAX);
-        match self.entries.get_mut(*index).filter(|(_, earlier_end)| *earlier_end == entry.run.after) {
+        likely: usize,
+    ) -> usize {
+        let is_continued = |(earlier, earlier_end): &&mut (BatchEntry, Head)| {
+            *earlier_end == entry.run.after && earlier.topic == entry.topic
+        };
+        let index = match self.entries.get_mut(likely).filter(is_continued) {
             Some((earlier, earlier_end)) => {
                 (*earlier_end, earlier.builds_on, earlier.revoked) = (end, entry.builds_on, entry.revoked);
+                likely
             }
             None => {
-                *index = self.entries.len();
                 self.entries.push((entry, end));
+                self.entries.len() - 1
             }
-        }
+        };
         let (first_byte, first_leaf) = (self.records.len(), self.leaves.len());
         self.records.extend_from_slice(&records.0);
         self.leaves.extend(leaves);
         let (bytes, leaves) = (first_byte..self.records.len(), first_leaf..self.leaves.len());
-        self.parts.push(Part { entry: *index, bytes, leaves });
+        self.parts.push(Part { entry: index, bytes, leaves });
+        index
     }
 
     /// The entries, and the leaves of their records in the same order.

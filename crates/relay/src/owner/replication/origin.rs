@@ -97,8 +97,7 @@ impl Origin {
 impl<S: Store> Owner<S> {
     /// Appends at most a batch of records to this relay's log of the topic.
     pub(in crate::owner) fn take(&mut self, topic: Topic, records: Records, session: Option<u64>) {
-        let digests: SmallVec<[Hash; 2]> =
-            records.iter().map(|record| Record::digest(&topic, record)).collect();
+        let digests = Record::digests(records.iter().map(|record| (&topic, record)));
         self.take_hashed(topic, records, &digests, session);
     }
 
@@ -127,7 +126,9 @@ impl<S: Store> Owner<S> {
         let start = Run { records: Records::default(), ..run };
         let entry = BatchEntry { topic, run: start, builds_on, revoked: self.last_revocation(&topic) };
         let index = self.batch_with_room(topic, digests.len());
-        self.origin.open[index].push(entry, &run.records, head, leaves);
+        let likely = self.topic(&topic).likely_entry;
+        self.topic(&topic).likely_entry =
+            self.origin.open[index].push(entry, &run.records, head, leaves, likely);
         self.cx.counters.records_taken += head.position - run.after.position;
         self.append(topic, &run, head, session);
     }

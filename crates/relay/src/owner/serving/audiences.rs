@@ -9,7 +9,7 @@ use tessellate_wire::device::{Interest, ToDevice};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
-use tessellate_wire::prefetch::{guess_index, prefetch_entry};
+use tessellate_wire::prefetch::prefetch_entry;
 use tessellate_wire::{Map, Set, Time, Topic, encode};
 
 use super::downlinks::{Downlinks, LinkNumber, name_of};
@@ -25,8 +25,6 @@ pub struct Audiences {
     /// Live runs are slices of this, which saves two allocations each. None is held for more than a second.
     encoded: BytesMut,
     by_topic: IndexMap<Topic, Audience, MapHasher>,
-    /// Where the audience of the next delivery probably is.
-    pub likely: usize,
     by_session: Map<u64, SessionTopics>,
     /// When each topic that holds records back lets them go.
     releases: BTreeSet<(Time, Topic)>,
@@ -72,8 +70,13 @@ impl Audiences {
         self.by_topic.get(topic).map_or(&[], |audience| &audience.listeners)
     }
 
-    pub fn guess_index(&self, topic: &Topic) -> usize {
-        guess_index(&self.by_topic, topic)
+    /// The index of the topic's audience, which holds until a seat changes. It is quickest if that is `likely`.
+    #[inline]
+    pub fn find(&self, topic: &Topic, likely: usize) -> Option<usize> {
+        match self.by_topic.get_index(likely) {
+            Some((found, _)) if found == topic => Some(likely),
+            _ => self.by_topic.get_index_of(topic),
+        }
     }
 
     pub fn prefetch(&self, index: usize) {
@@ -140,12 +143,8 @@ impl Audiences {
         self.by_session.get_mut(&session).is_some_and(|topics| topics.blocked.holds_back(topic, is_resend))
     }
 
-    pub fn deliver(&mut self, topic: Topic, run: &Run, author: Option<u64>, now: Time) {
-        let audience = match self.by_topic.get_index_mut(self.likely) {
-            Some((likely, audience)) if *likely == topic => Some(audience),
-            _ => self.by_topic.get_mut(&topic),
-        };
-        let Some(audience) = audience else { return };
+    pub fn deliver(&mut self, index: usize, run: &Run, author: Option<u64>, now: Time) {
+        let (&topic, audience) = self.by_topic.get_index_mut(index).expect("it has just been found");
         if std::mem::take(&mut audience.has_untold) {
             let hint = Bytes::from(encode(&ToDevice::Changed { topic }));
             for (caller, seat) in &mut audience.listeners {

@@ -54,7 +54,7 @@ pub struct Downlinks {
 impl Downlinks {
     pub fn set_lagging(&mut self, is_lagging: bool) {
         if std::mem::replace(&mut self.is_lagging, is_lagging) != is_lagging {
-            self.local.push_back(Down::Lagging(is_lagging));
+            self.local.push(Down::Lagging(is_lagging));
             self.links.values_mut().for_each(|(_, end)| end.push(Down::Lagging(is_lagging), 0));
         }
     }

@@ -11,7 +11,7 @@ use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Authored, Header, Kind, Record};
-use tessellate_wire::{GroupId, Hash, Refusal, Topic, codec};
+use tessellate_wire::{GroupId, Hash, Refusal, Topic};
 
 use super::audiences::Seat;
 use super::downlinks::LinkNumber;
@@ -22,25 +22,36 @@ const GROUP_BURST: Duration = Duration::from_secs(2);
 /// Past this many refused topics, the owner forgets a session and all its subscriptions.
 const MAX_BLOCKED_TOPICS: usize = 100_000;
 const MAX_HANDED_IN: usize = 4096;
+/// Few enough that they are still in the processor's cache when they have been hashed.
+const UPS_AT_ONCE: usize = 128;
+const SHORT_RECORDS: usize = 32;
 
 impl<S: Store> Owner<S> {
-    pub fn handle_ups(&mut self, link: LinkNumber, messages: Vec<Up>) {
-        let submitted = |message: &Up| submission(message).map(|(topic, _)| *topic);
-        let lookahead = self.look_ahead(&messages.iter().filter_map(submitted).collect::<Vec<_>>());
-        let mut digests = Record::digests(messages.iter().filter_map(lone_record)).into_iter();
-        let mut submissions = 0;
-        for message in messages {
-            if submission(&message).is_some() {
-                self.step_to(&lookahead, submissions);
-                submissions += 1;
+    /// Empties `messages`.
+    pub fn handle_ups(&mut self, link: LinkNumber, messages: &mut Vec<Up>) {
+        let mut messages = messages.drain(..);
+        while !messages.as_slice().is_empty() {
+            let next = || messages.as_slice().iter().take(UPS_AT_ONCE).filter_map(submission);
+            let lookahead = self.look_ahead(next().map(|(topic, _)| topic));
+            let digests = Record::digests(next().flat_map(|(topic, records)| {
+                records.iter().take(hashed_ahead(records)).map(move |record| (topic, record))
+            }));
+            let (mut submissions, mut digests) = (0, &digests[..]);
+            for message in messages.by_ref().take(UPS_AT_ONCE) {
+                let mut own: &[Hash] = &[];
+                if let Some((_, records)) = submission(&message) {
+                    self.step_to(&lookahead, submissions);
+                    self.prefetch_access(&lookahead, submissions);
+                    submissions += 1;
+                    (own, digests) = digests.split_at(hashed_ahead(records));
+                }
+                self.handle_up(link, message, own);
             }
-            let digest = lone_record(&message).and_then(|_| digests.next());
-            self.handle_up(link, message, digest);
         }
     }
 
-    /// `digest` is that of the message's [`lone_record`].
-    fn handle_up(&mut self, link: LinkNumber, message: Up, digest: Option<Hash>) {
+    /// `digests` are those of the message's records, if it has any that were [`hashed_ahead`].
+    fn handle_up(&mut self, link: LinkNumber, message: Up, digests: &[Hash]) {
         match message {
             Up::Closed { session } => {
                 self.audiences.forget(link.session(session));
@@ -50,7 +61,7 @@ impl<S: Store> Owner<S> {
             Up::Request { session, device, user, request } => {
                 let caller = Caller { session: link.session(session), device, user };
                 let (topic, operation) = (request.topic(), request.operation());
-                if let Err(refusal) = self.handle_request(caller, request, digest) {
+                if let Err(refusal) = self.handle_request(caller, request, digests) {
                     if operation == Operation::Submit
                         && self.audiences.block(topic, caller.session) > MAX_BLOCKED_TOPICS
                     {
@@ -83,12 +94,7 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    fn handle_request(
-        &mut self,
-        caller: Caller,
-        request: Request,
-        digest: Option<Hash>,
-    ) -> Result<(), Refusal> {
+    fn handle_request(&mut self, caller: Caller, request: Request, digests: &[Hash]) -> Result<(), Refusal> {
         if !self.cx.owns(request.topic().shard()) {
             return Err(Refusal::Later { retry_ms: 500 });
         }
@@ -96,10 +102,14 @@ impl<S: Store> Owner<S> {
             Request::Submit { topic, records, resend } => {
                 if !self.audiences.stays_blocked(&topic, caller.session, resend) {
                     self.check_submission(caller, topic, &records)?;
-                    let records = if resend { self.without_repeats(caller, topic, records) } else { records };
-                    match digest.filter(|_| !records.0.is_empty()) {
-                        Some(digest) => self.take_hashed(topic, records, &[digest], Some(caller.session)),
-                        None => self.take_all(topic, records, Some(caller.session)),
+                    let session = Some(caller.session);
+                    if resend {
+                        let records = self.without_repeats(caller, topic, records);
+                        self.take_all(topic, records, session);
+                    } else if digests.is_empty() {
+                        self.take_all(topic, records, session);
+                    } else {
+                        self.take_hashed(topic, records, digests, session);
                     }
                 }
             }
@@ -288,8 +298,7 @@ fn submission(message: &Up) -> Option<(&Topic, &Records)> {
     Some((topic, records))
 }
 
-/// Of a submission that holds just one, as most do. Those of many submissions are hashed side by side.
-fn lone_record(message: &Up) -> Option<(&Topic, &[u8])> {
-    let (topic, records) = submission(message)?;
-    Some((topic, codec::decode_first(&records.0).ok().filter(|(_, rest)| rest.is_empty())?.0))
+/// All of a short submission's records, or none of a long one's. Those of many submissions are hashed side by side.
+fn hashed_ahead(records: &Records) -> usize {
+    Some(records.iter().take(SHORT_RECORDS + 1).count()).filter(|count| *count <= SHORT_RECORDS).unwrap_or(0)
 }
