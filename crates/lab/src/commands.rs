@@ -131,11 +131,12 @@ impl Command {
         match self {
             Command::Run { workload: arguments, report, options } => {
                 let workload = arguments.load()?;
-                let (seed, cpus) = (arguments.overrides.seed, options.relay_cpus.as_deref());
+                let seed = arguments.overrides.seed;
+                let cpus = Some(options.relay_cpus.join(",")).filter(|all| !all.is_empty());
                 let nats = options
                     .nats
                     .as_ref()
-                    .map(|server| nats::play(server, &workload, seed, cpus))
+                    .map(|server| nats::play(server, &workload, seed, cpus.as_deref()))
                     .transpose()?;
                 let ours = Report::new(&workload, local::run(&arguments, &workload, &options)?);
                 return ours.beside(nats).publish(&report);
@@ -177,7 +178,7 @@ fn host(arguments: &HostArguments) -> Result<()> {
     ensure!(!nodes.is_empty(), "the layout puts no node on {}", arguments.host);
     let (timeline, clock, mut tally) = (workload.timeline(), RunClock::default(), Tally::new(&workload));
     ensure!(!Network::new(&workload.links, &timeline).cuts_trunks(), "only a local run can cut trunks");
-    let mut host = Host::start(nodes, None)?;
+    let mut host = Host::start(nodes, &[])?;
     let start = arguments
         .start_at
         .map_or_else(|| host.wait_until_ready().and_then(|()| local::agree_on_start()), Ok)?;

@@ -35,9 +35,12 @@ pub struct LocalOptions {
     /// Replaces the workload's `workers`.
     #[arg(long)]
     pub workers: Option<std::num::NonZeroUsize>,
-    /// Pins the nodes to these processors, such as `0-5`.
+    /// Pins the nodes to these processors, such as `0-5`. If repeated, each is for one relay and the last for the rest.
     #[arg(long)]
-    pub relay_cpus: Option<String>,
+    pub relay_cpus: Vec<String>,
+    /// Pins the workers that teams share.
+    #[arg(long)]
+    pub worker_cpus: Option<String>,
     /// Pins the workers that teams have to themselves, so that they take no time from the others.
     #[arg(long)]
     pub own_worker_cpus: Option<String>,
@@ -128,7 +131,7 @@ impl Relays {
             node.config.disk.memory = memory.path().into();
             node.save()?;
         }
-        let mut host = Host::start(cluster.nodes, options.relay_cpus.as_deref())?;
+        let mut host = Host::start(cluster.nodes, &options.relay_cpus)?;
         host.wait_until_ready()?;
         Ok(Relays { host, trunks, _memory: memory })
     }
@@ -159,8 +162,8 @@ impl Worker {
         let result = dir.join(format!("worker-{index}.json"));
         let is_own = index < reserved_workers(workload, count)
             || workload.teams.iter().all(|class| class.own_workers > 0);
-        let cpus = options.own_worker_cpus.as_deref().filter(|_| is_own);
-        let mut command = pinned(std::env::current_exe()?, cpus);
+        let cpus = if is_own { &options.own_worker_cpus } else { &options.worker_cpus };
+        let mut command = pinned(std::env::current_exe()?, cpus.as_deref());
         // A crowd of small devices would spend a third of its time on clearing them.
         let is_crowd = workload.teams.iter().any(|class| class.own_workers > 0 && class.count > 1);
         if is_own && !is_crowd {

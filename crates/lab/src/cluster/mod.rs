@@ -62,8 +62,12 @@ pub fn create(layout: Layout, workload: &Workload, dir: &Path) -> Result<Cluster
 }
 
 impl Host {
-    pub fn start(nodes: Vec<ClusterNode>, cpus: Option<&str>) -> Result<Host> {
-        let nodes = nodes.into_iter().map(|node| NodeProcess::start(node, cpus.map(Into::into)));
+    /// `cpus` has a list of processors for each relay. Its last also serves those that have none.
+    pub fn start(nodes: Vec<ClusterNode>, cpus: &[String]) -> Result<Host> {
+        let nodes = nodes.into_iter().map(|node| {
+            let own = cpus.get(node.id.relay.index()).or(cpus.last());
+            NodeProcess::start(node, own.cloned())
+        });
         Ok(Host { nodes: nodes.collect::<Result<_>>()? })
     }
 
