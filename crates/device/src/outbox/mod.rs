@@ -51,6 +51,14 @@ pub(crate) struct Permit {
     pub missing: Vec<Bytes>,
 }
 
+/// Where a restart finds the data of a blob's chunks.
+#[derive(Clone, Copy, PartialEq)]
+enum Kept {
+    InTheOutbox,
+    /// The outbox's rows leave it out, which halves what is written.
+    WithTheBlob,
+}
+
 impl Outbox {
     pub fn load<S: Store>(context: &mut Context<S>) -> Outbox {
         let mut outbox = Outbox::default();
@@ -117,34 +125,27 @@ impl Outbox {
         edits
     }
 
-    /// Also stores the attachment. The outbox's own rows leave the data out, which halves what is written.
+    /// Also stores the attachment.
     pub fn push_attachment<S: Store>(
         &mut self,
         core: &mut Core<S>,
         group: GroupId,
         content: &Bytes,
     ) -> BlobId {
-        let (stream, context) = (core.context.new_stream(), &mut core.context);
-        let blob = blob::id(core.id, stream);
-        let topic = Topic::Blob(group, blob);
-        blob::store(&mut context.rows, topic, content);
-        for (index, count, data) in blob::chunks(content) {
-            let chunk = |data| Cargo::Chunk { stream, index, count, data };
-            context.rows.put(Table::Outbox.numbered(topic, index), &chunk(Bytes::new()));
-            self.enqueue(context, topic, index, chunk(data));
-        }
-        blob
+        let stream = core.context.new_stream();
+        blob::store(&mut core.context.rows, Topic::Blob(group, blob::id(core.id, stream)), content);
+        self.push_chunks(core, group, stream, content, Kept::WithTheBlob)
     }
 
     fn push_blob<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
         let stream = core.context.new_stream();
-        self.push_chunks(core, group, stream, content)
+        self.push_chunks(core, group, stream, content, Kept::InTheOutbox)
     }
 
     pub fn push_snapshot<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
         let mut stream = core.context.new_stream();
         stream.0[..SNAPSHOT_MARK.len()].copy_from_slice(SNAPSHOT_MARK);
-        self.push_chunks(core, group, stream, content)
+        self.push_chunks(core, group, stream, content, Kept::InTheOutbox)
     }
 
     fn push_chunks<S: Store>(
@@ -153,14 +154,15 @@ impl Outbox {
         group: GroupId,
         stream: StreamId,
         content: &Bytes,
+        kept: Kept,
     ) -> BlobId {
         let blob = blob::id(core.id, stream);
+        let topic = Topic::Blob(group, blob);
         for (index, count, data) in blob::chunks(content) {
-            self.push(
-                &mut core.context,
-                Topic::Blob(group, blob),
-                Cargo::Chunk { stream, index, count, data },
-            );
+            let chunk = |data| Cargo::Chunk { stream, index, count, data };
+            let stored = if kept == Kept::InTheOutbox { data.clone() } else { Bytes::new() };
+            core.context.rows.put(Table::Outbox.numbered(topic, index), &chunk(stored));
+            self.enqueue(&mut core.context, topic, index, chunk(data));
         }
         blob
     }
@@ -266,7 +268,7 @@ impl Outbox {
                 let key = topic.group().filter(|_| permit.may_seal).and_then(|group| core.sealing_key(group));
                 if key.is_some() {
                     queue.hand_in(&mut core.context, &permit.missing);
-                    if queue.has_backlog && core.context.config.merge_backlog {
+                    if (queue.has_backlog || queue.has_burst()) && core.context.config.merge_backlog {
                         queue.merge_backlog::<D>();
                     }
                 }

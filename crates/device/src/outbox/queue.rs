@@ -24,6 +24,8 @@ const SETTLE_WITHIN: Duration = Duration::from_secs(8);
 /// Resending waits this long for a move to another relay.
 const MOVE_WITHIN: Duration = Duration::from_secs(1);
 const SUBMIT_BYTES: usize = 128 * 1024;
+/// So many in one turn come from a program, such as an import. Merging them spares every reader their signatures.
+const BURST_EDITS: usize = 8;
 
 /// Which entry each record in flight belongs to, by the number of its first row.
 pub(super) type Awaited = Map<Hash, (Topic, u64)>;
@@ -96,6 +98,10 @@ impl Queue {
 
     pub fn has_unsent(&self) -> bool {
         self.sent < self.entries.len()
+    }
+
+    pub fn has_burst(&self) -> bool {
+        self.sent + BURST_EDITS <= self.entries.len()
     }
 
     pub fn first_unsaved(&self) -> Option<&Entry> {

@@ -42,6 +42,27 @@ fn an_edit_leaves_before_it_reaches_the_devices_own_disk() {
 }
 
 #[test]
+fn a_burst_of_edits_in_one_turn_shares_a_record() {
+    use yrs::{Map, WriteTxn};
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    let edits: Vec<_> = world.act(ann, |core| {
+        let set = |key: u32| {
+            let ((), update) = core.document(group).unwrap().edit(|transaction| {
+                transaction.get_or_insert_map("map").insert(transaction, key.to_string(), "imported");
+            });
+            core.submit_edit(group, update.unwrap()).unwrap()
+        };
+        (0..100).map(set).collect()
+    });
+    world.run_until("each is saved", |world| {
+        edits.iter().all(|edit| world.device(ann).edit_state(group, *edit) == Ok(EditState::Saved))
+    });
+    await_key(&mut world, bob, group, "99");
+    assert_eq!((sent_epochs(&world, ann).len(), world.board(bob, group).len()), (1, 100));
+}
+
+#[test]
 fn edits_made_offline_are_sealed_in_the_newest_epoch_and_share_a_record() {
     let mut world = World::new(2);
     let ([ann, bob, eve], group) = team(&mut world);
