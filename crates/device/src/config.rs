@@ -18,7 +18,7 @@ pub struct Config {
     pub preferred_relay: Option<RelayId>,
     /// Whether to ask for an [`Event::Changed`](crate::Event::Changed) on boards that are not open.
     pub watch_closed_boards: bool,
-    /// Whether edits that piled up while offline or throttled may share a record.
+    /// Whether edits that piled up, in a burst or while offline or throttled, may share a record.
     pub merge_backlog: bool,
     /// Whether to take and check snapshots when a relay asks.
     pub takes_snapshots: bool,
