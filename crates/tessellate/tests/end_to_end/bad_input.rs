@@ -1,76 +1,14 @@
 //! Bad input ends its own connection or command, with the cause, and nothing else.
 
-use futures_util::{SinkExt, StreamExt};
 use serde_json::json;
-use tessellate_wire::crypto::Seed;
-use tessellate_wire::device::{Hello, Interest, Request, ToDevice, ToRelay};
-use tessellate_wire::identity::{Credential, SessionProof};
+use tessellate_wire::device::{Hello, Interest, Request};
 use tessellate_wire::limits::{MAX_FRAME_BYTES, MAX_RECORD_BYTES, PROTOCOL_VERSION};
-use tessellate_wire::record::{Header, Kind, Record};
-use tessellate_wire::{DeviceId, Refusal, SecretKey, StreamId, Topic, UserId, codec, encode};
+use tessellate_wire::record::Kind;
+use tessellate_wire::{Refusal, Topic, UserId};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_tungstenite::tungstenite::Message;
 
-use crate::harness::{Home, Outcome, Relays, Socket, dial, noise, soon, tessellate};
-
-/// A hand-driven connection to the first relay.
-struct RawDevice {
-    socket: Socket,
-    key: SecretKey,
-    hello: Hello,
-}
-
-impl RawDevice {
-    async fn connect(relays: &Relays) -> RawDevice {
-        let (node, file) = (relays.node(0), &relays.cluster.federation);
-        let mut socket = dial(&file.charter.federation, node.id).await.unwrap();
-        let first = socket.next().await.unwrap().unwrap().into_data();
-        let Ok((ToDevice::Challenge { challenge, .. }, _)) = codec::decode_first(&first) else {
-            panic!("no challenge")
-        };
-
-        let key = SecretKey::from(Seed([7; 32]));
-        let hello = Hello {
-            version: PROTOCOL_VERSION,
-            credential: Credential::issue(&Seed([8; 32]).into(), DeviceId(key.public().0)),
-            signature: key.sign(&SessionProof { relay: node.id.relay, challenge }),
-            token: file.token.clone(),
-            edition: file.charter.federation.edition(),
-        };
-        RawDevice { socket, key, hello }
-    }
-
-    fn greeting(&self) -> Vec<u8> {
-        encode(&ToRelay::Hello(Box::new(self.hello.clone())))
-    }
-
-    fn submit(&self, topic: Topic, kind: Kind, body: &[u8]) -> Request {
-        let author = DeviceId(self.key.public().0);
-        let header = Header { kind, epoch: 0, author, stream: StreamId([0; 8]), sequence: 0 };
-        let record = Record::author(&topic, header, body, &self.key);
-        Request::Submit { topic, records: [record.as_slice()].into_iter().collect(), resend: true }
-    }
-
-    /// `None` if the relay hangs up without saying why.
-    async fn refusal_of(mut self, frame: Vec<u8>) -> Option<Refusal> {
-        // The relay may hang up before a large frame is out.
-        let _ = self.socket.send(Message::binary(frame)).await;
-        while let Some(Ok(Message::Binary(frame))) = soon(self.socket.next()).await {
-            for message in codec::messages(&frame) {
-                if let ToDevice::Goodbye(refusal) | ToDevice::Refused { refusal, .. } = message.unwrap() {
-                    return Some(refusal);
-                }
-            }
-        }
-        None
-    }
-
-    async fn refusal_of_request(self, request: Request) -> Option<Refusal> {
-        let frame = [self.greeting(), encode(&ToRelay::Request(request))].concat();
-        self.refusal_of(frame).await
-    }
-}
+use crate::harness::{Home, Outcome, RawDevice, Relays, noise, soon, tessellate};
 
 #[tokio::test]
 async fn a_relay_turns_bad_devices_away_and_serves_on() {

@@ -122,6 +122,20 @@ async fn a_download_cut_at_nine_tenths_resumes_while_edits_flow() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_edit_overtakes_an_upload_on_the_same_connection() {
+    let relays = Relays::start_with(1, |node| node.limits.device_bytes_per_s = 4_000_000);
+    let [(_, alices), (_, bobs)] = team([relays.options(0), relays.options(1)]).await;
+    let (_, uploaded) = alices.add_attachment(&noise(50_000_000)).unwrap();
+    let taken = relays.node(0).report().unwrap().core.records_taken;
+    eventually(|| relays.node(0).report().unwrap().core.records_taken > taken + 20);
+
+    soon(alices.saved(set(&alices, "meanwhile", "1"))).await.unwrap();
+    eventually(|| contents(&bobs).len() == 1);
+    assert_eq!(alices.status().unwrap().unsaved_attachments, 1);
+    soon(uploaded).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_newcomer_reads_a_long_history_with_every_author_gone() {
     let relays = Relays::start_with(1, |node| {
         node.limits.snapshot_after_records = 100;

@@ -1,10 +1,11 @@
 //! What one device, board or user may take, and what the others feel of it.
 
-use tessellate_sdk::{Client, Event};
-use tessellate_wire::Refusal;
+use tessellate_sdk::{Client, Connectivity, Event};
+use tessellate_wire::device::{Interest, Request, ToRelay};
+use tessellate_wire::{Refusal, Topic, UserId, encode};
 use tokio::sync::broadcast::Receiver;
 
-use crate::harness::{Relays, contents, eventually, new_user, noise, set, soon, team};
+use crate::harness::{RawDevice, Relays, contents, eventually, new_user, noise, set, soon, team};
 
 async fn next_refusal(events: &mut Receiver<Event>) -> Refusal {
     soon(async {
@@ -97,4 +98,36 @@ async fn a_user_creates_only_so_many_groups() {
     drop(create(&alice));
     assert!(matches!(next_refusal(&mut events).await, Refusal::Quota(what) if what.contains("groups")));
     soon(create(&bob)).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_device_gets_only_so_many_connections_and_subscriptions() {
+    let relays = Relays::start_with(1, |node| {
+        (node.limits.sessions_per_device, node.limits.subscriptions_per_session) = (2, 8);
+    });
+    let (first, _second) = (RawDevice::admitted(&relays).await, RawDevice::admitted(&relays).await);
+    let third = RawDevice::connect(&relays).await;
+    let greeting = third.greeting();
+    assert_eq!(third.refusal_of(greeting).await, Some(Refusal::Quota("connections of one device".into())));
+
+    let subscribe =
+        |nth| Request::Subscribe { topic: Topic::Keys(UserId([nth; 32])), interest: Interest::Hint };
+    let frame = (0..9).flat_map(|nth| encode(&ToRelay::Request(subscribe(nth)))).collect();
+    assert_eq!(first.refusal_of(frame).await, Some(Refusal::Quota("subscriptions of one connection".into())));
+
+    let [(_, board)] = team([relays.options(0)]).await;
+    soon(board.saved(set(&board, "a", "1"))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_with_no_room_for_a_connection_sends_the_device_to_another_relay() {
+    let relays = Relays::start_with(1, |node| node.limits.sessions = 1);
+    let _seated = RawDevice::admitted(&relays).await;
+    let [(alice, board)] = team([relays.options(0)]).await;
+    soon(board.saved(set(&board, "a", "1"))).await.unwrap();
+    let connectivity = alice.connectivity().unwrap();
+    assert!(
+        matches!(connectivity, Connectivity::Online { node, .. } if node != relays.node(0).id),
+        "{connectivity:?}"
+    );
 }

@@ -16,6 +16,7 @@ mod membership;
 mod old_stores;
 mod operations;
 mod packaging;
+mod presence;
 mod secrecy;
 mod snapshots;
 mod upkeep;

@@ -6,7 +6,7 @@ use tessellate_sdk::{GroupId, InviteLink, Role};
 use tessellate_wire::identity::{AdmissionToken, Grant};
 use tessellate_wire::{Rng, SecretKey, crypto::Seed};
 
-use crate::harness::{Home, Relays, copy_folder, files_under};
+use crate::harness::{Home, Relays, copy_folder, holds};
 
 #[test]
 fn relays_store_and_log_no_plaintext() {
@@ -135,9 +135,4 @@ fn relays_never_hold_a_links_secret_and_a_link_with_another_admits_nobody() {
     let (name, secret) = link.split_once('.').unwrap();
     assert!(holds(&relays.cluster.dir, &name.parse::<GroupId>().unwrap().0));
     assert!(!holds(&relays.cluster.dir, &secret.parse::<Seed>().unwrap().0));
-}
-
-fn holds(folder: &std::path::Path, needle: &[u8]) -> bool {
-    let mut files = files_under(folder).into_iter().map(|path| std::fs::read(path).unwrap());
-    files.any(|bytes| memchr::memmem::find(&bytes, needle).is_some())
 }

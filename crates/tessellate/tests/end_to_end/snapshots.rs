@@ -5,9 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use tessellate_sdk::{Board, Client, Event, Options, Role};
+use tessellate_device::YrsDocument;
+use tessellate_sdk::yrs::{Map, WriteTxn};
+use tessellate_sdk::{Board, Client, Event, GroupId, Options, Role};
+use tessellate_wire::Topic;
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::record::{Header, Kind};
 
-use crate::harness::{Downlink, Relays, contents, eventually, new_user, set, soon, team};
+use crate::harness::{Downlink, Puppet, Relays, contents, eventually, new_user, set, soon, team};
 
 fn eager_relays() -> Relays {
     Relays::start_with(1, |node| (node.limits.snapshot_after_records, node.limits.trim_grace_s) = (50, 0))
@@ -36,7 +41,10 @@ async fn write(board: &Board, name: &str, count: usize) -> Vec<String> {
 }
 
 /// What a new member reads once every author has gone.
-async fn read_alone(relays: &Relays, authors: [(Client, Board); 2]) -> BTreeMap<String, String> {
+async fn read_alone<const N: usize>(
+    relays: &Relays,
+    authors: [(Client, Board); N],
+) -> BTreeMap<String, String> {
     let (newcomer, group) = (new_user(relays.options(4)).await, authors[0].1.group().id());
     soon(authors[0].1.group().add(&[newcomer.user()], Role::Viewer).unwrap()).await.unwrap();
     for (author, _) in authors {
@@ -45,6 +53,118 @@ async fn read_alone(relays: &Relays, authors: [(Client, Board); 2]) -> BTreeMap<
     let board = newcomer.group(group).open_board().unwrap();
     soon(board.sync()).await.unwrap();
     contents(&board)
+}
+
+/// An admin that takes no part in snapshots, and two editors that do, at relays of their own.
+async fn with_two_editors(relays: &Relays) -> ([(Client, Board); 1], [Puppet; 2]) {
+    let mut options = writer(relays, 2);
+    options.config.takes_snapshots = false;
+    let (admin, editors) = (team([options]).await, [0, 1].map(|relay| Puppet::new_user(relays, relay)));
+    let group = admin[0].1.group();
+    soon(group.add(&editors.each_ref().map(Puppet::user), Role::Editor).unwrap()).await.unwrap();
+    for (id, editor) in (1..).zip(&editors) {
+        editor.lock().core.open_board(group.id(), YrsDocument::new(id)).unwrap();
+        await_sync(editor, group.id());
+    }
+    (admin, editors)
+}
+
+fn await_sync(editor: &Puppet, group: GroupId) {
+    editor.lock().core.sync_board(group);
+    eventually(|| editor.lock().core.board_status(group).is_synced);
+}
+
+/// Counts the snapshots that the editor proposes, and those that it confirms.
+fn count_notices(editor: &Puppet) -> Arc<[AtomicUsize; 2]> {
+    let counts = Arc::<[AtomicUsize; 2]>::default();
+    let counter = counts.clone();
+    editor.lock().outgoing = Box::new(move |request| {
+        if let Request::Submit { records, .. } = request {
+            let notices = records.iter().filter_map(Header::of).filter(|it| it.kind == Kind::Snapshot);
+            notices.for_each(|notice| _ = counter[notice.sequence as usize].fetch_add(1, Relaxed));
+        }
+        true
+    });
+    counts
+}
+
+fn has_heard(editor: &Puppet, is_wanted: impl Fn(&ToDevice) -> bool) -> bool {
+    editor.lock().heard.iter().any(is_wanted)
+}
+
+fn asks_for_snapshot(message: &ToDevice) -> bool {
+    matches!(message, ToDevice::SnapshotWanted { confirm: None, .. })
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_wrong_snapshot_is_not_confirmed_and_a_later_one_is() {
+    let relays = eager_relays();
+    let (admin, [faulty, checker]) = with_two_editors(&relays).await;
+    let (board, group) = (&admin[0].1, admin[0].1.group().id());
+    write(board, "early", 20).await;
+    await_sync(&faulty, group);
+    // Its document loses its contents behind the device's back, and only it takes snapshots.
+    faulty.lock().core.document(group).unwrap().edit(|edit| edit.get_or_insert_map("board").clear(edit));
+    checker.lock().incoming = Box::new(|message| !asks_for_snapshot(message));
+    let notices = count_notices(&checker);
+
+    write(board, "middle", 60).await;
+    eventually(|| {
+        has_heard(&checker, |message| matches!(message, ToDevice::Page { topic: Topic::Blob(..), .. }))
+    });
+    // A right snapshot needs one more round of witnesses.
+    (0..3).for_each(|_| await_sync(&checker, group));
+    assert_eq!((notices[1].load(Relaxed), trimmed(&relays)), (0, 0));
+
+    faulty.restart_after(Duration::ZERO);
+    faulty.lock().core.open_board(group, YrsDocument::new(3)).unwrap();
+    await_sync(&faulty, group);
+    write(board, "late", 300).await;
+    eventually(|| trimmed(&relays) > 0);
+    [faulty, checker].iter().for_each(|editor| editor.lock().is_offline = true);
+    assert_eq!(read_alone(&relays, admin).await.len(), 380);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn two_snapshots_that_race_lose_nothing() {
+    let relays = eager_relays();
+    let (admin, editors) = with_two_editors(&relays).await;
+    // No relay learns of either snapshot until both are taken.
+    for editor in &editors {
+        editor.lock().outgoing = Box::new(|request| !matches!(request, Request::Submit { .. }));
+    }
+    let mut saved = Vec::new();
+    while !editors.iter().all(|editor| has_heard(editor, asks_for_snapshot)) {
+        saved.extend(write(&admin[0].1, &saved.len().to_string(), 5).await);
+        assert!(saved.len() < 1000, "one was never asked");
+    }
+    editors.iter().for_each(|editor| await_sync(editor, admin[0].1.group().id()));
+    let notices = editors.each_ref().map(count_notices);
+    eventually(|| notices.iter().all(|notices| notices[0].load(Relaxed) > 0) && trimmed(&relays) > 0);
+
+    editors.iter().for_each(|editor| editor.lock().is_offline = true);
+    saved.sort();
+    assert!(read_alone(&relays, admin).await.into_keys().eq(saved));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn relays_give_back_the_space_of_what_was_overwritten() {
+    const EDIT_BYTES: usize = 10_000;
+    let relays = eager_relays();
+    let authors = team([writer(&relays, 0), writer(&relays, 1)]).await;
+    let (board, value) = (&authors[0].1, "x".repeat(EDIT_BYTES));
+    // With no second writer to confirm a snapshot, the whole history reaches the tables.
+    authors[1].0.set_online(false).unwrap();
+    let edits: Vec<_> = (0..2_000).map(|_| set(board, "shape", &value)).collect();
+    soon(board.saved(edits[1_999])).await.unwrap();
+    let tables = || relays.cluster.nodes.iter().map(|node| node.report().unwrap().stored_bytes as usize);
+    eventually(|| tables().all(|bytes| bytes > 2_000 * EDIT_BYTES));
+
+    authors[1].0.set_online(true).unwrap();
+    soon(authors[1].1.sync()).await.unwrap();
+    write(board, "small", 3_000).await;
+    eventually(|| tables().all(|bytes| bytes < 200 * EDIT_BYTES));
+    assert_eq!(read_alone(&relays, authors).await.len(), 3_001);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

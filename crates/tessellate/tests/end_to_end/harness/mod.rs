@@ -4,6 +4,7 @@ mod downlink;
 mod home;
 mod operator;
 mod puppet;
+mod raw;
 mod relays;
 mod sdk;
 
@@ -13,7 +14,8 @@ use std::time::{Duration, Instant};
 pub use downlink::Downlink;
 pub use home::{Home, Outcome, tessellate};
 pub use operator::{operator, status_once_safe};
-pub use puppet::{Puppet, Socket, dial};
+pub use puppet::Puppet;
+pub use raw::RawDevice;
 pub use relays::Relays;
 pub use sdk::{contents, new_user, set, team};
 
@@ -39,6 +41,12 @@ pub fn eventually(mut condition: impl FnMut() -> bool) {
 pub fn files_under(folder: &Path) -> Vec<PathBuf> {
     let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.flat_map(|path| if path.is_dir() { files_under(&path) } else { vec![path] }).collect()
+}
+
+/// Whether any file under the folder has these bytes.
+pub fn holds(folder: &Path, needle: &[u8]) -> bool {
+    let mut files = files_under(folder).into_iter().map(|path| std::fs::read(path).unwrap());
+    files.any(|bytes| memchr::memmem::find(&bytes, needle).is_some())
 }
 
 /// Replaces `to` with a copy of `from`.
