@@ -1,5 +1,6 @@
 //! Membership on the whole system: real relays and devices, in virtual time.
 
+mod ageing;
 mod bursts;
 mod conflicts;
 mod copies;

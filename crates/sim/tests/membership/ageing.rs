@@ -1,0 +1,78 @@
+//! What a relay keeps of a group as the years pass.
+
+use std::collections::BTreeMap;
+
+use tessellate_device::membership::Change;
+use tessellate_sim::{Dev, World, relay};
+use tessellate_wire::{GroupId, RelayId, Topic, encode};
+
+use crate::support::{Membership, seconds};
+
+/// Bytes by a row's table, or by the kind of a topic.
+fn holdings(world: &mut World, relay: RelayId, group: GroupId) -> BTreeMap<String, i64> {
+    let owner = world.federation().owner(relay, group.shard());
+    let (store, mut bytes) = (world.store(owner), BTreeMap::<String, i64>::new());
+    for (key, value) in store.scan(&[]..&[u8::MAX], usize::MAX) {
+        *bytes.entry(char::from(key[0]).into()).or_default() += (key.len() + value.len()) as i64;
+    }
+    for topic in store.topics(&[], usize::MAX) {
+        let kind = match topic {
+            Topic::Board(_) => "board",
+            Topic::Blob(..) => "blobs",
+            Topic::Intents(_) => "intents",
+            Topic::Keys(_) => "keys",
+            Topic::Inbox(_) => "inbox",
+        };
+        for span in store.logs(&topic) {
+            let run = store.read(&topic, span.log, span.base.position, usize::MAX);
+            *bytes.entry(kind.into()).or_default() += run.map_or(0, |run| run.records.0.len() as i64);
+            *bytes.entry("heads".into()).or_default() += encode(&span).len() as i64;
+        }
+    }
+    bytes
+}
+
+/// Repeats something, and returns the bytes that a relay has gained each time.
+fn cost(world: &mut World, group: GroupId, what: &str, act: impl Fn(&mut World, usize)) -> i64 {
+    const TIMES: i64 = 20;
+    let before = holdings(world, relay(4), group);
+    (0..TIMES as usize).for_each(|nth| act(world, nth));
+    world.run_for(seconds(60));
+    let mut gained = holdings(world, relay(4), group);
+    gained.iter_mut().for_each(|(kind, bytes)| *bytes = (*bytes - before.get(kind).unwrap_or(&0)) / TIMES);
+    gained.retain(|_, bytes| *bytes != 0);
+    let total = gained.values().sum();
+    println!("{what}: {total} bytes, {gained:?}");
+    total
+}
+
+/// These are the figures in docs/storage.md, with a little room.
+#[test]
+fn what_no_snapshot_frees_is_small() {
+    let mut world = World::new(1);
+    let (members, [guest]): ([Dev; 5], _) = (world.add_users(), world.add_users());
+    let group = world.group_of(members[0], &members[1..]);
+    members.iter().zip(RelayId::ALL).for_each(|(member, relay)| world.prefer_relay(*member, relay));
+    world.run_for(seconds(60));
+
+    let rotation = cost(&mut world, group, "a key rotation", |world, nth| {
+        world.commit(members[nth % 5], group, Change::Rotate);
+    });
+    let visit = cost(&mut world, group, "adding and removing a user", |world, _| {
+        world.commit(members[0], group, world.adding(&[guest]));
+        // By then it has replaced the key package.
+        world.run_for(seconds(12));
+        world.commit(members[0], group, world.removing(guest));
+    });
+    let start = cost(&mut world, group, "a device's restart", |world, nth| {
+        world.restart(members[nth % 5]);
+        world.run_for(seconds(2));
+    });
+    let edit = cost(&mut world, group, "an edit", |world, nth| world.save(members[nth % 5], group, "key"));
+    let crash = cost(&mut world, group, "a node's crash and an edit", |world, nth| {
+        world.restart(relay(nth % 5));
+        world.run_for(seconds(20));
+        world.save(members[nth % 5], group, "key");
+    });
+    assert!(rotation < 2_500 && visit < 7_500 && start == 0 && crash - edit < 100);
+}
