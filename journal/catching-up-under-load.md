@@ -55,7 +55,8 @@ with them. At 2,250 neither had recovered when the run ended, in two runs each. 
 
 Those starved runs ended with hundreds of violations, nearly all for work that was not done yet. Some were of `removal_holds`, so I read eight histories. In seven the device had been added again,
 and the checker did not count that because the asker had no outcome yet. In the eighth a removal took 6.7 s, and the removed device got an old-epoch edit that was made just after someone was told. That fits
-relays that lag by more than the 2 s for which a removal waits, which the guarantees now name. I did not trace it.
+relays that lag by more than the 2 s for which a removal waits, which was [scripted and mended later](enforcing-a-removal.md#a-relay-that-is-late-and-not-silent).
+The checker now takes the epoch of such an add from another member's roster. The added device's own word would have excused a real leak.
 
 ## What is left
 

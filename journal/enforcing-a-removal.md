@@ -28,6 +28,26 @@ With one relay down it waits no longer than before, except just after a link has
 
 We decided against waiting for a silent relay every time, which would slow every removal by 2 s for as long as one is down, and still only narrow the race.
 
+## A relay that is late, and not silent
+
+Starved runs showed the leak once with every link up. No relay's trace of that run exists, so we scripted the two ways in which a relay can be late. Everything that
+its peers send comes 4 s late, or it answers pings at once, as an overloaded node does, and is slow with epochs. Both leaked when the 2 s ran out.
+
+| Option | Why not |
+|---|---|
+| A late relay holds back its own devices' edits. | When all five are starved nobody could edit. |
+| Wait 10 s for any relay that is in touch. | One that merely ignores epochs would slow every removal that much. |
+| Wait twice a relay's lag longer, by its late answers or its word that it is busy. | Chosen. Once to hear of the epoch, and once to fetch it. |
+
+A liar can feign lag, so the wait ends at 10 s. That is the price: it can keep members in the old epoch for 8 s more, and an overloaded relay slows removals by its lag.
+The wait does not stop edits at the late relay from reaching the removed device. It keeps anyone from being told that they have stopped.
+
+## Two removals for one stale relay
+
+The audit then saw a leak 2 s after two stale relays came up, although a device that knew was connected. A device brings a relay its epochs one at a time, and
+took the relay's announcement as the call for the next. An earlier removal was withheld for 2 s, so the later one stayed on the device. Our first script had
+one removal and passed. The relay now answers the device that brought an epoch as soon as it holds it.
+
 ## The check
 
 The simulator now notes the epoch that a record's origin held, and fails if a device with no seat from then on is sent the record.

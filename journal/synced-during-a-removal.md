@@ -54,3 +54,17 @@ waits while it holds records of an epoch that it is still fetching. That ends, b
 
 For the last row, a reader cannot tell such an edit from one that will never count: both lie under one fence. The signer could publish its pledge
 with its fence. That takes a scan of the pledge rows at every removal, and still fails while the signer is out of reach, so it was not built.
+
+## The audit's other case
+
+A later run of 5de863d had a newcomer's `show` lack five edits, whose authors had been removed 2 to 21 s *before* it began. So the order above
+could not be the cause. The record gave three clues. The five were every removed writer's edit since some point, and nothing else was missing. The device
+had them after its next command. And the read took 0.77 s, which is the wait for stragglers, so only three witnesses answered. One of those was a new operator that had
+called itself caught up 5 s earlier, on a starved core.
+
+Fences count once three witnesses hold them. A third witness that lags is covered, so the board was "synced", while the fences stayed hearsay.
+`tests/edits/new_operator.rs` plays that. On 5de863d it lacks exactly the five edits, and 64 of 120 variants with trimming lack some. All 120 pass
+on today's code, by the second half of the chosen rule: unconfirmed evidence that would make a record count holds up the sync.
+The relays' logs do not say how far the new one lagged on that board, so this is the only cause we found that fits, and not a proof.
+
+The script's first draft lacked one edit, not five. A member's later edits built on the other four, and so made them count.

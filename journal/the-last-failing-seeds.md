@@ -52,10 +52,10 @@ made by mends on this page.
 | Seed | Cause | Mend |
 |---|---|---|
 | 110290, 112904, 147145 | We had passed urgency on after an empty answer too. Peers that had all freed a blob passed it round for ever, and the node never counted as repaired. | Only after no answer. |
-| 154371 | A newcomer did not follow one of a snapshot's logs, since its relay had another story under that name, but kept the places of waiting records in it. Two fences over the other story then made a removed writer's unsaved edits count, on that board alone. | Those places are dropped. No script covers this; the seed shows it only at that commit. |
+| 154371 | A newcomer did not follow one of a snapshot's logs, since its relay had another story under that name, but kept the places of waiting records in it. Two fences over the other story then made a removed writer's unsaved edits count, on that board alone. | Those places are dropped. `tests/edits/names.rs` scripts it. |
 | 156453 | A copy of a device reported an edit as stored, and the original then lost it in a power cut. The check asked the original. | It asks the device that first reported the edit. |
 
 So a clean sweep of the seeds that guided the work says little about the rest.
 
 The last sweep, at 13434d0, failed 88263: a reader that had been synced went home, met the liar's stories under other names, and was still
-reading them again, one record to a page, when the minute ended. That is the cost which [second stories](second-stories.md) left unbuilt. It is not mended.
+reading them again, one record to a page, when the minute ended. That is the cost which [second stories](second-stories.md) left unbuilt. It was [mended later](names-and-fences.md).

@@ -112,7 +112,7 @@ impl Audit {
             newcomer.feed.cursor.confirm(&[&cursor.confirmed()], 1);
             newcomer.replica.admit_confirmed(cursor);
             let accepted = newcomer.replica.retry(core, &newcomer.feed.cursor);
-            newcomer.updates.extend(accepted.into_iter().map(|accepted| accepted.update));
+            newcomer.updates.extend(accepted.into_iter().map(|(accepted, _)| accepted.update));
             for (edits, update, _) in outbox.own_edits(own.group) {
                 let (stream, sequence) = (edits.first.stream, edits.first.sequence);
                 let is_later =

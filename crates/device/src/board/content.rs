@@ -6,12 +6,13 @@ use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::{GroupId, Set, Time, Topic};
 
+use super::evidence::Verdict;
 use super::journal::Journal;
 use super::kept::Kept;
 use super::premises::Premises;
 use super::replica::{Accepted, Replica, stream_of};
 use crate::context::{Core, Standing};
-use crate::cursor::{Arrival, Cursor};
+use crate::cursor::{Arrival, Cursor, Place};
 use crate::document::apply_all;
 use crate::feed::Feed;
 use crate::membership::Authority;
@@ -33,6 +34,8 @@ pub(super) struct Content<D> {
     pub premises: Premises,
     /// The document holds edits that no other member will merge.
     pub is_tainted: bool,
+    /// How far snapshots have taken it since it was opened.
+    pub skipped: Cursor,
     /// Whatever is still in doubt will stay so.
     has_given_up: bool,
     journal: Journal,
@@ -71,6 +74,7 @@ impl<D: Document> Content<D> {
             premises: Premises::new(&kept, outbox.held_back(group)),
             kept,
             is_tainted: core.context.rows.get_bytes(&Table::Tainted.of_group(group)).is_some(),
+            skipped: Cursor::default(),
             has_given_up: false,
             journal,
             unapplied: Vec::new(),
@@ -150,7 +154,11 @@ impl<D: Document> Content<D> {
         is_synced: bool,
     ) {
         loop {
-            for accepted in self.replica.retry(core, cursor) {
+            let mut unchecked = Vec::new();
+            for (accepted, verdict) in self.replica.retry(core, cursor) {
+                if let Verdict::CountsByName(end) = verdict {
+                    unchecked.push((end, accepted.update.clone()));
+                }
                 self.checkpoint_at.get_or_insert(core.context.now() + CHECKPOINT_EVERY);
                 self.may_need_doubtful = true;
                 let is_behind_kept =
@@ -164,6 +172,7 @@ impl<D: Document> Content<D> {
                     self.kept.push(cursor, arrival, sequence);
                 }
             }
+            unchecked.into_iter().for_each(|(end, update)| self.make_sure_of(core, outbox, end, update));
             let is_stuck = is_behind && self.document.is_missing_dependencies();
             if !is_stuck || self.unapplied_bytes > GATHER_BYTES {
                 self.apply(core);
@@ -253,6 +262,16 @@ impl<D: Document> Content<D> {
         }
         for (edits, epoch, update) in unapplied {
             core.context.emit(Event::Merged { group: self.group, edits, epoch, update });
+        }
+    }
+
+    /// The update has counted by a fence whose head at `end` could not be checked. A writer makes it count for
+    /// all. A viewer reads the board again, unless a snapshot hides that head: its writers could not check it either.
+    fn make_sure_of<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, end: Place, update: Bytes) {
+        match core.standing(self.group) {
+            Standing::Writer if !update.is_empty() => self.publish(core, outbox, update),
+            Standing::Reader => self.is_tainted |= !self.skipped.has_read(end),
+            _ => {}
         }
     }
 

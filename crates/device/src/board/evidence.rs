@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::log::{Heads, LogId};
+use tessellate_wire::log::LogId;
 use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::{Federation, GroupId, Hash, RelayId, RelaySet, Time};
 
@@ -27,6 +27,23 @@ pub(super) struct Hearsay {
     pub evidence: Evidence,
     pub place: Place,
     pub heard_at: Time,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Verdict {
+    Waits,
+    Counts,
+    /// It rests on a fence that came after the hash at this place was forgotten. If that is false, members
+    /// that could check it do not count the record.
+    CountsByName(Place),
+}
+
+/// A fenced head that a record lies under.
+struct Cover {
+    relay: RelayId,
+    end: Place,
+    /// By its hash, and not only by its log's name.
+    is_checked: bool,
 }
 
 /// Whether a relay signed the record with a key that the device has yet to hear of.
@@ -92,13 +109,25 @@ impl Evidence {
 
     /// Whether two relays held the record before they knew of the epoch `lost_in`, or signed for it.
     /// A fenced head counts once it is confirmed, since a liar may fence a story that it shows to one device.
-    pub fn vouches_for(&self, cursor: &Cursor, digest: &Hash, places: &[Place], lost_in: u64) -> bool {
-        self.vouches_by(cursor, digest, places, lost_in, |end| cursor.is_confirmed(end))
+    pub fn judge(&self, cursor: &Cursor, digest: &Hash, places: &[Place], lost_in: u64) -> Verdict {
+        if self.proved.contains(digest) {
+            return Verdict::Counts;
+        }
+        let covers = || self.covers(cursor, places, lost_in).filter(|cover| cursor.is_confirmed(cover.end));
+        let checked: RelaySet = covers().filter(|cover| cover.is_checked).map(|cover| cover.relay).collect();
+        let relays = covers().map(|cover| cover.relay).collect::<RelaySet>().len();
+        if relays < SAVED_RELAYS {
+            return Verdict::Waits;
+        }
+        // With one to spare, it does not matter which of them lies.
+        let unchecked = covers().find(|cover| !checked.contains(cover.relay) && relays == SAVED_RELAYS);
+        unchecked.map_or(Verdict::Counts, |cover| Verdict::CountsByName(cover.end))
     }
 
-    /// The same, if witnesses confirm all that is read.
+    /// Whether the record counts if witnesses confirm all that is read.
     pub fn may_vouch_for(&self, cursor: &Cursor, digest: &Hash, places: &[Place], lost_in: u64) -> bool {
-        self.vouches_by(cursor, digest, places, lost_in, |_| true)
+        let relays: RelaySet = self.covers(cursor, places, lost_in).map(|cover| cover.relay).collect();
+        self.proved.contains(digest) || relays.len() >= SAVED_RELAYS
     }
 
     pub fn has_unconfirmed_heads(&self, cursor: &Cursor) -> bool {
@@ -123,29 +152,19 @@ impl Evidence {
         other.fences.iter().all(|fence| self.fences.contains(fence)) && other.proved.is_subset(&self.proved)
     }
 
-    fn vouches_by(
-        &self,
-        cursor: &Cursor,
-        digest: &Hash,
-        places: &[Place],
-        lost_in: u64,
-        is_held: impl Fn(Place) -> bool,
-    ) -> bool {
-        let is_under = |heads: &Heads, &(log, position): &Place| {
-            heads.iter().any(|&(name, head)| {
-                // Of a fence that arrives after the hashes are forgotten, only the name can be checked.
-                let is_found =
-                    || self.found_in.get(&head.hash).map_or(name == log, |logs| logs.contains(&log));
-                let relation = cursor.relation(log, head);
-                position <= head.position
-                    && (relation == Relation::Read || (relation == Relation::Confirmed && is_found()))
-                    && is_held((log, head.position))
+    fn covers(&self, cursor: &Cursor, places: &[Place], lost_in: u64) -> impl Iterator<Item = Cover> {
+        let in_time = self.fences.iter().filter(move |(_, fence)| fence.epoch <= lost_in);
+        let heads = in_time.flat_map(|(relay, fence)| fence.heads.iter().map(move |held| (*relay, *held)));
+        heads.flat_map(move |(relay, (name, head))| {
+            places.iter().filter(move |place| place.1 <= head.position).filter_map(move |&(log, _)| {
+                let is_checked = match (cursor.relation(log, head), self.found_in.get(&head.hash)) {
+                    (Relation::Read, _) => true,
+                    (Relation::Confirmed, Some(logs)) if logs.contains(&log) => true,
+                    (Relation::Confirmed, None) if name == log => false,
+                    _ => return None,
+                };
+                Some(Cover { relay, end: (log, head.position), is_checked })
             })
-        };
-        let fences = self.fences.iter().filter(|(_, fence)| {
-            fence.epoch <= lost_in && places.iter().any(|place| is_under(&fence.heads, place))
-        });
-        self.proved.contains(digest)
-            || fences.map(|(relay, _)| *relay).collect::<RelaySet>().len() >= SAVED_RELAYS
+        })
     }
 }

@@ -89,6 +89,7 @@ impl<D: Document> Full<D> {
     pub fn rename(&mut self, renaming: &Renaming) {
         self.content.kept.rename(renaming);
         self.content.replica.rename(renaming);
+        self.content.skipped.rename(renaming);
         self.audit = None;
     }
 

@@ -12,6 +12,7 @@ use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Map, Set, Time, Topic};
 
+use super::evidence::Verdict;
 use super::replica::{Replica, StreamKey};
 use crate::Store;
 use crate::context::Core;
@@ -245,8 +246,9 @@ impl Kept {
         if self.doubted_at.is_some() {
             self.retain(|Merged { digest, place, lost_in, .. }, is_orphan| {
                 is_orphan
-                    || !lost_in
-                        .is_some_and(|epoch| evidence.vouches_for(cursor, digest, place.as_slice(), epoch))
+                    || !lost_in.is_some_and(|epoch| {
+                        evidence.judge(cursor, digest, place.as_slice(), epoch) == Verdict::Counts
+                    })
             });
         }
         self.missed_at = self.has_orphans().then(|| self.missed_at.unwrap_or(now));

@@ -120,6 +120,7 @@ impl Snapshot {
         content.note_applied(self.state);
         content.replica.absorb(&self.streams, self.pending);
         cursor.skip_to(&reach);
+        content.skipped.skip_to(&reach);
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
         content.kept.handle_snapshot(cursor, &self.streams);
         let streams = (self.streams.into_iter())

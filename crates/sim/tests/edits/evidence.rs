@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_device::membership::Change;
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{Head, LogId, Records, Run};
@@ -226,4 +226,41 @@ fn a_fence_over_a_story_that_a_liar_shows_to_one_device_counts_for_nothing() {
     relay(4).others().for_each(|peer| tell(&mut world, peer, group, run(3, Records::one(&fence))));
     world.run_for(Duration::from_secs(60));
     assert_eq!([ann, bob].map(|device| world.board(device, group).len()), [0, 0]);
+}
+
+/// Only relay 3 had Eve's edit in time. Bob has forgotten the hashes when the liar's fence comes, and Ann has not.
+fn boards_after_a_late_fence_with_a_false_hash(bobs_role: Role) -> [usize; 2] {
+    let mut world = World::new(10);
+    let ([ann, bob, eve], group) = team(&mut world);
+    if bobs_role == Role::Viewer {
+        world.commit(ann, group, Change::SetRole { user: world.user(bob), role: bobs_role });
+    }
+    world.close(ann, group);
+    let edit = swallow_last_edit(&mut world, eve, group, "late");
+    let run = |run, records| Run { log: LogId { relay: relay(4), run }, after: Head::START, records };
+    let story = run(1, edit.iter().chain([&b"x"[..]]).collect());
+    world.distrust(relay(4));
+    stop_repair(&mut world);
+    tell_signing_all_but(&mut world, relay(3), group, story.clone(), vec![0]);
+    let epoch = world.commit(ann, group, Change::Remove { user: world.user(eve) }).epoch;
+    world.stop_tampering();
+    world.run_for(Duration::from_secs(60));
+
+    let heads = vec![(story.log, Head { position: 1, ..Head::START })];
+    let fence = encode(&Record::Fence(world.signer(relay(4)).sign(Fence { group, epoch, heads })));
+    relay(4).others().for_each(|peer| tell(&mut world, peer, group, run(3, Records::one(&fence))));
+    world.run_for(Duration::from_secs(30));
+    world.open(ann, group);
+    world.run_for(Duration::from_secs(60));
+    [ann, bob].map(|device| world.board(device, group).len())
+}
+
+#[test]
+fn a_writer_that_counts_an_edit_on_a_fence_that_it_cannot_check_publishes_it_again() {
+    assert_eq!(boards_after_a_late_fence_with_a_false_hash(Role::Editor), [1, 1]);
+}
+
+#[test]
+fn a_viewer_that_cannot_check_a_fence_reads_the_board_again() {
+    assert_eq!(boards_after_a_late_fence_with_a_false_hash(Role::Viewer), [0, 0]);
 }

@@ -10,7 +10,7 @@ use super::opening::Opened;
 use super::{
     Accepted, Pending, Replica, StreamKey, UNKNOWN_SIGNER, Waiting, WaitingKey, parse_edit, stream_of,
 };
-use crate::board::evidence::{Evidence, Hearsay, names_unknown_key};
+use crate::board::evidence::{Evidence, Hearsay, Verdict, names_unknown_key};
 use crate::board::kept::Lost;
 use crate::context::Core;
 use crate::cursor::{Arrival, Cursor, Place};
@@ -37,7 +37,7 @@ impl Pending {
 
 impl Replica {
     /// Accepts the waiting records whose predecessor, epoch, key, blob or evidence has arrived.
-    pub fn retry<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) -> Vec<Accepted> {
+    pub fn retry<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) -> Vec<(Accepted, Verdict)> {
         (self.is_blocked, self.lacks_blob) = (false, false);
         let (mut accepted, mut after) = (Vec::new(), Bound::Unbounded);
         while let Some((&key, waiting)) = self.pending.waiting.range((after, Bound::Unbounded)).next() {
@@ -60,20 +60,20 @@ impl Replica {
             if edits.sequences().end <= next {
                 continue;
             }
-            let counts = match core.authority(self.group, &record.header) {
-                Authority::Holds => true,
-                Authority::LostIn(epoch) => {
-                    self.pending.evidence.vouches_for(cursor, &digest, &places, epoch)
-                        || self.is_continued(core, stream)
-                }
-                Authority::Unknown => false,
+            let verdict = match core.authority(self.group, &record.header) {
+                Authority::Holds => Verdict::Counts,
+                Authority::LostIn(_) if self.is_continued(core, stream) => Verdict::Counts,
+                Authority::LostIn(epoch) => self.pending.evidence.judge(cursor, &digest, &places, epoch),
+                Authority::Unknown => Verdict::Waits,
                 Authority::Never => {
                     self.release(&key);
-                    false
+                    Verdict::Waits
                 }
             };
-            if counts && let Some(opened) = self.open(core, &record, edits) {
-                accepted.extend(self.accept_waiting(core, &key, opened));
+            if verdict != Verdict::Waits
+                && let Some(opened) = self.open(core, &record, edits)
+            {
+                accepted.extend(self.accept_waiting(core, &key, opened).map(|accepted| (accepted, verdict)));
             }
         }
         accepted
@@ -98,7 +98,7 @@ impl Replica {
                 let evidence = all_evidence.get_or_insert_with(|| self.evidence_with_hearsay());
                 witnessed < Some(epoch)
                     || (evidence.may_vouch_for(cursor, digest, places, epoch)
-                        && !self.pending.evidence.vouches_for(cursor, digest, places, epoch))
+                        && self.pending.evidence.judge(cursor, digest, places, epoch) == Verdict::Waits)
             } else {
                 false
             }
