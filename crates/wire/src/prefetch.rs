@@ -1,6 +1,7 @@
 //! Asking the processor for memory that is about to be used. Nothing but speed depends on it.
 
 use std::hash::{BuildHasher, Hash};
+use std::mem::MaybeUninit;
 
 use indexmap::IndexMap;
 use indexmap::map::RawEntryApiV1;
@@ -23,6 +24,14 @@ pub fn prefetch<T: ?Sized>(value: &T) {
 
 #[cfg(not(target_arch = "x86_64"))]
 pub fn prefetch<T: ?Sized>(_: &T) {}
+
+/// For a buffer that is being filled, after adding `bytes` to it. A store that misses holds up the next atomic
+/// operation, and every load that straddles an earlier store.
+#[inline]
+pub fn prefetch_room(unused: &[MaybeUninit<u8>], bytes: usize) {
+    const BYTES_AHEAD: usize = 1024;
+    unused.get(BYTES_AHEAD..BYTES_AHEAD + bytes).inspect(|room| prefetch(*room));
+}
 
 /// Where the key probably is. It goes by the hash alone, since comparing the key would be a cache miss.
 #[inline]

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use tessellate_wire::charter::Edition;
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::link::Pace;
+use tessellate_wire::prefetch::prefetch_room;
 use tessellate_wire::{DeviceId, Map, NodeId, Set, Time, Topic, UserId, encode};
 
 use crate::blocked::Blocked;
@@ -107,6 +108,7 @@ impl Session {
             self.queue.push(message.clone());
         } else {
             self.copied.extend_from_slice(message);
+            prefetch_room(self.copied.spare_capacity_mut(), message.len());
         }
     }
 }

@@ -51,7 +51,7 @@ impl<S: Store> Owner<S> {
             intents.standing = Some(standing);
         }
         self.topic(&board).standing = Some(standing);
-        self.note_change(board);
+        self.note_change(&board);
         if standing.is_deleted || (standing.epoch > 0 && standing.last_revocation == standing.epoch) {
             self.topic(&board).access.clear();
             self.evict_removed(group, standing.epoch);

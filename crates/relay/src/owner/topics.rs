@@ -102,13 +102,11 @@ impl TopicState {
 
 impl<S: Store> Owner<S> {
     /// Loads the topic into the cache if need be.
+    #[inline]
     pub(super) fn topic(&mut self, topic: &Topic) -> &mut TopicState {
         // One record asks for its topic many times in a row.
         if self.topics.get_index(self.last_topic).is_none_or(|(last, _)| last != topic) {
-            self.last_topic = self.topics.get_index_of(topic).unwrap_or_else(|| {
-                let state = self.load_topic(topic);
-                self.topics.insert_full(*topic, Box::new(state)).0
-            });
+            self.last_topic = self.cache_topic(topic);
         }
         let state = &mut self.topics[self.last_topic];
         state.idle_sweeps = 0;
@@ -160,18 +158,19 @@ impl<S: Store> Owner<S> {
     }
 
     /// The one place where a log grows. `head` is the head after `run`.
-    pub(super) fn append(&mut self, topic: Topic, run: &Run, head: Head, author: Option<u64>) {
-        let state = self.topic(&topic);
+    pub(super) fn append(&mut self, topic: &Topic, run: &Run, head: Head, author: Option<u64>) {
+        let state = self.topic(topic);
         assert!(state.head(run.log) == run.after, "a run must continue its log");
         match state.logs.iter_mut().find(|span| span.log == run.log) {
             Some(span) => span.head = head,
             None => state.logs.push(LogSpan { log: run.log, base: Head::START, head }),
         }
-        self.store.append(&topic, run, head);
+        let likely_audience = state.likely_audience;
         self.note_change(topic);
         self.count_usage(topic, run.records.0.len());
+        self.store.append(topic, run, head);
         for bytes in run.records.iter() {
-            match topic {
+            match *topic {
                 Topic::Board(group) => {
                     Header::of(bytes).inspect(|header| self.inspect_board_record(group, header, bytes));
                 }
@@ -184,9 +183,8 @@ impl<S: Store> Owner<S> {
                 _ => break,
             }
         }
-        let likely = self.topic(&topic).likely_audience;
-        if let Some(audience) = self.audiences.find(&topic, likely) {
-            self.topic(&topic).likely_audience = audience;
+        if let Some(audience) = self.audiences.find(topic, likely_audience) {
+            self.topic(topic).likely_audience = audience;
             self.audiences.deliver(audience, run, author, self.cx.now());
         }
     }
@@ -200,6 +198,14 @@ impl<S: Store> Owner<S> {
             idle.map(|(topic, state)| (topic, state.uncounted_bytes)).collect();
         uncounted.into_iter().for_each(|(topic, bytes)| self.settle_usage(topic, bytes));
         self.topics.shrink_to(self.topics.len() * 2);
+    }
+
+    #[inline(never)]
+    fn cache_topic(&mut self, topic: &Topic) -> usize {
+        self.topics.get_index_of(topic).unwrap_or_else(|| {
+            let state = self.load_topic(topic);
+            self.topics.insert_full(*topic, Box::new(state)).0
+        })
     }
 
     fn load_topic(&mut self, topic: &Topic) -> TopicState {

@@ -14,7 +14,7 @@ use bytes::{Bytes, BytesMut};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::log::{Head, LogId};
-use tessellate_wire::prefetch::prefetch;
+use tessellate_wire::prefetch::{prefetch, prefetch_room};
 use tessellate_wire::{Malformed, Map, Topic, codec};
 
 use super::layout::Chunk;
@@ -85,8 +85,6 @@ const NO_MARK: u32 = u32::MAX;
 const ENTRY_BYTES: usize = 256;
 /// A topic's changes lie all over the commits, so each is prefetched this many before its turn.
 pub const CHANGES_AHEAD: usize = 12;
-/// The end of the tail is prefetched too, since nothing has touched it since the last flush.
-const BYTES_AHEAD: usize = 2048;
 
 impl Tail {
     pub fn with_capacity(bytes: usize) -> Tail {
@@ -97,10 +95,7 @@ impl Tail {
         let start = self.uncommitted.len();
         codec::encode_into(&change, &mut self.uncommitted);
         let place = start..self.uncommitted.len();
-        self.uncommitted
-            .spare_capacity_mut()
-            .get(BYTES_AHEAD..BYTES_AHEAD + place.len())
-            .inspect(|next| prefetch(*next));
+        prefetch_room(self.uncommitted.spare_capacity_mut(), place.len());
         self.note(change, place);
     }
 

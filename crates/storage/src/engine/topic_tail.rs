@@ -21,7 +21,7 @@ pub struct LogTail {
     pub base: Head,
     /// The head after the last append, or the start.
     pub head: Head,
-    pieces: SmallVec<[Piece; 2]>,
+    pieces: SmallVec<[Piece; 4]>,
 }
 
 /// One append. A flush copies its records without having to decode it again.

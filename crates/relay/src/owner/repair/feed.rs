@@ -121,10 +121,10 @@ impl Feed {
 }
 
 impl<S: Store> Owner<S> {
-    pub(in crate::owner) fn note_change(&mut self, topic: Topic) {
+    pub(in crate::owner) fn note_change(&mut self, topic: &Topic) {
         let era = self.feed.era;
-        if std::mem::replace(&mut self.topic(&topic).noted_era, era) != era {
-            self.feed.unwritten.push(topic);
+        if std::mem::replace(&mut self.topic(topic).noted_era, era) != era {
+            self.feed.unwritten.push(*topic);
         }
     }
 

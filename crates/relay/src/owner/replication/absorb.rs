@@ -33,8 +33,8 @@ pub enum Absorbed {
 
 impl<S: Store> Owner<S> {
     /// Takes a run from its origin. `digests` are those of its records, and `end` is where they lead.
-    pub(super) fn absorb(&mut self, topic: Topic, run: &Run, digests: &[Hash], end: Head) -> Absorbed {
-        let state = self.topic(&topic);
+    pub(super) fn absorb(&mut self, topic: &Topic, run: &Run, digests: &[Hash], end: Head) -> Absorbed {
+        let state = self.topic(topic);
         let (head, is_plain) = (state.head(run.log), !state.has_branches() && !state.is_gone());
         if is_plain && head == run.after && head.position > 0 && digests.len() <= PIECE_RECORDS {
             state.note_first_hand(run.log, end);
@@ -46,7 +46,7 @@ impl<S: Store> Owner<S> {
         if is_overtaken && !self.copies.patience.may_check_repeat(self.cx.now()) {
             return Absorbed::Unverifiable;
         }
-        self.absorb_from(topic, run.log.relay, run, digests)
+        self.absorb_from(*topic, run.log.relay, run, digests)
     }
 
     /// Returns whether the rest of the run's log can be had from the teller. `had` is what was here on asking.
@@ -151,7 +151,7 @@ impl<S: Store> Owner<S> {
         }
         if is_graft {
             self.trim(topic, log, run.after);
-            self.note_change(topic);
+            self.note_change(&topic);
         }
         if digests.is_empty() {
             Absorbed::Held
@@ -198,13 +198,13 @@ impl<S: Store> Owner<S> {
         let mut head = meeting;
         if known == 0 && log == run.log && digests.len() <= PIECE_RECORDS {
             head = head.followed_by(digests);
-            self.append(topic, run, head, None);
+            self.append(&topic, run, head, None);
         } else {
             let mut rest = run.records.split_at(known).1;
             for digests in digests[known..].chunks(PIECE_RECORDS) {
                 let (after, (records, later)) = (head, rest.split_at(digests.len()));
                 (head, rest) = (after.followed_by(digests), later);
-                self.append(topic, &Run { log, after, records }, head, None);
+                self.append(&topic, &Run { log, after, records }, head, None);
             }
         }
         if teller == run.log.relay {

@@ -139,7 +139,7 @@ impl<S: Store> Owner<S> {
             self.step_to(&lookahead, index);
             let mut is_held = false;
             let need = self.try_cover(&mut copy, entry, &leaves, end, &mut is_held);
-            if is_held {
+            if is_held && !self.topic(&entry.topic).parked.is_empty() {
                 self.retry_parked(entry.topic);
             }
             if let Some(need) = need {
@@ -246,13 +246,13 @@ impl<S: Store> Owner<S> {
     /// The leaves, counted from `first_leaf`, whose author may no longer write, and those sealed before a removal.
     pub(super) fn doubts(
         &mut self,
-        topic: Topic,
+        topic: &Topic,
         records: &Records,
         first_leaf: u16,
     ) -> (Vec<u16>, Vec<u16>) {
         let (mut except, mut stale) = (Vec::new(), Vec::new());
-        let Topic::Board(group) = topic else { return (except, stale) };
-        let revoked = self.topic(&topic).standing.map_or(0, |standing| standing.last_revocation);
+        let Topic::Board(group) = *topic else { return (except, stale) };
+        let revoked = self.topic(topic).standing.map_or(0, |standing| standing.last_revocation);
         for (leaf, bytes) in (first_leaf..).take_while(|_| revoked > 0).zip(records.iter()) {
             if let Some(Header { kind, author, epoch, .. }) =
                 Header::of(bytes).filter(|header| header.epoch < revoked)
@@ -324,7 +324,7 @@ impl<S: Store> Owner<S> {
                 return Some(Need::Revocation);
             }
             let copied = self.cx.counters.records_copied;
-            match self.absorb(*topic, run, copy.digests(leaves), end) {
+            match self.absorb(topic, run, copy.digests(leaves), end) {
                 Absorbed::Held => {
                     self.copies.patience.has_repeats |= self.cx.counters.records_copied == copied;
                     *is_held = true;
@@ -341,7 +341,7 @@ impl<S: Store> Owner<S> {
         if let Some(&(log, position)) = builds_on.iter().find(is_missing) {
             return Some(Need::of(log, position));
         }
-        let (except, stale) = self.doubts(*topic, &run.records, leaves.start);
+        let (except, stale) = self.doubts(topic, &run.records, leaves.start);
         copy.statement.except.extend(except);
         copy.statement.stale.extend(stale);
         None

@@ -7,9 +7,11 @@ use smallvec::SmallVec;
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
 use tessellate_wire::log::{Head, Records};
 use tessellate_wire::peer::BatchEntry;
+use tessellate_wire::prefetch::{prefetch, prefetch_room};
 use tessellate_wire::{Hash, NodeId};
 
 const FULL_BYTES: usize = 384 * 1024;
+const PARTS_AHEAD: usize = 4;
 
 pub struct OpenBatch {
     pub peers: SmallVec<[NodeId; 4]>,
@@ -88,6 +90,7 @@ impl OpenBatch {
         };
         let (first_byte, first_leaf) = (self.records.len(), self.leaves.len());
         self.records.extend_from_slice(&records.0);
+        prefetch_room(self.records.spare_capacity_mut(), records.0.len());
         self.leaves.extend(leaves);
         let (bytes, leaves) = (first_byte..self.records.len(), first_leaf..self.leaves.len());
         self.parts.push(Part { entry: index, bytes, leaves });
@@ -99,10 +102,13 @@ impl OpenBatch {
         self.parts.sort_by_cached_key(|part| part.entry);
         let (mut records, mut leaves) = (BytesMut::with_capacity(self.records.len()), Vec::new());
         leaves.reserve(self.leaves.len());
+        let mut ahead = self.parts.iter().skip(PARTS_AHEAD);
         let parts = self.parts.chunk_by(|a, b| a.entry == b.entry);
         let entries = self.entries.into_iter().zip(parts).map(|((mut entry, _), parts)| {
             for part in parts {
+                ahead.next().inspect(|part| prefetch(&self.records[part.bytes.clone()]));
                 records.extend_from_slice(&self.records[part.bytes.clone()]);
+                prefetch_room(records.spare_capacity_mut(), part.bytes.len());
                 leaves.extend(&self.leaves[part.leaves.clone()]);
             }
             entry.run.records = Records(records.split().freeze());

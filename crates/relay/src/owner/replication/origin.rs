@@ -116,7 +116,7 @@ impl<S: Store> Owner<S> {
         let builds_on = others.map(|span| (span.log, span.head.position)).collect();
         let head = run.after.followed_by(digests);
 
-        let (except, stale) = self.doubts(topic, &run.records, 0);
+        let (except, stale) = self.doubts(&topic, &run.records, 0);
         let leaves = (0..).zip(digests).map(|(leaf, digest)| Leaf {
             digest: *digest,
             session,
@@ -130,7 +130,7 @@ impl<S: Store> Owner<S> {
         self.topic(&topic).likely_entry =
             self.origin.open[index].push(entry, &run.records, head, leaves, likely);
         self.cx.counters.records_taken += head.position - run.after.position;
-        self.append(topic, &run, head, session);
+        self.append(&topic, &run, head, session);
     }
 
     pub(in crate::owner) fn seal_batches(&mut self) {

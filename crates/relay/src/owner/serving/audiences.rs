@@ -9,7 +9,7 @@ use tessellate_wire::device::{Interest, ToDevice};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
-use tessellate_wire::prefetch::prefetch_entry;
+use tessellate_wire::prefetch::{prefetch_entry, prefetch_room};
 use tessellate_wire::{Map, Set, Time, Topic, encode};
 
 use super::downlinks::{Downlinks, LinkNumber, name_of};
@@ -166,6 +166,7 @@ impl Audiences {
             }
             ToDevice::encode_run(&topic, run, &mut self.encoded);
             let message = self.encoded.split();
+            prefetch_room(self.encoded.spare_capacity_mut(), message.len());
             return audience.fan_out(&mut self.links, topic, Pace::Soon, author, message);
         }
         audience.pacing.hold(run);

@@ -33,9 +33,11 @@ impl<S: Store> Owner<S> {
         while !messages.as_slice().is_empty() {
             let next = || messages.as_slice().iter().take(UPS_AT_ONCE).filter_map(submission);
             let lookahead = self.look_ahead(next().map(|(topic, _)| topic));
-            let digests = Record::digests(next().flat_map(|(topic, records)| {
-                records.iter().take(hashed_ahead(records)).map(move |record| (topic, record))
-            }));
+            let mut short = Vec::with_capacity(messages.len().min(2 * UPS_AT_ONCE));
+            for (topic, records) in next() {
+                short.extend(records.iter().take(hashed_ahead(records)).map(|record| (topic, record)));
+            }
+            let digests = Record::digests(short.into_iter());
             let (mut submissions, mut digests) = (0, &digests[..]);
             for message in messages.by_ref().take(UPS_AT_ONCE) {
                 let mut own: &[Hash] = &[];

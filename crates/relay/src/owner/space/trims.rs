@@ -80,7 +80,7 @@ impl<S: Store> Owner<S> {
             };
             if is_behind && log != self.origin.log && self.is_under_snapshot(topic, log, base) {
                 self.trim(topic, log, base);
-                self.note_change(topic);
+                self.note_change(&topic);
             } else if !is_behind {
                 self.start_log(topic, teller, &Run { log, after: base, records: Records::default() }, &[]);
             }

@@ -16,12 +16,12 @@ pub const NEGLIGIBLE_BYTES: u64 = 16 * 1024;
 const MAX_KEYS_RECORDS: u64 = 200_000;
 
 impl<S: Store> Owner<S> {
-    pub(in crate::owner) fn count_usage(&mut self, topic: Topic, bytes: usize) {
-        let state = self.topic(&topic);
+    pub(in crate::owner) fn count_usage(&mut self, topic: &Topic, bytes: usize) {
+        let state = self.topic(topic);
         state.uncounted_bytes += bytes as u64;
         if state.uncounted_bytes >= COUNTING_STEP_BYTES {
             let bytes = std::mem::take(&mut state.uncounted_bytes);
-            self.settle_usage(topic, bytes);
+            self.settle_usage(*topic, bytes);
         }
     }
 
