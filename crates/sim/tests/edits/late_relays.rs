@@ -226,6 +226,26 @@ fn a_removal_waits_for_a_busy_relay_that_is_slow_only_with_epochs() {
 }
 
 #[test]
+fn writers_go_on_while_a_removal_waits_and_the_removed_device_gets_none_of_it() {
+    let mut world = World::new(11);
+    let ([ann, bob, eve], group) = team(&mut world);
+    move_to(&mut world, eve, relay(4));
+    pin(&mut world, eve, relay(4));
+    make_relay_4_say_it_is_busy(&mut world);
+    world.tamper(|packet| if is_epoch_news_for(packet, relay(4)) { Fate::Drop } else { Fate::Deliver });
+    let earlier = world.group(ann, group).unwrap().epoch;
+    world.change(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_for(ms(1000));
+    for key in ["a", "b", "c"] {
+        world.set(bob, group, key, "1");
+        world.run_for(ms(1500));
+        assert!(world.board(ann, group).contains_key(key), "{key} has not arrived");
+    }
+    assert_eq!(world.group(ann, group).unwrap().epoch, earlier);
+    assert!(world.board(eve, group).keys().all(|key| key.len() > 1));
+}
+
+#[test]
 fn a_relay_that_feigns_overload_delays_a_removal_by_ten_seconds_at_most() {
     let (mut world, [ann, _, eve], group) = with_eve_at_relay_4(10);
     make_relay_4_say_it_is_busy(&mut world);

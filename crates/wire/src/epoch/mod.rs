@@ -126,6 +126,8 @@ pub enum EpochReply {
     Denied(Denial),
     /// Two certificates for one slot. A device that verifies both stops and says so.
     Fork(Box<[Certificate; 2]>),
+    /// The epoch that the device asked for is waiting for a late relay. Edits should not wait that long.
+    Withheld,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

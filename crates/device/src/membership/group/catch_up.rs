@@ -21,6 +21,8 @@ const FETCHES_PER_RELAY: u32 = 4;
 const FETCHES_PER_RUMOUR: u32 = 3 * FETCHES_PER_RELAY;
 /// After a rumour has come to nothing, others are followed up for this long without stopping anything.
 const SCEPTICISM: Duration = Duration::from_secs(600);
+/// No honest relay withholds an epoch for longer.
+const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -31,6 +33,10 @@ pub(super) struct CatchUp {
     /// Counted across epochs, or a member could keep a rumour alive by committing now and then.
     fetches_for_rumour: u32,
     sceptical_until: Option<Time>,
+    /// Set once in an epoch, when the relay says that the next is withheld.
+    seals_until: Option<Time>,
+    /// Whether it said so in this session. Another relay may not know of the removal.
+    is_withheld: bool,
     pub retry: Retry,
     /// The newest epoch carried to the relay in this session.
     carried: Option<u64>,
@@ -41,10 +47,20 @@ impl CatchUp {
         self.offer.is_some() || self.rumour.is_some() && self.sceptical_until.is_none()
     }
 
+    pub fn stops_sealing(&self, now: Time) -> bool {
+        self.is_behind() && !(self.is_withheld && Some(now) < self.seals_until)
+    }
+
+    /// Nobody has been told of the next epoch yet, and a relay that takes these records enforces it.
+    pub fn handle_withheld(&mut self, now: Time) {
+        self.seals_until.get_or_insert(now + LONGEST_WITHHOLDING);
+        self.is_withheld = true;
+    }
+
     pub fn handle_connected(&mut self) {
         self.rumour = self.rumour.max(self.offer.take());
         self.retry.hasten();
-        self.carried = None;
+        (self.carried, self.is_withheld) = (None, false);
     }
 
     pub fn handle_answer(&mut self, host: &dyn Host) {
@@ -56,7 +72,7 @@ impl CatchUp {
         if self.rumour.take_if(|heard| *heard <= epoch).is_some() {
             self.fetches_for_rumour = 0;
         }
-        self.retry = Retry::default();
+        (self.retry, self.seals_until) = (Retry::default(), None);
     }
 }
 

@@ -134,6 +134,10 @@ impl Group {
         self.summary.key.is_some() && !self.catch_up.is_behind()
     }
 
+    pub fn may_seal(&self, now: Time) -> bool {
+        self.summary.key.is_some() && !self.catch_up.stops_sealing(now)
+    }
+
     pub fn is_in_step(&self) -> bool {
         match self.info().status {
             Status::Creating => false,
@@ -227,6 +231,7 @@ impl Group {
                     replica.committer.decline(context.host);
                 }
             }
+            EpochReply::Withheld => self.catch_up.handle_withheld(context.host.clock().now),
             EpochReply::Denied(Denial::CatchingUp) => {}
         }
     }

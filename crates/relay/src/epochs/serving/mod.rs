@@ -28,6 +28,8 @@ pub struct Audience {
     heard_by: [RelaySet; RELAYS],
     /// Sessions that are owed epochs, subscribed or not: the first, and the end of what they may read.
     followers: BTreeMap<u64, (u64, u64)>,
+    /// Those of them that have not been told why they wait.
+    uninformed: BTreeSet<u64>,
     /// Each epoch whose Welcome is owed, with the session.
     joiners: BTreeSet<(u64, u64)>,
     /// The same, while the Welcome is being fetched from a peer.
@@ -58,6 +60,7 @@ impl Audience {
             holders: [None; RELAYS],
             heard_by: Default::default(),
             followers: BTreeMap::new(),
+            uninformed: BTreeSet::new(),
             joiners: BTreeSet::new(),
             unwelcomed: BTreeSet::new(),
             welcomes_resume_at: Time::default(),
@@ -203,6 +206,7 @@ impl<H: Host> Group<'_, H> {
             self.pages.owe(session, from..released);
         } else if from < end {
             self.audience.followers.insert(session, (from, end));
+            self.audience.uninformed.insert(session);
         }
     }
 

@@ -16,6 +16,8 @@ use crate::epochs::rows::{self, SeatRow, Welcomes};
 /// A relay that answers heartbeats but never takes the epoch delays it this long, and twice its lag more:
 /// once to hear of the epoch, and once to fetch it.
 const WITHHOLDING: Duration = Duration::from_millis(2000);
+/// Writers stop when a receipt shows that their epoch is over. They go on if the next is withheld for longer.
+const WRITERS_WAIT: Duration = Duration::from_millis(1000);
 const WITHHOLDING_POLL: Duration = Duration::from_millis(100);
 /// After this long, a peer's word that it holds the epoch may have been lost.
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -94,6 +96,11 @@ impl<H: Host> Group<'_, H> {
             self.busy.turns.note_release(self.now);
         }
         self.answer_carriers();
+        if self.audience.unreleased.front().is_some_and(|next| self.now - next.learned_at >= WRITERS_WAIT) {
+            for session in std::mem::take(&mut self.audience.uninformed) {
+                self.reply(session, EpochReply::Withheld);
+            }
+        }
     }
 
     /// They know of the epoch anyway. The next may be another removal, which must not wait for this one's release.
@@ -139,6 +146,7 @@ impl<H: Host> Group<'_, H> {
         let subscribers = self.host.subscribers(self.id);
         let live = subscribers.iter().filter(|(_, interest)| *interest == Interest::Live);
         let live: Set<u64> = live.map(|(caller, _)| caller.session).collect();
+        self.audience.uninformed.clear();
         for (session, (from, end)) in std::mem::take(&mut self.audience.followers) {
             if !live.contains(&session) {
                 self.follow(session, from, end);
