@@ -27,8 +27,8 @@ pub struct Context {
     pub limits: Limits,
     pub clock: Clock,
     pub started: Time,
-    /// Until then, devices are told not to come back from other relays.
-    pub busy_until: Time,
+    /// Devices are told not to come back from other relays. It holds until the next tick, however late that is.
+    pub is_busy: bool,
     /// How much each queue of catching up may do in this turn.
     pub turn_bytes: usize,
     pub rng: Rng,
@@ -46,10 +46,6 @@ impl Context {
 
     pub fn random(&mut self) -> u64 {
         rand::Rng::next_u64(&mut self.rng)
-    }
-
-    pub fn is_busy(&self) -> bool {
-        self.now() < self.busy_until
     }
 
     pub fn owns(&self, shard: Shard) -> bool {

@@ -25,8 +25,6 @@ const TICK: Duration = Duration::from_millis(200);
 const LOCAL_AT_ONCE: usize = 128;
 /// Freeing what has gone idle.
 const SWEEP: Duration = Duration::from_secs(5);
-/// Long enough to reach the other relays, and to learn how far behind the boards in use are.
-const BUSY_AFTER_RESTART: Duration = Duration::from_secs(1);
 /// A turn that live work makes longer than this gets more catching up in proportion, so that it keeps a share.
 const LONG_TURN: Duration = Duration::from_millis(8);
 const MOST_STRETCH: f32 = 8.0;
@@ -70,7 +68,7 @@ impl<S: Store> Node<S> {
             limits: config.limits,
             clock,
             started: clock.now,
-            busy_until: if config.boot == Boot::First { clock.now } else { clock.now + BUSY_AFTER_RESTART },
+            is_busy: config.boot != Boot::First,
             turn_bytes: 0,
             rng: Rng::from_seed(config.seed),
             peers,

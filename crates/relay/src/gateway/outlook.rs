@@ -58,7 +58,7 @@ pub fn pong(cx: &Context) -> ToDevice {
     let round_trip_ms = |relay| cx.peers.nearest_round_trip(relay).map_or(0, |time| time.as_millis() as u16);
     ToDevice::Pong {
         reachable: reachable(cx),
-        is_busy: cx.is_busy(),
+        is_busy: cx.is_busy,
         round_trips_ms: RelayId::ALL.map(round_trip_ms),
     }
 }

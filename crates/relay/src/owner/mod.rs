@@ -134,7 +134,7 @@ impl<S: Store> Owner<S> {
                     sent_us,
                     can_vote: self.epochs.can_vote(),
                     is_repaired: self.is_repaired(),
-                    is_busy: self.cx.is_busy(),
+                    is_busy: self.cx.is_busy,
                 };
                 self.cx.send(from, Lane::Control, &pong);
             }

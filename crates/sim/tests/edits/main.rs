@@ -18,6 +18,7 @@ mod pending;
 mod reading;
 mod removal;
 mod restarts;
+mod slow_repair;
 mod snapshot_questions;
 mod snapshots;
 mod stalls;

@@ -15,9 +15,12 @@ use crate::owner::Owner;
 use crate::owner::rows::Table;
 
 const POLL_EVERY: Duration = Duration::from_secs(2);
-/// Doubles a few times, since a late answer is of no use once the question has been asked again.
+/// Doubles a few times, since each question costs the peer a listing.
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const MOST_DOUBLINGS: u32 = 2;
+const MOST_OPEN_QUESTIONS: usize = 8;
+/// A claim that can never be met must not stop the listing for good.
+const LONGEST_FINISH: Duration = Duration::from_secs(60);
 /// No further page is asked for while this many topics wait to be copied.
 const MAX_BACKLOG: usize = 8192;
 
@@ -48,6 +51,8 @@ pub struct Source {
     /// What `caught_up_at` becomes once everything listed has been copied.
     listed_at: Option<Time>,
     question: Option<(u64, Time)>,
+    /// Earlier questions about the same page. On a slow node the first answer is to one of these.
+    superseded: VecDeque<(u64, Time)>,
     timeouts: u32,
     next_question: Time,
     is_routine: bool,
@@ -55,6 +60,14 @@ pub struct Source {
 }
 
 impl Source {
+    /// Returns whether there was a question.
+    fn supersede(&mut self) -> bool {
+        let Some(question) = self.question.take() else { return false };
+        self.superseded.truncate(MOST_OPEN_QUESTIONS - 1);
+        self.superseded.push_front(question);
+        true
+    }
+
     fn backlog(&self) -> usize {
         self.backlog.len() + self.awaiting_epochs.len() + self.deferred
     }
@@ -77,7 +90,8 @@ impl Repair {
     /// Live copying has had a gap, so the next questions cannot leave the last seconds to it.
     fn ask_up_to_now(&mut self) {
         for source in self.sources.values_mut() {
-            (source.is_routine, source.next_question, source.question) = (false, Time(0), None);
+            source.supersede();
+            (source.is_routine, source.next_question) = (false, Time(0));
             (source.is_listed_since_outage, source.pull_from) = (false, Time(0));
         }
     }
@@ -109,7 +123,11 @@ impl<S: Store> Owner<S> {
     pub(in crate::owner) fn handle_changes(&mut self, from: NodeId, changes: Changes) {
         let now = self.cx.now();
         let Some(source) = self.repair.sources.get_mut(&from) else { return };
-        let Some((_, asked_at)) = source.question.take_if(|(id, _)| *id == changes.id) else { return };
+        let mut open = source.question.iter().chain(&source.superseded);
+        let Some(&(id, asked_at)) = open.find(|(id, _)| *id == changes.id) else { return };
+        // An earlier question may be from before an outage, and then its answer leaves that out.
+        let is_fresh = source.question.take().is_some_and(|(latest, _)| latest == id);
+        source.superseded.clear();
         let in_shards =
             changes.holdings.into_iter().filter(|holding| source.shards.contains(&holding.topic.shard().0));
         if source.is_listed_since_outage && source.backlog.is_empty() && changes.complete_age_us.is_some() {
@@ -117,10 +135,12 @@ impl<S: Store> Owner<S> {
         }
         source.backlog.extend(in_shards);
         source.listed = Some(changes.next);
-        (source.is_routine, source.timeouts) = (true, 0);
+        (source.is_routine, source.timeouts) = (source.is_routine || is_fresh, 0);
         if let Some(age_us) = changes.complete_age_us {
             source.listed_at = Some(Time(asked_at.0.saturating_sub(age_us)));
-            (source.next_question, source.is_listed_since_outage) = (now + POLL_EVERY, true);
+            if source.is_routine {
+                (source.next_question, source.is_listed_since_outage) = (now + POLL_EVERY, true);
+            }
         }
         self.repair.pulls.has_work = true;
         self.follow_feeds();
@@ -139,7 +159,13 @@ impl<S: Store> Owner<S> {
                 }
             }
             // A long repair lets its backlog run dry after the last page, so that it can be called complete.
-            let is_finishing = source.listed_at > source.caught_up_at && backlog > MAX_BACKLOG / 4;
+            // On a slow node even a short one would be refilled first, with the boards that are in use.
+            let is_last_page = self
+                .repair
+                .repairing_since
+                .is_some_and(|since| source.caught_up_at < Some(since) && Some(since) <= source.listed_at);
+            let is_finishing = (source.listed_at > source.caught_up_at && backlog > MAX_BACKLOG / 4)
+                || (is_last_page && now < source.next_question + LONGEST_FINISH);
             let timeout = ANSWER_TIMEOUT * (1 << source.timeouts.min(MOST_DOUBLINGS));
             let is_awaited = source.question.is_some_and(|(_, asked_at)| now - asked_at < timeout);
             let has_room = backlog < MAX_BACKLOG && !is_finishing;
@@ -149,7 +175,8 @@ impl<S: Store> Owner<S> {
                 && self.cx.peers.round_trip(*node).is_some()
             {
                 let id = self.cx.random();
-                source.timeouts += u32::from(source.question.replace((id, now)).is_some());
+                source.timeouts += u32::from(source.supersede());
+                source.question = Some((id, now));
                 let ask = AskChanges {
                     id,
                     shards: source.shards.clone(),

@@ -22,6 +22,7 @@ use crate::owner::topics::TopicState;
 const PULLS_PER_PEER: usize = 28;
 /// Starts again whenever an earlier pull is answered, since on a slow link they queue.
 const PULL_TIMEOUT: Duration = Duration::from_secs(4);
+/// Also how long a node that has had a late answer, or is overloaded, waits. Asking again would lengthen the queue.
 const LONGEST_PULL: Duration = Duration::from_secs(20);
 const ASK_EPOCHS_EVERY: Duration = Duration::from_secs(1);
 const MAX_URGENT: usize = 65_536;
@@ -31,6 +32,10 @@ pub struct Pulls {
     /// For each peer, the topics wanted from it at once, in order, with the most that it has claimed.
     urgent: BTreeMap<NodeId, (VecDeque<Topic>, Map<Topic, Holding>)>,
     in_flight: BTreeMap<u64, Pull>,
+    /// Given up on, and their topics are free. Their answers are of use all the same.
+    overdue: BTreeMap<u64, Pull>,
+    /// When each peer last answered one of those.
+    late_at: BTreeMap<NodeId, Time>,
     windows: BTreeMap<NodeId, PullWindow>,
     /// A topic is pulled from one peer at a time. Other claims wait here.
     busy: Map<Topic, Vec<Claim>>,
@@ -40,6 +45,7 @@ pub struct Pulls {
     pub new_logs: NewLogs,
 }
 
+#[derive(Clone)]
 struct Pull {
     peer: NodeId,
     is_urgent: bool,
@@ -130,10 +136,12 @@ impl<S: Store> Owner<S> {
     }
 
     pub(in crate::owner) fn handle_pulled(&mut self, from: NodeId, id: u64, pages: Vec<TopicPage>) {
-        if self.repair.pulls.in_flight.get(&id).is_none_or(|pull| pull.peer != from) {
-            return;
-        }
-        let mut pull = self.repair.pulls.in_flight.remove(&id).expect("just found");
+        let take = |pulls: &mut BTreeMap<u64, Pull>| {
+            pulls.extract_if(id..=id, |_, pull| pull.peer == from).next().map(|(_, pull)| pull)
+        };
+        let awaited = take(&mut self.repair.pulls.in_flight);
+        let is_late = awaited.is_none();
+        let Some(mut pull) = awaited.or_else(|| take(&mut self.repair.pulls.overdue)) else { return };
         let is_behind_it = |other: &&mut Pull| other.peer == from && other.sent_at >= pull.sent_at;
         let now = self.cx.now();
         self.repair.pulls.in_flight.values_mut().filter(is_behind_it).for_each(|other| other.heard_at = now);
@@ -144,31 +152,10 @@ impl<S: Store> Owner<S> {
             round_trip,
         );
         let repaired = self.cx.counters.records_repaired;
-        for page in pages {
-            let topic = page.holding.topic;
-            let Some(asked) = pull.holdings.iter_mut().find(|asked| asked.topic == topic) else { continue };
-            if self.awaits_revocation(from, &topic, page.revoked) {
-                // The claim moves to where it waits for the epochs.
-                let heads = std::mem::take(&mut asked.heads);
-                if let Some(source) = self.repair.sources.get_mut(&from) {
-                    source.awaiting_epochs.push((Holding { topic, epoch: Some(page.revoked), heads }, now));
-                }
-                continue;
-            }
-            let copied = self.cx.counters.records_copied;
-            self.adopt_snapshots(topic, from.relay, &page);
-            let had = pull.had.get(&topic).cloned().unwrap_or_default();
-            let runs =
-                page.runs.iter().filter(|run| run.records.is_well_formed() && !run.records.0.is_empty());
-            let out_of_reach: Vec<_> = runs
-                .filter(|run| !self.absorb_pulled(from.relay, &page, run, &had))
-                .map(|run| run.log)
-                .collect();
-            self.cx.counters.records_repaired += self.cx.counters.records_copied - copied;
-            // The peer's word on what it holds replaces the claim that led to the pull.
-            *asked = page.holding;
-            asked.heads.retain(|(log, _)| !out_of_reach.contains(log));
-            self.retry_parked(topic);
+        pages.into_iter().for_each(|page| self.take_page(&mut pull, page));
+        if is_late {
+            self.repair.pulls.late_at.insert(from, now);
+            return;
         }
         // Urgent pulls go first, so one that brings nothing would keep its topics from every other peer.
         pull.is_urgent &= self.cx.counters.records_repaired > repaired;
@@ -177,15 +164,18 @@ impl<S: Store> Owner<S> {
     }
 
     pub(in crate::owner) fn expire_pulls(&mut self) {
-        let (now, peers) = (self.cx.now(), &self.cx.peers);
+        let (now, is_overloaded) = (self.cx.now(), self.is_overloaded());
+        let Pulls { in_flight, overdue, late_at, .. } = &mut self.repair.pulls;
+        overdue.retain(|_, pull| now - pull.sent_at < 2 * LONGEST_PULL);
+        late_at.retain(|_, at| now - *at < LONGEST_PULL);
         let is_lost = |_: &u64, pull: &mut Pull| {
-            now - pull.heard_at > PULL_TIMEOUT
+            let may_be_queued = is_overloaded || late_at.contains_key(&pull.peer);
+            (now - pull.heard_at > PULL_TIMEOUT && !may_be_queued)
                 || now - pull.sent_at > LONGEST_PULL
-                || peers.round_trip(pull.peer).is_none()
+                || self.cx.peers.round_trip(pull.peer).is_none()
         };
-        let lost: Vec<Pull> =
-            self.repair.pulls.in_flight.extract_if(.., is_lost).map(|(_, pull)| pull).collect();
-        for mut pull in lost {
+        for (id, mut pull) in in_flight.extract_if(.., is_lost).collect::<Vec<_>>() {
+            self.repair.pulls.overdue.insert(id, pull.clone());
             self.give_way(&mut pull);
             self.requeue(pull);
         }
@@ -193,6 +183,31 @@ impl<S: Store> Owner<S> {
             self.recheck_epochs(peer);
         }
         self.repair.pulls.has_work = true;
+    }
+
+    fn take_page(&mut self, pull: &mut Pull, page: TopicPage) {
+        let (from, now) = (pull.peer, self.cx.now());
+        let topic = page.holding.topic;
+        let Some(asked) = pull.holdings.iter_mut().find(|asked| asked.topic == topic) else { return };
+        if self.awaits_revocation(from, &topic, page.revoked) {
+            // The claim moves to where it waits for the epochs.
+            let heads = std::mem::take(&mut asked.heads);
+            if let Some(source) = self.repair.sources.get_mut(&from) {
+                source.awaiting_epochs.push((Holding { topic, epoch: Some(page.revoked), heads }, now));
+            }
+            return;
+        }
+        let copied = self.cx.counters.records_copied;
+        self.adopt_snapshots(topic, from.relay, &page);
+        let had = pull.had.get(&topic).cloned().unwrap_or_default();
+        let runs = page.runs.iter().filter(|run| run.records.is_well_formed() && !run.records.0.is_empty());
+        let out_of_reach: Vec<_> =
+            runs.filter(|run| !self.absorb_pulled(from.relay, &page, run, &had)).map(|run| run.log).collect();
+        self.cx.counters.records_repaired += self.cx.counters.records_copied - copied;
+        // The peer's word on what it holds replaces the claim that led to the pull.
+        *asked = page.holding;
+        asked.heads.retain(|(log, _)| !out_of_reach.contains(log));
+        self.retry_parked(topic);
     }
 
     fn start_pull(&mut self, peer: NodeId, is_urgent: bool, allowed: &mut usize) {

@@ -16,8 +16,6 @@ use crate::owner::replication::patience::Patience;
 
 /// With this many topics in use waiting for repair, the node calls itself busy.
 const BUSY_BACKLOG: usize = 256;
-/// Until after the next tick.
-const BUSY_FOR: Duration = Duration::from_millis(250);
 const LATE_TICK: Duration = Duration::from_secs(2);
 /// For the batches of every relay to arrive, and show which boards are in use.
 const FIRST_BATCHES: Duration = Duration::from_millis(600);
@@ -27,6 +25,8 @@ const PROMPT_REPAIR: Duration = Duration::from_millis(500);
 const FRESH_RETURN: Duration = Duration::from_secs(2);
 /// A lying peer could make the repair last for ever.
 const LONGEST_RETURN: Duration = Duration::from_secs(60);
+/// Long enough to reach the other relays, and to learn how far behind the boards in use are.
+const BUSY_AFTER_RESTART: Duration = Duration::from_secs(1);
 const BUSY_AFTER_OVERLOAD: Duration = Duration::from_secs(3);
 /// For this long an overloaded node that has yet to recover takes no batches. Few would fit onto what it holds.
 const REPAIR_ALONE: Duration = Duration::from_millis(1500);
@@ -35,6 +35,7 @@ pub struct Readiness {
     /// The last tick at which the node heard from no majority, or that came late.
     out_of_touch_at: Time,
     ticked_at: Time,
+    starting_until: Time,
     overloaded_until: Time,
     takes_batches_from: Time,
     lag: Lag,
@@ -45,6 +46,7 @@ impl Readiness {
         Readiness {
             out_of_touch_at: Time::default(),
             ticked_at: Time::default(),
+            starting_until: if boot == Boot::First { now } else { now + BUSY_AFTER_RESTART },
             overloaded_until: now,
             takes_batches_from: now,
             lag: Lag::new(now, boot != Boot::First),
@@ -57,11 +59,15 @@ impl<S: Store> Owner<S> {
     pub fn note_overload(&mut self) {
         let now = self.cx.now();
         self.readiness.overloaded_until = now + BUSY_AFTER_OVERLOAD;
-        self.cx.busy_until = self.cx.busy_until.max(self.readiness.overloaded_until);
+        self.cx.is_busy = true;
         self.cx.counters.late_frames += 1;
         if !self.is_repaired() {
             self.readiness.takes_batches_from = now + REPAIR_ALONE;
         }
+    }
+
+    pub(in crate::owner) fn is_overloaded(&self) -> bool {
+        self.cx.now() < self.readiness.overloaded_until
     }
 
     pub fn takes_batches(&self) -> bool {
@@ -77,16 +83,20 @@ impl<S: Store> Owner<S> {
         let records_wait = self.copies.waiting_since().is_some_and(|since| now - since > PROMPT_REPAIR);
         let is_behind = back_for
             .is_some_and(|back_for| back_for < FIRST_BATCHES || !self.epochs.is_recovered() || records_wait);
-        if is_behind || self.reserve.has_left_gaps() || self.repair.pulls.urgent_backlog() > BUSY_BACKLOG {
-            self.cx.busy_until = self.cx.busy_until.max(now + BUSY_FOR);
-        }
         // A liar's batches can wait for ever, so waiting counts only where the node knows of a cause.
         let has_caught_up = back_for.is_none() && self.is_repaired();
-        let is_held_up = !self.takes_batches()
+        let is_overloaded = self.is_overloaded();
+        let is_held_up = (is_overloaded && !self.is_repaired())
             || (back_for.is_some() && !self.epochs.is_recovered())
-            || (records_wait && (!has_caught_up || now < self.readiness.overloaded_until));
+            || (records_wait && (!has_caught_up || is_overloaded));
         self.readiness.lag.review(now, is_held_up, has_caught_up);
         self.audiences.links.set_lagging(self.readiness.lag.is_lagging);
+        self.cx.is_busy = is_behind
+            || now < self.readiness.starting_until
+            || is_overloaded
+            || self.readiness.lag.is_lagging
+            || self.reserve.has_left_gaps()
+            || self.repair.pulls.urgent_backlog() > BUSY_BACKLOG;
     }
 
     /// `None` once the node has fetched all that it missed.
