@@ -55,7 +55,7 @@ pub struct Limits {
     pub batch_spacing_us: u64,
     /// The least time between two writes of live records to one device.
     pub write_spacing_us: u64,
-    /// A board with this many records since its last snapshot gets a new one.
+    /// A board with this many records since its last snapshot gets a new one. Large ones count as several.
     pub snapshot_after_records: u64,
     /// How long a confirmed snapshot stands before the records under it are dropped.
     pub trim_grace_s: u64,

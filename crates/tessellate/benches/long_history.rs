@@ -1,8 +1,9 @@
 //! What a board costs a newcomer and a relay as it grows tenfold, against five local relays.
 //!
-//! `cargo bench -p tessellate --bench long_history -- [EDITS] [alone]`
+//! `cargo bench -p tessellate --bench long_history -- [EDITS] [alone] [merged]`
 //!
 //! The board has a shape for every thousand edits. With `alone`, the second writer is connected but has it closed.
+//! Each edit is a record, as if made by hand. With `merged`, those of one turn share records, as in an import.
 
 #[allow(dead_code, unused_imports, reason = "the tests use the rest")]
 #[path = "../tests/end_to_end/harness/mod.rs"]
@@ -29,6 +30,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const EDITS_PER_SHAPE: usize = 1_000;
 /// A writer has two such bursts unsaved at most.
 const BURST: usize = 250;
+/// So many take the room of one typical record.
+const MERGED_EDITS_PER_RECORD: usize = 8;
 /// Costs rise from one snapshot to the next, so the writers stop this often on the way.
 const STOPS: usize = 9;
 const STOPS_PER_REST: usize = 3;
@@ -58,14 +61,14 @@ async fn main() {
         return be_newcomer(federation, relay.parse().unwrap(), group).await;
     }
     let edits = arguments.iter().find_map(|argument| argument.parse().ok()).unwrap_or(1_000_000);
-    let is_alone = arguments.iter().any(|argument| argument == "alone");
+    let [is_alone, is_merged] = ["alone", "merged"].map(|word| arguments.iter().any(|given| given == word));
     let relays = Relays::start_with(1, |node| {
         node.limits.trim_grace_s = 5;
         (node.limits.group_records_per_s, node.limits.device_requests_per_s) = (100_000, 100_000)
     });
     let writer = async |relay| {
         let mut options = relays.options(relay);
-        options.config.merge_backlog = false;
+        options.config.merge_backlog = is_merged;
         new_user(options).await
     };
     let (ann, bob) = (writer(0).await, writer(1).await);
@@ -83,12 +86,12 @@ async fn main() {
     println!("{}|", "|---:".repeat(8));
     let mut made = 0;
     for goal in [edits / 10, edits] {
-        made = measure(&relays, &boards, made..goal).await;
+        made = measure(&relays, &boards, made..goal, is_merged).await;
     }
 }
 
 /// Makes the edits and a snapshot's worth more, and prints a row. Returns the number of the next edit.
-async fn measure(relays: &Relays, boards: &[Arc<Board>; 2], edits: Range<usize>) -> usize {
+async fn measure(relays: &Relays, boards: &[Arc<Board>; 2], edits: Range<usize>, is_merged: bool) -> usize {
     let (goal, shapes) = (edits.end, (edits.end / EDITS_PER_SHAPE).max(2));
     let write = async |edits: Range<usize>| {
         let start = |parity: usize| tokio::spawn(drag(boards[parity].clone(), edits.clone(), shapes, parity));
@@ -99,7 +102,7 @@ async fn measure(relays: &Relays, boards: &[Arc<Board>; 2], edits: Range<usize>)
     let board = boards[0].read(|doc| doc.encode_state_as_update_v1(&StateVector::default()).len()).unwrap();
     // A snapshot is due after records of about the board's size, or up to half as many again at some relays.
     let cycle = (board / 256).max(relays.node(0).config.limits.snapshot_after_records as usize);
-    let step = cycle * 4 / 3 / STOPS;
+    let step = cycle * 4 / 3 / STOPS * if is_merged { MERGED_EDITS_PER_RECORD } else { 1 };
     let (mut tables, mut files, mut memory) = (Vec::new(), Vec::new(), Vec::new());
     for stop in 1..=STOPS {
         write(goal + (stop - 1) * step..goal + stop * step).await;

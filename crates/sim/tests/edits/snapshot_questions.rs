@@ -107,3 +107,14 @@ fn nobody_is_asked_for_a_snapshot_while_one_is_being_uploaded() {
     world.run_for(Duration::from_secs(35));
     assert_eq!(asked.get(), 2);
 }
+
+#[test]
+fn large_records_call_for_a_snapshot_by_their_bytes() {
+    let mut world = world(1, 5000);
+    let ([ann, _], group) = team(&mut world);
+    for _ in 0..120 {
+        world.set(ann, group, "key", &"x".repeat(20_000));
+        world.run_for(Duration::from_millis(30));
+    }
+    await_trim(&mut world, group);
+}

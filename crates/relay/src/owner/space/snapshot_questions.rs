@@ -20,6 +20,8 @@ use crate::owner::serving::audiences::Seat;
 
 /// A new snapshot must replace at least about its own size in records.
 const TYPICAL_RECORD_BYTES: u64 = 256;
+/// Between two snapshots, however large the records are.
+const FEWEST_RECORDS: u64 = 64;
 /// On a board that stays quiet it doubles with each repeat, a few times.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 const MOST_DOUBLINGS: u32 = 4;
@@ -179,14 +181,18 @@ impl<S: Store> Owner<S> {
 
     fn weigh_snapshots(&mut self, group: GroupId) -> Need {
         let (least, rank) = (self.cx.limits.snapshot_after_records, self.rank(group));
-        let threshold = |records: u64| records + records * rank / 8;
+        let weight = self.record_weight(group);
+        let threshold = |typical: u64| {
+            let records = (typical / weight).max(least.min(FEWEST_RECORDS));
+            records + records * rank / 8
+        };
         let heads = self.topic(&Topic::Board(group)).heads();
         let since = |covers: &Heads| -> u64 {
             heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position)).sum()
         };
         let (total, is_over_quota) = (since(&Heads::new()), self.is_over_quota(group));
-        let snapshots =
-            if total < least && !is_over_quota { Snapshots::default() } else { self.snapshots_of(group) };
+        let is_young = total < least / weight && !is_over_quota;
+        let snapshots = if is_young { Snapshots::default() } else { self.snapshots_of(group) };
         let uncovered =
             snapshots.standing().map(|snapshot| since(&snapshot.notice.covers)).min().unwrap_or(total);
         let remaining = |Snapshot { notice, is_confirmed, .. }: &Snapshot| {
@@ -208,6 +214,17 @@ impl<S: Store> Owner<S> {
         let left = best.as_ref().map_or(first, remaining);
         let later = best.as_ref().map_or(0, |one| since(&one.notice.covers));
         Need { left, unconfirmed: best.filter(|one| !one.is_confirmed).map(|one| (one, later)) }
+    }
+
+    /// How many typical records each of the board's is worth. One that holds a burst of edits takes as long to read.
+    fn record_weight(&mut self, group: GroupId) -> u64 {
+        let board = Topic::Board(group);
+        let logs = self.topic(&board).logs.iter();
+        let stored = logs.map(|span| span.head.position - span.base.position).fold(0, u64::saturating_add);
+        if stored < FEWEST_RECORDS {
+            return 1;
+        }
+        (self.topic_usage(board) / stored / TYPICAL_RECORD_BYTES).max(1)
     }
 
     /// Relays wait for different lengths, so that usually only one of them asks.

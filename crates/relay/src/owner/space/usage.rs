@@ -64,13 +64,17 @@ impl<S: Store> Owner<S> {
         self.topic(&topic).logs.iter().map(|span| span.head.position).fold(0, u64::saturating_add)
     }
 
+    pub(super) fn topic_usage(&self, topic: Topic) -> u64 {
+        Table::Usage.get(&self.store, &topic.key()).unwrap_or(0)
+    }
+
     fn group_usage(&self, group: GroupId) -> u64 {
         Table::Usage.get(&self.store, &group.0).unwrap_or(0)
     }
 
     pub(super) fn change_usage(&mut self, topic: Topic, change: impl FnOnce(u64) -> u64) {
         let Some(group) = topic.group() else { return };
-        let before: u64 = Table::Usage.get(&self.store, &topic.key()).unwrap_or(0);
+        let before = self.topic_usage(topic);
         let after = change(before);
         let total = self.group_usage(group);
         for (id, bytes) in [(&topic.key()[..], after), (&group.0[..], (total + after).saturating_sub(before))]
