@@ -89,3 +89,19 @@ impl Beats {
         ]
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_bulk_spaces_out_batches_and_syncs() {
+        let waits_ms = |records_per_s| {
+            let mut beats = Beats::default();
+            beats.count(Time(1_000_000), records_per_s);
+            let work = Work { batches: true, links: true, sync: Some(Haste::Hurried) };
+            beats.due(work, Duration::from_millis(4)).map(|due| (due.unwrap().0 + 500) / 1000)
+        };
+        assert_eq!([10_000, 20_000, 90_000].map(waits_ms), [[4, 2, 2], [8, 2, 4], [16, 2, 8]]);
+    }
+}

@@ -117,3 +117,37 @@ impl OpenBatch {
         (entries.collect(), leaves)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::log::{LogId, Run};
+    use tessellate_wire::{GroupId, RelayId, Topic};
+
+    use super::*;
+
+    #[test]
+    fn records_join_only_an_entry_that_they_continue_whatever_the_guess() {
+        let head = |position| Head { position, hash: Hash::ZERO };
+        let mut batch = OpenBatch::new(SmallVec::new(), Size::default());
+        let mut push = |group: u8, position: u64, likely| {
+            let log = LogId { relay: RelayId::ALL[0], run: 1 };
+            let run = Run { log, after: head(position), records: Records::default() };
+            let topic = Topic::Board(GroupId([group; 32]));
+            let entry = BatchEntry { topic, run, builds_on: SmallVec::new(), revoked: 0 };
+            let leaf = Leaf { digest: Hash::ZERO, session: None, is_excepted: false, is_stale: false };
+            batch.push(
+                entry,
+                &Records::one(&[group, position as u8]),
+                head(position + 1),
+                [leaf].into_iter(),
+                likely,
+            )
+        };
+        assert_eq!([push(1, 0, 7), push(2, 1, 0), push(1, 1, 0), push(1, 5, 0)], [0, 1, 0, 2]);
+        let records: Vec<Records> = batch.close().0.into_iter().map(|entry| entry.run.records).collect();
+        assert_eq!(
+            records,
+            [[[1, 0], [1, 1]].iter().collect(), Records::one(&[2, 1]), Records::one(&[1, 5])]
+        );
+    }
+}
