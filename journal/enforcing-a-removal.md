@@ -42,6 +42,9 @@ its peers send comes 4 s late, or it answers pings at once, as an overloaded nod
 A liar can feign lag, so the wait ends at 10 s. That is the price: it can keep members in the old epoch for 8 s more, and an overloaded relay slows removals by its lag.
 The wait does not stop edits at the late relay from reaching the removed device. It keeps anyone from being told that they have stopped.
 
+We missed a second price. A stale receipt stops a writer until it has the next epoch, so beside one starved relay every writer of the group stalled for 4.7 to 8.8 s.
+8b4a84c lets them go on after 1 s.
+
 ## Two removals for one stale relay
 
 The audit then saw a leak 2 s after two stale relays came up, although a device that knew was connected. A device brings a relay its epochs one at a time, and

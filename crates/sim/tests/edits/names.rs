@@ -53,18 +53,21 @@ fn pass_off(world: &mut World, device: Dev, long: LogId, short: LogId) {
 }
 
 /// Every witness's head of Bob's log then lies in what Cat takes for read and confirmed.
-#[test]
-fn a_liar_cannot_hide_a_log_behind_a_longer_one_under_its_name() {
+fn hide_bobs_log_behind_anns(bobs_seat: usize) {
     let mut world = World::new(1);
     let ([ann, bob, cat], group) = team(&mut world);
     world.close(cat, group);
     move_to(&mut world, cat, relay(4));
     write(&mut world, ann, group, 30);
+    // Relay 0 starts a second log.
+    world.run_for(Duration::from_secs(1));
+    world.restart(relay(0));
+    move_to(&mut world, bob, relay(bobs_seat));
     let other = world.group_of(bob, &[]);
     world.set(bob, other, "key", "1");
     world.run_for(Duration::from_secs(2));
     // A node's logs have one name on every board.
-    let [long, short] = [(group, 0), (other, 1)].map(|(group, seat)| {
+    let [long, short] = [(group, 0), (other, bobs_seat)].map(|(group, seat)| {
         logs_at(&mut world, relay(4), group).into_iter().find(|(log, _)| log.relay == relay(seat)).unwrap().0
     });
     pass_off(&mut world, cat, long, short);
@@ -75,6 +78,11 @@ fn a_liar_cannot_hide_a_log_behind_a_longer_one_under_its_name() {
     world.run_for(Duration::from_secs(2));
     await_sync(&mut world, cat, group);
     assert!(world.board(cat, group).contains_key("hidden"));
+}
+
+#[test]
+fn a_liar_cannot_hide_a_log_behind_a_longer_one_under_its_name() {
+    [0, 1].into_iter().for_each(hide_bobs_log_behind_anns);
 }
 
 /// Otherwise two writers there confirm a snapshot under those names, which no other relay's readers can go on from.
