@@ -13,6 +13,7 @@ use super::direct::{AlignedBuffer, bypass_cache};
 /// A flood is this much written of late, which takes 35 MB/s for good or 100 MB/s for six seconds.
 const FLOOD_BYTES: f64 = 500e6;
 const HALF_LIFE: Duration = Duration::from_secs(10);
+const REST_OVER_WORK: u32 = 3;
 
 pub struct Appender {
     file: File,
@@ -32,8 +33,17 @@ impl Appender {
         Ok(Appender { is_direct: is_flood && bypass_cache(&file), file, buffer: AlignedBuffer::new() })
     }
 
-    pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.buffer.append(bytes, |full| self.file.write_all(full))
+    /// Until `gentle_until`, it syncs and rests after each buffer. The log's syncs would wait behind one large one.
+    pub fn append(&mut self, bytes: &[u8], gentle_until: Option<Instant>) -> io::Result<()> {
+        self.buffer.append(bytes, |full| {
+            let began = Instant::now();
+            self.file.write_all(full)?;
+            if let Some(until) = gentle_until.filter(|until| began < *until) {
+                self.file.sync_data()?;
+                std::thread::sleep((began.elapsed() * REST_OVER_WORK).min(until - began));
+            }
+            Ok(())
+        })
     }
 
     /// Returns how many bytes of padding that added.
@@ -70,13 +80,14 @@ mod tests {
 
     #[test]
     fn every_value_lies_where_the_lengths_and_the_padding_put_it() {
-        for is_flood in [false, true] {
+        let later = Some(Instant::now() + Duration::from_secs(3600));
+        for (is_flood, gentle_until) in [(false, None), (true, None), (false, later), (true, later)] {
             let dir = tempfile::tempdir().unwrap();
             let path = dir.path().join("0");
             let (mut appender, mut expected) = (Appender::create(&path, is_flood).unwrap(), Vec::new());
             for (fill, bytes) in (1..).zip([1, BLOCK_BYTES, BUFFER_BYTES, 0, 3 * BUFFER_BYTES + 7, 400]) {
                 for value in [vec![fill; bytes], vec![!fill; bytes]] {
-                    appender.append(&value).unwrap();
+                    appender.append(&value, gentle_until).unwrap();
                     expected.extend(value);
                 }
                 expected.resize(expected.len() + appender.sync().unwrap() as usize, 0);

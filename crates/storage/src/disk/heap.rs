@@ -26,6 +26,8 @@ pub struct HeapWriter {
     dir: PathBuf,
     /// Each file's length, by number.
     pub files: BTreeMap<u64, u64>,
+    /// Until then, writing leaves most of the disk's time to the log.
+    pub gentle_until: Option<Instant>,
     open: Option<(u64, Appender)>,
     flood: FloodGauge,
     next_number: u64,
@@ -56,7 +58,7 @@ impl HeapWriter {
             }
         }
         let next_number = files.last_key_value().map_or(0, |(number, _)| number + 1);
-        Ok(HeapWriter { dir, files, open: None, flood: FloodGauge::new(), next_number })
+        Ok(HeapWriter { dir, files, gentle_until: None, open: None, flood: FloodGauge::new(), next_number })
     }
 
     /// The value is readable and durable after [`HeapWriter::sync`].
@@ -72,7 +74,7 @@ impl HeapWriter {
                 self.open.insert((self.next_number - 1, appender))
             }
         };
-        writer.append(value)?;
+        writer.append(value, self.gentle_until)?;
         let end = self.files.entry(*file).or_default();
         let place =
             Place { file: *file, offset: *end, length: value.len() as u64, checksum: crc32fast::hash(value) };

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use fjall::Slice;
@@ -61,6 +61,10 @@ impl DiskTable {
 
     pub fn heap_bytes(&self) -> u64 {
         self.heap_bytes.load(Relaxed)
+    }
+
+    pub fn write_gently_for(&self, span: Duration) {
+        lock(&self.writer).gentle_until = Some(Instant::now() + span);
     }
 
     /// Lets readers see the result of compactions, and so lets go of the files that those replaced.

@@ -218,6 +218,13 @@ impl Shared {
             match item {
                 FlushWork::Flush(tail, checkpoint) => {
                     self.await_compaction();
+                    // A tail that did not fill up in its time leaves time to spare.
+                    let is_full = tail.bytes() >= self.options.tail_bytes;
+                    self.table.write_gently_for(if is_full {
+                        Duration::ZERO
+                    } else {
+                        self.options.tail_age / 5
+                    });
                     let freed = flush(&self.table, &tail, checkpoint, &mut recent)?;
                     let rows = tail.rows.values().flatten().map(|value| value.len() as u64).sum();
                     drop(tail);
