@@ -112,7 +112,11 @@ impl Audit {
             newcomer.feed.cursor.confirm(&[&cursor.confirmed()], 1);
             newcomer.replica.admit_confirmed(cursor);
             let accepted = newcomer.replica.retry(core, &newcomer.feed.cursor);
-            newcomer.updates.extend(accepted.into_iter().map(|(accepted, _)| accepted.update));
+            newcomer.updates.extend(accepted.into_iter().map(|accepted| accepted.update));
+            // Viewers that start from it would wait for a writer that cannot check that fence either.
+            if !newcomer.replica.unchecked.is_empty() {
+                return Finding::Unsound;
+            }
             for (edits, update, _) in outbox.own_edits(own.group) {
                 let (stream, sequence) = (edits.first.stream, edits.first.sequence);
                 let is_later =

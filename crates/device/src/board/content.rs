@@ -6,13 +6,12 @@ use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::{GroupId, Set, Time, Topic};
 
-use super::evidence::Verdict;
 use super::journal::Journal;
 use super::kept::Kept;
 use super::premises::Premises;
-use super::replica::{Accepted, Replica, stream_of};
+use super::replica::{Accepted, Replica, Unchecked, stream_of};
 use crate::context::{Core, Standing};
-use crate::cursor::{Arrival, Cursor, Place};
+use crate::cursor::{Arrival, Cursor};
 use crate::document::apply_all;
 use crate::feed::Feed;
 use crate::membership::Authority;
@@ -48,6 +47,8 @@ pub(super) struct Content<D> {
     borrowed: Set<(EditId, u64)>,
     /// How far a viewer had read when it borrowed a record of several edits, with nothing else in doubt.
     borrowed_at: Option<Progress>,
+    /// How far it had read when it last looked for the updates of unchecked records in the document.
+    unchecked_at: Option<(Progress, usize)>,
 }
 
 /// Changes whenever reading the board afresh might give another result.
@@ -83,6 +84,7 @@ impl<D: Document> Content<D> {
             may_need_doubtful: true,
             borrowed: Set::default(),
             borrowed_at: None,
+            unchecked_at: None,
         };
         content.replica.recallable = content.kept.first_sequences();
         apply_all(&mut content.document, &updates.iter().map(|update| &update[..]).collect::<Vec<_>>());
@@ -154,11 +156,7 @@ impl<D: Document> Content<D> {
         is_synced: bool,
     ) {
         loop {
-            let mut unchecked = Vec::new();
-            for (accepted, verdict) in self.replica.retry(core, cursor) {
-                if let Verdict::CountsByName(end) = verdict {
-                    unchecked.push((end, accepted.update.clone()));
-                }
+            for accepted in self.replica.retry(core, cursor) {
                 self.checkpoint_at.get_or_insert(core.context.now() + CHECKPOINT_EVERY);
                 self.may_need_doubtful = true;
                 let is_behind_kept =
@@ -172,12 +170,14 @@ impl<D: Document> Content<D> {
                     self.kept.push(cursor, arrival, sequence);
                 }
             }
-            unchecked.into_iter().for_each(|(end, update)| self.make_sure_of(core, outbox, end, update));
             let is_stuck = is_behind && self.document.is_missing_dependencies();
             if !is_stuck || self.unapplied_bytes > GATHER_BYTES {
                 self.apply(core);
             }
-            if is_behind || !is_synced || !self.take_needed(core, outbox, cursor) {
+            if is_behind
+                || !(self.settle_unchecked(core, outbox)
+                    || (is_synced && self.take_needed(core, outbox, cursor)))
+            {
                 return;
             }
         }
@@ -265,14 +265,35 @@ impl<D: Document> Content<D> {
         }
     }
 
-    /// The update has counted by a fence whose head at `end` could not be checked. A writer makes it count for
-    /// all. A viewer reads the board again, unless a snapshot hides that head: its writers could not check it either.
-    fn make_sure_of<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, end: Place, update: Bytes) {
-        match core.standing(self.group) {
-            Standing::Writer if !update.is_empty() => self.publish(core, outbox, update),
-            Standing::Reader => self.is_tainted |= !self.skipped.has_read(end),
-            _ => {}
+    /// Members that can check the fence may know it to be false. So a writer makes the update count for all, and
+    /// a viewer reads the board again. If a snapshot hides the head, the viewer waits for that snapshot's writers,
+    /// who cannot check it either. Returns whether any record may now be merged.
+    fn settle_unchecked<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox) -> bool {
+        if self.replica.unchecked.is_empty() {
+            return false;
         }
+        let (settled, progress) =
+            (self.replica.settled.len(), Some((self.progress(core), self.borrowed.len())));
+        let is_news = self.unchecked_at != progress;
+        self.unchecked_at = progress;
+        for Unchecked { digest, fenced, update } in self.replica.unchecked.clone() {
+            match core.standing(self.group) {
+                _ if update.is_empty() || (is_news && self.has_update(&update)) => {}
+                Standing::Writer => self.publish(core, outbox, update),
+                Standing::Reader if !self.skipped.has_read(fenced) => {
+                    self.is_tainted = true;
+                    continue;
+                }
+                _ => continue,
+            }
+            self.replica.settled.insert(digest);
+        }
+        self.replica.settled.len() > settled
+    }
+
+    fn has_update(&self, update: &[u8]) -> bool {
+        let state = self.is_whole().then(|| self.document.encode_state()).flatten();
+        state.is_some_and(|state| self.document.is_rebuilt_by(&[&state, update]))
     }
 
     /// A doubtful record counts if an edit that counts builds on it. Returns whether there was one.

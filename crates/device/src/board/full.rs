@@ -157,7 +157,10 @@ impl<D: Document> Full<D> {
         }
         // Relays free a blob once a snapshot has its edit.
         let awaits_snapshot = replica.lacks_blob && !self.are_offers_fresh;
-        !awaits_snapshot && self.content.is_complete() && !self.content.awaits_verdict(core)
+        !awaits_snapshot
+            && replica.unchecked.is_empty()
+            && self.content.is_complete()
+            && !self.content.awaits_verdict(core)
     }
 
     fn call_witnesses_early<S: Store>(&mut self, core: &mut Core<S>, feed: &Feed, witnesses: &mut Witnesses) {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::device::ToDevice;
@@ -12,7 +13,7 @@ use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
 use crate::liars::{show, swallow_last_edit, tell, tell_signing_all_but};
-use crate::{await_key, message_to, meter, move_to, pin, team};
+use crate::{await_key, count_events, message_to, meter, move_to, pin, snapshots, team};
 
 /// Relays 3 and 4 save Eve's edit while the others remove her. Then she is destroyed, and both lose power.
 fn save_in_a_minority(seed: u64) -> (World, Dev, GroupId) {
@@ -228,7 +229,27 @@ fn a_fence_over_a_story_that_a_liar_shows_to_one_device_counts_for_nothing() {
     assert_eq!([ann, bob].map(|device| world.board(device, group).len()), [0, 0]);
 }
 
-/// Only relay 3 had Eve's edit in time. Bob has forgotten the hashes when the liar's fence comes, and Ann has not.
+/// Only relay 3 gets Eve's edit before her removal. Returns the liar's late fence over it, whose hash is false.
+fn remove_with_an_edit_at_one_relay(world: &mut World, ann: Dev, eve: Dev, group: GroupId) -> Run {
+    let edit = swallow_last_edit(world, eve, group, "late");
+    let run = |run, records| Run { log: LogId { relay: relay(4), run }, after: Head::START, records };
+    let story = run(1, edit.iter().chain([&b"x"[..]]).collect());
+    let heads = vec![(story.log, Head { position: 1, ..Head::START })];
+    world.distrust(relay(4));
+    stop_repair(world);
+    tell_signing_all_but(world, relay(3), group, story, vec![0]);
+    let epoch = world.commit(ann, group, Change::Remove { user: world.user(eve) }).epoch;
+    world.stop_tampering();
+    world.run_for(Duration::from_secs(60));
+    run(3, Records::one(&encode(&Record::Fence(world.signer(relay(4)).sign(Fence { group, epoch, heads })))))
+}
+
+fn tell_all(world: &mut World, group: GroupId, run: &Run) {
+    relay(4).others().for_each(|peer| tell(world, peer, group, run.clone()));
+    world.run_for(Duration::from_secs(30));
+}
+
+/// Bob has forgotten the hashes when the fence comes, and Ann has not.
 fn boards_after_a_late_fence_with_a_false_hash(bobs_role: Role) -> [usize; 2] {
     let mut world = World::new(10);
     let ([ann, bob, eve], group) = team(&mut world);
@@ -236,20 +257,8 @@ fn boards_after_a_late_fence_with_a_false_hash(bobs_role: Role) -> [usize; 2] {
         world.commit(ann, group, Change::SetRole { user: world.user(bob), role: bobs_role });
     }
     world.close(ann, group);
-    let edit = swallow_last_edit(&mut world, eve, group, "late");
-    let run = |run, records| Run { log: LogId { relay: relay(4), run }, after: Head::START, records };
-    let story = run(1, edit.iter().chain([&b"x"[..]]).collect());
-    world.distrust(relay(4));
-    stop_repair(&mut world);
-    tell_signing_all_but(&mut world, relay(3), group, story.clone(), vec![0]);
-    let epoch = world.commit(ann, group, Change::Remove { user: world.user(eve) }).epoch;
-    world.stop_tampering();
-    world.run_for(Duration::from_secs(60));
-
-    let heads = vec![(story.log, Head { position: 1, ..Head::START })];
-    let fence = encode(&Record::Fence(world.signer(relay(4)).sign(Fence { group, epoch, heads })));
-    relay(4).others().for_each(|peer| tell(&mut world, peer, group, run(3, Records::one(&fence))));
-    world.run_for(Duration::from_secs(30));
+    let fence = remove_with_an_edit_at_one_relay(&mut world, ann, eve, group);
+    tell_all(&mut world, group, &fence);
     world.open(ann, group);
     world.run_for(Duration::from_secs(60));
     [ann, bob].map(|device| world.board(device, group).len())
@@ -263,4 +272,26 @@ fn a_writer_that_counts_an_edit_on_a_fence_that_it_cannot_check_publishes_it_aga
 #[test]
 fn a_viewer_that_cannot_check_a_fence_reads_the_board_again() {
     assert_eq!(boards_after_a_late_fence_with_a_false_hash(Role::Viewer), [0, 0]);
+}
+
+/// A viewer that read the log would see that the fence is false.
+#[test]
+fn a_viewer_from_whom_a_snapshot_hides_a_fenced_head_is_not_synced_until_a_writer_has_settled_it() {
+    let mut world = snapshots::world(11, 5_000);
+    let ([ann, eve], group) = team(&mut world);
+    let fence = remove_with_an_edit_at_one_relay(&mut world, ann, eve, group);
+    snapshots::ask_for_snapshot(&mut world, ann, 0, group);
+    snapshots::await_trim(&mut world, group);
+    let [cat] = world.add_users();
+    world.commit(ann, group, Change::Add { users: vec![world.user(cat)], role: Role::Viewer });
+    world.kill(ann);
+    tell_all(&mut world, group, &fence);
+
+    world.open(cat, group);
+    let is_synced = |world: &mut World| world.device(cat).board_status(group).is_synced;
+    assert!(!world.run_within(Duration::from_secs(60), is_synced) && world.board(cat, group).is_empty());
+    world.start(ann);
+    world.run_until("it is synced", is_synced);
+    assert_eq!([ann, cat].map(|device| world.board(device, group).len()), [1, 1]);
+    assert_eq!(count_events(&world, cat, |event| matches!(event, Event::Rebuilt { .. })), 0);
 }

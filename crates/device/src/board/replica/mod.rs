@@ -42,6 +42,9 @@ pub(super) struct Replica {
     pub is_blocked: bool,
     /// Whether one is waiting for a blob that relays no longer have.
     pub lacks_blob: bool,
+    pub unchecked: Vec<Unchecked>,
+    /// The digests of such records whose updates every member gets anyway.
+    pub settled: Set<Hash>,
     /// The device's epoch, and the bytes of records from later ones that have arrived during it.
     early: (Option<u64>, usize),
 }
@@ -63,6 +66,14 @@ pub(super) struct Pending {
 pub(super) struct Waiting {
     record: Bytes,
     places: Vec<Place>,
+}
+
+/// A record that counts only if a fence is true whose head the device cannot check.
+#[derive(Clone)]
+pub(super) struct Unchecked {
+    pub digest: Hash,
+    pub fenced: Place,
+    pub update: Bytes,
 }
 
 /// A record whose turn has come.
@@ -92,6 +103,8 @@ impl Replica {
             has_pending_changed,
             is_blocked,
             lacks_blob,
+            unchecked: Vec::new(),
+            settled: Set::default(),
             early,
         }
     }

@@ -8,7 +8,8 @@ use tessellate_wire::record::Record;
 
 use super::opening::Opened;
 use super::{
-    Accepted, Pending, Replica, StreamKey, UNKNOWN_SIGNER, Waiting, WaitingKey, parse_edit, stream_of,
+    Accepted, Pending, Replica, StreamKey, UNKNOWN_SIGNER, Unchecked, Waiting, WaitingKey, parse_edit,
+    stream_of,
 };
 use crate::board::evidence::{Evidence, Hearsay, Verdict, names_unknown_key};
 use crate::board::kept::Lost;
@@ -37,8 +38,9 @@ impl Pending {
 
 impl Replica {
     /// Accepts the waiting records whose predecessor, epoch, key, blob or evidence has arrived.
-    pub fn retry<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) -> Vec<(Accepted, Verdict)> {
+    pub fn retry<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) -> Vec<Accepted> {
         (self.is_blocked, self.lacks_blob) = (false, false);
+        self.unchecked.clear();
         let (mut accepted, mut after) = (Vec::new(), Bound::Unbounded);
         while let Some((&key, waiting)) = self.pending.waiting.range((after, Bound::Unbounded)).next() {
             let (stream, sequence, digest) = key;
@@ -73,7 +75,12 @@ impl Replica {
             if verdict != Verdict::Waits
                 && let Some(opened) = self.open(core, &record, edits)
             {
-                accepted.extend(self.accept_waiting(core, &key, opened).map(|accepted| (accepted, verdict)));
+                match verdict {
+                    Verdict::CountsByName(fenced) if !self.settled.contains(&digest) => {
+                        self.unchecked.push(Unchecked { digest, fenced, update: opened.update })
+                    }
+                    _ => accepted.extend(self.accept_waiting(core, &key, opened)),
+                }
             }
         }
         accepted
