@@ -61,7 +61,9 @@ honest relay had an unsaved edit before its author's removal, boards then differ
 | Count it, and make sure: a writer publishes the edit again, and a viewer reads the board again. | Chosen. |
 
 We first meant to list this as a known defect, since no rule lets all readers *judge* alike. But they need only end alike. A viewer cannot check the head
-if a snapshot hides it, and then that snapshot's writers cannot either, and publish. What remains needs all such writers to stay away, and is in the guarantees.
+if a snapshot hides it, and then that snapshot's writers cannot either, and publish. At first that viewer showed the edit meanwhile, and we listed that as a limit. The audit
+rightly called it a wrong answer within the bounds. The viewer now leaves the edit out and is not synced until the update is in its document, which costs only time.
+A writer that can check the fence no longer confirms a snapshot which hides it.
 It applies only when exactly two relays vouch, so an honest late fence rarely costs a repeat.
 
 ## Two more ways to waste time
@@ -69,3 +71,6 @@ It applies only when exactly two relays vouch, so an honest late fence rarely co
 Both came from seeds that took 35 to 41 s. A reminder called for another relay only at the 5th, 10th and 20th, so a device that went home to a liar
 stayed 24 s in the script; now it stays under 10. A reader whose relay trimmed a whole log just after it subscribed got empty pages, with no misfit
 to make it ask for snapshots again, and waited 22 s.
+
+The first 80,000 fresh seeds after that had one failure, 481740 at 4e16bb0. A copied device had reset its group and lacked one older key. A round of witnesses
+does not expire while a record is blocked, so it never asked again, and its relay hid the epoch that brought the key. Such a round is now repeated every 16 s.

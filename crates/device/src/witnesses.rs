@@ -49,6 +49,7 @@ struct Round {
     /// The device's, when it asked.
     epoch: Option<u64>,
     answers: Vec<Witness>,
+    began: Time,
     majority_at: Option<Time>,
     expiry: Time,
 }
@@ -115,6 +116,15 @@ impl Witnesses {
             let context = &mut core.context;
             self.plan(context.clock.now + jittered(context.config.idle_check_every, &mut context.rng));
         }
+        // The key that a record waits for may come in an epoch which only fresh answers would show.
+        let is_stuck = !is_complete && !feed.is_behind();
+        if self
+            .round
+            .as_ref()
+            .is_some_and(|round| is_stuck && core.context.is_due(feed.topic, round.began + ASK_EVERY))
+        {
+            self.ask(core, feed.topic);
+        }
         if self.round.is_none() && self.next_round.is_some_and(|at| core.context.is_due(feed.topic, at)) {
             self.ask(core, feed.topic);
         }
@@ -142,8 +152,8 @@ impl Witnesses {
         let is_routine = self.is_synced && self.failures == 0 && !std::mem::take(&mut self.is_awaited);
         context.send(Request::AskWitnesses { topic, nonce, relays: asked, is_routine });
         context.agenda.wake(topic, expiry);
-        self.round =
-            Some(Box::new(Round { nonce, asked, epoch, answers: Vec::new(), majority_at: None, expiry }));
+        let (began, answers) = (context.now(), Vec::new());
+        self.round = Some(Box::new(Round { nonce, asked, epoch, answers, began, majority_at: None, expiry }));
         (self.next_round, self.is_in_use) = (None, false);
     }
 

@@ -1,7 +1,7 @@
 //! Copies of one device's store: backups, twins that run at once, and stolen ones.
 
 use tessellate_device::membership::Change;
-use tessellate_sim::{Fate, Message, World, ms};
+use tessellate_sim::{Fate, Lie, Message, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::EpochRequest;
 
@@ -147,4 +147,27 @@ fn a_copy_that_hears_of_its_twins_new_group_and_gets_the_welcome_at_once_sees_no
     let (group, _) = world.create_group(ann);
     world.open(twin, group);
     world.run_until("the twin has joined", |world| world.is_member(twin, group));
+}
+
+/// The copy resets the group, and lacks one older key until its twin's next commit.
+#[test]
+fn a_copy_that_waits_for_a_key_hears_of_the_epoch_which_its_relay_hides() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.destroy(bob);
+    let copy = world.copy_device(ann);
+    world.kill(copy);
+    let rotated = world.commit(ann, group, Change::Rotate).epoch;
+    world.save(ann, group, "key");
+    world.run_for(seconds(5));
+    world.kill(ann);
+    world.start(copy);
+    world.prefer_relay(copy, relay(4));
+    world.run_for(seconds(60));
+    assert!(world.epoch(copy, group) > rotated && world.board(copy, group).is_empty());
+
+    world.make_liar(relay(4), &[Lie::IgnoreRemovals], 1.0);
+    world.start(ann);
+    assert!(world.run_within(seconds(40), |world| world.board(copy, group).contains_key("key")));
 }
