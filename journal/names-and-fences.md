@@ -72,5 +72,5 @@ Both came from seeds that took 35 to 41 s. A reminder called for another relay o
 stayed 24 s in the script; now it stays under 10. A reader whose relay trimmed a whole log just after it subscribed got empty pages, with no misfit
 to make it ask for snapshots again, and waited 22 s.
 
-The first 80,000 fresh seeds after that had one failure, 481740 at 4e16bb0. A copied device had reset its group and lacked one older key. A round of witnesses
+Then 70,000 fresh seeds passed, and 481740 failed at 4e16bb0. A copied device had reset its group and lacked one older key. A round of witnesses
 does not expire while a record is blocked, so it never asked again, and its relay hid the epoch that brought the key. Such a round is now repeated every 16 s.

@@ -1,7 +1,7 @@
 //! Copies of one device's store: backups, twins that run at once, and stolen ones.
 
 use tessellate_device::membership::Change;
-use tessellate_sim::{Fate, Lie, Message, World, ms, relay};
+use tessellate_sim::{Fate, Message, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::EpochRequest;
 
@@ -167,7 +167,11 @@ fn a_copy_that_waits_for_a_key_hears_of_the_epoch_which_its_relay_hides() {
     world.run_for(seconds(60));
     assert!(world.epoch(copy, group) > rotated && world.board(copy, group).is_empty());
 
-    world.make_liar(relay(4), &[Lie::IgnoreRemovals], 1.0);
+    world.distrust(relay(4));
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { .. }) if packet.from.relay() == Some(relay(4)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
     world.start(ann);
     assert!(world.run_within(seconds(40), |world| world.board(copy, group).contains_key("key")));
 }
