@@ -34,6 +34,7 @@ pub struct Peer {
     pub is_repaired: bool,
     /// It has been busy ever since it came back.
     pub is_catching_up: bool,
+    is_swamped: bool,
     /// For how long no answer has said that it can vote. A pause or clock jump at this node adds little.
     pub silence: Duration,
     checked_at: Option<Time>,
@@ -103,8 +104,15 @@ impl Peers {
 
     /// Whether the relay has nodes that answer, and all of them have only just come back.
     pub fn is_catching_up(&self, relay: RelayId) -> bool {
-        let answering = || self.iter().filter(|(node, peer)| node.relay == relay && peer.is_up);
-        answering().next().is_some() && answering().all(|(_, peer)| peer.is_catching_up)
+        self.all_answering(relay, |peer| peer.is_catching_up)
+    }
+
+    pub fn is_swamped(&self, relay: RelayId) -> bool {
+        self.all_answering(relay, |peer| peer.is_swamped)
+    }
+
+    pub fn note_swamped(&mut self, node: NodeId, is_swamped: bool) {
+        self.0.get_mut(&node).into_iter().for_each(|peer| peer.is_swamped = is_swamped);
     }
 
     /// A message has come from the node. Returns whether it is a peer.
@@ -158,5 +166,11 @@ impl Peers {
         }
         let silent = self.0.values_mut().filter(|peer| peer.is_up && now - peer.answered_at > SILENCE);
         silent.map(|peer| peer.is_up = false).count() > 0
+    }
+
+    /// False if none of the relay's nodes answers.
+    fn all_answering(&self, relay: RelayId, is_so: impl Fn(&Peer) -> bool) -> bool {
+        let answering = || self.iter().filter(|(node, peer)| node.relay == relay && peer.is_up);
+        answering().next().is_some() && answering().all(|(_, peer)| is_so(peer))
     }
 }

@@ -110,6 +110,8 @@ pub enum ToDevice {
         reachable: RelaySet,
         /// The node is catching up. One that is served elsewhere should stay there.
         is_busy: bool,
+        /// Other relays that are dropping or turning away records. Sending those again would only add to that.
+        swamped: RelaySet,
         /// To each relay, or zero if unknown. A device that must leave tries the nearest first.
         round_trips_ms: [u16; RELAYS],
     },

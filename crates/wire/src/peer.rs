@@ -43,6 +43,8 @@ pub enum PeerMessage {
         is_repaired: bool,
         /// It would tell a device that is served elsewhere to stay there.
         is_busy: bool,
+        /// It lacks the time or the room for batches, or has yet to fetch what it turned away.
+        is_swamped: bool,
     },
     Batch(Batch),
     Receipt(Receipt),

@@ -4,7 +4,7 @@ use tessellate_wire::codec::messages;
 use tessellate_wire::device::{Hello, Operation, ToDevice, ToRelay};
 use tessellate_wire::identity::SessionProof;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::limits::PROTOCOL_VERSION;
+use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
 use tessellate_wire::log::{Heads, Records, Run};
 use tessellate_wire::{NodeId, Refusal, Topic};
 
@@ -31,13 +31,16 @@ impl<S: Store, D: Document> Device<S, D> {
             let reached = context.link.reachable().len();
             let begins_session = match message {
                 ToDevice::Challenge { challenge, .. } => self.handle_challenge(connection, node, challenge),
-                ToDevice::Pong { reachable, is_busy, round_trips_ms } => context.link.handle_pong(
-                    connection,
-                    reachable,
-                    is_busy,
-                    round_trips_ms,
-                    context.clock.now,
-                ),
+                ToDevice::Pong { reachable, is_busy, swamped, round_trips_ms } => {
+                    let (link, now) = (&mut context.link, context.clock.now);
+                    let was_short = link.is_short_of_signers(SAVED_RELAYS, now);
+                    let has_moved = link.handle_pong(connection, reachable, is_busy, round_trips_ms, now);
+                    link.handle_swamped(connection, swamped);
+                    if was_short && !link.is_short_of_signers(SAVED_RELAYS, now) {
+                        self.outbox.touch_waiting(context);
+                    }
+                    has_moved
+                }
                 ToDevice::Reachable(reachable) => {
                     context.link.handle_reachable(connection, reachable, context.clock.now)
                 }

@@ -50,6 +50,22 @@ impl Link {
         if self.is_on_probation(now) { usual } else { self.strain.stretch(usual, now) }
     }
 
+    /// Whether this many relays are in reach, but too many of them are swamped for as many receipts.
+    pub fn is_short_of_signers(&self, wanted: usize, now: Time) -> bool {
+        let unswamped = self.reachable().iter().filter(|relay| !self.is_swamped(*relay));
+        unswamped.count() < wanted && wanted <= self.reachable().len() && !self.is_on_probation(now)
+    }
+
+    pub(super) fn is_swamped(&self, relay: RelayId) -> bool {
+        self.session.as_ref().is_some_and(|session| session.swamped.contains(relay))
+    }
+
+    pub fn handle_swamped(&mut self, connection: ConnectionId, swamped: RelaySet) {
+        if let Some(session) = self.session.as_mut().filter(|session| session.connection == connection) {
+            session.swamped = swamped;
+        }
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.session.as_ref().is_some_and(|session| session.is_unwanted)
     }

@@ -222,7 +222,12 @@ impl Link {
             Goal::Home => {
                 let is_early = self.home_back_at.is_some_and(|since| now - since < SEEK_HOME_EVERY);
                 let may_be_up = |home: &RelayId| self.reachable().contains(*home) || !is_early;
-                self.home().into_iter().filter(|home| !is_useless(*home)).filter(may_be_up).collect()
+                let may_serve = |home: &RelayId| !is_useless(*home) && !self.is_swamped(*home);
+                self.home().into_iter().filter(may_serve).filter(may_be_up).collect()
+            }
+            Goal::Relief => {
+                let others = self.relay().into_iter().flat_map(RelayId::others);
+                others.filter(|relay| !self.is_swamped(*relay)).collect()
             }
             _ => RelayId::ALL.into_iter().filter(|relay| Some(*relay) != self.relay()).collect(),
         };

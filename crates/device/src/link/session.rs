@@ -44,6 +44,8 @@ pub(super) struct Session {
     pub crowded_at: Option<Time>,
     /// The first and the last of the pongs in a row that have called the relay busy.
     pub busy: Option<(Time, Time)>,
+    /// The other relays that it last called swamped.
+    pub swamped: RelaySet,
     pub active_at: Time,
     pub edited_at: Time,
     pub wants_probe: bool,
@@ -76,6 +78,7 @@ impl Session {
             reachable: None,
             crowded_at: None,
             busy: None,
+            swamped: RelaySet::default(),
             active_at: now,
             edited_at: now,
             wants_probe: false,

@@ -235,6 +235,12 @@ impl Outbox {
         }
     }
 
+    /// What has been waiting for a swamped relay may be overdue now.
+    pub fn touch_waiting<S: Store>(&self, context: &mut Context<S>) {
+        let waiting = self.queues.values().filter(|queue| !queue.entries.is_empty());
+        waiting.for_each(|queue| context.agenda.touch(queue.topic));
+    }
+
     pub fn handle_synced<S: Store>(&mut self, context: &mut Context<S>) {
         self.awaiting_disk.drain().for_each(|topic| context.agenda.touch(topic));
     }

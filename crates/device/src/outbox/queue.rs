@@ -23,6 +23,8 @@ const RESEND_AFTER: Duration = Duration::from_secs(2);
 const SETTLE_WITHIN: Duration = Duration::from_secs(8);
 /// Resending waits this long for a move to another relay.
 const MOVE_WITHIN: Duration = Duration::from_secs(1);
+/// While too few relays have time or room to sign. Each copy is stored and delivered anew, and keeps them swamped.
+const SWAMPED_WAIT: Duration = Duration::from_secs(15);
 const SUBMIT_BYTES: usize = 128 * 1024;
 /// So many in one turn come from a program, such as an import. Merging them spares every reader their signatures.
 const BURST_EDITS: usize = 8;
@@ -227,7 +229,9 @@ impl Queue {
         let reachable = context.link.reachable().len();
         // At a relay that is quick to answer pings, the wait grows only once the device has tried to leave.
         let doublings = self.failures.saturating_sub(u32::from(!context.link.is_slow()));
-        let settled_by = oldest.sent_at + doubled(context.patience(SETTLE_WITHIN), doublings);
+        let [save_delay, settle_delay] = [SAVED_RELAYS, SETTLED_RELAYS]
+            .map(|signers| SWAMPED_WAIT * context.link.is_short_of_signers(signers, context.now()).into());
+        let settled_by = oldest.sent_at + doubled(context.patience(SETTLE_WITHIN), doublings) + settle_delay;
         if reachable < SETTLED_RELAYS && self.settles_from < context.now() + SETTLE_WITHIN / 2 {
             // A third relay that returns has to catch up, and is not helped by every writer resending at once.
             self.settles_from = context.now() + jittered(SETTLE_WITHIN, &mut context.rng);
@@ -244,7 +248,7 @@ impl Queue {
                 false => doubled(RESEND_AFTER, self.failures.min(2)),
                 true => doubled(context.patience(RESEND_AFTER), self.failures),
             };
-            is_overdue |= context.is_due(self.topic, since + wait);
+            is_overdue |= context.is_due(self.topic, since + wait + save_delay);
         }
         if is_overdue {
             // A relay that is saving other records is more likely busy than broken.

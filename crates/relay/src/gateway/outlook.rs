@@ -59,6 +59,7 @@ pub fn pong(cx: &Context) -> ToDevice {
     ToDevice::Pong {
         reachable: reachable(cx),
         is_busy: cx.is_busy,
+        swamped: cx.id.relay.others().filter(|relay| cx.peers.is_swamped(*relay)).collect(),
         round_trips_ms: RelayId::ALL.map(round_trip_ms),
     }
 }

@@ -135,6 +135,7 @@ impl<S: Store> Owner<S> {
                     can_vote: self.epochs.can_vote(),
                     is_repaired: self.is_repaired(),
                     is_busy: self.cx.is_busy,
+                    is_swamped: self.is_overloaded() || self.reserve.has_left_gaps(),
                 };
                 self.cx.send(from, Lane::Control, &pong);
             }
@@ -146,7 +147,8 @@ impl<S: Store> Owner<S> {
                 }
             }
             _ if !shares_shards => tracing::debug!(?from, "ignoring a node that shares no shard"),
-            PeerMessage::Pong { sent_us, can_vote, is_repaired, is_busy } => {
+            PeerMessage::Pong { sent_us, can_vote, is_repaired, is_busy, is_swamped } => {
+                self.cx.peers.note_swamped(from, is_swamped);
                 let now = self.cx.now();
                 if self.cx.peers.handle_pong(from, now, Time(sent_us), can_vote, is_repaired, is_busy) {
                     self.note_outage();

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use tessellate_device::membership::Change;
-use tessellate_sim::{World, relay};
+use tessellate_sim::{Fate, Message, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::{GroupId, Topic};
 
-use crate::{move_to, relay_of, team};
+use crate::{meter, move_to, relay_of, request_from, team};
 
 fn set_full(world: &mut World, seat: usize, group: GroupId, is_full: bool) {
     let owner = world.federation().owner(relay(seat), group.shard());
@@ -81,5 +82,47 @@ fn a_reader_finds_the_one_relay_that_has_room() {
         world.set(ann, group, "key", "1");
         let is_seen = |world: &mut World| world.board(bob, group).contains_key("key");
         assert!(world.run_within(Duration::from_secs(8), is_seen), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_writer_sends_nothing_again_until_a_second_relay_has_room() {
+    let mut world = World::new(4);
+    let ([ann, _], group) = team(&mut world);
+    (1..5).for_each(|seat| set_full(&mut world, seat, group, true));
+    let submitted = meter(&mut world, move |packet| match request_from(packet, ann) {
+        Some(Request::Submit { records, .. }) => records.iter().count(),
+        _ => 0,
+    });
+    let type_once = |_| {
+        world.run_for(ms(200));
+        world.set(ann, group, "typing", "1")
+    };
+    let edits: Vec<_> = (0..60).map(type_once).collect();
+    world.run_for(ms(100));
+    assert_eq!((submitted.get(), relay_of(&world, ann)), (60, Some(relay(0))));
+
+    (1..5).for_each(|seat| set_full(&mut world, seat, group, false));
+    assert!(world.run_within(Duration::from_secs(3), |world| world.is_saved(edits[59])));
+}
+
+#[test]
+fn a_relay_that_falsely_calls_the_others_swamped_is_left() {
+    for pongs_in_a_row in [1000, 5] {
+        let mut world = World::new(5);
+        let ([ann, _], group) = team(&mut world);
+        let mut pongs = 0;
+        world.tamper(move |packet| match &mut packet.message {
+            _ if packet.from.relay() != Some(relay(0)) => Fate::Deliver,
+            Message::ToDevice(ToDevice::Saved(_)) => Fate::Drop,
+            Message::ToDevice(ToDevice::Pong { swamped, .. }) => {
+                pongs += 1;
+                *swamped = relay(0).others().filter(|_| pongs % pongs_in_a_row > 0).collect();
+                Fate::Deliver
+            }
+            _ => Fate::Deliver,
+        });
+        let edit = world.set(ann, group, "key", "1");
+        assert!(world.run_within(Duration::from_secs(45), |world| world.is_saved(edit)));
     }
 }

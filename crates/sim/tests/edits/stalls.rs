@@ -161,10 +161,10 @@ fn when_a_relay_loses_its_peers_just_after_a_vain_search_for_a_majority() {
 
 /// Makes a pong say that its relay is busy, and delivers anything else.
 fn call_busy(packet: &Packet) -> Fate {
-    let Message::ToDevice(ToDevice::Pong { reachable, round_trips_ms, .. }) = packet.message else {
+    let Message::ToDevice(ToDevice::Pong { reachable, swamped, round_trips_ms, .. }) = packet.message else {
         return Fate::Deliver;
     };
-    let message = Message::ToDevice(ToDevice::Pong { reachable, is_busy: true, round_trips_ms });
+    let message = Message::ToDevice(ToDevice::Pong { reachable, is_busy: true, swamped, round_trips_ms });
     Fate::Replace(vec![Packet { from: packet.from, to: packet.to, message }])
 }
 
