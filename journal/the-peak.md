@@ -134,7 +134,7 @@ The generator was 0.6 s behind at p99, since each load machine makes 1,600 hands
 | Tried, on slices | Longest stall |
 |---|---|
 | Devices in use wait for each step of a handshake before dialling on, as idle ones do | 6.3 s against 4.6 to 4.9. Dropped. |
-| An editor that fails over subscribes to its two mailboxes 5 to 8 s later, which puts off six of its ten witnesses | 3.6 s against 3.0, with a slow machine at 68% before the fault. Kept on the argument alone: it is in the second run, but no run shows a gain. |
+| An editor that fails over subscribes to its two mailboxes 5 to 8 s later, which puts off six of its ten witnesses | 3.6 s against 3.0, with a slow machine at 68% before the fault. It is in the second run, but no run showed a gain, so it was taken out again. |
 | Not built: spread the devices over Frankfurt and São Paulo | It helps only Washington, which has two near neighbours, and adds up to 28 ms for the whole outage. |
 
 On the slow machine the handshakes took about a second, and the main thread was then full for two more. A sixth of that was reading cold rows from the store.

@@ -30,10 +30,6 @@ pub(crate) struct Exchange {
 }
 
 impl Exchange {
-    pub fn not_before(due: Time) -> Exchange {
-        Exchange { due, ..Exchange::default() }
-    }
-
     pub fn is_asked(&self) -> bool {
         self.is_asked
     }

@@ -1,17 +1,12 @@
 //! The topics that the device wants to hear about, kept across sessions.
 
-use std::time::Duration;
-
 use tessellate_wire::device::{Interest, Request};
 use tessellate_wire::{Map, Refusal, Topic};
 
 use crate::Store;
-use crate::agenda::jittered;
 use crate::context::Context;
 use crate::exchange::Exchange;
 use crate::membership::Host;
-
-const UNHURRIED_WAIT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct Subscriptions {
@@ -51,16 +46,12 @@ impl Subscriptions {
         self.by_topic.contains_key(&topic)
     }
 
-    /// Subscribes afresh, open boards first, and to the `unhurried` topics in a few seconds.
-    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, unhurried: &[Topic]) {
+    /// Subscribes afresh, open boards first.
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>) {
         let mut topics: Vec<_> = self.by_topic.iter().map(|(topic, one)| (!one.is_live, *topic)).collect();
         topics.sort_unstable();
         for (_, topic) in topics {
             self.change(context, topic, |subscription| subscription.knows_epoch = false);
-            if let Some(subscription) = self.by_topic.get_mut(&topic).filter(|_| unhurried.contains(&topic)) {
-                let due = context.now() + jittered(UNHURRIED_WAIT, &mut context.rng);
-                subscription.request = Some(Exchange::not_before(due));
-            }
             self.advance(context, topic);
         }
     }

@@ -100,18 +100,12 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &mut self.core.context;
         context.held.clear();
         self.boards.values_mut().for_each(Board::resync);
-        // A whole relay's devices may be failing over, and their editors need the next one's time more than mail does.
-        let can_wait = |mailbox: &&Mailbox| {
-            mailbox.witnesses.is_synced && context.link.has_failed_over_in_use(context.clock.now)
-        };
-        let unhurried: Vec<Topic> =
-            self.mailboxes.values().filter(can_wait).map(|mailbox| mailbox.feed.topic).collect();
         self.mailboxes.values_mut().for_each(Mailbox::resync);
         for (topic, download) in &mut self.downloads {
             download.restart();
             context.agenda.touch(*topic);
         }
-        self.subscriptions.restart(context, &unhurried);
+        self.subscriptions.restart(context);
         self.outbox.restart(context);
         self.core.membership.handle_connected(context);
     }

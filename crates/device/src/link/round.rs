@@ -166,10 +166,6 @@ impl Link {
         self.edited_at.max(self.delivered_at).is_some_and(|at| now - at < IN_USE_WITHIN)
     }
 
-    pub fn has_failed_over_in_use(&self, now: Time) -> bool {
-        now < self.settles_at && self.was_in_use(now)
-    }
-
     pub(super) fn next_dial(&self, now: Time) -> Option<Time> {
         match &self.round {
             Some(_) if self.attempts.iter().any(Attempt::is_listening) => None,

@@ -11,7 +11,7 @@ use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId};
 
-use crate::{await_key, message_to, meter, relay_of, request_from, team};
+use crate::{await_key, message_to, relay_of, request_from, team};
 
 /// The first relay is slow in the given way. Counts the device's handshakes with the other four.
 fn come_back(
@@ -194,24 +194,4 @@ fn editors_come_home_before_quiet_boards_are_repaired() {
 fn editors_stay_away_while_their_own_board_is_not() {
     let took = homecoming(|message| matches!(message, RepairMessage::Pulled { .. }));
     assert!((15..40).contains(&took.as_secs()), "{took:?}");
-}
-
-#[test]
-fn an_editor_that_fails_over_asks_for_its_mail_only_later() {
-    let mut world = World::new(9);
-    let ([ann, ben], group) = team(&mut world);
-    world.run_for(Duration::from_secs(20));
-    let for_mail = meter(&mut world, move |packet| {
-        let request = request_from(packet, ann);
-        usize::from(matches!(request, Some(Request::Subscribe { topic, .. }) if topic.group().is_none()))
-    });
-    world.kill(relay(0));
-    let edit = world.set(ann, group, "during", "the outage");
-    assert!(world.run_within(ms(3000), |world| world.is_saved(edit)));
-    assert_eq!(for_mail.get(), 0);
-
-    let other = world.group_of(ben, &[ann]);
-    assert!(world.is_member(ann, other));
-    world.run_for(Duration::from_secs(8));
-    assert_eq!(for_mail.get(), 2);
 }
