@@ -1,16 +1,13 @@
 """A member hands a removal to the two relays that missed it. From then on, the removed device may get no new edit."""
 
-import argparse
 import itertools
 import time
 from dataclasses import replace
-from pathlib import Path
 
-from common import CANARY, RELAYS, Journal
-from crew import Crew
+from common import CANARY, RELAYS
 from device import Device, Setting
-from operators import Operators
 from relay import Node
+from scripted import run
 from team import together
 
 KNOWING, UNAWARE = slice(0, 3), slice(3, 5)
@@ -65,7 +62,7 @@ class Case:
         return '"late"' in self.guest.export(self.group)["out"]
 
 
-def play(setting: Setting, nodes: list[Node]) -> list[Case]:
+def play(setting: Setting, nodes: list[Node]) -> list[str]:
     kinds = itertools.product([False, True], [False, True], RELAYS[UNAWARE])
     cases = [Case(setting, number, *kind) for number, kind in enumerate(kinds)]
     for node in nodes[UNAWARE]:
@@ -76,31 +73,9 @@ def play(setting: Setting, nodes: list[Node]) -> list[Case]:
     for node in nodes[UNAWARE]:
         node.start()
     together([step for case in cases for step in (case.write, case.hand_over, case.listen)])
-    return cases
-
-
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--program", type=Path, default=Path("target/release/tessellate"))
-    parser.add_argument("--dir", type=Path, required=True, help="a new folder, which is kept")
-    args = parser.parse_args()
-    program = args.program.resolve()
-    operators = Operators(program, args.dir, Crew())
-    nodes = operators.here(list(range(5)))
-    try:
-        operators.form(trims=False)
-        journal = Journal(args.dir / "clients.jsonl")
-        cases = play(Setting(program, operators.formed / "devices.toml", args.dir / "homes", journal, 10), nodes)
-    finally:
-        for node in nodes:
-            node.stop()
-            node.forget_memory()
-    leaks = [case for case in cases if case.has_leaked()]
-    for case in leaks:
-        print(f"{case.guest.name} got the edit at {case.relay}: {case.is_second=}, {case.is_watching=}")
-    print(f"{len(leaks)} of {len(cases)} removed devices got a late edit")
-    raise SystemExit(1 if leaks else 0)
+    leaks = (case for case in cases if case.has_leaked())
+    return [f"{case.guest.name} got the edit at {case.relay}: {case.is_second=}, {case.is_watching=}" for case in leaks]
 
 
 if __name__ == "__main__":
-    main()
+    run(__doc__, play, timeout=10)

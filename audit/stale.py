@@ -1,19 +1,13 @@
 """Leaves devices with only relays that missed or lost the latest work. Every command must exit with 3."""
 
-import argparse
 import time
-from pathlib import Path
+from collections.abc import Iterator
+from dataclasses import replace
 
-from common import Journal
-from crew import Crew
+from common import CANARY
 from device import Device, Setting
-from operators import Operators
 from relay import Node
-
-
-def wait_for(nodes: list[Node]) -> None:
-    if not all(node.has_recovered() for node in nodes):
-        raise SystemExit("the relays did not recover")
+from scripted import run, wait_for
 
 
 def play(setting: Setting, nodes: list[Node], case: str) -> list[str]:
@@ -36,6 +30,7 @@ def play(setting: Setting, nodes: list[Node], case: str) -> list[str]:
     calls = [
         admin.change("add", group, outsider.user),
         member.show(group),
+        member.edit(group, CANARY, "early"),
         member.call("list", ["group", "list"]),
         member.call("sync", ["sync"]),
     ]
@@ -49,29 +44,16 @@ def play(setting: Setting, nodes: list[Node], case: str) -> list[str]:
         wrong.append(f"{case}: the add did not go out once the relays were back")
     if member.show(group)["exit"] != 0:
         wrong.append(f"{case}: the member could not read once the relays were back")
+    member.call("sync", ["sync"])
+    if '"early"' not in admin.show(group)["out"]:
+        wrong.append(f"{case}: the newcomer's edit did not go out once the relays were back")
     return wrong
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--program", type=Path, default=Path("target/release/tessellate"))
-    parser.add_argument("--dir", type=Path, required=True, help="a new folder, which is kept")
-    args = parser.parse_args()
-    program, formed = args.program.resolve(), args.dir / "formed"
-    operators = Operators(program, args.dir, Crew())
-    nodes = operators.here(list(range(5)))
-    journal, wrong = Journal(args.dir / "clients.jsonl"), []
-    try:
-        operators.form(trims=False)
-        for case in ("behind", "empty"):
-            wrong += play(Setting(program, formed / "devices.toml", args.dir / "homes", journal, 6), nodes, case)
-    finally:
-        for node in nodes:
-            node.stop()
-            node.forget_memory()
-    print("\n".join(wrong) or "no answer was taken from stale relays")
-    raise SystemExit(1 if wrong else 0)
+def play_both(setting: Setting, nodes: list[Node]) -> Iterator[str]:
+    for case in ("behind", "empty"):
+        yield from play(replace(setting), nodes, case)
 
 
 if __name__ == "__main__":
-    main()
+    run(__doc__, play_both, timeout=6)

@@ -1,7 +1,7 @@
-# Five audits
+# Six audits
 
 Each was made by a model that wrote none of the system and did not read its implementation, so the verdicts here are
-model-labelled. The harness is in [audit/](../audit/README.md). The last three ran on separate machines, with real power
+model-labelled. The harness is in [audit/](../audit/README.md). The last four ran on separate machines, with real power
 loss and partitions. None played a lying relay.
 
 ## The first
@@ -363,3 +363,38 @@ Three runs each on 83c7c57, with 32 cores. None had a violation.
 | The load lasts 280 s, not 270 (a3679d7). | No. Four runs had failed by outlasting it. The faults of J ended after 221 s, and those of P after 271. |
 | A relay counts as lost if any machine with devices misses it. | Only if the checker's list of faults is compared with what was applied. It matched. |
 | `peak` runs most readers of large groups at the lowest priority, and leaves its fault phases out of the top-level figures. | The verdict is. The generator has less to do on time. |
+
+## The sixth
+
+It listed 38 promises and checked 29. The list was renumbered from 24 on, so the sections above use the old numbers.
+
+### Before the last fixes
+
+These ran on one crowded machine, with a load average of 60 to 240. Network namespaces stood in for the ten machines, and kills for power losses.
+Every run with the lab was void, as 1% of its edits were made 51 to 340 ms late, so their stalls say little.
+
+| Commit | Faults | Found |
+|---|---|---|
+| fa81d8d | As R | **A removed device read a late edit.** |
+| 576d243 | As A; then four of those | No wrong answer. At most 2.1 s of stall with one relay harmed. |
+| b94f50d | Each list with `--trim --fragile`, seeds 21 and 22, without the lab | All 17 rules hold in both. |
+| 4dda8a7 | As R, with two relays on each processor | No wrong answer. **A stall of 7.2 s** just after three relays had been paused, and the last fault outlasted the load. |
+| 4dda8a7, d841e32 | Five faults around that one, twice on each in turn | That stall was 1.1 and 1.6 s, against 0.9 and 1.3 s. So the machine is the likely cause. d841e32 gave run R's exit code 1 again. |
+
+**Relays that had missed two removals served the second removed device.** Two relays were down while a group removed several guests.
+The three that knew went down, and the two came back. Members that knew were connected there, yet a guest got an edit made 2 s after its removal.
+That could have been the documented exception for relays that have not heard, so it was scripted:
+
+| Script | Leaks |
+|---|---|
+| One removal missed, and no member hands it over | 14 of 14. This is the exception. |
+| One removal missed, and a member hands it over first | 0 of 28 |
+| Three missed, and the edit is sent 2 s after the relays start | 1 of 176, and 30 of 168 with debug logs slowing everything |
+| Two missed, and the edit is sent after 1.2 s | 2 of 4, 5 of 8, 8 of 8 |
+
+The clue was that the guest always learnt of its removal about 2 s after the relays started, which is how long they withhold a removal from devices.
+A relay asked a member for the next epoch only once it had released the one before. a98ac9c mends that, and `handed.py` keeps the last script.
+A wrong guess on the way was that a relay failed to pass on what it had learnt before its trunks came up: 0 of 28.
+
+**Power loss says less than it did.** The write-ahead log began to bypass the page cache, and the test machines' power loss keeps such writes whether or not they were synced.
+So `syncs.py` makes one relay's syncs hang and fail, with `strace`, while an edit or a change needs that relay. Nothing was confirmed.
