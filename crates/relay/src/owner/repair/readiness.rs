@@ -9,7 +9,7 @@ use tessellate_storage::Store;
 use tessellate_wire::Time;
 use tessellate_wire::ids::MAJORITY;
 
-use super::lag::Lag;
+use super::lag::{Lag, Progress};
 use crate::Boot;
 use crate::owner::Owner;
 use crate::owner::replication::patience::Patience;
@@ -89,7 +89,12 @@ impl<S: Store> Owner<S> {
         let is_held_up = (is_overloaded && !self.is_repaired())
             || (back_for.is_some() && !self.epochs.is_recovered())
             || (records_wait && (!has_caught_up || is_overloaded));
-        self.readiness.lag.review(now, is_held_up, has_caught_up);
+        let progress = match (has_caught_up, is_behind || is_overloaded) {
+            (true, _) => Progress::CaughtUp,
+            (false, false) => Progress::Level,
+            (false, true) => Progress::Behind,
+        };
+        self.readiness.lag.review(now, is_held_up, progress);
         self.audiences.links.set_lagging(self.readiness.lag.is_lagging);
         self.cx.is_busy = is_behind
             || now < self.readiness.starting_until
