@@ -8,31 +8,34 @@ Seeds shift as the code changes, so the numbers are from one run.
 |---|---|---|
 | `acknowledge-before-sync` | 0 | A promise left before it was on disk |
 | `vote-before-sync` | 0 | A vote left before it was on disk |
-| `vote-after-wipe` | 0 | A wiped node signed under its old incarnation |
-| `vote-after-reboot` | 0 | The same, after power loss |
-| `break-a-promise` | 29 | A vote below a promise that did not report it |
-| `ignore-earlier-votes` | 34 | Two values were chosen in one slot |
-| `count-one-relay-twice` | 82 | A liar's certificate with one signer passed as valid |
-| `trust-receipts-unchecked` | 5 | "Saved" when only the liar had the edit |
-| `saved-on-one-receipt` | 26 | The same |
-| `saved-past-a-gap` | none of 1,000 | Script: an edit was saved while one before it was lost |
+| `vote-after-wipe` | 3 | A wiped node signed under its old incarnation |
+| `vote-after-reboot` | 4 | The same, after power loss |
+| `break-a-promise` | 16 | A vote below a promise that did not report it |
+| `ignore-earlier-votes` | 16 | Two values were chosen in one slot |
+| `count-one-relay-twice` | 92 | A liar's certificate with one signer passed as valid |
+| `trust-receipts-unchecked` | 2 | "Saved" when only the liar had the edit |
+| `saved-on-one-receipt` | 96 | The same |
+| `saved-past-a-gap` | 479 | "Saved" when only one relay had the edit |
 | `seal-under-stale-epoch` | 0 | A board was synced without a saved edit |
-| `key-outlives-removal` | 2 | A removed device's disk held a later key |
-| `serve-a-removed-reader` | 2 | A removed device was handed a later edit |
-| `records-overtake-a-removal` | 595 | A relay that lacked a removal passed on a record from one that held it |
+| `key-outlives-removal` | 1 | A removed device's disk held a later key |
+| `serve-a-removed-reader` | 1 | A removed device was handed a later edit |
+| `records-overtake-a-removal` | 75 | A relay that lacked a removal passed on a record from one that held it |
 | `send-plaintext` | 0 | Plaintext in a frame |
-| `skip-author-signature` | 18 | A device passed on a record that its key does not open |
-| `log-never-synced` | 3 | After power loss, relays could not vote again |
-| `log-without-checksums` | 13 | A relay read back a row that it could not decode |
+| `skip-author-signature` | 7 | A member never got a saved edit |
+| `log-never-synced` | 4 | After power loss, relays could not vote again |
+| `log-without-checksums` | 31 | A relay was never repaired |
 | `one-fence-is-enough` | none of 1,000 | Script: a liar's fence made an edit count |
 | `receipt-without-dependencies` | none of 1,000 | Script: a relay signed for an edit without what it builds on |
 | `three-promises-suffice` | none of 1,000 | Script: a liar forked the group |
 | `saved-before-what-it-builds-on` | none of 1,000 | Script: a saved edit could never be applied |
 | `trim-drops-a-signed-edit` | none of 1,000 | Script: a returning relay lost a saved edit |
-| `synced-before-the-fences` | none of 1,000 | Script: a board was synced without a removed writer's saved edit |
+| `synced-before-the-fences` | 639 | A board was synced without a removed writer's saved edit |
+| `trust-a-logs-name` | none of 1,000 | Script: a liar hid an edit behind a longer log |
+| `fence-over-a-private-story` | none of 1,000 | Script: an edit counted on one board alone |
 
 Those that no seed catches show the limit of random runs. Devices leave a relay that does not save within seconds and hand in what they
 built on, and either habit hides a bug unless several faults line up. The fork that `three-promises-suffice` brings back was in 1 seed of 100,000.
 
 A second defence can also hide a first. Once devices held back [edits that build on a lone record](../what-an-edit-builds-on.md), nothing caught
 `receipt-without-dependencies` until its script looked at the receipts themselves.
+So it was with `trust-a-logs-name`, whose first script a later rule also stopped, until the liar hid a log behind one of the same origin.
