@@ -33,3 +33,4 @@ A flush syncs and rests, but only if its tail did not fill up, and for 2 s at mo
 Full-size files at the start gain nothing that shows, and would cost every small relay 200 MiB.
 
 Not covered: the index's own files and compactions, and reclaiming the heap, still write at full speed. Syncing without the rest was not tried.
+The buffer has since become 1 MiB, and each step with it.
