@@ -18,7 +18,7 @@ use crate::jobs::Jobs;
 use crate::mailbox::{Input, Mailbox};
 use crate::trunk::Trunks;
 use crate::watcher::Watcher;
-use crate::{Home, boot, files, huge_pages, services};
+use crate::{Home, boot, files, memory, services};
 
 /// Runs a node until SIGTERM or SIGINT, or until its operator's map drops it.
 ///
@@ -46,7 +46,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let services = services::start(&home, watcher.browser_tls(), &mailbox)?;
     let jobs = Jobs::start(home.config.tuning.worker_threads.get(), &mailbox)?;
     watcher.start(mailbox)?;
-    let stored_records = huge_pages::follow_load()?;
+    let stored_records = memory::follow_load()?;
     // The store's lock is held, so no other process is this node.
     if let Err(error) = files::replace(&pid_file, format!("{}\n", std::process::id()).as_bytes()) {
         tracing::warn!("{error:#}");

@@ -5,41 +5,13 @@
 //! that is never this busy.
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
-const FLOOD_RECORDS_PER_S: u64 = 50_000;
-const INTERVAL_S: u64 = 2;
-/// In intervals. The allocator splits a huge page when it gives part of it back.
-const RENEWED_EVERY: u64 = 8;
 /// Smaller mappings are stacks and the like, and not the allocator's.
 const LEAST_MAPPING_BYTES: usize = 256 << 20;
 
-/// Returns the count of stored records, for the caller to keep up to date.
-pub fn follow_load() -> io::Result<Arc<AtomicU64>> {
-    let stored = Arc::new(AtomicU64::new(0));
-    let count = stored.clone();
-    let follow = move || -> io::Result<()> {
-        let (mut before, mut flooded) = (0, 0u64);
-        loop {
-            std::thread::sleep(Duration::from_secs(INTERVAL_S));
-            let records = count.load(Relaxed) - before;
-            before += records;
-            let was_flooded = flooded > 0;
-            flooded = if records >= FLOOD_RECORDS_PER_S * INTERVAL_S { flooded + 1 } else { 0 };
-            if flooded % RENEWED_EVERY == 1 || (was_flooded && flooded == 0) {
-                system::use_huge_pages(flooded > 0)?;
-            }
-        }
-    };
-    // An operator who has allowed them for good, or forbidden them, is left alone.
-    if std::env::var_os("MIMALLOC_ALLOW_THP").is_none() {
-        let follow = move || follow().unwrap_or_else(|error| tracing::debug!(%error, "no huge pages"));
-        std::thread::Builder::new().name("huge-pages".into()).spawn(follow)?;
-    }
-    Ok(stored)
+/// An operator who has allowed them for good, or forbidden them, is left alone.
+pub fn set(is_wanted: bool) -> io::Result<()> {
+    if std::env::var_os("MIMALLOC_ALLOW_THP").is_some() { Ok(()) } else { system::use_huge_pages(is_wanted) }
 }
 
 /// The start and length of a line of `/proc/self/maps`, if it is memory of the allocator's.
