@@ -81,3 +81,32 @@ factors first. What remains is mostly decompressing each signature's point, whic
 | The newcomer's sync, ms | 850 to 1,059 | 839 to 897 |
 
 So the sync gains a tenth at most, which is within the noise. Merging the edits that a writer makes in one turn would remove most of such a board's signatures, and was not tried.
+
+## Fewer records, and more threads
+
+A newcomer's profile on 100,000 single records is 45% signatures and otherwise flat. On a busy machine, the median of seven newcomers:
+
+| | ms |
+|---|---|
+| As it was, three runs | 1,646, 1,754 and 1,814 |
+| A page's signatures on up to four threads, alternating with those | 1,440, 1,769 and 1,625 |
+| Eight or more edits of one turn share records: 1,208 records | 243 |
+
+Threads gain about a tenth there, since the other processors were in use. Merging is the cure for an import, and showed that
+[snapshots must count bytes](what-grows-with-age.md#what-did-grow-with-edits). It does nothing for edits made by hand on a board whose second writer never connects.
+Starting from an unconfirmed snapshot would, and was [turned down](who-confirms-a-snapshot.md) again.
+
+## Over the whole cycle
+
+Single samples had given 9 to 13 times the time and 12 times the table for 8 times the board. Two things were wrong with that measure. A newcomer reads anything
+from none to a snapshot's worth of records. And both sizes had 10,000 shapes, so the bytes grew 8 times while the marks that Yjs loads grew 10 times.
+The benchmark now scales the shapes too, and samples ten newcomers over a cycle, each in its own process. On a busy machine:
+
+| Edits | The board | A newcomer's sync | Records that it read | Its memory | A relay's table at rest |
+|---|---|---|---|---|---|
+| 1 million | 1.03 MB | 171 ms (103–291) | 1,110–5,440 | 44 MB | 3.0 MB (1.2–4.8) |
+| 10 million | 10.99 MB | 1,858 ms (1,177–2,494) | 7,264–43,848 | 266 MB | 17.6 MB (14.1–20.0) |
+| Times | 10.7 | 10.9 | | 6.0 | 5.9 |
+
+With `merged`, time grew 4.7 times, memory 6.5 and the table 11. Nothing superlinear was found. Keeping two bursts in flight, on two threads, did not shorten the
+19 minutes on that machine. `merged` takes 9.
