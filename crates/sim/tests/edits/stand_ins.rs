@@ -3,6 +3,7 @@
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
 use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::link::Down;
 use tessellate_wire::peer::PeerMessage;
 
 use crate::{message_to, meter, pin, relay_of, team};
@@ -13,6 +14,10 @@ fn starve_first_relay(packet: &mut Packet) -> Fate {
         Message::Peer(PeerMessage::Repair(_)) if packet.to.relay() == Some(relay(0)) => Fate::Drop,
         _ => Fate::Deliver,
     }
+}
+
+fn is_link_abroad(packet: &Packet) -> bool {
+    matches!(packet.message, Message::Peer(PeerMessage::Up(_))) && packet.from.relay() != packet.to.relay()
 }
 
 /// A viewer that can reach only the first relay, and an author at the second.
@@ -51,10 +56,7 @@ fn while_an_empty_owner_catches_up() {
 
         world.stop_tampering();
         type_for(&mut world, pair, group, 20);
-        let abroad = meter(&mut world, |packet| {
-            let is_link = matches!(packet.message, Message::Peer(PeerMessage::Up(_)));
-            usize::from(is_link && packet.from.relay() != packet.to.relay())
-        });
+        let abroad = meter(&mut world, |packet| usize::from(is_link_abroad(packet)));
         assert!(type_for(&mut world, pair, group, 2) < 3);
         assert_eq!(abroad.get(), 0, "the gateway is back with its own owner");
     }
@@ -85,16 +87,16 @@ fn while_an_owner_is_too_slow_for_its_batches() {
 
 #[test]
 fn but_not_while_all_five_lag() {
-    let (mut world, pair, group) = viewer_and_author(Setup::new(3));
-    (0..5).for_each(|seat| world.power_off(relay(seat)));
-    world.run_for(ms(500));
-    (0..5).for_each(|seat| world.start(relay(seat)));
-    world.tamper(|packet| match packet.message {
-        Message::Peer(PeerMessage::Epoch(_)) => Fate::Drop,
-        _ => Fate::Deliver,
+    let (mut world, pair, group) = viewer_and_author(Setup { gateways: [1, 0, 0, 0, 0], ..Setup::new(3) });
+    world.tamper(|packet| {
+        if let Message::Peer(PeerMessage::Down(frame)) = &mut packet.message {
+            frame.messages.push(Down::Lagging(true));
+        }
+        Fate::Deliver
     });
+    let probes = meter(&mut world, |packet| usize::from(is_link_abroad(packet)));
     let restarts =
         meter(&mut world, move |packet| usize::from(message_to(packet, pair[0]) == Some(&ToDevice::Restart)));
-    assert!(type_for(&mut world, pair, group, 10) < 15);
-    assert_eq!(restarts.get(), 0);
+    assert!(type_for(&mut world, pair, group, 10) < 3);
+    assert!(restarts.get() == 0 && probes.get() > 0);
 }
