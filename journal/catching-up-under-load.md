@@ -65,5 +65,5 @@ The same audit, on hosts that took 18% of the core, had three nodes on one core 
 answers, although it is empty and passes on no live record until it has pulled that board. Saves that succeed give a device no reason to leave.
 
 The fix should be for gateways to keep using another relay's owner while their own says that it is catching up. That needs a word in the link's frames, a rule for
-when all five say so, and the same for an owner in the gateway's own process. It is not built. The changes above help only where the gateway is itself
+when all five say so, and the same for an owner in the gateway's own process. It was [built later](starved-nodes.md). The changes above help only where the gateway is itself
 the busy node. An owner that ignores probes would not help either, since a new node is never probed.
