@@ -1,10 +1,10 @@
 //! Groups that are made together with their first members.
 
 use tessellate_device::membership::{ChangeId, Error, Lookup, Role};
-use tessellate_sim::{Dev, World};
+use tessellate_sim::{Dev, World, relay};
 use tessellate_wire::{GroupId, UserId};
 
-use crate::support::Membership;
+use crate::support::{Membership, seconds};
 
 #[test]
 fn first_members_are_seated_in_epoch_zero_and_find_the_group_by_themselves() {
@@ -55,6 +55,27 @@ fn a_user_cannot_be_named_twice() {
         let members = look_up(&mut world, ann, &named);
         assert!(matches!(create(&mut world, ann, &members), Err(Error::Invalid(_))));
     }
+}
+
+/// A device carries epochs without their Welcomes.
+#[test]
+fn a_relay_that_was_brought_the_first_epoch_fetches_its_welcome() {
+    let mut world = World::new(4);
+    let [ann, bob] = world.add_users();
+    let named = [(world.user(bob), Role::Editor)];
+    let members = look_up(&mut world, ann, &named);
+    world.kill(bob);
+    relay(4).others().for_each(|other| world.cut(relay(4), other));
+    let (group, change) = create(&mut world, ann, &members).unwrap();
+    world.await_outcome(ann, change).unwrap();
+    relay(4).others().for_each(|other| world.cut(ann, other));
+    world.open(ann, group);
+    world.run_for(seconds(15));
+
+    world.heal();
+    relay(4).others().for_each(|other| world.cut(bob, other));
+    world.start(bob);
+    world.run_until("Bob joins", |world| world.is_member(bob, group));
 }
 
 fn ask(world: &mut World, device: Dev, user: UserId) -> Lookup {

@@ -11,6 +11,7 @@ use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{DeviceId, RelayId, RelaySet, Set, Time};
 
 use super::busy::Group;
+use super::job::is_complete;
 use super::rows::{self, SeatRow, Welcomes};
 use super::{Caller, Host};
 
@@ -224,7 +225,9 @@ impl<H: Host> Group<'_, H> {
         let owed = self.busy.audience.joiners.extract_if(..(number + 1, 0), |_| true);
         let epoch = rows::epochs(self.host.store(), self.id, number..number + 1, Welcomes::With).pop();
         // The creator is seated by epoch 0, which then may have no Welcome at all.
-        let Some(epoch) = epoch.filter(|epoch| number == 0 || !epoch.value.welcome.is_empty()) else {
+        let is_whole =
+            |epoch: &Epoch| !epoch.value.welcome.is_empty() || (number == 0 && is_complete(&epoch.value));
+        let Some(epoch) = epoch.filter(is_whole) else {
             self.busy.audience.unwelcomed.extend(owed);
             return self.tell_peers(&EpochPeerMessage::Fetch { group: self.id, from: number });
         };
