@@ -77,11 +77,11 @@ does not expire while a record is blocked, so it never asked again, and its rela
 
 ## The last sweep
 
-Seeds 0 to 100,000 at 041fc43 had two failures. Both came after the code was frozen, and neither is a wrong answer.
+Seeds 0 to 100,000 at 041fc43 had two failures. Neither is a wrong answer.
 
-| Seed | Cause | Why it is not mended |
+| Seed | Cause | Mend |
 |---|---|---|
-| 55845 | A writer built on a removed writer's edit that only the liar held, and was removed before it could hand that in elsewhere. A third member had merged the later edits, and handed them to an honest relay. With the check for gaps taken out, the seed passes every other. | Not handing them in would mend the seed and not the case, since the liar can spread them itself. Snapshots must learn to carry updates that wait. |
-| 91679 | A device carries epochs without their Welcomes. A relay fetches a missing Welcome, but not epoch 0's, which a group of one device does not have. | The relay should tell the two apart by the value's hash. |
+| 55845 | A writer built on a removed writer's edit that only the liar held, and was removed before it could hand that in elsewhere. A third member had merged the later edits, and handed them to an honest relay. With the check for gaps taken out, the seed passes every other. | A writer whose gap lasts 30 s visits the relay that claims more. That fails if the liar refuses; for that, snapshots must learn to carry updates that wait. Not handing the edits in would not do either, since the liar can spread them itself. |
+| 91679 | A device carries epochs without their Welcomes. A relay fetches a missing Welcome, but not epoch 0's, which a group of one device does not have. | The relay now tells the two apart by the value's hash. |
 
 Our first run of that sweep was ended by our own timeout on a crowded machine, which cost nine minutes before the freeze.

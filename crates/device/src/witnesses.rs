@@ -31,6 +31,8 @@ pub(crate) struct Witnesses {
     pub is_synced: bool,
     /// The newest that a majority of the witnesses in one round were in.
     pub epoch: Option<u64>,
+    /// The last relay that alone claimed to hold more than the device could get.
+    pub ahead: Option<RelayId>,
     round: Option<Box<Round>>,
     next_round: Option<Time>,
     pub is_in_use: bool,
@@ -203,6 +205,8 @@ impl Witnesses {
                 && !feed.is_behind()
                 && round.majority_at.is_some_and(|at| context.is_due(topic, at + DELIVERY_WITHIN));
             if (uncovered == 0 && has_waited) || (uncovered == 1 && is_expired) || may_be_lying {
+                let is_ahead = |witness: &&Witness| uncovered > 0 && !covered.contains(witness);
+                self.ahead = round.answers.iter().find(is_ahead).map(|witness| witness.relay).or(self.ahead);
                 let heads: Vec<_> = covered.iter().map(|witness| &witness.statement.heads).collect();
                 feed.cursor.confirm(&heads, MAJORITY);
                 let mut epochs: Vec<_> = covered.iter().map(|witness| witness.statement.epoch).collect();

@@ -2,13 +2,14 @@
 
 use std::time::Duration;
 
-use tessellate_wire::Time;
 use tessellate_wire::record::SnapshotNotice;
+use tessellate_wire::{Time, Topic};
 
 use super::audit::{Audit, Finding};
 use super::content::Content;
 use super::presence::Presence;
 use super::snapshot::{BYTES_PER_RECORD, Offers, Snapshot, Stance, parse_notice, post_notice};
+use crate::agenda::doubled;
 use crate::context::{Core, Standing};
 use crate::cursor::Cursor;
 use crate::feed::Feed;
@@ -25,6 +26,8 @@ const STALE_AFTER_RECORDS: u64 = 5_000;
 const SOON: Duration = Duration::from_millis(500);
 /// A record that waits this long suggests that the relay is missing something.
 const GAP_WITHIN: Duration = Duration::from_secs(2);
+/// By then any author that is still there has published what it built on.
+const DEPENDENCY_WITHIN: Duration = Duration::from_secs(30);
 
 pub(super) struct Full<D> {
     pub content: Content<D>,
@@ -37,6 +40,8 @@ pub(super) struct Full<D> {
     /// How many records were waiting at the last look, and when to see whether that has gone down.
     waiting: usize,
     gap_check: Option<(Time, usize)>,
+    /// While the document lacks a dependency: when to look for it elsewhere, and how often that has been done.
+    search: Option<(Time, u32)>,
 }
 
 enum Draft {
@@ -57,6 +62,7 @@ impl<D: Document> Full<D> {
             draft: Draft::None,
             waiting: 0,
             gap_check: None,
+            search: None,
         }
     }
 
@@ -124,6 +130,7 @@ impl<D: Document> Full<D> {
             self.call_witnesses_early(core, feed, witnesses);
         }
         if core.standing(group) == Standing::Writer {
+            self.search_for_dependency(core, witnesses);
             self.advance_draft(core, outbox, feed);
             self.advance_audit(core, outbox, feed, witnesses);
         } else {
@@ -186,6 +193,21 @@ impl<D: Document> Full<D> {
         // The waits grow, since the own relay may have made the evidence up.
         if let Some(newest) = self.content.replica.hearsay.last().filter(|_| needs_evidence) {
             witnesses.ask_by(now + (now - newest.heard_at).max(SOON / 2));
+        }
+    }
+
+    /// An unsaved edit may build on one that a single relay keeps from its peers, and no snapshot can be taken
+    /// without that. A writer that reads it there passes it on.
+    fn search_for_dependency<S: Store>(&mut self, core: &mut Core<S>, witnesses: &Witnesses) {
+        let Some(relay) = witnesses.ahead.filter(|_| self.content.document.is_missing_dependencies()) else {
+            self.search = None;
+            return;
+        };
+        let now = core.context.now();
+        let (at, visits) = *self.search.get_or_insert((now + DEPENDENCY_WITHIN, 0));
+        if core.context.is_due(Topic::Board(self.content.group), at) {
+            self.search = Some((now + doubled(DEPENDENCY_WITHIN, visits + 1), visits + 1));
+            core.context.link.visit(relay, now);
         }
     }
 

@@ -51,6 +51,8 @@ pub(crate) struct Link {
     /// Until then a silent relay gets all the patience that strain calls for.
     doubts_from: Time,
     preferred: Option<RelayId>,
+    /// A relay that stands in for the preferred one, and until when.
+    visit: Option<(RelayId, Time)>,
     /// When the session began, or its relay began to hear from the preferred or nearest one again.
     home_back_at: Option<Time>,
     delivered_at: Option<Time>,
@@ -94,6 +96,7 @@ impl Link {
             working: RelayId::ALL.into_iter().collect(),
             doubts_from: Time(0),
             preferred,
+            visit: None,
             home_back_at: None,
             delivered_at: None,
             gateways: Gateways::default(),
@@ -262,6 +265,7 @@ impl Link {
 
     /// Probes, dials and gives up on whatever is due.
     pub fn advance(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
+        self.visit.take_if(|(_, until)| *until <= now);
         if self.settles_at <= now && std::mem::take(&mut self.leaves_when_settled) {
             self.want_to_leave(now);
         }
@@ -298,6 +302,7 @@ impl Link {
             .map(Attempt::expiry)
             .chain(self.next_dial(now))
             .chain(session)
+            .chain(self.visit.map(|(_, until)| until))
             .chain(self.lull_at_busy_relay().map(|lull| lull.start).filter(|start| now < *start))
             .chain(self.leaves_when_settled.then_some(self.settles_at))
             .min()

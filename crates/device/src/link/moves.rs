@@ -22,6 +22,7 @@ const PROBATION: Duration = Duration::from_secs(60);
 const SETTLE_IN: Duration = Duration::from_secs(10);
 const EXCUSED_SHARE: u32 = 6;
 const SEEK_HOME_AFTER: Duration = Duration::from_secs(3);
+const VISIT: Duration = Duration::from_secs(10);
 /// TCP, TLS and WebSocket.
 const HANDSHAKE_ROUND_TRIPS: u32 = 3;
 
@@ -95,6 +96,12 @@ impl Link {
     pub fn postpone_going_home(&mut self, now: Time) {
         let planned = &mut self.next_round[Goal::Home as usize];
         *planned = (*planned).max(now + SEEK_HOME_AFTER);
+    }
+
+    /// Goes to that relay for a moment, even if it has let the device down.
+    pub fn visit(&mut self, relay: RelayId, now: Time) {
+        self.visit = Some((relay, now + VISIT));
+        (self.shunned_until[relay.index()], self.next_round[Goal::Home as usize]) = (now, now);
     }
 
     /// The relay has done what no load explains.

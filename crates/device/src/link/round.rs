@@ -200,7 +200,7 @@ impl Link {
 
     pub(super) fn home(&self) -> Option<RelayId> {
         let distance = |relay: RelayId| self.distances[relay.index()];
-        self.preferred.or_else(|| {
+        self.visit.map(|(relay, _)| relay).or(self.preferred).or_else(|| {
             let (least, nearest) =
                 RelayId::ALL.into_iter().filter_map(|at| Some((distance(at)?, at))).min()?;
             (distance(self.relay()?)? > least + WORTH_MOVING).then_some(nearest)

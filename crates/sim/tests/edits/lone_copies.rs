@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use tessellate_device::Document;
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::Head;
@@ -11,7 +12,7 @@ use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, Topic};
 
 use crate::snapshots::{await_trim, trimmed_at, world, write};
-use crate::{await_key, message_to, move_to, team};
+use crate::{await_key, message_to, move_to, relay_of, team};
 
 /// Relay 1 shows Eve's edit to Bob alone, and passes on Bob's as if they built on nothing. Eve is then gone.
 fn show_only_to_bob(seed: u64) -> (World, [Dev; 2], GroupId) {
@@ -175,4 +176,20 @@ fn a_returning_relay_keeps_a_saved_edit_whose_place_the_others_have_trimmed() {
         await_key(&mut world, bob, group, "saved");
         world.settle();
     }
+}
+
+/// Bob is gone before he can publish what he built on, so Ann's document waits for it.
+#[test]
+fn a_writer_with_a_lasting_gap_visits_the_one_relay_that_holds_more() {
+    let (mut world, [ann, bob], group) = show_only_to_bob(5);
+    world.set(bob, group, "key", "bob");
+    world.run_for(ms(300));
+    world.destroy(bob);
+    world.act(ann, |core| core.sync_board(group));
+    let has_gap = |world: &mut World| world.device(ann).document(group).unwrap().is_missing_dependencies();
+    world.run_for(Duration::from_secs(5));
+    assert!(has_gap(&mut world));
+    assert!(world.run_within(Duration::from_secs(40), |world| !has_gap(world)));
+    assert_eq!(world.board(ann, group)["key"], "bob");
+    world.run_until("it is home again", |world| relay_of(world, ann) == Some(relay(0)));
 }
