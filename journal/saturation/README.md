@@ -1,6 +1,6 @@
 # Holding the top rate for a whole minute
 
-This follows [what a relay spends on a record](../owner-path/README.md).
+This follows [what a relay spends on a record](../owner-path/README.md). A [second pass](second-pass.md) follows it.
 
 ## The problem
 
