@@ -370,8 +370,8 @@ It listed 38 promises and checked 29. The list was renumbered from 24 on, so the
 
 ### Before the last fixes
 
-These ran on one crowded machine, with a load average of 60 to 240. Network namespaces stood in for the ten machines, and kills for power losses.
-Every run with the lab was void, as 1% of its edits were made 51 to 340 ms late, so their stalls say little.
+These ran on one crowded machine, with a load average of 40 to 240. Network namespaces stood in for the ten machines, and kills for power losses.
+Every run with the lab but a 30 s trial was void, as 1% of its edits were made 51 to 340 ms late, so their stalls say little.
 
 | Commit | Faults | Found |
 |---|---|---|
@@ -379,6 +379,8 @@ Every run with the lab was void, as 1% of its edits were made 51 to 340 ms late,
 | 576d243 | As A; then four of those | No wrong answer. At most 2.1 s of stall with one relay harmed. |
 | b94f50d | Each list with `--trim --fragile`, seeds 21 and 22, without the lab | All 17 rules hold in both. |
 | 4dda8a7 | As R, with two relays on each processor | No wrong answer. **A stall of 7.2 s** just after three relays had been paused, and the last fault outlasted the load. |
+| dfc812b; 82d9d0b | The first list with `--trim`, seed 23; the second with `--fragile`, seed 24. No lab. | All 17 rules hold in both. |
+| 93e05a0 | As Q for 205 s, with two relays on each processor | No wrong answer. After four full disks some editors saved nothing in the 9 s before the next fault. |
 | 4dda8a7, d841e32 | Five faults around that one, twice on each in turn | That stall was 1.1 and 1.6 s, against 0.9 and 1.3 s. So the machine is the likely cause. d841e32 gave run R's exit code 1 again. |
 
 **Relays that had missed two removals served the second removed device.** Two relays were down while a group removed several guests.
@@ -398,3 +400,56 @@ A wrong guess on the way was that a relay failed to pass on what it had learnt b
 
 **Power loss says less than it did.** The write-ahead log began to bypass the page cache, and the test machines' power loss keeps such writes whether or not they were synced.
 So `syncs.py` makes one relay's syncs hang and fail, with `strace`, while an edit or a change needs that relay. Nothing was confirmed.
+
+### On 484dfba, the final code
+
+**The audit does not pass.** There were 12,000 core-seconds left for it, and the usual 38 cores would have used them up before one run had ended.
+Earlier runs' records showed that a lab machine uses one core at the median and three at its peak. On two cores a rehearsal was void, so each got four, as did the command line's.
+That made 22 cores for nine minutes. The relays' machines, the load and the limits were as before, and the records were checked afterwards.
+
+| Run | Faults | Command-line calls | Verdict |
+|---|---|---|---|
+| T | As R | 10,400 | **Fails** `editors_carry_on`, `nodes_recover` and `lab_finds_nothing`, all in the change of operator. The other 16 rules hold, it is not void, and 28 of 28 forgeries are caught. |
+| U | Five of A's twelve, in 105 s | 5,700 | **Incomplete.** No rule is broken in what was fetched. |
+
+**Replacing an operator is still too slow.** The new node recovered its votes after 16 s and caught up after 64 s, where 60 are allowed. That outlasted the load, and the last fault was not played.
+An editor stalled for 6.8 s, beginning 28 s in, and others for 3.2 to 4.0 s. The spare then ran four nodes of three relays on one core, with none of it idle and 20% taken by its host.
+The labs were under 10 ms late in those seconds, so the stalls are the system's. The day's fixes for starved nodes did not cure this case. One sample cannot say whether they made it worse: it has been 13.5, 3.8 and now 6.8 s.
+On one machine with two relays on each processor, the same step took 21 s and stalled an editor for 2.9 s. So that stand-in was too mild.
+
+The shard move's stall fell from 2.6 to 1.1 s, though its two steps took 32 s against 20. No member's command exited with 1.
+
+| Longest stall, s | R | T |
+|---|---|---|
+| One relay killed; paused | 0.7; 1.7 | 0.8; 1.9 |
+| An empty disk; an old one | 1.5; 0.6 | 1.6; 0.9 |
+| Rolling restarts, of five nodes and of eight | 0.5, 1.0 | 0.5, 1.7 |
+| Growing from one node to four | 1.0 | 1.1 |
+| Adding a node and draining the old one | 2.6 | 1.1 |
+| A new operator | **3.8** | **6.8** |
+| Two relays killed; paused | 1.9; 1.8 | 1.1; 2.1 |
+| Three killed; paused | 0.7; 2.4 | 1.3; 2.0 |
+| An empty disk with two stale relays; an old one | 1.9; 1.5 | 3.5; 2.3 |
+| All five killed; rebooted | 3.6; 3.4 | 3.8; 3.7 |
+| Ten kills in quick succession | 4.5 | 4.6 |
+
+**U lacks a third of the lab's verdict.** Two labs reported 2 s after the load. The third had not after about 25 s, when the budget ended, and its files were lost with the machine.
+A lab waits up to 30 s for whatever has yet to arrive, so **it may have been waiting for something that never came**. That is not known either way.
+The auditor had left too little margin, and fetched a machine's records only once its run had ended. The search of the disks was lost for the same reason.
+
+The witnesses found exactly the five faults. Two labs' longest stalls were 1.0 s for one relay's power loss, 1.6 s with one cut off, 1.8 s with no majority anywhere,
+4.7 s with the devices at two relays, and 4.5 s for all five's power loss.
+
+### Changes to the tests since fa81d8d
+
+| Change | As strict? |
+|---|---|
+| The lab takes a removal to have ended by an add whose asker has no outcome yet (b3c3a62). | It excuses one more case, which the old check wrongly called a leak. It needs another member's word for the epoch, and four near misses must still fail. |
+| The simulator's liar also swaps logs' names (62c93ba). | Stricter, but it redraws every seed. Its author reports that the old failing seed passes with the old draws too. |
+| A newcomer's edit at stale relays must exit with 3 and go out (58c732c). | Stricter |
+| The test that an editor asks for its mail late is deleted (550df2d). | The behaviour went with it. |
+| The test with all five owners lagging forges their word, in place of rebooting them (b05905b). | Its limit falls from 15 to 3, and it requires a probe. It no longer plays a real reboot. The old one was not run again. |
+| `long_history` grows the board with the edits, and reports means. | Another workload, so its figures cannot be set beside older ones. |
+| All others | They only add cases or move helpers. |
+
+Nobody but the auditor has checked its own changes: the `gather` step, the edit in `stale.py`, `handed.py` and `syncs.py`. No rule in `check.py` changed.
