@@ -440,6 +440,18 @@ The auditor had left too little margin, and fetched a machine's records only onc
 The witnesses found exactly the five faults. Two labs' longest stalls were 1.0 s for one relay's power loss, 1.6 s with one cut off, 1.8 s with no majority anywhere,
 4.7 s with the devices at two relays, and 4.5 s for all five's power loss.
 
+**On one machine** the same build then ran in ten network namespaces, with two relays on each processor and kills for power losses. Each was played once.
+All 19 rules held in each, none was void, and 28 of 28 forgeries were caught. `stale.py`, `handed.py` and `syncs.py` hold too.
+
+| Faults | Longest stall with one relay harmed | Other stalls |
+|---|---|---|
+| U's five, at its times | 1.6 s | No majority anywhere, 14.3 s; all five killed, 4.8 s. All three labs reported within 3 s, so U's late one is unexplained. |
+| The second list, with `--fragile` and 5,896 kills of devices | 1.0 s; a replaced machine, 0.4 s | Four disks full, 16.1 s, with recovery in under 4 s; four relays killed, 15.9 s |
+| A's twelve | 1.8 s | No majority anywhere, 14.7 s; devices with one relay, 16.8 s; all five killed, 4.3 s |
+
+This stand-in did not show T's failure either, so it does not clear run S's stall with a replaced machine.
+The first list was not played on this build with seed 0 or `--fragile`, nor were the repeated heals.
+
 ### Changes to the tests since fa81d8d
 
 | Change | As strict? |
@@ -448,7 +460,7 @@ The witnesses found exactly the five faults. Two labs' longest stalls were 1.0 s
 | The simulator's liar also swaps logs' names (62c93ba). | Stricter, but it redraws every seed. Its author reports that the old failing seed passes with the old draws too. |
 | A newcomer's edit at stale relays must exit with 3 and go out (58c732c). | Stricter |
 | The test that an editor asks for its mail late is deleted (550df2d). | The behaviour went with it. |
-| The test with all five owners lagging forges their word, in place of rebooting them (b05905b). | Its limit falls from 15 to 3, and it requires a probe. It no longer plays a real reboot. The old one was not run again. |
+| The test with all five owners lagging forges their word, in place of rebooting them (b05905b). | Its limit falls from 15 to 3, and it requires a probe. It no longer plays a real reboot. The old one still passes on 484dfba, so no failure was hidden. |
 | `long_history` grows the board with the edits, and reports means. | Another workload, so its figures cannot be set beside older ones. |
 | All others | They only add cases or move helpers. |
 
