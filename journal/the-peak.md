@@ -139,4 +139,17 @@ The generator was 0.6 s behind at p99, since each load machine makes 1,600 hands
 
 On the slow machine the handshakes took about a second, and the main thread was then full for two more. A sixth of that was reading cold rows from the store.
 
+### On one machine
+
+`workloads/peak-slice.toml` reproduces this without machines: 31,000 devices and five nodes. The generator was 2 ms late, so the stall is the system's. Three runs each, in turn:
+
+| | Longest stall at the failover, s | Seen p99 in the next 16 s | Cores when calm |
+|---|---|---|---|
+| fa81d8d | 5.1, 5.5, 6.0 | 137, 211, 276 | 3.7, 3.8, 3.4 |
+| 484dfba | 7.5, 7.6, 5.3 | 791, 1,532, 120 | 3.5, 3.5, 3.6 |
+
+So it got worse in two runs of three. Those two also had one region at 99 ms while calm, which is the distance to another relay. Two changes are suspect, and neither has been tried alone.
+Gateways now leave an owner that lags, which restarts their sessions, and a survivor that takes 6,000 devices may well say that it lags. And the late subscription to mailboxes in the
+table above was removed, because no run had shown a gain, without a run to show no loss. The slice should have existed before either change.
+
 The reports are in [the-peak/](the-peak), without the rows for single nodes.

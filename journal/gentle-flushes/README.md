@@ -34,3 +34,7 @@ Full-size files at the start gain nothing that shows, and would cost every small
 
 Not covered: the index's own files and compactions, and reclaiming the heap, still write at full speed. Syncing without the rest was not tried.
 The buffer has since become 1 MiB, and each step with it.
+
+## Outcome
+
+At 484dfba, in turn with fa81d8d, saved was 25, 26 and 30 ms against 47, 44 and 36. The worst region had 27, 28 and 31 against 50, 49 and 40. The log's bypass of the page cache is in that gain too.
