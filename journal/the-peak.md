@@ -148,8 +148,18 @@ On the slow machine the handshakes took about a second, and the main thread was 
 | fa81d8d | 5.1, 5.5, 6.0 | 137, 211, 276 | 3.7, 3.8, 3.4 |
 | 484dfba | 7.5, 7.6, 5.3 | 791, 1,532, 120 | 3.5, 3.5, 3.6 |
 
-So it got worse in two runs of three. Those two also had one region at 99 ms while calm, which is the distance to another relay. Two changes are suspect, and neither has been tried alone.
+So it got worse in two runs of three. Those two also had one region at 99 ms while calm, which is the distance to another relay. Two changes were suspect.
 Gateways now leave an owner that lags, which restarts their sessions, and a survivor that takes 6,000 devices may well say that it lags. And the late subscription to mailboxes in the
 table above was removed, because no run had shown a gain, without a run to show no loss. The slice should have existed before either change.
+
+Each was then undone alone, three runs each in turn. This was on another host and at `--time-scale 0.3`, with no run of unchanged code beside them.
+
+| 484dfba, but | Longest stall at the failover, s |
+|---|---|
+| With the late subscription again | 7.3, 6.4, 7.2 |
+| With owners that never begin to lag | 9.4, 8.6, 8.7 |
+
+So leaving a lagging owner does not look like the cause, and the 99 ms came up without it too, from the warm-up on. The late subscription probably does help, and should be measured against
+unchanged code and put back. Neither comes near 3 s.
 
 The reports are in [the-peak/](the-peak), without the rows for single nodes.
