@@ -28,8 +28,9 @@ mod stories;
 use std::cell::Cell;
 use std::rc::Rc;
 
+use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Connectivity, Event};
-use tessellate_sim::{Dev, Fate, Message, Packet, Place, World};
+use tessellate_sim::{Dev, Fate, Message, Packet, Place, World, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::{GroupId, RelayId};
 
@@ -66,6 +67,15 @@ fn request_from(packet: &Packet, device: Dev) -> Option<&Request> {
         Message::ToRelay(ToRelay::Request(request)) if packet.from == Place::from(device) => Some(request),
         _ => None,
     }
+}
+
+/// A new user's device, which joins at the relay in this seat.
+fn add_member(world: &mut World, admin: Dev, group: GroupId, seat: usize, role: Role) -> Dev {
+    let [member] = world.add_users();
+    move_to(world, member, relay(seat));
+    world.commit(admin, group, Change::Add { users: vec![world.user(member)], role });
+    world.run_until("it has joined", |world| world.is_member(member, group));
+    member
 }
 
 fn message_to(packet: &Packet, device: Dev) -> Option<&ToDevice> {

@@ -17,7 +17,7 @@ use crate::evidence::stop_repair;
 use crate::liars::{logs_at, show, swallow_last_edit, tell};
 use crate::snapshots::{await_trim, trimmed_at, world, write};
 use crate::stories::tell_stories;
-use crate::{await_key, count_events, message_to, meter, move_to, relay_of, team};
+use crate::{add_member, await_key, count_events, message_to, meter, move_to, relay_of, team};
 
 fn await_sync(world: &mut World, device: Dev, group: GroupId) {
     world.act(device, |core| core.sync_board(group));
@@ -146,14 +146,6 @@ fn a_reader_goes_on_where_it_was_in_a_story_that_has_grown_under_another_name() 
     assert!(paged_on_moving(&mut world, ann, group, 1) <= 1);
 }
 
-fn add_viewer(world: &mut World, admin: Dev, group: GroupId, seat: usize) -> Dev {
-    let [viewer] = world.add_users();
-    move_to(world, viewer, relay(seat));
-    world.commit(admin, group, Change::Add { users: vec![world.user(viewer)], role: Role::Viewer });
-    world.run_until("it has joined", |world| world.is_member(viewer, group));
-    viewer
-}
-
 #[test]
 fn a_newcomer_does_not_read_what_a_snapshot_covers_under_another_name() {
     let mut world = world(5, 150);
@@ -163,7 +155,7 @@ fn a_newcomer_does_not_read_what_a_snapshot_covers_under_another_name() {
     world.run_for(Duration::from_secs(60));
     write(&mut world, ann, group, 50);
     world.run_until("relay 0 has trimmed", |world| trimmed_at(world, relay(0), group) > 0);
-    let cat = add_viewer(&mut world, ann, group, 1);
+    let cat = add_member(&mut world, ann, group, 1, Role::Viewer);
     assert!(paged_on_moving(&mut world, cat, group, 1) < 20);
     assert_eq!(world.board(cat, group), world.board(ann, group));
 }
@@ -190,7 +182,7 @@ fn a_snapshots_waiting_record_does_not_count_under_the_fences_of_another_story()
     world.run_for(Duration::from_secs(60));
 
     // The newcomer has a third story from the liar, so relay 2 contradicts it before the snapshot is loaded.
-    let cat = add_viewer(&mut world, ann, group, 4);
+    let cat = add_member(&mut world, ann, group, 4, Role::Viewer);
     world.tamper(move |packet| match message_to(packet, cat) {
         Some(ToDevice::Page { .. } | ToDevice::Witness(_)) if packet.from.relay() == Some(relay(4)) => {
             Fate::Drop

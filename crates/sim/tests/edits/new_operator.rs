@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
-use tessellate_wire::GroupId;
+use tessellate_sim::{Fate, Message, World, ms, relay};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
 
 use crate::snapshots::{world, write};
-use crate::{move_to, team};
+use crate::{add_member, move_to, team};
 
 fn replace_operator_0(world: &mut World) {
     world.change_key(relay(0));
@@ -32,22 +31,14 @@ fn starve_relay_0(world: &mut World, stores_one_in: u64) {
     });
 }
 
-fn add_guest(world: &mut World, admin: Dev, group: GroupId, seat: usize) -> Dev {
-    let [guest] = world.add_users();
-    move_to(world, guest, relay(seat));
-    world.commit(admin, group, Change::Add { users: vec![world.user(guest)], role: Role::Editor });
-    world.run_until("it has joined", |world| world.is_member(guest, group));
-    guest
-}
-
 /// Returns the keys of removed guests that a newcomer lacks when it is first synced.
 fn missed_by_a_newcomer(mut world: World, stores_one_in: u64, edits_between: usize) -> Vec<String> {
     let ([ann, bob], group) = team(&mut world);
     move_to(&mut world, ann, relay(3));
     replace_operator_0(&mut world);
     let keys: Vec<String> = (0..5).map(|guest| format!("guest {guest}")).collect();
-    let guests = [1, 2, 3, 4, 2].map(|seat| add_guest(&mut world, ann, group, seat));
-    let newcomer = add_guest(&mut world, ann, group, 2);
+    let guests = [1, 2, 3, 4, 2].map(|seat| add_member(&mut world, ann, group, seat, Role::Editor));
+    let newcomer = add_member(&mut world, ann, group, 2, Role::Editor);
     starve_relay_0(&mut world, stores_one_in);
     write(&mut world, bob, group, 10);
     for (guest, key) in guests.into_iter().zip(&keys) {
