@@ -2,92 +2,67 @@
 
 import json
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from check import check, events_from_arguments
 from common import Event
 from history import SPREAD, History, TeamHistory, is_final
 from leaks import leaks
+from scene import Scene
 
-Forgery = Callable[[History, TeamHistory], None]
-
-
-def last(team: TeamHistory, op: str, device: str) -> Event:
-    return [call for call in team.of(op) if call["device"].endswith(device) and call["exit"] == 0][-1]
+Forgery = Callable[[Scene], None]
 
 
-def saved_key(team: TeamHistory) -> str:
-    return next(str(edit["key"]) for edit in team.edits.values() if edit["exit"] == 0 and "-writer" in edit["key"])
+def one_history(scene: Scene) -> None:
+    scene.status["status"]["fingerprint"] = "forked"
 
 
-def removed_guest(team: TeamHistory) -> Event:
-    return next(call for call in team.of("export") if "-guest" in call["device"])
+def changes_hold(scene: Scene) -> None:
+    scene.status["status"]["members"].append(scene.add["user"])
 
 
-def outage(seats: list[int], start: float, end: float) -> Event:
-    return {"op": "fault", "name": "forged", "play": start, "kind": "down", "relays": seats, "start": start, "end": end}
+def saved_is_kept(scene: Scene) -> None:
+    scene.member_read["gone"].append(scene.saved_key)
 
 
-def one_history(_: History, team: TeamHistory) -> None:
-    last(team, "status", "reader")["status"]["fingerprint"] = "forked"
+def live_viewers_get_it(scene: Scene) -> None:
+    for call in (call for call in scene.events if call["op"] == "watch"):
+        call["changed"].pop(scene.saved_key, None)
 
 
-def changes_hold(_: History, team: TeamHistory) -> None:
-    last(team, "status", "reader")["status"]["members"].append(team.users[removed_guest(team)["device"]])
+def one_board(scene: Scene) -> None:
+    print_edit(scene.member_read, scene.rival)
 
 
-def saved_is_kept(_: History, team: TeamHistory) -> None:
-    last(team, "show", "newcomer-tokyo")["gone"].append(saved_key(team))
+def removed_read_nothing(scene: Scene) -> None:
+    print_edit(scene.guest_export, scene.secret)
 
 
-def live_viewers_get_it(_: History, team: TeamHistory) -> None:
-    key = saved_key(team)
-    for call in team.of("watch"):
-        call["changed"].pop(key, None)
+def revoked_reads(scene: Scene) -> None:
+    print_edit(scene.phone_export, scene.secret)
 
 
-def one_board(_: History, team: TeamHistory) -> None:
-    read = last(team, "show", "sleeper")
-    rivals = (value for value, edit in team.edits.items() if edit["key"] == "contested")
-    read["changed"]["contested"] = next(value for value in rivals if value != read["changed"].get("contested"))
+def print_edit(read: Event, edit: Event) -> None:
+    read["changed"][edit["key"]] = edit["value"]
 
 
-def removed_read_nothing(history: History, team: TeamHistory) -> None:
-    read_last_edit(history, team, removed_guest(team))
-
-
-def read_last_edit(history: History, team: TeamHistory, read: Event) -> None:
-    edit = [edit for edit in team.edits.values() if "guest" not in edit["device"] and not history.is_partitioned(edit)]
-    read["changed"][edit[-1]["key"]] = edit[-1]["value"]
-
-
-def removed_write_nothing(history: History, team: TeamHistory) -> None:
-    count_a_late_edit(history, team)
-
-
-def count_a_late_edit(history: History, team: TeamHistory) -> Event:
-    late = (edit for edit in team.edits.values() if edit["start"] > team.visit(edit).removed)
-    owed = (edit for edit in late if not history.only_reached_the_unaware(edit, team.visit(edit)))
-    edit = next(edit for edit in owed if not history.is_partitioned(edit, SPREAD))
-    edit["exit"] = 0
-    return edit
+def removed_write_nothing(scene: Scene) -> None:
+    scene.late_edit["exit"] = 0
 
 
 def near_miss(first: list[int], second: list[int], lead: float = 0.01, gap: float = 0, lag: float = 0.01) -> Forgery:
     """A late edit counts, after two outages that differ in one way from those that would excuse it."""
 
-    def late_edit_near_the_exception(history: History, team: TeamHistory) -> None:
-        edit = count_a_late_edit(history, team)
-        asked, switch = team.visit(edit).removal_asked, edit["start"] - 0.1
-        # Real faults between the two would hide a checker that excuses too much.
-        for fault in history.of("fault"):
-            if asked - lead <= fault["start"] <= switch:
-                history.events.remove(fault)
-        history.events += [outage(first, asked - lead, switch - gap), outage(second, switch, edit["start"] + lag)]
+    def late_edit_near_the_exception(scene: Scene) -> None:
+        removed_write_nothing(scene)
+        asked, made = scene.removal["start"], scene.late_edit["start"]
+        scene.outage(first, asked - lead, made - 0.1 - gap)
+        scene.outage(second, made - 0.1, made + lag)
 
     return late_edit_near_the_exception
 
 
+EXCUSED = near_miss([0, 1], [2, 3, 4])
 NEAR_MISSES = [
     near_miss([0], [1, 2, 3, 4]),
     near_miss([0, 1], [2, 3]),
@@ -98,69 +73,78 @@ NEAR_MISSES = [
 ]
 
 
-def no_commit_without_majority(history: History, team: TeamHistory) -> None:
-    add = last(team, "add", "admin0")
-    history.events.append(outage([0, 1, 2], add["start"] - 0.01, add["end"] + 0.01))
+def no_commit_without_majority(scene: Scene) -> None:
+    scene.outage([0, 1, 2], scene.add["start"] - 0.01, scene.add["end"] + 0.01)
 
 
-def work_goes_on(history: History, team: TeamHistory) -> None:
-    end = team.calls[-1]["end"]
-    history.events.append(outage([0, 1, 2], end, end + 30))
+def work_goes_on(scene: Scene) -> None:
+    start = scene.later()
+    scene.outage([0, 1, 2], start, start + 30)
 
 
-def one_relay_carries_edits(history: History, team: TeamHistory) -> None:
-    end = team.calls[-1]["end"]
-    history.events.append(outage([0, 1, 2, 3], end, end + 30))
+def one_relay_carries_edits(scene: Scene) -> None:
+    start = scene.later()
+    scene.outage([0, 1, 2, 3], start, start + 30)
 
 
-def answers_are_complete(history: History, team: TeamHistory) -> None:
-    first = next(edit for edit in team.edits.values() if edit["exit"] == 0)
-    reads = (call for call in team.of("show") if call["exit"] == 0 and not is_final(call) and "guest" in call["device"])
-    next(read for read in reads if history.owed_before(read) > first["end"])["changed"].clear()
+def answers_are_complete(scene: Scene) -> None:
+    scene.guest_read["changed"].clear()
 
 
-def unconfirmed_goes_out(history: History, team: TeamHistory) -> None:
-    history.events.append(last(team, "set", "writer0") | {"exit": 3, "key": "dropped", "value": "dropped"})
+def stale_read(seats: list[int], age: float) -> Forgery:
+    """A read lacks one edit, which was saved `age` seconds earlier. These relays went down just before it."""
+
+    def read_lacks_one_edit(scene: Scene) -> None:
+        read = scene.guest_read
+        scene.unsaved_edit |= {"exit": 0, "end": read["start"] - age}
+        if seats:
+            scene.outage(seats, read["start"] - 0.01, read["end"] + 0.01)
+
+    return read_lacks_one_edit
 
 
-def faults_cost_only_time(_: History, team: TeamHistory) -> None:
-    last(team, "set", "writer0")["exit"] = 1
+STALE_READS = [stale_read([], 0.6), stale_read([0], 3.1), stale_read([0, 1], 3.1)]
 
 
-def rights_are_enforced(_: History, team: TeamHistory) -> None:
-    team.of("forbidden")[0]["exit"] = 0
+def unconfirmed_goes_out(scene: Scene) -> None:
+    scene.unsaved_edit["exit"] = 3
 
 
-def attachments_are_kept(_: History, team: TeamHistory) -> None:
-    last(team, "attach", "steward")["digest"] = "other"
+def faults_cost_only_time(scene: Scene) -> None:
+    scene.unsaved_edit["exit"] = 1
 
 
-def revoked_reads(history: History, team: TeamHistory) -> None:
-    read_last_edit(history, team, next(call for call in team.of("export") if call["device"] in team.revocations))
+def rights_are_enforced(scene: Scene) -> None:
+    scene.forbidden["exit"] = 0
 
 
-def no_plaintext(history: History, _: TeamHistory) -> None:
-    history.of("scan")[0]["leaks"].append("forged")
+def attachments_are_kept(scene: Scene) -> None:
+    scene.attach["digest"] = "other"
 
 
-def nodes_recover(history: History, _: TeamHistory) -> None:
-    history.events.append({"op": "recovery", "name": "forged", "stuck": ["tokyo"]})
+def no_plaintext(scene: Scene) -> None:
+    scene.events.append({"op": "scan", "bytes": 1, "leaks": ["forged"], "panics": []})
 
 
-def lab_finds_nothing(history: History, _: TeamHistory) -> None:
+def nodes_recover(scene: Scene) -> None:
+    scene.events.append({"op": "recovery", "name": "forged", "stuck": ["tokyo"]})
+
+
+def lab_finds_nothing(scene: Scene) -> None:
     """The one violation that a partition would excuse, with no partition."""
     late = {"promise": "removal_holds", "detail": "at 0 µs, made after another device was told of the removal"}
-    history.events.append({"op": "lab", "violations": [late], "violation_count": 1, "start": 0, "end": math.inf})
+    scene.events.append({"op": "lab", "violations": [late], "violation_count": 1, "start": 0, "end": math.inf})
 
 
-def void_run(history: History, _: TeamHistory) -> None:
+def void_run(scene: Scene) -> None:
     lab = {"op": "lab", "violations": [], "violation_count": 0, "start": 0, "end": math.inf}
-    history.events.append(lab | {"void": ["a worker's result is missing"]})
+    scene.events.append(lab | {"void": ["a worker's result is missing"]})
 
 
-def leak_after_heal(history: History, team: TeamHistory) -> None:
+def leak_after_heal(scene: Scene) -> None:
     """A removed device gets an edit that was made in a partition, and then one made a second after it."""
-    start = team.calls[0]["start"] - 60
+    # Before the load, since a fault after it would break this rule in another way.
+    start = min(event["start"] for event in scene.events if "start" in event) - 60
     sent = {"s": [{"made": 2e6}, {"made": 6e6}]}
     arrivals = [{"stream": "s", "sequences": {"end": end}, "epoch": 0, "at": 7e6} for end in (1, 2)]
     seats = [
@@ -170,30 +154,69 @@ def leak_after_heal(history: History, team: TeamHistory) -> None:
     ]
     removal = {"kind": {"Remove": 2}, "outcome": {"Committed": {"epoch": 1}}}
     found = list(leaks({"name": "forged", "seats": seats, "changes": [removal]}))
-    cut = outage([0], start, start + 5) | {"kind": "partition"}
-    history.events += [cut, {"op": "leaks", "start": start, "violations": found}]
+    scene.outage([0], start, start + 5, "partition")
+    scene.events.append({"op": "leaks", "start": start, "violations": found})
 
 
-def editors_carry_on(history: History, team: TeamHistory) -> None:
-    end = team.calls[-1]["end"]
-    history.events += [outage([0], end, end + 1), {"op": "waits", "start": end, "longest": {"stall": 3.1}}]
+def editors_carry_on(scene: Scene) -> None:
+    start = scene.later()
+    scene.outage([0], start, start + 1)
+    scene.events.append({"op": "waits", "start": start, "longest": {"stall": 3.1}})
+
+
+def untested(history: History) -> Iterator[str]:
+    """What no team's real calls gave the rules a chance to judge."""
+
+    def owed_an_edit(team: TeamHistory, read: Event) -> bool:
+        saved = (edit["end"] for edit in team.edits.values() if edit["exit"] == 0)
+        return read["exit"] == 0 and not is_final(read) and any(end < history.owed_before(read) for end in saved)
+
+    def is_late(team: TeamHistory, call: Event) -> bool:
+        return bool(call["start"] > team.visit(call).removed)
+
+    def must_not_count(team: TeamHistory, edit: Event) -> bool:
+        is_excused = history.is_partitioned(edit, SPREAD) or history.only_reached_the_unaware(edit, team.visit(edit))
+        return is_late(team, edit) and not is_excused
+
+    cases: list[tuple[str, str, Callable[[TeamHistory, Event], bool]]] = [
+        ("a read under load that owed an edit", "show", owed_an_edit),
+        ("a removed guest's export", "export", lambda team, call: is_late(team, call) and "guest" in call["device"]),
+        ("a revoked device's export", "export", lambda team, call: call["device"] in team.revocations),
+        ("a removed device's edit", "set", must_not_count),
+        ("rival edits", "set", lambda _, call: call["key"] == "contested"),
+        ("a confirmed add", "add", lambda _, call: call["exit"] == 0),
+        ("a saved attachment", "attach", lambda _, call: call["exit"] == 0),
+        ("a forbidden call", "forbidden", lambda _, call: True),
+    ]
+    for what, op, fits in cases:
+        if not any(fits(team, call) for team in history.teams for call in team.of(op)):
+            yield what
 
 
 def main() -> None:
     events = events_from_arguments(__doc__)
+    if gaps := list(untested(History(events))):
+        raise SystemExit(f"the whole record lacks {', '.join(gaps)}")
+    models = {event["op"]: event for event in events}
     one_team = json.dumps([event for event in events if event.get("team", 0) == 0])
-    missed = []
-    honest = check(json.loads(one_team))
+
+    def problems(forge: Forgery) -> dict[str, int]:
+        scene = Scene(json.loads(one_team), models)
+        forge(scene)
+        return {rule: len(found) for rule, found in check(scene.events).items()}
+
+    honest = problems(lambda _: None)
+    if any(honest[rule] > len(found) for rule, found in check(json.loads(one_team)).items()):
+        raise SystemExit("the scene breaks a rule before anything is forged")
+    if problems(EXCUSED)[removed_write_nothing.__name__] > honest[removed_write_nothing.__name__]:
+        raise SystemExit("the near misses are not near the exception")
     # Each rule has a forgery of the same name above.
     forgeries: list[tuple[str, Forgery]] = [(rule, globals()[rule]) for rule in honest]
     forgeries += [(lab_finds_nothing.__name__, forge) for forge in (void_run, leak_after_heal)]
     forgeries += [(removed_read_nothing.__name__, revoked_reads)]
     forgeries += [(removed_write_nothing.__name__, forge) for forge in NEAR_MISSES]
-    for rule, forge in forgeries:
-        history = History(json.loads(one_team))
-        forge(history, history.teams[0])
-        if len(check(history.events)[rule]) <= len(honest[rule]):
-            missed.append(forge.__name__)
+    forgeries += [(answers_are_complete.__name__, forge) for forge in STALE_READS]
+    missed = [forge.__name__ for rule, forge in forgeries if problems(forge)[rule] <= honest[rule]]
     print(f"the checker caught {len(forgeries) - len(missed)} of {len(forgeries)} forgeries", *missed)
     raise SystemExit(1 if missed else 0)
 

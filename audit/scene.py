@@ -1,0 +1,58 @@
+"""An honest ending for one team's record, so that a forgery never has to hope for a suitable call."""
+
+import copy
+from typing import Any
+
+from common import CANARY, KILLED, Event
+from history import History, is_final
+
+# Seconds between the scene's calls, which is longer than any grace that a rule gives.
+PAUSE = 10
+
+
+class Scene:
+    """A guest visits and a phone is revoked, long after the last fault. Each call has a real one's shape."""
+
+    def __init__(self, events: list[Event], models: dict[str, Event]) -> None:
+        self.events, self._models = events, models
+        team = History(events).teams[0]
+        self._team, self._now = team.calls[0]["team"], max(event["end"] for event in events if "end" in event)
+        self.board = next(iter(team.final_boards().values()))
+        saved = (edit["key"] for edit in team.edits.values() if edit["exit"] == 0)
+        self.saved_key: str = next(key for key in saved if not key.startswith("own-"))
+        member, last_status = next((call["device"], call["status"]) for call in team.statuses if is_final(call))
+
+        self._call("init", "guest", out="guest")
+        self.add = self._call("add", member, user="guest")
+        self.unsaved_edit = self._edit(member, "unsaved", KILLED)
+        self.guest_read = self._call("show", "guest", changed=dict(self.board), gone=[])
+        self.removal = self._call("remove", member, user="guest", checker=member)
+        self.late_edit = self._edit("guest", "late", 1)
+        self._call("init", "phone", out="phone")
+        self._call("revoke", member, lost="phone")
+        self.secret = self._edit(member, "secret", KILLED)
+        self.rival = self._edit(member, self.saved_key, KILLED)
+        self.guest_export = self._call("export", "guest", changed={}, gone=[])
+        self.phone_export = self._call("export", "phone", changed={}, gone=[])
+        self.status = self._call("status", member, status=copy.deepcopy(last_status))
+        self.member_read = self._call("show", member, changed={}, gone=[], phase="final")
+        self.forbidden = self._call("forbidden", member, exit=1)
+        self.attach = self._call("attach", member, out="file", digest="same")
+        self._call("fetch", member, attachment="file", digest="same")
+
+    def outage(self, seats: list[int], start: float, end: float, kind: str = "down") -> None:
+        fault = {"op": "fault", "name": "forged", "play": start, "kind": kind, "relays": seats}
+        self.events.append(fault | {"start": start, "end": end})
+
+    def later(self) -> float:
+        self._now += PAUSE
+        return float(self._now)
+
+    def _edit(self, device: str, key: str, code: int) -> Event:
+        return self._call("set", device, key=key, value=f"{CANARY} scene {key}", exit=code)
+
+    def _call(self, op: str, device: str, **facts: Any) -> Event:
+        start = self.later()
+        usual = {"device": device, "team": self._team, "phase": "scene", "start": start, "end": start + 0.1, "exit": 0}
+        self.events.append(self._models[op] | usual | facts)
+        return self.events[-1]
