@@ -99,7 +99,7 @@ pub struct Tuning {
     pub turn_us: u32,
     /// The largest UDP payload that a trunk probes for.
     pub max_packet_bytes: u16,
-    /// Threads for each of TLS handshakes, greetings and validating commits.
+    /// Threads for each of TLS handshakes, greetings, validating commits and helping with socket writes.
     pub worker_threads: std::num::NonZeroU8,
 }
 

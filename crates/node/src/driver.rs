@@ -14,7 +14,7 @@ use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, Clock, NodeId, Time};
 
 use crate::cluster::node_name;
-use crate::devices::Devices;
+use crate::devices::{Devices, Writers};
 use crate::jobs::Jobs;
 use crate::mailbox::{DiskSpace, Input};
 use crate::trunk::{Arrival, Trunks};
@@ -46,6 +46,7 @@ pub struct Parts {
     pub inputs: mpsc::Receiver<Input>,
     pub trunks: Trunks,
     pub jobs: Jobs,
+    pub writers: Writers,
     pub stored_records: Arc<AtomicU64>,
 }
 
@@ -178,23 +179,19 @@ impl Driver {
 
     /// Peers go first: they are furthest away, and devices may take thousands of writes.
     fn carry_out(&mut self, now: Instant) {
-        let mut for_devices = Vec::new();
+        let (mut frames, mut closed) = (Vec::new(), Vec::new());
         while let Some(output) = self.core.poll_output() {
             match output {
                 Output::Peer { to, lane, frame } => self.parts.trunks.send(now, to, lane, frame),
                 Output::Job(job) => self.parts.jobs.submit(job),
-                Output::Device { session, frame } => for_devices.push((session, Some(frame))),
-                Output::Close { session } => for_devices.push((session, None)),
+                Output::Device { session, frame } => frames.push((session, frame)),
+                Output::Close { session } => closed.push(session),
             }
         }
         self.parts.trunks.flush(Instant::now());
         self.core.set_backed_up_gateways(self.parts.trunks.backed_up());
-        for (session, frame) in for_devices {
-            match frame {
-                Some(frame) => self.devices.send(&mut self.core, session, &frame),
-                None => self.devices.close(&mut self.core, now, session),
-            }
-        }
+        self.devices.send(&mut self.core, &self.parts.writers, frames);
+        closed.into_iter().for_each(|session| self.devices.close(&mut self.core, now, session));
     }
 
     fn handle_input(&mut self, now: Instant, input: Input) {

@@ -22,7 +22,7 @@ pub enum ToRelay {
     /// Answers [`ToDevice::Restart`].
     Restarted,
     Request(Request),
-    /// Follows the greeting of a device whose boards were in use a moment ago. It goes ahead of a crowd.
+    /// Follows the greeting of a device that had a session, or used a board, a moment ago. It goes ahead of a crowd.
     Hurry,
 }
 

@@ -73,8 +73,8 @@ pub(crate) struct Link {
     was_turned_down: bool,
     edited_at: Option<Time>,
     first_unsaved_at: Option<Time>,
-    /// The relay of the last session, if that was lost.
-    lost: Option<RelayId>,
+    /// The relay of the last session, if that was lost, and when.
+    lost: Option<(RelayId, Time)>,
     /// Until when the relay is excused for slowness, after a failover to it.
     settles_at: Time,
     /// When a relay was last excused for having regained its majority.
@@ -248,7 +248,7 @@ impl Link {
             .any(|attempt| attempt.connection == connection && attempt.is_turned_down(now));
         self.attempts.retain(|attempt| attempt.connection != connection);
         if let Some(session) = self.session.take_if(|session| session.connection == connection) {
-            self.lost = Some(node.relay);
+            self.lost = Some((node.relay, now));
             // A relay that takes sessions only to drop them must not be redialled in a tight loop.
             let wait = match session.reachable {
                 Some(_) => jittered(FIRST_RETRY, rng) - FIRST_RETRY,

@@ -126,7 +126,7 @@ impl Link {
         hello: impl FnOnce() -> ToRelay,
         now: Time,
     ) -> bool {
-        let (goal, was_in_use) = (self.goal(now), self.was_in_use(now));
+        let (goal, is_hurried) = (self.goal(now), self.was_in_use(now) || self.is_failing_over(now));
         let is_unanswered =
             |attempt: &&mut Attempt| attempt.connection == connection && attempt.step == Step::Dialled;
         let Some(attempt) = self.attempts.iter_mut().find(is_unanswered) else { return false };
@@ -136,7 +136,7 @@ impl Link {
             self.drop_attempt(connection);
             return false;
         }
-        let greeting = [Some(hello()), was_in_use.then_some(ToRelay::Hurry), Some(ToRelay::Ping)];
+        let greeting = [Some(hello()), is_hurried.then_some(ToRelay::Hurry), Some(ToRelay::Ping)];
         let frame: Vec<u8> = greeting.iter().flatten().flat_map(encode).collect();
         if goal == Some(Goal::SecondOpinion) {
             attempt.step = Step::Listening(frame);
@@ -268,7 +268,7 @@ impl Link {
         if let Some(old) = self.session.replace(session) {
             self.outputs.push_back(Output::Close { connection: old.connection });
             if old.is_doubted(now) || old.is_unwanted {
-                self.lost = Some(old.node.relay);
+                self.lost = Some((old.node.relay, now));
             }
             // A relay that hung up, or that others miss too, has failed. Any other move may be down to load.
             if old.is_suspect(now) || (old.is_unwanted && !old.has_misbehaved) {
@@ -281,7 +281,7 @@ impl Link {
             }
         }
         (self.settles_at, self.leaves_when_settled) = (now, false);
-        if self.lost.take().is_some_and(|lost| lost != node.relay) {
+        if self.lost.take().is_some_and(|(lost, _)| lost != node.relay) {
             self.settles_at = now + SETTLE_IN * self.strain.factor(now).min(2);
         }
         (self.round, self.gateways.better) = (None, None);

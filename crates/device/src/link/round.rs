@@ -166,6 +166,11 @@ impl Link {
         self.edited_at.max(self.delivered_at).is_some_and(|at| now - at < IN_USE_WITHIN)
     }
 
+    /// Whether it has, or only just had, a session. Its boards may be edited at any moment.
+    pub(super) fn is_failing_over(&self, now: Time) -> bool {
+        self.session.is_some() || self.lost.is_some_and(|(_, at)| now - at < IN_USE_WITHIN)
+    }
+
     pub(super) fn next_dial(&self, now: Time) -> Option<Time> {
         match &self.round {
             Some(_) if self.attempts.iter().any(Attempt::is_listening) => None,

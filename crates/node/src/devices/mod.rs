@@ -6,10 +6,13 @@ mod brake;
 mod connection;
 pub mod listener;
 mod websocket;
+mod writers;
 
 use std::collections::{HashMap, VecDeque};
+use std::io;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use mio::event::Event;
 use mio::{Interest, Registry, Token};
 use tessellate_relay::{Node, SessionId};
@@ -20,6 +23,7 @@ use tessellate_wire::{Refusal, encode};
 use brake::Brake;
 use connection::{Connection, Ending, Scratch};
 pub use listener::Accepted;
+pub use writers::Writers;
 
 /// Keeps a turn short however many devices speak at once.
 const READS_PER_TURN: usize = 2_048;
@@ -114,10 +118,27 @@ impl Devices {
         }
     }
 
-    pub fn send<S: Store>(&mut self, core: &mut Node<S>, session: SessionId, frame: &[u8]) {
-        if let Some(connection) = self.connections.get_mut(&session) {
-            connection.queue(frame);
-            self.flush(core, session);
+    /// Each session's frames leave in the order given.
+    pub fn send<S: Store>(
+        &mut self,
+        core: &mut Node<S>,
+        writers: &Writers,
+        mut frames: Vec<(SessionId, Bytes)>,
+    ) {
+        frames.sort_by_key(|(session, _)| *session);
+        let mut writes: Vec<_> = (frames.chunk_by(|one, next| one.0 == next.0))
+            .filter_map(|frames| Some((self.connections.remove_entry(&frames[0].0)?, frames, Ok(0))))
+            .collect();
+        writers.for_each(&mut writes, |((_, connection), frames, written)| {
+            *written = frames.iter().try_fold(0, |bytes, (_, frame)| {
+                connection.queue(frame);
+                Ok(bytes + connection.flush()?)
+            });
+        });
+        for ((session, connection), _, written) in writes {
+            let is_closing = connection.is_closing();
+            self.connections.insert(session, connection);
+            self.report_written(core, session, is_closing, written);
         }
     }
 
@@ -144,8 +165,19 @@ impl Devices {
 
     fn flush<S: Store>(&mut self, core: &mut Node<S>, session: SessionId) {
         let Some(connection) = self.connections.get_mut(&session) else { return };
-        match connection.flush() {
-            Ok(bytes) if bytes > 0 && !connection.is_closing() => core.handle_device_written(session, bytes),
+        let (written, is_closing) = (connection.flush(), connection.is_closing());
+        self.report_written(core, session, is_closing, written);
+    }
+
+    fn report_written<S: Store>(
+        &mut self,
+        core: &mut Node<S>,
+        session: SessionId,
+        is_closing: bool,
+        written: io::Result<usize>,
+    ) {
+        match written {
+            Ok(bytes) if bytes > 0 && !is_closing => core.handle_device_written(session, bytes),
             Ok(_) => {}
             Err(_) => self.remove(core, session),
         }

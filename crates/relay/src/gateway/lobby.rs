@@ -1,14 +1,15 @@
 //! Starting new sessions a few at a time.
 //!
 //! A session's first requests lead to subscriptions, witnesses and a dozen writes. Thousands of those in one
-//! turn would hold up every live edit for seconds.
+//! turn would hold up every live edit for seconds. A device that is failing over is live work itself, so only its
+//! subscriptions to mail and to closed boards wait.
 
 use std::collections::VecDeque;
 
-use tessellate_wire::Map;
 use tessellate_wire::codec::encode;
-use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::device::{Interest, Request, ToDevice};
 use tessellate_wire::limits::MAX_FRAME_BYTES;
+use tessellate_wire::{Map, Topic};
 
 use super::Gateway;
 use super::sessions::Stage;
@@ -17,8 +18,8 @@ use crate::context::Context;
 
 /// With all that follows from it, a first request takes about as long as passing on this many bytes.
 const REQUEST_COST: usize = 48 << 10;
-/// Devices that are failing over are live work themselves, so they get this many times as much of a turn.
-const HURRIED_SHARE: usize = 8;
+/// Devices that are failing over get this many times as much of a turn.
+const HURRIED_SHARE: usize = 4;
 /// Behind this many sessions, a device is told to expect a wait.
 const CROWD: usize = 256;
 /// A session that sends more than this while it waits is started at once, so that nothing piles up.
@@ -33,6 +34,7 @@ pub struct Lobby {
 
 #[derive(Default)]
 struct Held {
+    is_hurried: bool,
     requests: Vec<Request>,
     bytes: usize,
 }
@@ -42,9 +44,27 @@ impl Lobby {
         self.lines.iter().all(VecDeque::is_empty)
     }
 
-    pub fn holds(&self, id: SessionId) -> bool {
-        !self.is_empty() && self.held.contains_key(&id)
+    pub fn forget(&mut self, id: SessionId) {
+        self.held.remove(&id);
     }
+
+    /// Requests for one topic keep their order.
+    pub fn holds_back(&self, id: SessionId, request: &Request) -> bool {
+        let is_behind_one = |held: &Held| held.requests.iter().any(|first| first.topic() == request.topic());
+        !self.is_empty()
+            && self
+                .held
+                .get(&id)
+                .is_some_and(|held| !held.is_hurried || can_wait(request) || is_behind_one(held))
+    }
+}
+
+fn can_wait(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Subscribe { interest: Interest::Hint, .. }
+            | Request::Subscribe { topic: Topic::Inbox(_) | Topic::Keys(_), .. }
+    )
 }
 
 impl Gateway {
@@ -52,7 +72,7 @@ impl Gateway {
     pub(super) fn enter_lobby(&mut self, cx: &mut Context, id: SessionId, is_hurried: bool) {
         let line = &mut self.lobby.lines[usize::from(!is_hurried)];
         line.push_back(id);
-        self.lobby.held.insert(id, Held::default());
+        self.lobby.held.insert(id, Held { is_hurried, ..Held::default() });
         if line.len() > CROWD {
             self.answer(cx, id, &ToDevice::Crowded);
         }
@@ -60,9 +80,10 @@ impl Gateway {
 
     pub(super) fn hold(&mut self, cx: &mut Context, id: SessionId, request: Request, bytes: usize) {
         let Some(held) = self.lobby.held.get_mut(&id) else { return };
+        let is_urgent = held.is_hurried && !can_wait(&request);
         held.requests.push(request);
         held.bytes += bytes + size_of::<Request>();
-        if held.bytes > MAX_HELD_BYTES {
+        if is_urgent || held.bytes > MAX_HELD_BYTES {
             self.start_session(cx, id);
         }
     }

@@ -221,7 +221,7 @@ impl Gateway {
             (Stage::Ready { .. }, ToRelay::Hurry) => {}
             (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => *is_restarting = false,
             (Stage::Ready { is_restarting: true, .. }, ToRelay::Request(_)) => {}
-            (Stage::Ready { .. }, ToRelay::Request(request)) if self.lobby.holds(id) => {
+            (Stage::Ready { .. }, ToRelay::Request(request)) if self.lobby.holds_back(id, &request) => {
                 self.hold(cx, id, request, bytes);
             }
             (&mut Stage::Ready { device, user, .. }, ToRelay::Request(request)) => {
@@ -244,6 +244,7 @@ impl Gateway {
 
     fn leave_owners(&mut self, cx: &mut Context, id: SessionId) {
         let Some(session) = self.sessions.get_mut(id) else { return };
+        self.lobby.forget(id);
         let name = session.name(id);
         session.restarts = session.restarts.wrapping_add(1);
         session.blocked = Default::default();

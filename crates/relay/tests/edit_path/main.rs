@@ -1,3 +1,4 @@
+mod lobby;
 mod overload;
 mod overreach;
 mod rig;

@@ -132,18 +132,21 @@ impl Rig {
     }
 
     pub fn connect(&mut self, id: NodeId, user: u8) -> usize {
+        let client = self.dial(id);
+        self.greet(client, user);
+        client
+    }
+
+    pub fn dial(&mut self, id: NodeId) -> usize {
         let key = SecretKey::generate(&mut self.rng);
         let session = self.nodes.get_mut(&id).unwrap().handle_device_connected();
-        self.clients.push(Client {
-            node: id,
-            session,
-            got: vec![],
-            is_reading: true,
-            is_closed: false,
-            key: key.clone(),
-        });
-        let client = self.clients.len() - 1;
+        self.clients.push(Client { node: id, session, got: vec![], is_reading: true, is_closed: false, key });
         self.run_ms(1);
+        self.clients.len() - 1
+    }
+
+    pub fn greet(&mut self, client: usize, user: u8) {
+        let (id, key) = (self.clients[client].node, self.clients[client].key.clone());
         let Some(ToDevice::Challenge { version, challenge }) = self.clients[client].got.pop() else {
             panic!()
         };
@@ -155,7 +158,6 @@ impl Rig {
             edition: self.charter.federation.edition(),
         };
         self.send_frame(client, &encode(&ToRelay::Hello(Box::new(hello))));
-        client
     }
 
     pub fn send_frame(&mut self, client: usize, frame: &[u8]) {
