@@ -132,7 +132,7 @@ impl Command {
             Command::Run { workload: arguments, report, options } => {
                 let workload = arguments.load()?;
                 let seed = arguments.overrides.seed;
-                let cpus = Some(options.relay_cpus.join(",")).filter(|all| !all.is_empty());
+                let cpus = Some(options.pins.relay_cpus.join(",")).filter(|all| !all.is_empty());
                 let nats = options
                     .nats
                     .as_ref()

@@ -13,6 +13,7 @@ use crate::network::Network;
 use crate::network::trunks::Trunks;
 use crate::plan::reserved_workers;
 use crate::process::{Process, pinned};
+use crate::processors::Pins;
 use crate::report::tally::Tally;
 use crate::time::{self, RunClock};
 use crate::workload::{Workload, WorkloadArguments};
@@ -35,15 +36,8 @@ pub struct LocalOptions {
     /// Replaces the workload's `workers`.
     #[arg(long)]
     pub workers: Option<std::num::NonZeroUsize>,
-    /// Pins the nodes to these processors, such as `0-5`. If repeated, each is for one relay and the last for the rest.
-    #[arg(long)]
-    pub relay_cpus: Vec<String>,
-    /// Pins the workers that teams share.
-    #[arg(long)]
-    pub worker_cpus: Option<String>,
-    /// Pins the workers that teams have to themselves, so that they take no time from the others.
-    #[arg(long)]
-    pub own_worker_cpus: Option<String>,
+    #[command(flatten)]
+    pub pins: Pins,
     /// A `nats-server` program. The workload is then also played against JetStream, on the same processors.
     #[arg(long)]
     pub nats: Option<PathBuf>,
@@ -63,6 +57,8 @@ struct Worker {
 }
 
 pub fn run(arguments: &WorkloadArguments, workload: &Workload, options: &LocalOptions) -> Result<Tally> {
+    let pins = options.pins.or_shared_out(workload.processors.as_ref())?;
+    let options = &LocalOptions { pins, ..options.clone() };
     let scratch = TempDir::with_prefix("tessellate-lab-")?;
     let dir = options.dir.as_deref().unwrap_or(scratch.path());
     std::fs::create_dir_all(dir)?;
@@ -131,7 +127,7 @@ impl Relays {
             node.config.disk.memory = memory.path().into();
             node.save()?;
         }
-        let mut host = Host::start(cluster.nodes, &options.relay_cpus)?;
+        let mut host = Host::start(cluster.nodes, &options.pins.relay_cpus)?;
         host.wait_until_ready()?;
         Ok(Relays { host, trunks, _memory: memory })
     }
@@ -162,7 +158,7 @@ impl Worker {
         let result = dir.join(format!("worker-{index}.json"));
         let is_own = index < reserved_workers(workload, count)
             || workload.teams.iter().all(|class| class.own_workers > 0);
-        let cpus = if is_own { &options.own_worker_cpus } else { &options.worker_cpus };
+        let cpus = if is_own { &options.pins.own_worker_cpus } else { &options.pins.worker_cpus };
         let mut command = pinned(std::env::current_exe()?, cpus.as_deref());
         // A crowd of small devices would spend a third of its time on clearing them.
         let is_crowd = workload.teams.iter().any(|class| class.own_workers > 0 && class.count > 1);

@@ -9,6 +9,7 @@ mod nats;
 mod network;
 mod plan;
 mod process;
+mod processors;
 mod report;
 mod time;
 mod worker;

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use tessellate_node::config::Tuning;
 use tessellate_relay::Limits;
 
+use crate::processors::Shares;
+
 pub use teams::{EditMix, TeamClass};
 pub use timeline::{Action, Fault, FaultKind, Phase, Region, Timeline};
 
@@ -29,6 +31,8 @@ pub struct Workload {
     /// The run is void if more than 1% of edits are made later than this after they were due.
     #[serde(default = "default_max_lag_ms")]
     pub max_lag_ms: f64,
+    /// For a local run.
+    pub processors: Option<Shares>,
     #[serde(default)]
     pub links: Links,
     /// Goes into every `node.toml`.
