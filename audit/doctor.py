@@ -21,6 +21,15 @@ def changes_hold(scene: Scene) -> None:
     scene.status["status"]["members"].append(scene.add["user"])
 
 
+def final_members_are_wrong(scene: Scene) -> None:
+    scene.status["phase"] = "final"
+    scene.status["status"]["members"].append("stranger")
+
+
+def value_nobody_wrote(scene: Scene) -> None:
+    scene.guest_read["changed"][scene.saved_key] = "invented"
+
+
 def saved_is_kept(scene: Scene) -> None:
     scene.member_read["gone"].append(scene.saved_key)
 
@@ -213,6 +222,7 @@ def main() -> None:
     # Each rule has a forgery of the same name above.
     forgeries: list[tuple[str, Forgery]] = [(rule, globals()[rule]) for rule in honest]
     forgeries += [(lab_finds_nothing.__name__, forge) for forge in (void_run, leak_after_heal)]
+    forgeries += [(changes_hold.__name__, final_members_are_wrong), (one_board.__name__, value_nobody_wrote)]
     forgeries += [(removed_read_nothing.__name__, revoked_reads)]
     forgeries += [(removed_write_nothing.__name__, forge) for forge in NEAR_MISSES]
     forgeries += [(answers_are_complete.__name__, forge) for forge in STALE_READS]

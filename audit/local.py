@@ -43,10 +43,11 @@ def require_plaintext(homes: Path) -> None:
         raise SystemExit("the search for plaintext finds none even on the devices")
 
 
-def verdict(out: Path) -> None:
+def verdict(out: Path) -> bool:
+    """Checks the records and the checker, and says whether both pass."""
     records = sorted(out.glob("*.jsonl"))
     codes = [subprocess.run(script(name, *records), check=False).returncode for name in ("check", "doctor")]
-    raise SystemExit(1 if any(codes) else 0)
+    return not any(codes)
 
 
 def main() -> None:
@@ -77,7 +78,7 @@ def main() -> None:
             node.forget_memory()
             scans.write(scan(path))
     require_plaintext(folder / "homes")
-    verdict(folder)
+    raise SystemExit(0 if verdict(folder) else 1)
 
 
 if __name__ == "__main__":

@@ -75,7 +75,7 @@ def main() -> None:
     else:
         gather(args, operators)
     if args.step == "judge" and args.index == CLIENT:
-        verdict(args.out)
+        raise SystemExit(0 if verdict(args.out) else 1)
 
 
 if __name__ == "__main__":
