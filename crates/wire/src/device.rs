@@ -2,7 +2,7 @@
 //!
 //! A connection is ordered and reliable. Each WebSocket message is a frame of these.
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::charter::{Charter, Edition};
@@ -11,7 +11,7 @@ use crate::identity::{AdmissionToken, Credential};
 use crate::ids::RELAYS;
 use crate::log::{Heads, Records, Run};
 use crate::receipt::{Receipt, SavedProof, Witness};
-use crate::{GroupId, Refusal, RelaySet, Signature, Topic, UserId, codec};
+use crate::{GroupId, Refusal, RelaySet, Signature, Topic, UserId};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRelay {
@@ -192,15 +192,6 @@ pub enum Operation {
     Epoch,
 }
 
-impl ToDevice {
-    /// Encodes a [`ToDevice::Run`] without having to own the run.
-    #[inline]
-    pub fn encode_run(topic: &Topic, run: &Run, frame: &mut impl BufMut) {
-        const RUN: u32 = 7;
-        codec::encode_into(&(RUN, topic, run), frame);
-    }
-}
-
 impl Request {
     pub fn topic(&self) -> Topic {
         match self {
@@ -224,20 +215,5 @@ impl Request {
             Request::Lookup { .. } => Operation::Lookup,
             Request::Epoch { .. } => Operation::Epoch,
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::RelayId;
-    use crate::log::{Head, LogId};
-
-    #[test]
-    fn a_borrowed_run_is_encoded_as_its_message() {
-        let (topic, log) = (Topic::Board(GroupId([3; 32])), LogId { relay: RelayId::ALL[2], run: 9 });
-        let (run, mut frame) = (Run { log, after: Head::START, records: Records::one(b"edit") }, Vec::new());
-        ToDevice::encode_run(&topic, &run, &mut frame);
-        assert_eq!(codec::decode(&frame), Ok(ToDevice::Run { topic, run }));
     }
 }

@@ -53,10 +53,10 @@ pub(crate) struct Permit {
 
 /// Where a restart finds the data of a blob's chunks.
 #[derive(Clone, Copy, PartialEq)]
-enum Kept {
-    InTheOutbox,
+enum ChunkHome {
+    Outbox,
     /// The outbox's rows leave it out, which halves what is written.
-    WithTheBlob,
+    Blob,
 }
 
 impl Outbox {
@@ -134,18 +134,18 @@ impl Outbox {
     ) -> BlobId {
         let stream = core.context.new_stream();
         blob::store(&mut core.context.rows, Topic::Blob(group, blob::id(core.id, stream)), content);
-        self.push_chunks(core, group, stream, content, Kept::WithTheBlob)
+        self.push_chunks(core, group, stream, content, ChunkHome::Blob)
     }
 
     fn push_blob<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
         let stream = core.context.new_stream();
-        self.push_chunks(core, group, stream, content, Kept::InTheOutbox)
+        self.push_chunks(core, group, stream, content, ChunkHome::Outbox)
     }
 
     pub fn push_snapshot<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
         let mut stream = core.context.new_stream();
         stream.0[..SNAPSHOT_MARK.len()].copy_from_slice(SNAPSHOT_MARK);
-        self.push_chunks(core, group, stream, content, Kept::InTheOutbox)
+        self.push_chunks(core, group, stream, content, ChunkHome::Outbox)
     }
 
     fn push_chunks<S: Store>(
@@ -154,13 +154,13 @@ impl Outbox {
         group: GroupId,
         stream: StreamId,
         content: &Bytes,
-        kept: Kept,
+        home: ChunkHome,
     ) -> BlobId {
         let blob = blob::id(core.id, stream);
         let topic = Topic::Blob(group, blob);
         for (index, count, data) in blob::chunks(content) {
             let chunk = |data| Cargo::Chunk { stream, index, count, data };
-            let stored = if kept == Kept::InTheOutbox { data.clone() } else { Bytes::new() };
+            let stored = if home == ChunkHome::Outbox { data.clone() } else { Bytes::new() };
             core.context.rows.put(Table::Outbox.numbered(topic, index), &chunk(stored));
             self.enqueue(&mut core.context, topic, index, chunk(data));
         }

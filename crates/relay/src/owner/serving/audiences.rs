@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use bytes::{Bytes, BytesMut};
 use indexmap::IndexMap;
 use smallvec::SmallVec;
+use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::{Interest, ToDevice};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::{Down, Pace};
@@ -164,7 +165,7 @@ impl Audiences {
             if !self.encoded.try_reclaim(bytes) {
                 self.encoded = BytesMut::with_capacity(bytes.max(ENCODED_BYTES));
             }
-            ToDevice::encode_run(&topic, run, &mut self.encoded);
+            encode_into(&ToDevice::Run { topic, run: run.clone() }, &mut self.encoded);
             let message = self.encoded.split();
             prefetch_room(self.encoded.spare_capacity_mut(), message.len());
             return audience.fan_out(&mut self.links, topic, Pace::Soon, author, message);

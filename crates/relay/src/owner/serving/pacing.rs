@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::{Time, Topic};
@@ -74,7 +75,7 @@ impl Pacing {
         let mut messages = Vec::with_capacity(self.bytes());
         for HeldRun { log, after, records, .. } in std::mem::take(&mut self.held) {
             let run = Run { log, after, records: Records(records.into()) };
-            ToDevice::encode_run(&topic, &run, &mut messages);
+            encode_into(&ToDevice::Run { topic, run }, &mut messages);
         }
         messages
     }

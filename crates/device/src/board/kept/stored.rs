@@ -1,0 +1,63 @@
+//! Kept records in the device's store: a row for those that each checkpoint adds.
+
+use bytes::Bytes;
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, Hash, Map, Topic};
+
+use super::Kept;
+use crate::Store;
+use crate::context::Core;
+use crate::cursor::{Cursor, Place};
+use crate::rows::{Rows, Table};
+
+type Row = Vec<(Bytes, Option<Place>)>;
+
+impl Kept {
+    pub fn load<S: Store>(core: &mut Core<S>, group: GroupId, cursor: &Cursor) -> Kept {
+        let mut kept = Kept::new(group);
+        let overlaps: Map<Hash, u64> =
+            core.context.rows.get(&Table::Overlaps.of_group(group)).unwrap_or_default();
+        for (topic, end, row) in core.context.rows.scan::<Row>(&Table::Kept.of_group(group)) {
+            kept.next_serial = end.saturating_sub(row.len() as u64);
+            for (record, place) in row {
+                let digest = Record::digest(&topic, &record);
+                kept.add(cursor, digest, record, place, overlaps.get(&digest).copied().unwrap_or(0));
+            }
+            kept.rows.push_back(end);
+        }
+        kept.review_authors(core);
+        kept.is_doubt_old = kept.doubted_at.is_some();
+        kept.prune_confirmed(cursor);
+        kept
+    }
+
+    /// The stored records of a board that is not open.
+    pub fn stored<S: Store>(rows: &Rows<S>, group: GroupId) -> Vec<Bytes> {
+        let rows = rows.scan::<Row>(&Table::Kept.of_group(group)).into_iter();
+        rows.flat_map(|(_, _, row)| row).map(|(record, _)| record).collect()
+    }
+
+    pub fn checkpoint<S: Store>(&mut self, rows: &mut Rows<S>) {
+        let topic = Topic::Board(self.group);
+        if std::mem::take(&mut self.are_rows_outdated) {
+            self.rows.drain(..).for_each(|end| rows.delete(Table::Kept.numbered(topic, end)));
+        }
+        let stored = self.rows.back().copied().unwrap_or(0);
+        let fresh = self.records.range(self.records.partition_point(|merged| merged.serial < stored)..);
+        let row: Row = fresh.map(|merged| (merged.record.clone(), merged.place)).collect();
+        if !row.is_empty() {
+            rows.put(Table::Kept.numbered(topic, self.next_serial), &row);
+            self.rows.push_back(self.next_serial);
+        }
+        if std::mem::take(&mut self.have_overlaps_changed) {
+            let overlapping = self.records.iter().filter(|merged| merged.overlaps);
+            let overlaps: Map<Hash, u64> =
+                overlapping.map(|merged| (merged.digest, merged.sequence)).collect();
+            rows.put(Table::Overlaps.of_topic(topic), &overlaps);
+        }
+        let oldest = self.records.front().map_or(u64::MAX, |merged| merged.serial);
+        while let Some(end) = self.rows.pop_front_if(|end| *end <= oldest) {
+            rows.delete(Table::Kept.numbered(topic, end));
+        }
+    }
+}
