@@ -39,6 +39,24 @@ the kernel doubled the table of descriptors. The node now grows that at its star
 - **Busy means behind on boards in use,** for 400 ms at a time. It used to include any backlog, for 5 s, which kept
   live devices away for the whole storm.
 
+## What a flaky test hid
+
+An end-to-end test had 160 readers fetch a board of 400 KB at 8 MB/s, and one edit finish meanwhile. It failed in 2 of 7 runs on a
+crowded machine, and once earlier for serving 82 MB against a limit of 80. Both looked like the machine's fault. The same scene in the
+simulator, where time is virtual, failed too once it asked for half a second an edit and had the reader fetch what it had missed.
+
+| Found | Why | Now |
+|---|---|---|
+| The second edit was late. | One page for 64 readers costs 16 MB at once, and every fetch waited out the overdraft: 2 s at this rate, and by arithmetic 125 ms at the default. | Fetches within 32 records of the head have a third queue, which keeps a quarter of the rate in an overdraft. What they take is still charged. |
+| With that quarter given to the existing queue for 256 records, the tenth edit was late. | The crowd's own last pages are within 256 records, and overdrew the reserve too. | The third queue. |
+| 90.2 MB were served for 77.6 needed. | A repeat that crossed its answer stayed in one queue, while the reader's next fetch went to another. | A fetch withdraws its session's earlier one from every queue. It is 77.6 MB. |
+
+Fewer readers for each read would shrink the overdraft, but give up shared reads just when they matter. Small pages during an overdraft
+would be fair, but cost more for each byte when the node has least to spare. Neither was built.
+
+A wrong guess on the way: 155 MB served looked like repeats. The writer had moved to its board's gateway with all 400 edits unsettled,
+so the log held each twice.
+
 ## On one machine
 
 At 0.2.0, with nodes, live devices and the crowd pinned apart. Each line is one run, none void and none with a violation.

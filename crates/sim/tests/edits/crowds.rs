@@ -5,13 +5,14 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::Connectivity;
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId};
 
-use crate::{await_key, message_to, relay_of, request_from, team};
+use crate::{await_key, message_to, move_to, relay_of, request_from, team};
 
 /// The first relay is slow in the given way. Counts the device's handshakes with the other four.
 fn come_back(
@@ -146,6 +147,62 @@ fn a_device_keeps_its_place_in_a_queue_and_then_goes_to_its_boards_gateway() {
     });
     assert!(!world.run_within(Duration::from_secs(14), |world| gateway(world) != first));
     assert!(world.run_within(Duration::from_secs(20), |world| gateway(world) == best));
+}
+
+#[test]
+fn a_crowd_that_waits_for_backfill_is_served_once_and_holds_up_no_live_work() {
+    const READERS: usize = 160;
+    const BOARD_BYTES: usize = 400 * 1_000;
+    let mut setup = Setup { owners: [2; 5], ..Setup::new(6) };
+    // The crowd takes longer to serve than a device waits for an answer.
+    setup.limits.backfill_bytes_per_s = 8_000_000;
+    let mut world = World::with(setup);
+    (world.device_config.merge_backlog, world.device_config.takes_snapshots) = (false, false);
+    let [writer, ann, bob] = world.add_users();
+    let readers: [Dev; READERS] = world.add_users();
+    readers.iter().for_each(|reader| world.prefer_relay(*reader, relay(0)));
+    readers.iter().chain(&[ann, bob]).for_each(|device| move_to(&mut world, *device, relay(0)));
+    let big = world.group_of(writer, &[]);
+    let users = readers.iter().map(|reader| world.user(*reader)).collect();
+    world.commit(writer, big, Change::Add { users, role: Role::Viewer });
+    world.run_until("all have joined", |world| readers.iter().all(|reader| world.is_member(*reader, big)));
+    let owner = |world: &World, group: GroupId| world.federation().owner(relay(0), group.shard());
+    let small = loop {
+        let small = world.group_of(ann, &[bob]);
+        if owner(&world, small) == owner(&world, big) {
+            break small;
+        }
+    };
+    // A writer that moved now would store its edits twice.
+    world.run_for(Duration::from_secs(30));
+    let edits: Vec<_> =
+        (0..400).map(|key| world.set(writer, big, &key.to_string(), &"x".repeat(1_000))).collect();
+    world.run_until("the board is saved", |world| world.is_saved(edits[399]));
+    world.run_for(Duration::from_secs(1));
+
+    let served = |world: &World| -> usize {
+        world.nodes().into_iter().map(|node| world.status(node).unwrap().backfill_bytes as usize).sum()
+    };
+    readers.iter().for_each(|reader| world.open(*reader, big));
+    let mut rounds = 0;
+    while served(&world) < READERS * BOARD_BYTES {
+        rounds += 1;
+        // Bob misses the edit, so he has to fetch it.
+        let key = rounds.to_string();
+        world.close(bob, small);
+        let edit = world.set(ann, small, &key, "1");
+        assert!(world.run_within(ms(500), |world| world.is_saved(edit)), "edit {key} was saved late");
+        world.open(bob, small);
+        let is_seen = world.run_within(ms(500), |world| world.board(bob, small).contains_key(&key));
+        assert!(is_seen, "edit {key} was seen late");
+    }
+    assert!(rounds > 5, "the crowd was gone after {rounds} edits");
+    world.run_until("all have the board", |world| {
+        readers.iter().all(|reader| world.device(*reader).board_status(big).is_synced)
+    });
+    assert!(readers.iter().all(|reader| world.board(*reader, big).len() == 400));
+    // A record adds about a sixth to its edit here.
+    assert!(served(&world) < READERS * BOARD_BYTES / 4 * 5, "{} were served", served(&world));
 }
 
 /// How long after its relay's restart an editor is back there, if the relay's repair is held up in this way.

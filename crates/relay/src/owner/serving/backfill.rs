@@ -23,8 +23,12 @@ use crate::owner::Owner;
 /// Finding a topic on the disk takes about as long as passing on this many bytes.
 pub const LOOKUP_BYTES: usize = 4096;
 pub const BURST: Duration = Duration::from_millis(20);
-/// A reader this close to the head is filling a gap in live records, and skips the queue.
+/// A reader this close to the head skips the gateways' queues.
 const NEARLY_CURRENT_RECORDS: u64 = 256;
+/// One this close is filling a gap in live records. It does not wait behind the last pages of a crowd either.
+const GAP_RECORDS: u64 = 32;
+/// One page for many readers overdraws the budget by far. Meanwhile gaps get this part of the rate.
+const RESERVED_ONE_IN: u64 = 4;
 /// A gateway may have this many turns' worth of pages still to pass on.
 const WINDOW_TURNS: usize = 4;
 /// Behind this many sessions, a device is told to expect a wait.
@@ -32,10 +36,13 @@ const CROWD: usize = 64;
 
 #[derive(Default)]
 pub struct Backfill {
+    gaps: Fetches,
     urgent: Fetches,
     gateways: BTreeMap<LinkNumber, Gateway>,
     last_served: Option<LinkNumber>,
     budget: Budget,
+    /// What is spent from this counts against `budget` too.
+    reserve: Budget,
 }
 
 #[derive(Default)]
@@ -47,8 +54,11 @@ struct Gateway {
 
 impl Backfill {
     pub fn deadline(&self, now: Time, turn_bytes: usize) -> Option<Time> {
-        let has_work = self.urgent.sessions() > 0 || self.next_gateway(turn_bytes).is_some();
-        has_work.then(|| now + self.budget.wait(now, BURST))
+        let wait = self.budget.wait(now, BURST);
+        if self.gaps.sessions() > 0 {
+            return Some(now + wait.min(self.reserve.wait(now, BURST)));
+        }
+        (self.urgent.sessions() > 0 || self.next_gateway(turn_bytes).is_some()).then(|| now + wait)
     }
 
     pub fn handle_passed_on(&mut self, link: LinkNumber, bytes: usize) {
@@ -58,6 +68,7 @@ impl Backfill {
     }
 
     pub fn forget(&mut self, session: u64) {
+        self.gaps.forget(session);
         self.urgent.forget(session);
         if let Some(gateway) = self.gateways.get_mut(&LinkNumber::of(session)) {
             gateway.fetches.forget(session);
@@ -82,11 +93,17 @@ impl<S: Store> Owner<S> {
     ) -> Result<(), Refusal> {
         let unread = |span: &LogSpan| span.head.position.saturating_sub(head_of(&cursor, span.log).position);
         let behind: u64 = self.topic(&topic).logs.iter().map(unread).sum();
-        let fetches = if behind <= NEARLY_CURRENT_RECORDS && !matches!(topic, Topic::Blob(..)) {
-            &mut self.backfill.urgent
+        let Backfill { gaps, urgent, gateways, .. } = &mut self.backfill;
+        let far = &mut gateways.entry(LinkNumber::of(caller.session)).or_default().fetches;
+        let (fetches, others) = if behind > NEARLY_CURRENT_RECORDS || matches!(topic, Topic::Blob(..)) {
+            (far, [gaps, urgent])
+        } else if behind > GAP_RECORDS {
+            (urgent, [gaps, far])
         } else {
-            &mut self.backfill.gateways.entry(LinkNumber::of(caller.session)).or_default().fetches
+            (gaps, [urgent, far])
         };
+        // A repeat that crossed its answer may still wait in the queue that the reader has now left.
+        others.into_iter().for_each(|other| other.withdraw(caller.session, topic));
         fetches.push(caller, Fetch { topic, cursor, max_bytes: max_bytes.min(MAX_PAGE_BYTES) as usize })?;
         if fetches.sessions() > CROWD {
             self.audiences.links.reply(caller.session, Pace::Lazy, &ToDevice::Crowded);
@@ -94,29 +111,36 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    /// Both kinds of fetch get a share of every turn, so that neither can starve the other.
+    /// Each kind of fetch gets a share of every turn, so that none can starve another.
     pub(in crate::owner) fn serve_fetches(&mut self) {
         let (now, allowed) = (self.cx.now(), self.cx.turn_bytes);
-        if !self.backfill.budget.wait(now, BURST).is_zero() {
+        let is_overdrawn = !self.backfill.budget.wait(now, BURST).is_zero();
+        if is_overdrawn && !self.backfill.reserve.wait(now, BURST).is_zero() {
             return;
         }
         let mut urgent_bytes = 0;
-        while urgent_bytes < allowed
-            && let Some((fetch, callers)) = self.backfill.urgent.pop()
-        {
-            let (sessions, page) = self.read_for(&fetch, callers);
-            urgent_bytes += LOOKUP_BYTES + page.len() * sessions.len();
-            for session in sessions {
-                self.audiences.links.reply_encoded(session, Pace::Now, page.clone());
+        while urgent_bytes < allowed {
+            let next =
+                [self.backfill.gaps.pop(), if is_overdrawn { None } else { self.backfill.urgent.pop() }];
+            if next.iter().all(Option::is_none) {
+                break;
+            }
+            for (fetch, callers) in next.into_iter().flatten() {
+                urgent_bytes += LOOKUP_BYTES + self.serve_directly(&fetch, callers);
             }
         }
         let mut bytes = 0;
-        while bytes < allowed
+        while !is_overdrawn
+            && bytes < allowed
             && let Some(link) = self.backfill.next_gateway(allowed)
         {
             bytes += LOOKUP_BYTES + self.serve_gateway(link);
         }
-        self.backfill.budget.spend(now, (urgent_bytes + bytes) as u64, self.cx.limits.backfill_bytes_per_s);
+        let rate = self.cx.limits.backfill_bytes_per_s;
+        self.backfill.budget.spend(now, (urgent_bytes + bytes) as u64, rate);
+        if is_overdrawn {
+            self.backfill.reserve.spend(now, urgent_bytes as u64, rate / RESERVED_ONE_IN);
+        }
     }
 
     /// Forgets the gateways that have gone or are owed nothing.
@@ -124,6 +148,14 @@ impl<S: Store> Owner<S> {
         self.backfill.gateways.retain(|link, gateway| {
             self.audiences.links.is_open(*link) && gateway.fetches.sessions() + gateway.owed_bytes > 0
         });
+    }
+
+    fn serve_directly(&mut self, fetch: &Fetch, callers: Vec<Caller>) -> usize {
+        let (sessions, page) = self.read_for(fetch, callers);
+        sessions
+            .iter()
+            .for_each(|session| self.audiences.links.reply_encoded(*session, Pace::Now, page.clone()));
+        page.len() * sessions.len()
     }
 
     fn serve_gateway(&mut self, link: LinkNumber) -> usize {

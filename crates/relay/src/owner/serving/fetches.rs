@@ -55,6 +55,15 @@ impl Fetches {
         Ok(())
     }
 
+    pub fn withdraw(&mut self, session: u64, topic: Topic) {
+        if let Some(own) = self.by_session.get_mut(&session)
+            && let Some(index) = own.iter().position(|(_, fetch)| fetch.topic == topic)
+        {
+            own.remove(index);
+            self.unlist(topic, |reader| reader == session);
+        }
+    }
+
     pub fn forget(&mut self, session: u64) {
         for (_, fetch) in self.by_session.get_mut(&session).map(std::mem::take).unwrap_or_default() {
             self.unlist(fetch.topic, |reader| reader == session);
