@@ -1,5 +1,7 @@
 //! Boards through the SDK: events, presence, large edits, attachments and snapshots.
 
+use std::time::Duration;
+
 use serde_json::json;
 use tessellate_sdk::{EditState, Error, Event, Role};
 
@@ -103,18 +105,21 @@ fn sync_ends_only_once_an_attachment_that_was_added_offline_is_saved() {
 async fn a_download_cut_at_nine_tenths_resumes_while_edits_flow() {
     const SIZE: usize = 50_000_000;
     let relays = Relays::start();
-    let link = Downlink { cut_at: Some(SIZE / 10 * 9), ..Downlink::default() };
+    let link = Downlink::cut_at(SIZE / 10 * 9);
     let metered = relays.options(1).dialer(link.dialer());
     let [(_, alices), (_, bobs)] = team([relays.options(0), metered]).await;
     let (blob, uploaded) = alices.add_attachment(&noise(SIZE)).unwrap();
     soon(uploaded).await.unwrap();
 
+    // At this pace the download takes over a minute on any machine.
+    link.set_delay_ms(100);
     let edit_overtakes_download = async {
         while link.received() < SIZE / 50 {
-            tokio::task::yield_now().await;
+            tokio::time::sleep(Duration::from_millis(20)).await;
         }
         bobs.saved(set(&bobs, "meanwhile", "1")).await.unwrap();
         assert!(link.received() < SIZE);
+        link.set_delay_ms(0);
     };
     let (content, ()) = soon(async { tokio::join!(bobs.attachment(blob), edit_overtakes_download) }).await;
     assert!(content.unwrap() == noise(SIZE));

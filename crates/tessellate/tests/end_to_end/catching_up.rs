@@ -31,10 +31,10 @@ async fn synced_board(client: &Client, like: &Board) -> Board {
     board
 }
 
+/// How long the edit takes and how much is served depend on the machine, so the simulator checks those.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn a_crowd_that_waits_for_backfill_is_served_once_and_holds_up_no_edit() {
+async fn a_crowd_that_waits_for_backfill_gets_it_and_holds_up_no_edit() {
     const READERS: usize = 160;
-    const BOARD_BYTES: usize = 400 * 1_000;
     // The crowd takes longer to serve than a device waits for an answer.
     let relays = Relays::start_with(2, |node| node.limits.backfill_bytes_per_s = 8_000_000);
     let [(_, big)] = team([plain(&relays, 1)]).await;
@@ -45,18 +45,19 @@ async fn a_crowd_that_waits_for_backfill_is_served_once_and_holds_up_no_edit() {
     soon(join_all(readers.iter().map(async |reader| reader.group(big.group().id()).joined().await.unwrap())))
         .await;
     fill(&big, 400, 1_000).await;
+    let boards = join_all(readers.iter().map(|reader| synced_board(reader, &big))).await;
+    assert!(boards.into_iter().all(|board| contents(&board).len() == 400));
 
-    let live = async {
-        eventually(|| served(&relays) > 4 * BOARD_BYTES as u64);
-        soon(alices.saved(set(&alices, "meanwhile", "1"))).await.unwrap();
-        soon(bobs.sync()).await.unwrap();
-        assert_eq!(contents(&bobs).len(), 1);
-        assert!(served(&relays) < (READERS * BOARD_BYTES) as u64, "the edit waited for the crowd");
-    };
-    let (boards, ()) = tokio::join!(join_all(readers.iter().map(|reader| synced_board(reader, &big))), live);
-    assert!(boards.iter().all(|board| contents(board).len() == 400));
-    // A record adds about a sixth to its edit here.
-    assert!(served(&relays) < (READERS * BOARD_BYTES / 4 * 5) as u64, "{} were served", served(&relays));
+    // Serving this takes minutes, so whatever waited behind it would time out.
+    fill(&big, 400, 40_000).await;
+    let (before, owed) = (served(&relays), (READERS * 400 * 40_000) as u64);
+    let _open: Vec<_> =
+        readers.iter().map(|reader| reader.group(big.group().id()).open_board().unwrap()).collect();
+    eventually(|| served(&relays) > before + 1_600_000);
+    soon(alices.saved(set(&alices, "meanwhile", "1"))).await.unwrap();
+    soon(bobs.sync()).await.unwrap();
+    assert_eq!(contents(&bobs).len(), 1);
+    assert!(served(&relays) < before + owed, "the edit waited for the crowd");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -76,19 +77,22 @@ async fn a_reader_that_stalls_holds_up_nobody_and_reads_the_rest_from_the_log() 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_large_board_cut_at_nine_tenths_resumes_while_a_small_one_stays_live() {
     const SIZE: usize = 1250 * 40_000;
-    let relays = Relays::start_with(1, |node| node.limits.backfill_bytes_per_s = 16_000_000);
-    let link = Downlink { cut_at: Some(SIZE / 10 * 9), ..Downlink::default() };
+    let relays = Relays::start();
+    let link = Downlink::cut_at(SIZE / 10 * 9);
     let [(_, large)] = team([plain(&relays, 0)]).await;
     let [(_, alices), (bob, bobs)] = team([relays.options(0), plain(&relays, 1).dialer(link.dialer())]).await;
     fill(&large, 1250, 40_000).await;
     soon(large.group().add(&[bob.user()], Role::Viewer).unwrap()).await.unwrap();
 
+    // At this pace the download takes over a minute on any machine.
+    link.set_delay_ms(100);
     let download = bob.group(large.group().id()).open_board().unwrap();
     eventually(|| link.received() > SIZE / 50);
     set(&alices, "hers", "1");
     soon(bobs.saved(set(&bobs, "his", "1"))).await.unwrap();
     eventually(|| contents(&bobs).len() == 2);
     assert!(link.received() < SIZE, "the small board waited for the large one");
+    link.set_delay_ms(0);
     soon(download.sync()).await.unwrap();
     assert!(contents(&download) == contents(&large));
     assert!(link.received() < SIZE / 10 * 11, "the download started again");

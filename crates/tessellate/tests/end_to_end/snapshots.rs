@@ -170,7 +170,8 @@ async fn relays_give_back_the_space_of_what_was_overwritten() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn edits_that_are_saved_and_have_not_reached_the_snapshots_taker_outlive_trimming() {
     let relays = eager_relays();
-    let late = Downlink { delay: Duration::from_millis(100), ..Downlink::default() };
+    let late = Downlink::default();
+    late.set_delay_ms(100);
     // Whoever is asked, the other's newest edits are saved and still on their way to it.
     let authors = team([0, 1].map(|relay| writer(&relays, relay).dialer(late.dialer()))).await;
     let mut saved = Vec::new();

@@ -1,7 +1,7 @@
 //! A device's link, on which a test can count, delay, hold or cut what comes from the relay.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures_util::FutureExt;
@@ -14,15 +14,23 @@ use tokio::sync::Mutex;
 #[derive(Clone, Default)]
 pub struct Downlink {
     /// The connection is cut once, when this many bytes have come.
-    pub cut_at: Option<usize>,
-    /// After each read, so whatever arrives meanwhile is late.
-    pub delay: Duration,
+    cut_at: Option<usize>,
+    /// After each read of up to 64 KiB, so whatever arrives meanwhile is late.
+    delay_ms: Arc<AtomicU64>,
     /// Nothing passes while a test holds it.
     pub valve: Arc<Mutex<()>>,
-    pub received: Arc<AtomicUsize>,
+    received: Arc<AtomicUsize>,
 }
 
 impl Downlink {
+    pub fn cut_at(bytes: usize) -> Downlink {
+        Downlink { cut_at: Some(bytes), ..Downlink::default() }
+    }
+
+    pub fn set_delay_ms(&self, delay_ms: u64) {
+        self.delay_ms.store(delay_ms, Ordering::Relaxed);
+    }
+
     pub fn received(&self) -> usize {
         self.received.load(Ordering::Relaxed)
     }
@@ -51,8 +59,8 @@ impl Downlink {
         let mut buffer = vec![0; 1 << 16];
         while let Ok(length @ 1..) = from_relay.read(&mut buffer).await {
             drop(self.valve.lock().await);
-            if !self.delay.is_zero() {
-                tokio::time::sleep(self.delay).await;
+            if let delay_ms @ 1.. = self.delay_ms.load(Ordering::Relaxed) {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
             }
             let before = self.received.fetch_add(length, Ordering::Relaxed);
             let is_cut = self.cut_at.is_some_and(|at| (before..before + length).contains(&at));
