@@ -1,7 +1,8 @@
 //! What one device, board or user may take, and what the others feel of it.
 
-use tessellate_sdk::{Client, Connectivity, Event};
+use tessellate_sdk::{Client, Connectivity, Event, Role};
 use tessellate_wire::device::{Interest, Request, ToRelay};
+use tessellate_wire::record::Kind;
 use tessellate_wire::{Refusal, Topic, UserId, encode};
 use tokio::sync::broadcast::Receiver;
 
@@ -117,6 +118,31 @@ async fn a_device_gets_only_so_many_connections_and_subscriptions() {
 
     let [(_, board)] = team([relays.options(0)]).await;
     soon(board.saved(set(&board, "a", "1"))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_device_that_asks_too_often_is_told_when_to_try_again() {
+    let relays = Relays::start_with(1, |node| node.limits.device_requests_per_s = 1);
+    let device = RawDevice::admitted(&relays).await;
+    let lookup = encode(&ToRelay::Request(Request::Lookup { user: device.hello.credential.user }));
+    let refusal = device.refusal_of(lookup.repeat(20)).await;
+    assert!(matches!(refusal, Some(Refusal::TooFast { retry_ms: 1..=2_000 })), "{refusal:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_user_who_floods_an_inbox_does_not_close_it_to_others() {
+    let relays = Relays::start_with(1, |node| node.limits.invitations_per_month = 10);
+    let (bob, mallory) = (new_user(relays.options(0)).await, RawDevice::admitted(&relays).await);
+    let inbox = Topic::Inbox(bob.user());
+    let invite = |nth: u32| ToRelay::Request(mallory.submit(inbox, Kind::Mail, &nth.to_le_bytes()));
+    let frame = (0..1_100).flat_map(|nth| encode(&invite(nth))).collect();
+    let refusal = mallory.refusal_of(frame).await;
+    assert!(matches!(&refusal, Some(Refusal::Quota(what)) if what.contains("invitations")), "{refusal:?}");
+
+    let [(_alice, board)] = team([relays.options(0)]).await;
+    soon(board.group().add(&[bob.user()], Role::Viewer).unwrap()).await.unwrap();
+    let is_listed = || bob.groups().unwrap().iter().any(|info| info.group == board.group().id());
+    eventually(is_listed);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

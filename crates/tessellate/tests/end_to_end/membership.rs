@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use serde_json::json;
-use tessellate_sdk::{Client, Error, Role, UserId};
+use tessellate_sdk::{Client, Error, Event, MembershipEvent, RelayId, Role, UserId};
 
 use crate::harness::{Home, Relays, contents, eventually, new_user, set, soon, team};
 
@@ -250,4 +250,44 @@ async fn an_app_sees_at_once_that_it_is_leaving() {
     alice.assert_members(&id, &[&alice]);
     soon(left).await.unwrap();
     assert!(!group.info().unwrap().unwrap().is_leaving);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_group_is_created_with_its_first_members_and_their_roles() {
+    let relays = Relays::start();
+    let users = join_all((0..3).map(|relay| new_user(relays.options(relay)))).await;
+    let roles = [Role::Admin, Role::Editor, Role::Viewer];
+    let members: Vec<_> = users.iter().map(Client::user).zip(roles).collect();
+    let (group, created) = soon(users[0].create_group_with("Plans", &members[1..])).await.unwrap();
+    assert_eq!(soon(created).await.unwrap().left_out, []);
+
+    let [editor, viewer] = [1, 2].map(|user| users[user].group(group.id()).open_board().unwrap());
+    soon(editor.sync()).await.unwrap();
+    soon(editor.saved(set(&editor, "a", "1"))).await.unwrap();
+    eventually(|| contents(&viewer).len() == 1);
+    let seen = viewer.group().members().unwrap();
+    assert_eq!(seen.len(), 3);
+    assert!(seen.iter().all(|member| members.contains(&(member.user, member.role))), "{seen:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_remover_learns_which_relays_have_yet_to_enforce_the_removal() {
+    let mut relays = Relays::start();
+    let [(alice, board), (bob, _)] = team([relays.options(0), relays.options(1)]).await;
+    relays.kill([4]);
+    let epoch = soon(board.group().remove(bob.user()).unwrap()).await.unwrap().epoch;
+    let mut events = alice.events();
+    let mut await_enforcement_by = |expected: &[RelayId]| {
+        eventually(|| {
+            board.group().ask_enforced(epoch).unwrap();
+            std::iter::from_fn(|| events.try_recv().ok()).any(|event| {
+                let Event::Membership(MembershipEvent::Enforced { by, .. }) = event else { return false };
+                assert!(by.iter().all(|relay| expected.contains(&relay)), "{by:?}");
+                by.len() == expected.len()
+            })
+        });
+    };
+    await_enforcement_by(&RelayId::ALL[..4]);
+    relays.restart([4]);
+    await_enforcement_by(&RelayId::ALL);
 }

@@ -10,13 +10,15 @@ use std::sync::Arc;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tessellate_node::config::{CertificateFiles, LogFormat};
-use tessellate_wire::device::ToDevice;
+use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_wire::{Refusal, encode};
 use tokio_rustls::rustls::pki_types::CertificateDer;
 use tokio_rustls::rustls::{ClientConfig, ClientConnection, RootCertStore, StreamOwned};
 use tokio_tungstenite::tungstenite;
 
 use crate::harness::{
-    Outcome, Relays, copy_folder, eventually, files_under, noise, operator, status_once_safe, tessellate,
+    Outcome, RawDevice, Relays, copy_folder, eventually, files_under, noise, operator, status_once_safe,
+    tessellate,
 };
 
 fn get(address: SocketAddr, path: &str) -> String {
@@ -49,6 +51,23 @@ fn status_says_when_a_restart_is_safe() {
     relays.restart([2]);
     let status = status_once_safe(&relays, 0);
     assert_eq!(status["peer_names"], json!(["frankfurt-0", "tokyo-0", "sao-paulo-0", "sydney-0"]));
+}
+
+#[test]
+fn status_shows_what_repair_has_fetched_and_each_peers_lag() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    alice.set(&alice.group_with(&[]), "a", "1");
+    relays.kill([0]);
+    relays.wipe(0);
+    relays.restart([0]);
+    status_once_safe(&relays, 0);
+    eventually(|| {
+        let text = operator(&relays.node(0).dir, "status --config node.toml").expect(0);
+        // A peer's row has a round trip and a lag.
+        let peers = text.lines().filter(|row| row.contains(" up ") && row.matches(" ms").count() == 2);
+        peers.count() == 4 && text.contains("done, ") && !text.contains(" 0 records fetched")
+    });
 }
 
 #[test]
@@ -126,6 +145,15 @@ fn a_node_stops_cleanly_and_logs_json() {
     assert_eq!(lines.last().unwrap()["message"], "stopped");
     relays.restart([0]);
     assert_eq!(status_once_safe(&relays, 0)["boot"], "current");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_told_to_stop_sends_its_devices_elsewhere() {
+    let mut relays = Relays::start();
+    let device = RawDevice::admitted(&relays).await;
+    relays.signal(0, Signal::TERM);
+    assert_eq!(device.refusal_of(encode(&ToRelay::Ping)).await, Some(Refusal::Draining));
+    assert_eq!(relays.exit_code(0), Some(0));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use tessellate_sdk::{GroupId, InviteLink, Role};
 use tessellate_wire::identity::{AdmissionToken, Grant};
 use tessellate_wire::{Rng, SecretKey, crypto::Seed};
 
-use crate::harness::{Home, Relays, copy_folder, holds};
+use crate::harness::{Home, Relays, copy_folder, holds, operator};
 
 #[test]
 fn relays_store_and_log_no_plaintext() {
@@ -117,6 +117,29 @@ fn a_token_that_the_maker_did_not_sign_admits_nobody() {
     let arguments =
         ["init", "--federation", &relays.federation(), "--token", &tessellate_trust::token_text(&forged)];
     Home::empty(relays.path("mallory")).refused(&arguments, "admission token");
+}
+
+#[test]
+fn a_token_admits_only_its_user_and_an_expired_one_can_be_replaced() {
+    let relays = Relays::start();
+    let (alice, federation) = (relays.user("alice"), relays.federation());
+    let group = alice.group_with(&[]);
+    let token =
+        |terms: &str| operator(&relays.cluster.dir, &format!("token --keys maker.keys {terms}")).expect(0);
+    let (hers, expired) = (token(&format!("--user {}", alice.user)), token("--valid-days 0"));
+    let mallory = Home::empty(relays.path("mallory"));
+    mallory.refused(&["init", "--federation", &federation, "--token", &hers], "admission token");
+
+    let give_alice = |token: &str| {
+        let path = alice.path.join("federation.toml");
+        let text = std::fs::read_to_string(&path).unwrap();
+        let line = text.lines().find(|line| line.starts_with("token")).unwrap();
+        std::fs::write(path, text.replace(line, &format!("token = {token:?}"))).unwrap();
+    };
+    give_alice(&expired);
+    alice.refused(&["board", "show", &group], "admission token");
+    give_alice(&hers);
+    alice.set(&group, "a", "1");
 }
 
 #[test]
