@@ -6,3 +6,4 @@ mod node;
 mod proposer;
 mod rules;
 mod scenarios;
+mod search;

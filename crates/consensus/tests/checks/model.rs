@@ -1,30 +1,16 @@
-//! Visits every state of one slot that a scenario allows, looking for two certificates.
+//! The states of one slot, and the steps between them.
 //!
 //! A message stays deliverable forever once sent, and need never arrive, which covers loss, delay,
 //! repetition and reordering. A proposer may send whatever acceptors would take as justified. Relays
 //! that suffer no fault are interchangeable, so states that differ only in their order count as one.
 
-use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
-use std::hash::BuildHasher;
-
-use foldhash::fast::FixedState;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
 use tessellate_consensus::{Tally, Verifier, is_justified, is_valid_certificate};
 use tessellate_wire::epoch::{Promised, Proposal, Voted};
-use tessellate_wire::{Map, RelayId, Rng, encode};
+use tessellate_wire::{Map, RelayId, encode};
 
 use crate::cast::{Cast, GROUP, SLOT, STRANGER, accept};
 use crate::node::Node;
 use crate::scenarios::{Rule, Scenario};
-
-pub struct Verdict {
-    pub states: usize,
-    /// States in which a value is chosen after every fault has struck, which shows that the model gets there.
-    pub decided_states: usize,
-    pub fork: Option<Vec<Step>>,
-}
 
 /// Seats are as they stood at that step.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -60,14 +46,14 @@ pub enum Step {
 type NodeIndex = u32;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct State {
+pub struct State {
     nodes: [NodeIndex; 5],
     /// For each device, a bit for each value that it has proposed.
-    proposed: [u8; 3],
+    pub proposed: [u8; 3],
 }
 
 impl State {
-    fn sorted_from(mut self, seat: usize) -> State {
+    pub fn sorted_from(mut self, seat: usize) -> State {
         self.nodes[seat..].sort_unstable();
         self
     }
@@ -76,7 +62,7 @@ impl State {
 const VALUES: [u8; 2] = [0, 1];
 const LIAR: usize = 0;
 
-struct Model<'a> {
+pub struct Model<'a> {
     cast: Cast,
     scenario: &'a Scenario,
     proposals: Vec<[Proposal; 2]>,
@@ -90,75 +76,8 @@ struct Model<'a> {
     chosen: Map<Vec<u8>, usize>,
 }
 
-pub fn check(scenario: &Scenario) -> Verdict {
-    let mut model = Model::new(scenario);
-    let start = model.start();
-    let mut parents: Map<State, Option<(State, Step)>> = [(start, None)].into_iter().collect();
-    let mut queue = VecDeque::from([start]);
-    let mut decided_states = 0;
-    while let Some(state) = queue.pop_front() {
-        let chosen = model.chosen_values(&state);
-        if chosen > 1 {
-            let back = std::iter::successors(parents[&state], |(parent, _)| parents[parent]);
-            let mut fork: Vec<Step> = back.map(|(_, step)| step).collect();
-            fork.reverse();
-            return Verdict { states: parents.len(), decided_states, fork: Some(fork) };
-        }
-        decided_states += usize::from(chosen == 1 && model.has_suffered_all(&state));
-        for step in model.steps_from(&state) {
-            if let Some(next) = model.take(state, step).map(|next| next.sorted_from(scenario.special_seats()))
-                && let Entry::Vacant(entry) = parents.entry(next)
-            {
-                entry.insert(Some((state, step)));
-                queue.push_back(next);
-            }
-        }
-    }
-    Verdict { states: parents.len(), decided_states, fork: None }
-}
-
-/// For scenarios with too many states to visit: walks at random until nothing more can happen, many times.
-pub fn sample(scenario: &Scenario, walks: usize) -> Verdict {
-    let (mut model, mut rng) = (Model::new(scenario), Rng::seed_from_u64(0));
-    let mut verdict = Verdict { states: 0, decided_states: 0, fork: None };
-    for _ in 0..walks {
-        let (mut state, mut path) = (model.start(), Vec::new());
-        // A weight for each step, kept for the whole walk, makes some messages very late. Even odds would not.
-        let (salt, waits_for_vote): (u64, bool) = (rng.random(), rng.random_bool(0.7));
-        let weight = |step: &Step| 1u32 << (FixedState::with_seed(salt).hash_one(step) % 12);
-        loop {
-            let mut steps = model.steps_from(&state);
-            // A fault matters most after its relay has voted, and a fork needs a second value.
-            let is_early = |seat| waits_for_vote && model.node(&state, seat).votes.is_empty();
-            steps.retain(|step| match *step {
-                Step::Fault { seat } => !is_early(seat),
-                Step::Propose { value, .. } => {
-                    state.proposed.iter().all(|values| values >> value & 1 == 0) || scenario.has_equivocator
-                }
-                _ => true,
-            });
-            let next = std::iter::from_fn(|| {
-                let step = *steps.choose_weighted(&mut rng, weight).ok()?;
-                steps.retain(|other| *other != step);
-                Some(step)
-            })
-            .find_map(|step| Some((step, model.take(state, step).filter(|next| *next != state)?)));
-            let Some((step, next)) = next else { break };
-            path.push(step);
-            state = next;
-        }
-        verdict.states += path.len();
-        match model.chosen_values(&state) {
-            0 => {}
-            1 => verdict.decided_states += usize::from(model.has_suffered_all(&state)),
-            _ => return Verdict { fork: Some(path), ..verdict },
-        }
-    }
-    verdict
-}
-
 impl Model<'_> {
-    fn new(scenario: &Scenario) -> Model<'_> {
+    pub fn new(scenario: &Scenario) -> Model<'_> {
         let cast = Cast::new();
         Model {
             proposals: (0..=STRANGER)
@@ -176,11 +95,11 @@ impl Model<'_> {
         }
     }
 
-    fn start(&mut self) -> State {
+    pub fn start(&mut self) -> State {
         State { nodes: [self.intern(Node::new()); 5], proposed: [0; 3] }
     }
 
-    fn steps_from(&mut self, state: &State) -> Vec<Step> {
+    pub fn steps_from(&mut self, state: &State) -> Vec<Step> {
         let mut steps = Vec::new();
         let options = (0..self.scenario.proposers).flat_map(|device| VALUES.map(|value| (device, value)));
         let (proposed, unproposed): (Vec<_>, Vec<_>) =
@@ -207,7 +126,7 @@ impl Model<'_> {
         steps
     }
 
-    fn take(&mut self, mut state: State, step: Step) -> Option<State> {
+    pub fn take(&mut self, mut state: State, step: Step) -> Option<State> {
         match step {
             Step::Propose { device, value } => state.proposed[device] |= 1 << value,
             _ => self.apply(&mut state, step)?,
@@ -321,7 +240,7 @@ impl Model<'_> {
         })
     }
 
-    fn chosen_values(&mut self, state: &State) -> usize {
+    pub fn chosen_values(&mut self, state: &State) -> usize {
         let mut votes = self.said(state, |node| &node.votes, |_| true);
         if self.scenario.has_liar {
             let lie =
@@ -357,7 +276,7 @@ impl Model<'_> {
         })
     }
 
-    fn has_suffered_all(&self, state: &State) -> bool {
+    pub fn has_suffered_all(&self, state: &State) -> bool {
         (0..5).all(|seat| {
             let node = self.node(state, seat);
             !node.is_recovering() && self.scenario.fault(seat, node.faults_suffered).is_none()
@@ -381,7 +300,7 @@ impl Model<'_> {
         })
     }
 
-    fn node(&self, state: &State, seat: usize) -> &Node {
+    pub fn node(&self, state: &State, seat: usize) -> &Node {
         &self.nodes[state.nodes[seat] as usize]
     }
 

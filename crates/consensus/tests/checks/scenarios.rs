@@ -2,7 +2,7 @@
 
 use tessellate_wire::{RelayId, RelaySet};
 
-use crate::model::{Verdict, check, sample};
+use crate::search::{Verdict, check, sample};
 
 const WALKS: usize = 20_000;
 

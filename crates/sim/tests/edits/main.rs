@@ -19,7 +19,6 @@ mod reading;
 mod removal;
 mod restarts;
 mod slow_repair;
-mod snapshot_questions;
 mod snapshots;
 mod stalls;
 mod stand_ins;

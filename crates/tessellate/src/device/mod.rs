@@ -5,9 +5,7 @@ mod attachment;
 mod board;
 mod group;
 mod invite;
-mod notices;
 mod output;
-mod postponed;
 mod session;
 
 use std::path::PathBuf;

@@ -1,33 +1,22 @@
-//! One run of a device: its home folder, its client and its deadline.
+//! One run of a device, and what it waits for before its deadline.
 
-use std::fs::OpenOptions;
-use std::io::Write;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+mod home;
+mod notices;
+mod postponed;
+
 use std::time::Duration;
 
-use anyhow::{Context, anyhow, bail};
+use anyhow::{anyhow, bail};
 use futures_util::future::try_join_all;
-use tessellate_sdk::{Board, Client, Connectivity, EditState, Enrolment, Error, Event, FederationFile};
-use tessellate_sdk::{Group, GroupId, Options, Pending, RelayId, SqliteStorage, Status, Store};
+use tessellate_sdk::{Board, Client, Connectivity, Error, Group, GroupId, Pending, Status};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::notices::Notices;
-use super::postponed::Postponed;
+pub use self::home::{SessionArguments, parse_seconds, write_private};
+use self::notices::Notices;
+use self::postponed::Postponed;
 
-const FEDERATION_FILE: &str = "federation.toml";
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
-
-#[derive(clap::Args)]
-pub struct SessionArguments {
-    /// How long to wait for the relays before exiting with 3
-    #[arg(long, global = true, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
-    timeout: Duration,
-    /// The relay to try first [default: the one that answers first]
-    #[arg(long, global = true, value_name = "NAME")]
-    relay: Option<String>,
-}
 
 /// The deadline passed. Whatever was asked for stays on the device and goes out later.
 #[derive(Debug, thiserror::Error)]
@@ -42,42 +31,6 @@ pub struct Session {
 }
 
 impl Session {
-    /// Runs `work` as the device in `home`.
-    pub async fn resume(
-        home: &Path,
-        arguments: SessionArguments,
-        work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        let deadline = Instant::now() + arguments.timeout;
-        let path = home.join(FEDERATION_FILE);
-        if !path.exists() {
-            bail!("{} holds no device; run `tessellate init` first", home.display());
-        }
-        let (options, notices) = options(FederationFile::load(&path)?, &arguments)?;
-        let client = Client::open(open_storage(home, deadline).await?, options)?;
-        Session { client, postponed: Postponed::in_home(home), deadline, notices }.run(work).await
-    }
-
-    /// Sets up a device in `home`, and runs `work` as that device. Calls `enrolment` only if the home is free.
-    pub async fn enrol(
-        home: &Path,
-        arguments: SessionArguments,
-        federation: FederationFile,
-        enrolment: impl FnOnce() -> anyhow::Result<Enrolment>,
-        work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>,
-    ) -> anyhow::Result<()> {
-        let deadline = Instant::now() + arguments.timeout;
-        let text = federation.to_toml();
-        let (options, notices) = options(federation, &arguments)?;
-        let storage = open_storage(home, deadline).await?;
-        if !storage.scan(&[])?.is_empty() {
-            bail!("{} already holds a device", home.display());
-        }
-        write_private(OpenOptions::new().create(true).truncate(true), &home.join(FEDERATION_FILE), &text)?;
-        let client = Client::create(storage, options, enrolment()?)?;
-        Session { client, postponed: Postponed::in_home(home), deadline, notices }.run(work).await
-    }
-
     /// Fails with [`NotConfirmed`] at the deadline.
     pub async fn confirm<T>(&self, wait: impl Future<Output = Result<T, Error>>) -> anyhow::Result<T> {
         match self.wait_until(self.deadline, wait).await? {
@@ -177,21 +130,6 @@ impl Session {
         Ok(())
     }
 
-    async fn run(self, work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let result = work(&self).await;
-        if self
-            .client
-            .devices()
-            .is_ok_and(|all| all.iter().any(|info| info.is_this_device && info.is_revoked))
-        {
-            eprintln!("note: this device has been revoked; `recover` or `device join` can set up another");
-        }
-        // "Kept on the device" is only true once this has succeeded.
-        self.client.close().await?;
-        self.notices.borrow().report_earlier_refusals(result.as_ref().err());
-        result
-    }
-
     /// `None` at the deadline.
     async fn wait_until<T>(
         &self,
@@ -217,50 +155,6 @@ impl Session {
         let is_outside = |status| matches!(status, Status::Joining | Status::Removed);
         Ok(group.info()?.is_some_and(|info| !is_outside(info.status))
             || self.wait_until(self.deadline, group.sync()).await?.is_some())
-    }
-
-    /// Moves the group's postponed edits to the outbox, or drops them if the device may not write. Returns
-    /// whether none is left.
-    async fn send_postponed(&self, group: GroupId) -> anyhow::Result<bool> {
-        let edits = self.postponed.edits(group)?;
-        if edits.is_empty() {
-            return Ok(true);
-        }
-        let board = self.client.group(group).open_board()?;
-        let made = async {
-            if self.wait_until(self.deadline, board.sync()).await?.is_none() {
-                return Ok(false);
-            }
-            let mut events = self.client.events();
-            let Some(made) = board.edit(|change| edits.into_iter().for_each(|edit| edit.apply(change)))?
-            else {
-                return Ok(true);
-            };
-            // Until the outbox is on disk, the file is the only copy that would outlast a crash.
-            let is_stored = |event| {
-                matches!(event, Event::Edits { edits, state: EditState::Local | EditState::Saved, .. }
-                    if edits.contains(made))
-            };
-            let stored = async { while events.recv().await.is_ok_and(|event| !is_stored(event)) {} };
-            // Closing the client stores it in any case.
-            _ = timeout_at(self.deadline, stored).await;
-            anyhow::Ok(true)
-        };
-        let is_done = made.await.or_else(|error| match error.downcast_ref() {
-            Some(cause @ (Error::NotMember | Error::ReadOnly)) => {
-                eprintln!("note: an earlier edit was refused: {cause}");
-                Ok(true)
-            }
-            _ => Err(error),
-        })?;
-        if is_done {
-            self.postponed.forget(group)?;
-        }
-        Ok(is_done)
-    }
-
-    async fn confirm_postponed(&self, group: GroupId) -> anyhow::Result<()> {
-        if self.send_postponed(group).await? { Ok(()) } else { Err(self.not_confirmed()?.into()) }
     }
 
     fn cannot_tell(&self) -> anyhow::Error {
@@ -328,43 +222,4 @@ async fn sync_and_flush_all(client: &Client) -> Result<(), Error> {
         synced => synced,
     });
     try_join_all(syncs).await.map(drop)
-}
-
-/// Commands on one home take turns.
-async fn open_storage(home: &Path, deadline: Instant) -> Result<SqliteStorage, Error> {
-    loop {
-        match SqliteStorage::open(home) {
-            Err(Error::InUse(_)) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
-            opened => return opened,
-        }
-    }
-}
-
-fn options(
-    file: FederationFile,
-    arguments: &SessionArguments,
-) -> anyhow::Result<(Options, watch::Receiver<Notices>)> {
-    let mut options = Options::from(file);
-    options.config.watch_closed_boards = false;
-    if let Some(wanted) = &arguments.relay {
-        let names = options.config.federation.relays.each_ref().map(|operator| operator.name.as_str());
-        let relay = RelayId::ALL.into_iter().find(|relay| names[relay.index()] == wanted);
-        let relay =
-            relay.with_context(|| format!("no relay is called {wanted}; try {}", names.join(", ")))?;
-        options.config.preferred_relay = Some(relay);
-    }
-    let (sender, notices) = watch::channel(Notices::default());
-    Ok((options.on_event(move |event| _ = sender.send_if_modified(|notices| notices.note(event))), notices))
-}
-
-/// Writes and syncs a file that only its owner can read.
-pub fn write_private(options: &mut OpenOptions, path: &Path, text: &str) -> anyhow::Result<()> {
-    let file = options.write(true).mode(0o600).open(path);
-    let written = file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()));
-    written.with_context(|| format!("cannot write {}", path.display()))
-}
-
-pub fn parse_seconds(text: &str) -> Result<Duration, &'static str> {
-    let seconds = text.parse().ok().filter(|seconds| (0.0..=f64::from(u32::MAX)).contains(seconds));
-    seconds.map(Duration::from_secs_f64).ok_or("expected a number of seconds")
 }

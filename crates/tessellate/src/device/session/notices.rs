@@ -4,7 +4,7 @@ use tessellate_sdk::{EditState, Event, MembershipEvent};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Refusal, RelaySet};
 
-use super::output::printable;
+use crate::device::output::printable;
 
 #[derive(Default)]
 pub struct Notices {

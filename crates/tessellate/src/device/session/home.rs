@@ -1,0 +1,118 @@
+//! Opening a device's home folder for a session, and closing it.
+
+use std::fs::OpenOptions;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, bail};
+use tessellate_sdk::{Client, Enrolment, Error, FederationFile, Options, RelayId, SqliteStorage, Store};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+
+use super::{Notices, POLL_INTERVAL, Postponed, Session};
+
+const FEDERATION_FILE: &str = "federation.toml";
+
+#[derive(clap::Args)]
+pub struct SessionArguments {
+    /// How long to wait for the relays before exiting with 3
+    #[arg(long, global = true, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
+    timeout: Duration,
+    /// The relay to try first [default: the one that answers first]
+    #[arg(long, global = true, value_name = "NAME")]
+    relay: Option<String>,
+}
+
+impl Session {
+    /// Runs `work` as the device in `home`.
+    pub async fn resume(
+        home: &Path,
+        arguments: SessionArguments,
+        work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let deadline = Instant::now() + arguments.timeout;
+        let path = home.join(FEDERATION_FILE);
+        if !path.exists() {
+            bail!("{} holds no device; run `tessellate init` first", home.display());
+        }
+        let (options, notices) = options(FederationFile::load(&path)?, &arguments)?;
+        let client = Client::open(open_storage(home, deadline).await?, options)?;
+        Session { client, postponed: Postponed::in_home(home), deadline, notices }.run(work).await
+    }
+
+    /// Sets up a device in `home`, and runs `work` as that device. Calls `enrolment` only if the home is free.
+    pub async fn enrol(
+        home: &Path,
+        arguments: SessionArguments,
+        federation: FederationFile,
+        enrolment: impl FnOnce() -> anyhow::Result<Enrolment>,
+        work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let deadline = Instant::now() + arguments.timeout;
+        let text = federation.to_toml();
+        let (options, notices) = options(federation, &arguments)?;
+        let storage = open_storage(home, deadline).await?;
+        if !storage.scan(&[])?.is_empty() {
+            bail!("{} already holds a device", home.display());
+        }
+        write_private(OpenOptions::new().create(true).truncate(true), &home.join(FEDERATION_FILE), &text)?;
+        let client = Client::create(storage, options, enrolment()?)?;
+        Session { client, postponed: Postponed::in_home(home), deadline, notices }.run(work).await
+    }
+
+    async fn run(self, work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>) -> anyhow::Result<()> {
+        let result = work(&self).await;
+        if self
+            .client
+            .devices()
+            .is_ok_and(|all| all.iter().any(|info| info.is_this_device && info.is_revoked))
+        {
+            eprintln!("note: this device has been revoked; `recover` or `device join` can set up another");
+        }
+        // "Kept on the device" is only true once this has succeeded.
+        self.client.close().await?;
+        self.notices.borrow().report_earlier_refusals(result.as_ref().err());
+        result
+    }
+}
+
+/// Commands on one home take turns.
+async fn open_storage(home: &Path, deadline: Instant) -> Result<SqliteStorage, Error> {
+    loop {
+        match SqliteStorage::open(home) {
+            Err(Error::InUse(_)) if Instant::now() < deadline => sleep(POLL_INTERVAL).await,
+            opened => return opened,
+        }
+    }
+}
+
+fn options(
+    file: FederationFile,
+    arguments: &SessionArguments,
+) -> anyhow::Result<(Options, watch::Receiver<Notices>)> {
+    let mut options = Options::from(file);
+    options.config.watch_closed_boards = false;
+    if let Some(wanted) = &arguments.relay {
+        let names = options.config.federation.relays.each_ref().map(|operator| operator.name.as_str());
+        let relay = RelayId::ALL.into_iter().find(|relay| names[relay.index()] == wanted);
+        let relay =
+            relay.with_context(|| format!("no relay is called {wanted}; try {}", names.join(", ")))?;
+        options.config.preferred_relay = Some(relay);
+    }
+    let (sender, notices) = watch::channel(Notices::default());
+    Ok((options.on_event(move |event| _ = sender.send_if_modified(|notices| notices.note(event))), notices))
+}
+
+/// Writes and syncs a file that only its owner can read.
+pub fn write_private(options: &mut OpenOptions, path: &Path, text: &str) -> anyhow::Result<()> {
+    let file = options.write(true).mode(0o600).open(path);
+    let written = file.and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()));
+    written.with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn parse_seconds(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.parse().ok().filter(|seconds| (0.0..=f64::from(u32::MAX)).contains(seconds));
+    seconds.map(Duration::from_secs_f64).ok_or("expected a number of seconds")
+}
