@@ -5,6 +5,8 @@ mod wan;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
+use tessellate_node::Home;
+use tessellate_node::cluster::Layout;
 use tessellate_node::files::new_secret;
 use tessellate_node::trunk::{Arrival, TrunkConfig};
 use tessellate_wire::Charter;
@@ -137,6 +139,39 @@ fn a_backlog_of_session_frames_is_reported_before_any_is_dropped() {
     }
     assert_eq!(pair.ends[0].trunks.backed_up(), [pair.ends[1].id]);
     assert_eq!(pair.ends[0].trunks.report()[0].dropped_frames, 0);
+}
+
+#[test]
+fn a_lagging_peer_is_reported_by_the_other_nodes_of_the_same_relay_only() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = Layout::local(2).unwrap().create(dir.path()).unwrap();
+    let config = |relay: usize, nth| {
+        let mut nodes = cluster.nodes.iter().filter(|node| node.id.relay.index() == relay);
+        Home::open(&nodes.nth(nth).unwrap().config_path()).unwrap().trunk_config()
+    };
+    let [owner, gateway, stranger, slow] = [0, 1, 2, 3];
+    let mut ends = [config(0, 0), config(0, 1), config(1, 0), config(2, 0)].map(End::new);
+    let run_until = |ends: &mut [End], is_done: &dyn Fn(&[End]) -> bool| {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !is_done(ends) {
+            assert!(Instant::now() < deadline, "it never happened");
+            ends.iter_mut().for_each(|end| end.turn(Duration::from_millis(1), |_| {}));
+        }
+    };
+    let send = |ends: &mut [End], to: usize, bytes| {
+        let to = ends[to].id;
+        ends[owner].trunks.send(Instant::now(), to, Lane::Live, vec![1; bytes].into());
+    };
+    [gateway, stranger, slow].into_iter().for_each(|to| send(&mut ends, to, 1));
+    run_until(&mut ends, &|ends| ends[owner].trunks.report().len() == 3);
+
+    send(&mut ends, slow, MAX_FRAME_BYTES);
+    run_until(&mut ends[..slow], &|ends| ends[gateway].trunks.has_lagging_peer());
+    assert!(ends[owner].trunks.has_lagging_peer(), "its trunk has timed out");
+    ends[stranger].turn(Duration::from_millis(20), |_| {});
+    assert!(!ends[stranger].trunks.has_lagging_peer());
+    run_until(&mut ends, &|ends| !ends[gateway].trunks.has_lagging_peer());
+    assert_eq!(ends[owner].trunks.report().len(), 3);
 }
 
 #[test]

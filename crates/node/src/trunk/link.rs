@@ -49,6 +49,8 @@ pub enum LinkMessage {
     TurnLength {
         ms: u8,
     },
+    /// Tells the relay's other nodes, whose devices' records come here, whether a peer of this one lags.
+    HasLaggingPeer(bool),
 }
 
 pub enum Heard<'a> {
@@ -70,6 +72,9 @@ pub struct Link {
     /// The turn length that the peer was last told, and when its last bulk frame came.
     told_turn_ms: u8,
     bulk_heard_at: Option<Instant>,
+    /// What the two ends last said with [`LinkMessage::HasLaggingPeer`].
+    told_of_lag: bool,
+    pub heard_of_lag: bool,
     dropped_frames: u64,
     last_used: Instant,
     /// Set once the peer's key is retired. Nothing more is heard from it.
@@ -97,6 +102,8 @@ impl Link {
             ration: BulkRation::default(),
             told_turn_ms: 0,
             bulk_heard_at: None,
+            told_of_lag: false,
+            heard_of_lag: false,
             dropped_frames: 0,
             last_used: now,
             farewell_ends: None,
@@ -154,6 +161,12 @@ impl Link {
         let ms = if self.bulk_heard_at.is_some_and(|at| now < at + BULK_MEMORY) { ms } else { 0 };
         if std::mem::replace(&mut self.told_turn_ms, ms) != ms {
             self.say(&LinkMessage::TurnLength { ms });
+        }
+    }
+
+    pub fn tell_of_lag(&mut self, has_lagging_peer: bool) {
+        if std::mem::replace(&mut self.told_of_lag, has_lagging_peer) != has_lagging_peer {
+            self.say(&LinkMessage::HasLaggingPeer(has_lagging_peer));
         }
     }
 

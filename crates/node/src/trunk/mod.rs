@@ -150,7 +150,11 @@ impl Trunks {
     pub fn flush(&mut self, now: Instant) {
         self.dial(now);
         self.turn_length.note(now, self.intake.spent());
+        let has_lagging_peer = self.links.values().any(Link::is_lagging);
         for link in self.links.values_mut() {
+            if link.peer().is_some_and(|peer| peer.relay == self.config.id.relay) {
+                link.tell_of_lag(has_lagging_peer);
+            }
             link.set_own_turn(now, self.turn_length.ms);
             link.flush(now, &mut self.socket);
         }
@@ -161,9 +165,10 @@ impl Trunks {
         self.links.values().filter(|link| link.is_backed_up()).filter_map(Link::peer).collect()
     }
 
-    /// Whether any peer takes [`Lane::Live`] more slowly than it is sent. If that lane fills, frames are dropped.
+    /// Whether any peer takes [`Lane::Live`] more slowly than this node, or another of its relay, sends it.
+    /// If that lane fills, frames are dropped.
     pub fn has_lagging_peer(&self) -> bool {
-        self.links.values().any(Link::is_lagging)
+        self.links.values().any(|link| link.is_lagging() || (link.heard_of_lag && !link.is_over()))
     }
 
     /// When the next turn is due, if no packet comes first.
@@ -318,6 +323,9 @@ impl Trunks {
                 }
             }
             (LinkMessage::TurnLength { ms }, Some(_)) => link.ration.peer_turn_ms = ms,
+            (LinkMessage::HasLaggingPeer(is_so), Some(peer)) if peer.relay == own_id.relay => {
+                link.heard_of_lag = is_so
+            }
             (LinkMessage::SendCharter, Some(_)) => {
                 link.say(&LinkMessage::Charter(Box::new((*charter).clone())))
             }
