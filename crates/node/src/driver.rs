@@ -1,9 +1,7 @@
 //! The main thread: takes the core's turns and carries out what it asks.
 
 use std::io;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 
 use mio::{Events, Poll, Token};
@@ -47,7 +45,6 @@ pub struct Parts {
     pub trunks: Trunks,
     pub jobs: Jobs,
     pub writers: Writers,
-    pub stored_records: Arc<AtomicU64>,
 }
 
 pub struct Driver {
@@ -162,7 +159,6 @@ impl Driver {
         inputs.into_iter().for_each(|input| self.handle_input(now, input));
         self.core.end_turn();
         self.carry_out(now);
-        self.parts.stored_records.store(self.core.stored_records(), Relaxed);
     }
 
     fn read_trunks(&mut self, now: Instant) {

@@ -48,15 +48,14 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let writers = Writers::start(home.config.tuning.worker_threads.get())?;
     let jobs = Jobs::start(home.config.tuning.worker_threads.get(), &mailbox)?;
     watcher.start(mailbox)?;
-    let stored_records = memory::follow_load()?;
+    memory::follow_load(store.write_gauge())?;
     // The store's lock is held, so no other process is this node.
     if let Err(error) = files::replace(&pid_file, format!("{}\n", std::process::id()).as_bytes()) {
         tracing::warn!("{error:#}");
     }
 
     tracing::info!(name, shards = ?home.info.shards, version = env!("CARGO_PKG_VERSION"), "started");
-    let exit = Driver::new(Parts { home, poll, inputs, trunks, jobs, writers, stored_records }, store, boot)
-        .run()?;
+    let exit = Driver::new(Parts { home, poll, inputs, trunks, jobs, writers }, store, boot).run()?;
     drop(services);
     if exit == Exit::StartOver {
         return Err(start_over());

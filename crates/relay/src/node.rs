@@ -262,11 +262,6 @@ impl<S: Store> Node<S> {
         Status { sessions: self.gateway.sessions.len(), ..self.owner.status() }
     }
 
-    /// Since the start, from devices and from peers.
-    pub fn stored_records(&self) -> u64 {
-        self.owner.cx.counters.records_taken + self.owner.cx.counters.records_copied
-    }
-
     pub fn store_mut(&mut self) -> &mut S {
         &mut self.owner.store
     }

@@ -3,38 +3,36 @@
 mod huge_pages;
 
 use std::io;
-use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-const FLOOD_RECORDS_PER_S: u64 = 50_000;
-const LULL_RECORDS_PER_S: u64 = 50;
+use tessellate_storage::WriteGauge;
+
 const INTERVAL_S: u64 = 2;
+/// About fifty records.
+const LULL_BYTES_PER_S: u64 = 16_000;
 /// In intervals. The allocator splits a huge page when it gives part of it back.
 const RENEWED_EVERY: u64 = 8;
+/// In intervals. A lull frees memory in steps: the tail after 10 s, and idle topics and groups within this.
+const SETTLING: u64 = 30;
 
-/// Returns the count of stored records, for the caller to keep up to date.
-pub fn follow_load() -> io::Result<Arc<AtomicU64>> {
-    let stored = Arc::new(AtomicU64::new(0));
-    let count = stored.clone();
-    std::thread::Builder::new().name("memory".into()).spawn(move || follow(&count))?;
-    Ok(stored)
+pub fn follow_load(gauge: WriteGauge) -> io::Result<()> {
+    std::thread::Builder::new().name("memory".into()).spawn(move || follow(&gauge)).map(drop)
 }
 
-fn follow(stored: &AtomicU64) -> ! {
-    let (mut before, mut flooded) = (0, 0u64);
+fn follow(gauge: &WriteGauge) -> ! {
+    let (mut before, mut flooded, mut lulled) = (0, 0u64, 0u64);
     loop {
         std::thread::sleep(Duration::from_secs(INTERVAL_S));
-        let records = stored.load(Relaxed) - before;
-        before += records;
         let was_flooded = flooded > 0;
-        flooded = if records >= FLOOD_RECORDS_PER_S * INTERVAL_S { flooded + 1 } else { 0 };
+        flooded = if gauge.is_flood() { flooded + 1 } else { 0 };
         if flooded % RENEWED_EVERY == 1 || (was_flooded && flooded == 0) {
             huge_pages::set(flooded > 0).unwrap_or_else(|error| tracing::debug!(%error, "no huge pages"));
         }
+        let written = gauge.total_bytes() - before;
+        before += written;
+        lulled = if written < LULL_BYTES_PER_S * INTERVAL_S { lulled + 1 } else { 0 };
         // Left alone, the allocator returns memory only in the course of other work, of which there is now none.
-        if records < LULL_RECORDS_PER_S * INTERVAL_S {
+        if (1..=SETTLING).contains(&lulled) {
             mimalloc::collect(true);
         }
     }

@@ -6,25 +6,16 @@
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use super::direct::{AlignedBuffer, bypass_cache};
 
-/// A flood is this much written of late, which takes 35 MB/s for good or 100 MB/s for six seconds.
-const FLOOD_BYTES: f64 = 500e6;
-const HALF_LIFE: Duration = Duration::from_secs(10);
 const REST_OVER_WORK: u32 = 3;
 
 pub struct Appender {
     file: File,
     is_direct: bool,
     buffer: AlignedBuffer,
-}
-
-/// Tells when the heap is written so fast that caching it would only push everything else out.
-pub struct FloodGauge {
-    bytes: f64,
-    at: Instant,
 }
 
 impl Appender {
@@ -60,21 +51,10 @@ impl Appender {
     }
 }
 
-impl FloodGauge {
-    pub fn new() -> FloodGauge {
-        FloodGauge { bytes: 0.0, at: Instant::now() }
-    }
-
-    /// Counts what was written since the last call.
-    pub fn is_flood(&mut self, now: Instant, written: u64) -> bool {
-        self.bytes = self.bytes / (now - self.at).div_duration_f64(HALF_LIFE).exp2() + written as f64;
-        self.at = now;
-        self.bytes > FLOOD_BYTES
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
     use crate::disk::direct::{BLOCK_BYTES, BUFFER_BYTES};
 
@@ -94,21 +74,5 @@ mod tests {
                 assert!(std::fs::read(&path).unwrap() == expected);
             }
         }
-    }
-
-    #[test]
-    fn only_a_lasting_high_rate_is_a_flood() {
-        let (mut gauge, mut now) = (FloodGauge::new(), Instant::now());
-        let mut is_flood_after = |seconds, bytes_per_s| {
-            let each_second = (0..seconds).map(|_| {
-                now += Duration::from_secs(1);
-                gauge.is_flood(now, bytes_per_s)
-            });
-            each_second.fold(false, |_, is_flood| is_flood)
-        };
-        assert!(!is_flood_after(600, 10_000_000));
-        assert!(!is_flood_after(1, 200_000_000));
-        assert!(is_flood_after(10, 100_000_000));
-        assert!(!is_flood_after(30, 10_000_000));
     }
 }

@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
-use super::appender::{Appender, FloodGauge};
+use super::appender::Appender;
 use crate::engine::backend::{Failure, Outcome};
 
 const FILE_BYTES: u64 = 64 << 20;
@@ -29,7 +29,6 @@ pub struct HeapWriter {
     /// Until then, writing leaves most of the disk's time to the log.
     pub gentle_until: Option<Instant>,
     open: Option<(u64, Appender)>,
-    flood: FloodGauge,
     next_number: u64,
 }
 
@@ -58,16 +57,14 @@ impl HeapWriter {
             }
         }
         let next_number = files.last_key_value().map_or(0, |(number, _)| number + 1);
-        Ok(HeapWriter { dir, files, gentle_until: None, open: None, flood: FloodGauge::new(), next_number })
+        Ok(HeapWriter { dir, files, gentle_until: None, open: None, next_number })
     }
 
     /// The value is readable and durable after [`HeapWriter::sync`].
-    pub fn append(&mut self, value: &[u8]) -> io::Result<Place> {
+    pub fn append(&mut self, value: &[u8], is_flood: bool) -> io::Result<Place> {
         let (file, writer) = match &mut self.open {
             Some(open) => open,
             None => {
-                let last_bytes = self.files.last_key_value().map_or(0, |(_, length)| *length);
-                let is_flood = self.flood.is_flood(Instant::now(), last_bytes);
                 let appender = Appender::create(&self.dir.join(self.next_number.to_string()), is_flood)?;
                 File::open(&self.dir)?.sync_all()?;
                 self.next_number += 1;
@@ -83,10 +80,6 @@ impl HeapWriter {
             self.close_file()?;
         }
         Ok(place)
-    }
-
-    pub fn is_flood(&mut self) -> bool {
-        self.flood.is_flood(Instant::now(), 0)
     }
 
     pub fn sync(&mut self) -> io::Result<()> {

@@ -6,6 +6,7 @@
 mod appender;
 mod direct;
 mod files;
+mod gauge;
 mod heap;
 mod index;
 mod table;
@@ -19,9 +20,10 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use self::files::Files;
+pub use self::gauge::WriteGauge;
 use self::table::DiskTable;
 use self::threads::Threads;
-use crate::engine::backend::Outcome;
+use crate::engine::backend::{Backend, Outcome};
 use crate::engine::flush::flush;
 use crate::engine::layout::Checkpoint;
 use crate::engine::tail::Tail;
@@ -120,7 +122,11 @@ impl DiskStore {
 
     /// The table's size. The log adds about twice [`Options::tail_bytes`].
     pub fn table_bytes(&self) -> u64 {
-        crate::engine::backend::Backend::table(&self.backend).disk_bytes()
+        self.backend.table().disk_bytes()
+    }
+
+    pub fn write_gauge(&self) -> WriteGauge {
+        self.backend.table().gauge.clone()
     }
 
     /// How many times the whole table has been read back since the store was opened.

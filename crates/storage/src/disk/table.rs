@@ -12,6 +12,7 @@ use fjall::Slice;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::codec;
 
+use super::gauge::WriteGauge;
 use super::heap::{HeapWriter, Place};
 use super::index::{Index, Version};
 use crate::engine::backend::{Outcome, Sink, Table};
@@ -26,6 +27,7 @@ const MOVE_BYTES: u64 = 16 << 20;
 
 pub struct DiskTable {
     pub index: Index,
+    pub gauge: WriteGauge,
     heap_dir: PathBuf,
     heap_bytes: AtomicU64,
     /// Held by whoever changes the table.
@@ -52,7 +54,14 @@ impl DiskTable {
         let writer = HeapWriter::open(heap_dir.clone())?;
         let current = Mutex::new(Reader { version: Arc::new(index.version()), lease: Arc::new(()) });
         let heap_bytes = AtomicU64::new(writer.files.values().sum());
-        Ok(DiskTable { index, heap_dir, heap_bytes, writer: Mutex::new(writer), current })
+        Ok(DiskTable {
+            index,
+            gauge: WriteGauge::new(),
+            heap_dir,
+            heap_bytes,
+            writer: Mutex::new(writer),
+            current,
+        })
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -180,7 +189,7 @@ impl Table for DiskTable {
 
     fn ingest(&self, fill: impl FnOnce(Sink) -> Outcome<()>) -> Outcome<()> {
         let (mut heap, mut stored) = (lock(&self.writer), Vec::new());
-        let is_flood = heap.is_flood();
+        let is_flood = self.gauge.is_flood();
         self.index.ingest(|index| {
             fill(&mut |key, value| {
                 let is_flooding = is_flood && key.first() == Some(&CHUNK);
@@ -188,7 +197,7 @@ impl Table for DiskTable {
                 let value = match value {
                     None => return index(key, None),
                     Some(value) if value.len() < least_bytes => Value::Inline(value),
-                    Some(value) => Value::Heap(heap.append(value)?),
+                    Some(value) => Value::Heap(heap.append(value, is_flood)?),
                 };
                 stored.clear();
                 codec::encode_into(&value, &mut stored);
