@@ -21,7 +21,7 @@ pub struct Appender {
 impl Appender {
     pub fn create(path: &Path, is_flood: bool) -> io::Result<Appender> {
         let file = File::create_new(path)?;
-        Ok(Appender { is_direct: is_flood && bypass_cache(&file), file, buffer: AlignedBuffer::new() })
+        Ok(Appender { is_direct: is_flood && bypass_cache(&file), file, buffer: AlignedBuffer::new()? })
     }
 
     /// Until `gentle_until`, it syncs and rests after each buffer. The log's syncs would wait behind one large one.

@@ -1,25 +1,34 @@
 //! Writing past the system's page cache, which takes whole blocks from aligned memory.
 
 use std::fs::File;
-use std::ops::{Deref, DerefMut};
+use std::io;
+use std::ops::Deref;
+
+use memmap2::MmapMut;
 
 /// What a direct write's memory, offset and length are multiples of.
 pub const BLOCK_BYTES: usize = 4096;
 pub const BUFFER_BYTES: usize = 1 << 20;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// Up to [`BUFFER_BYTES`], starting at a block's boundary in memory.
+/// Up to [`BUFFER_BYTES`], in one huge page if the process may have those when the buffer is first filled.
+///
+/// A disk is handed each piece of physical memory separately. A virtual one took four times as much from huge pages.
 pub struct AlignedBuffer {
-    /// Never grows, so what follows the first `skipped` bytes stays aligned.
-    bytes: Vec<u8>,
-    skipped: usize,
+    /// Not the allocator's, which splits huge pages. Only what has been used is resident.
+    memory: MmapMut,
+    start: usize,
+    length: usize,
 }
 
 impl AlignedBuffer {
-    pub fn new() -> AlignedBuffer {
-        let mut bytes = Vec::<u8>::with_capacity(BLOCK_BYTES + BUFFER_BYTES);
-        let skipped = bytes.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-        bytes.resize(skipped, 0);
-        AlignedBuffer { bytes, skipped }
+    pub fn new() -> io::Result<AlignedBuffer> {
+        let memory = MmapMut::map_anon(2 * HUGE_PAGE_BYTES)?;
+        // Small pages are only slower.
+        #[cfg(target_os = "linux")]
+        let _ = memory.advise(memmap2::Advice::HugePage);
+        let start = memory.as_ptr().addr().wrapping_neg() % HUGE_PAGE_BYTES;
+        Ok(AlignedBuffer { memory, start, length: 0 })
     }
 
     /// Hands `write` the buffer each time that it fills, and then empties it.
@@ -29,23 +38,30 @@ impl AlignedBuffer {
         mut write: impl FnMut(&[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
         while let Some((fitting, rest)) = bytes.split_at_checked(BUFFER_BYTES - self.len()) {
-            self.bytes.extend_from_slice(fitting);
+            self.grow(fitting.len()).copy_from_slice(fitting);
             write(self)?;
             self.resize(0);
             bytes = rest;
         }
-        self.bytes.extend_from_slice(bytes);
+        self.grow(bytes.len()).copy_from_slice(bytes);
         Ok(())
     }
 
     /// New bytes are zeros.
     pub fn resize(&mut self, length: usize) {
         assert!(length <= BUFFER_BYTES);
-        self.bytes.resize(self.skipped + length, 0);
+        self.length = self.length.min(length);
+        self.grow(length - self.length).fill(0);
     }
 
     pub fn pad_to_block(&mut self) {
         self.resize(self.len().next_multiple_of(BLOCK_BYTES));
+    }
+
+    /// Returns the new bytes, which hold anything.
+    fn grow(&mut self, bytes: usize) -> &mut [u8] {
+        self.length += bytes;
+        &mut self.memory[self.start..][self.length - bytes..self.length]
     }
 }
 
@@ -53,13 +69,7 @@ impl Deref for AlignedBuffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.bytes[self.skipped..]
-    }
-}
-
-impl DerefMut for AlignedBuffer {
-    fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.bytes[self.skipped..]
+        &self.memory[self.start..][..self.length]
     }
 }
 

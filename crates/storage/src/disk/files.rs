@@ -34,7 +34,7 @@ impl Files {
             io::Result::Ok(LogFile { reader: File::open(dir.join(name))?, writer, length })
         };
         let files = [open("log-0")?, open("log-1")?];
-        Ok(Files { files, buffer: AlignedBuffer::new(), end: None, block_start: Vec::new() })
+        Ok(Files { files, buffer: AlignedBuffer::new()?, end: None, block_start: Vec::new() })
     }
 }
 
@@ -49,6 +49,10 @@ impl LogFiles for Files {
     /// Leaves zeros in the rest of the last block.
     fn write(&mut self, file: usize, offset: usize, parts: &[Bytes]) -> io::Result<()> {
         let (LogFile { reader, writer, length }, buffer) = (&mut self.files[file], &mut self.buffer);
+        if offset == 0 {
+            // Huge pages may have been allowed or forbidden since the last file was begun.
+            *buffer = AlignedBuffer::new()?;
+        }
         let mut at = offset - offset % BLOCK_BYTES;
         if self.end.take() != Some((file, offset)) {
             self.block_start.resize(offset - at, 0);
