@@ -36,7 +36,7 @@ fn of_a_crowd_that_fails_over_only_the_mail_waits() {
         let mut rig = slow_rig();
         let clients =
             crowd(&mut rig, is_hurried, |rig, client, user| _ = rig.submit(client, inbox(user), 10, true));
-        assert!(taken_at_once.contains(&rig.nodes[&node(0, 0)].stored_records()));
+        assert!(taken_at_once.contains(&rig.nodes[&node(0, 0)].status().records_taken));
         assert!(subscribed(&rig, &clients) <= 3);
         rig.run_ms(400);
         assert_eq!(subscribed(&rig, &clients), 200);
