@@ -25,6 +25,8 @@ const STRAGGLERS_WITHIN: Duration = Duration::from_millis(700);
 const DELIVERY_WITHIN: Duration = Duration::from_millis(2500);
 /// For the own relay to learn an epoch that the device has told it of, or to pass on its records.
 const IN_STEP_WITHIN: Duration = Duration::from_secs(5);
+/// Rounds that may fail while too few relays are ready, before the own relay is doubted for saying so.
+const FAILURES_AMONG_BUSY: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Witnesses {
@@ -162,10 +164,10 @@ impl Witnesses {
     /// A relay that stays behind in epochs enforces no removal, and never prompts this device to commit.
     /// One that keeps records from its peers gives this device a board that no other member has.
     fn press_suspect_relay<S: Store>(&mut self, context: &mut Context<S>) {
-        if self.suspicions > 1 && context.link.reachable().len() == RELAYS {
+        if self.suspicions > 1 && context.link.ready_relays() == RELAYS {
             context.leave_relay();
         } else if self.suspicions > 1 {
-            // The few that are in reach may be the ones that are behind.
+            // The few that are in reach, or the busy ones, may be the ones that are behind.
             context.link.change_relay(context.clock.now);
         }
         if self.suspicions > 0 {
@@ -182,6 +184,9 @@ impl Witnesses {
     ) -> bool {
         let Some(round) = &mut self.round else { return false };
         let awaits_epoch = feed.topic.group().is_some_and(|group| !core.membership.is_current(group));
+        // Every relay would keep the device waiting for that epoch.
+        let may_seal = |group| core.membership.may_seal(group, core.context.now());
+        let is_withheld = awaits_epoch && feed.topic.group().is_some_and(may_seal);
         let (context, topic) = (&mut core.context, feed.topic);
         for &(log, head) in round.answers.iter().flat_map(|witness| &witness.statement.heads) {
             if !feed.cursor.relation(log, head).is_covered() {
@@ -190,7 +195,7 @@ impl Witnesses {
         }
         let witnessed: Vec<_> = round.answers.iter().map(|witness| &witness.statement.heads).collect();
         let (covered, uncovered) = sort_out(&round.answers, feed, epoch, &witnessed);
-        if !awaits_epoch && (!is_complete || (feed.is_behind() && uncovered > 0)) {
+        if is_withheld || !awaits_epoch && (!is_complete || (feed.is_behind() && uncovered > 0)) {
             round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
         }
         let is_expired = context.is_due(topic, round.expiry);
@@ -232,7 +237,8 @@ impl Witnesses {
             if let Some(own) = own.filter(|_| is_majority_unproven) {
                 feed.reread_unproven(&own.statement.heads, &witnessed);
             }
-            let has_failed_before = self.failures > 0
+            let borne = if context.link.ready_relays() < MAJORITY { FAILURES_AMONG_BUSY } else { 0 };
+            let has_failed_before = self.failures > borne
                 || (round.asked.len() == RELAYS && context.link.is_on_probation(context.now()));
             if reachable.len() >= MAJORITY && (uncovered > 1 || has_failed_before) {
                 context.link.change_relay(context.clock.now);

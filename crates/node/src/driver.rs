@@ -170,6 +170,9 @@ impl Driver {
             Arrival::Frame(from, _, frame) => self.core.handle_peer_frame(from, frame),
             Arrival::Charter(charter) => charters.push(charter),
         });
+        if self.parts.trunks.is_behind(now) {
+            self.core.note_behind();
+        }
         charters.iter().for_each(|charter| self.learn(now, charter));
     }
 

@@ -31,6 +31,15 @@ pub struct Work {
     pub sync: Option<Haste>,
 }
 
+/// The least time between two batches.
+#[derive(Clone, Copy, Default)]
+pub struct Spacing {
+    pub usual: Duration,
+    /// What this node needs for want of processor time, and the most that a peer does.
+    pub own: Duration,
+    pub peers: Duration,
+}
+
 /// What to do in this turn.
 #[derive(Clone, Copy)]
 pub struct Beat {
@@ -57,7 +66,7 @@ impl Beats {
     }
 
     /// A tick does everything.
-    pub fn take(&mut self, now: Time, work: Work, spacing: Duration, is_tick: bool) -> Beat {
+    pub fn take(&mut self, now: Time, work: Work, spacing: Spacing, is_tick: bool) -> Beat {
         let [batches, links, sync] =
             self.due(work, spacing).map(|due| is_tick || due.is_some_and(|due| due <= now));
         for (is_done, last) in
@@ -70,21 +79,23 @@ impl Beats {
         Beat { batches, links, sync }
     }
 
-    pub fn deadline(&self, work: Work, spacing: Duration) -> Option<Time> {
+    pub fn deadline(&self, work: Work, spacing: Spacing) -> Option<Time> {
         self.due(work, spacing).into_iter().flatten().min()
     }
 
     /// An edit waits for one batch, but for two syncs and perhaps two links, so those come twice as often.
-    fn due(&self, work: Work, spacing: Duration) -> [Option<Time>; 3] {
+    fn due(&self, work: Work, spacing: Spacing) -> [Option<Time>; 3] {
         let stretch = self.records_per_s / BULK_RECORDS_PER_S;
-        let batch_spacing = if stretch > 1.0 { spacing.mul_f32(stretch.min(MOST_STRETCH)) } else { spacing };
+        let Spacing { usual, own, peers } = spacing;
+        let batch_spacing =
+            own.max(if stretch > 1.0 { usual.mul_f32(stretch.min(MOST_STRETCH)) } else { usual });
         let sync = |haste| match haste {
             Haste::Hurried => self.sync + batch_spacing / 2,
             Haste::Unhurried => self.sync + UNHURRIED_SYNC,
         };
         [
-            work.batches.then(|| self.batches + batch_spacing),
-            work.links.then(|| self.links + spacing / 2),
+            work.batches.then(|| self.batches + batch_spacing.max(peers)),
+            work.links.then(|| self.links + usual.max(own) / 2),
             work.sync.map(sync),
         ]
     }
@@ -100,7 +111,8 @@ mod tests {
             let mut beats = Beats::default();
             beats.count(Time(1_000_000), records_per_s);
             let work = Work { batches: true, links: true, sync: Some(Haste::Hurried) };
-            beats.due(work, Duration::from_millis(4)).map(|due| (due.unwrap().0 + 500) / 1000)
+            let spacing = Spacing { usual: Duration::from_millis(4), ..Spacing::default() };
+            beats.due(work, spacing).map(|due| (due.unwrap().0 + 500) / 1000)
         };
         assert_eq!([10_000, 20_000, 90_000].map(waits_ms), [[4, 2, 2], [8, 2, 4], [16, 2, 8]]);
     }

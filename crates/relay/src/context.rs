@@ -7,9 +7,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tessellate_wire::charter::Charter;
 use tessellate_wire::codec::encode_into;
-use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::peer::{Lane, Load, PeerMessage};
 use tessellate_wire::{Clock, Federation, NodeId, RelaySigner, Rng, Shard, Time};
 
+use crate::breather::Breather;
 use crate::peers::Peers;
 use crate::{Limits, Output, Status};
 
@@ -27,8 +28,9 @@ pub struct Context {
     pub limits: Limits,
     pub clock: Clock,
     pub started: Time,
-    /// Devices are told not to come back from other relays. It holds until the next tick, however late that is.
-    pub is_busy: bool,
+    /// It holds until the next tick, however late that is.
+    pub load: Load,
+    pub breather: Breather,
     /// How much each queue of catching up may do in this turn.
     pub turn_bytes: usize,
     pub rng: Rng,

@@ -6,6 +6,7 @@
 
 mod beats;
 mod blocked;
+mod breather;
 mod budget;
 mod config;
 mod context;

@@ -8,10 +8,11 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::charter::Charter;
-use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::peer::{Lane, Load, PeerMessage};
 use tessellate_wire::{Clock, NodeId, Rng, Time, codec};
 
-use crate::beats::{Beats, Haste, Work};
+use crate::beats::{Beats, Haste, Spacing, Work};
+use crate::breather::{Breather, WIDEST_SPACING};
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::job::Outcome;
@@ -68,7 +69,8 @@ impl<S: Store> Node<S> {
             limits: config.limits,
             clock,
             started: clock.now,
-            is_busy: config.boot != Boot::First,
+            load: if config.boot == Boot::First { Load::Ready } else { Load::Busy },
+            breather: Breather::default(),
             turn_bytes: 0,
             rng: Rng::from_seed(config.seed),
             peers,
@@ -125,6 +127,11 @@ impl<S: Store> Node<S> {
     pub fn handle_late_peer_frame(&mut self, from: NodeId, frame: &[u8]) {
         self.owner.note_overload();
         self.handle_peer_messages(from, frame, false);
+    }
+
+    /// Peers' frames have been waiting for this node through several turns.
+    pub fn note_behind(&mut self) {
+        self.owner.cx.breather.note_behind();
     }
 
     fn handle_peer_messages(&mut self, from: NodeId, frame: &[u8], takes_batches: bool) {
@@ -213,6 +220,7 @@ impl<S: Store> Node<S> {
         if is_tick {
             self.next_tick = now + TICK;
             self.beats.count(now, self.owner.cx.counters.records_taken);
+            self.owner.cx.breather.tick();
             self.owner.tick();
             self.exchange_locally();
             self.gateway.tick(&mut self.owner.cx);
@@ -227,7 +235,7 @@ impl<S: Store> Node<S> {
         self.owner.audiences.release_due(now);
         self.exchange_locally();
         self.gateway.pass_on_pages(&mut self.owner.cx);
-        let beat = self.beats.take(now, self.work(), self.owner.cx.limits.batch_spacing(), is_tick);
+        let beat = self.beats.take(now, self.work(), self.spacing(), is_tick);
         self.owner.beat(beat);
         if beat.links {
             self.gateway.uplinks.flush(&mut self.owner.cx);
@@ -246,7 +254,7 @@ impl<S: Store> Node<S> {
     }
 
     pub fn deadline(&self) -> Time {
-        let beat = self.beats.deadline(self.work(), self.owner.cx.limits.batch_spacing());
+        let beat = self.beats.deadline(self.work(), self.spacing());
         let backlog = self.gateway.has_backlog().then_some(self.owner.cx.now());
         let others = [
             beat,
@@ -264,6 +272,15 @@ impl<S: Store> Node<S> {
 
     pub fn store_mut(&mut self) -> &mut S {
         &mut self.owner.store
+    }
+
+    fn spacing(&self) -> Spacing {
+        let cx = &self.owner.cx;
+        Spacing {
+            usual: cx.limits.batch_spacing(),
+            own: cx.breather.spacing(),
+            peers: cx.peers.wanted_batch_spacing().min(WIDEST_SPACING),
+        }
     }
 
     fn work(&self) -> Work {

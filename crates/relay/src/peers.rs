@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_wire::ids::common_shards;
+use tessellate_wire::peer::{Load, Pong};
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
 
 const SILENCE: Duration = Duration::from_millis(1200);
@@ -34,7 +35,6 @@ pub struct Peer {
     pub is_repaired: bool,
     /// It has been busy ever since it came back.
     pub is_catching_up: bool,
-    is_swamped: bool,
     /// For how long no answer has said that it can vote. A pause or clock jump at this node adds little.
     pub silence: Duration,
     checked_at: Option<Time>,
@@ -43,7 +43,8 @@ pub struct Peer {
     heard_at: Option<Time>,
     returned_at: Option<Time>,
     round_trip: Duration,
-    is_busy: bool,
+    load: Load,
+    batch_spacing: Duration,
     /// The most that a recent answer was late, and when that came.
     lateness: (Duration, Time),
 }
@@ -55,7 +56,11 @@ impl Peer {
 
     /// How far behind it seems to be in handling what it is sent.
     pub fn lag(&self, now: Time) -> Duration {
-        self.lateness(now).max(if self.is_up && self.is_busy { LAG_WHEN_BUSY } else { Duration::ZERO })
+        self.lateness(now).max(if self.is_up && self.load >= Load::Busy {
+            LAG_WHEN_BUSY
+        } else {
+            Duration::ZERO
+        })
     }
 
     fn lateness(&self, now: Time) -> Duration {
@@ -107,12 +112,19 @@ impl Peers {
         self.all_answering(relay, |peer| peer.is_catching_up)
     }
 
-    pub fn is_swamped(&self, relay: RelayId) -> bool {
-        self.all_answering(relay, |peer| peer.is_swamped)
+    /// Whether the relay answers, but has a node that is busy or silent.
+    pub fn is_partly_busy(&self, relay: RelayId) -> bool {
+        self.nearest_round_trip(relay).is_some()
+            && self.iter().any(|(node, peer)| node.relay == relay && (!peer.is_up || peer.load >= Load::Busy))
     }
 
-    pub fn note_swamped(&mut self, node: NodeId, is_swamped: bool) {
-        self.0.get_mut(&node).into_iter().for_each(|peer| peer.is_swamped = is_swamped);
+    pub fn is_swamped(&self, relay: RelayId) -> bool {
+        self.all_answering(relay, |peer| peer.load == Load::Swamped)
+    }
+
+    /// The widest that any peer which answers has asked for.
+    pub fn wanted_batch_spacing(&self) -> Duration {
+        self.0.values().filter(|peer| peer.is_up).map(|peer| peer.batch_spacing).max().unwrap_or_default()
     }
 
     /// A message has come from the node. Returns whether it is a peer.
@@ -133,26 +145,20 @@ impl Peers {
     }
 
     /// Whether the peer had been silent.
-    pub fn handle_pong(
-        &mut self,
-        from: NodeId,
-        now: Time,
-        sent: Time,
-        can_vote: bool,
-        is_repaired: bool,
-        is_busy: bool,
-    ) -> bool {
+    pub fn handle_pong(&mut self, from: NodeId, now: Time, pong: Pong) -> bool {
+        let Pong { sent_us, can_vote, is_repaired, load, batch_spacing_ms } = pong;
         let Some(peer) = self.0.get_mut(&from) else { return false };
         let is_back = !peer.is_up && peer.answered_at != Time::default();
-        let sample = (now - sent).min(SILENCE);
+        let took = now - Time(sent_us);
+        let sample = took.min(SILENCE);
         peer.round_trip = if peer.is_up { (peer.round_trip * 3 + sample) / 4 } else { sample };
         (peer.answered_at, peer.can_vote, peer.is_repaired) = (now, can_vote, is_repaired);
-        let lateness = (now - sent).saturating_sub(FURTHEST_ROUND_TRIP).min(LONGEST_LAG);
+        let lateness = took.saturating_sub(FURTHEST_ROUND_TRIP).min(LONGEST_LAG);
         if lateness >= peer.lateness(now) {
             peer.lateness = (lateness, now);
         }
-        peer.is_busy = is_busy;
-        peer.is_catching_up = is_busy && (peer.is_catching_up || is_back);
+        (peer.load, peer.batch_spacing) = (load, Duration::from_millis(batch_spacing_ms.into()));
+        peer.is_catching_up = load >= Load::Busy && (peer.is_catching_up || is_back);
         if can_vote {
             (peer.silence, peer.checked_at) = (Duration::ZERO, Some(now));
         }

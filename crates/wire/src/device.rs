@@ -95,6 +95,21 @@ pub enum Interest {
     Hint,
 }
 
+/// How a gateway sees itself and the other relays.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pong {
+    /// The relays that it hears from, its own included. Of all five, one that has just come back and is still
+    /// busy is left out.
+    pub reachable: RelaySet,
+    /// Those with a node that is catching up or short of time, its own if it is so itself. A device that is served
+    /// elsewhere should stay there.
+    pub busy: RelaySet,
+    /// The others among those whose nodes are all dropping or turning away records. Sending those again would only add to that.
+    pub swamped: RelaySet,
+    /// To each relay, or zero if unknown. A device that must leave tries the nearest first.
+    pub round_trips_ms: [u16; RELAYS],
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToDevice {
     /// The first message of a connection.
@@ -104,17 +119,7 @@ pub enum ToDevice {
     },
     /// The last message of a connection.
     Goodbye(Refusal),
-    /// `reachable` are the relays that this node hears from, its own included. Of all five, one that has just
-    /// come back and is still busy is left out.
-    Pong {
-        reachable: RelaySet,
-        /// The node is catching up. One that is served elsewhere should stay there.
-        is_busy: bool,
-        /// Other relays that are dropping or turning away records. Sending those again would only add to that.
-        swamped: RelaySet,
-        /// To each relay, or zero if unknown. A device that must leave tries the nearest first.
-        round_trips_ms: [u16; RELAYS],
-    },
+    Pong(Pong),
     /// The relays that this node hears from, unasked: when that changes, and after a challenge if some are missing.
     Reachable(RelaySet),
     /// The session's subscriptions and unanswered requests are void, as after a reconnection.

@@ -37,15 +37,7 @@ pub enum PeerMessage {
     },
     /// Shows that shards which the receiver takes for its own have moved.
     Moved(Box<Charter>),
-    Pong {
-        sent_us: u64,
-        can_vote: bool,
-        is_repaired: bool,
-        /// It would tell a device that is served elsewhere to stay there.
-        is_busy: bool,
-        /// It lacks the time or the room for batches, or has yet to fetch what it turned away.
-        is_swamped: bool,
-    },
+    Pong(Pong),
     Batch(Batch),
     Receipt(Receipt),
     Pledge(PledgeMessage),
@@ -72,6 +64,27 @@ pub enum PeerMessage {
     Unlinked {
         link: u64,
     },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pong {
+    pub sent_us: u64,
+    pub can_vote: bool,
+    pub is_repaired: bool,
+    pub load: Load,
+    /// It would like each origin's batches at least this far apart. Zero while it has time to spare.
+    pub batch_spacing_ms: u8,
+}
+
+/// How a node is coping. Each level includes the one before.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Load {
+    #[default]
+    Ready,
+    /// It tells devices that are served elsewhere to stay there.
+    Busy,
+    /// It lacks the time or the room for batches, or has yet to fetch what it turned away.
+    Swamped,
 }
 
 /// With these a relay learns when it need no longer keep the signatures on a batch.

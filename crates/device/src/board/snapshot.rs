@@ -186,6 +186,14 @@ pub(super) struct Offers {
     loading: Option<SnapshotNotice>,
 }
 
+/// Of loading a snapshot, against reading the records under it.
+#[derive(PartialEq, PartialOrd)]
+enum Worth {
+    Nothing,
+    Quicker,
+    Needed,
+}
+
 impl Offers {
     pub fn new(notices: Records, trimmed: Heads) -> Offers {
         Offers { notices, trimmed, tried: BTreeSet::new(), loading: None }
@@ -200,7 +208,9 @@ impl Offers {
     ) -> bool {
         while !self.notices.0.is_empty() {
             if self.loading.is_none() {
-                if core.epoch(content.group).is_none() || !core.membership.is_current(content.group) {
+                // Who may vouch for a snapshot depends on the epoch. Reading stops for that only if one could help.
+                let is_in_step = core.membership.may_seal(content.group, core.context.now());
+                if core.epoch(content.group).is_none() || !is_in_step && self.may_help(content, feed) {
                     return true;
                 }
                 self.loading = self.choose(core, content, feed);
@@ -219,6 +229,23 @@ impl Offers {
         false
     }
 
+    /// Checks no signature, since it is asked in every turn of a wait.
+    fn may_help<D>(&self, content: &Content<D>, feed: &Feed) -> bool {
+        let mut notices = self.notices.iter().filter_map(|record| decode(parse_authored(record)?.body).ok());
+        notices.any(|notice| self.worth(&notice, content, feed) > Worth::Nothing)
+    }
+
+    fn worth<D>(&self, notice: &SnapshotNotice, content: &Content<D>, feed: &Feed) -> Worth {
+        let saves = feed.cursor.distance_to(&reach(&notice.covers, &self.trimmed, feed).0);
+        if (feed.cursor.distance_to(&self.trimmed) > 0 && saves > 0) || content.replica.lacks_blob {
+            Worth::Needed
+        } else if saves.saturating_mul(BYTES_PER_RECORD) > notice.bytes {
+            Worth::Quicker
+        } else {
+            Worth::Nothing
+        }
+    }
+
     fn choose<S: Store, D>(
         &self,
         core: &mut Core<S>,
@@ -226,7 +253,6 @@ impl Offers {
         feed: &Feed,
     ) -> Option<SnapshotNotice> {
         let cursor = &feed.cursor;
-        let is_trimmed = cursor.distance_to(&self.trimmed) > 0;
         let notices: Vec<_> =
             self.notices.iter().filter_map(|record| parse_notice(content.group, record)).collect();
         // Only the writer that confirms one has seen that a majority of relays hold what it covers.
@@ -236,14 +262,13 @@ impl Offers {
         });
         let confirmed: Vec<&SnapshotNotice> = confirmations.map(|(_, notice)| notice).collect();
         let usable = notices.iter().filter(|(header, notice)| {
-            let saves = cursor.distance_to(&reach(&notice.covers, &self.trimmed, feed).0);
-            let is_needed = (is_trimmed && saves > 0) || content.replica.lacks_blob;
+            let worth = self.worth(notice, content, feed);
             // A writer that has been removed could sign a notice in an old epoch, so its word is a last resort.
             !self.tried.contains(&notice.blob)
                 && confirmed.contains(&notice)
                 && match core.authority(content.group, header) {
-                    Authority::Holds => is_needed || saves.saturating_mul(BYTES_PER_RECORD) > notice.bytes,
-                    Authority::LostIn(_) => is_needed,
+                    Authority::Holds => worth >= Worth::Quicker,
+                    Authority::LostIn(_) => worth == Worth::Needed,
                     Authority::Never | Authority::Unknown => false,
                 }
         });

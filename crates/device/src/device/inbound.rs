@@ -31,11 +31,10 @@ impl<S: Store, D: Document> Device<S, D> {
             let reached = context.link.reachable().len();
             let begins_session = match message {
                 ToDevice::Challenge { challenge, .. } => self.handle_challenge(connection, node, challenge),
-                ToDevice::Pong { reachable, is_busy, swamped, round_trips_ms } => {
+                ToDevice::Pong(pong) => {
                     let (link, now) = (&mut context.link, context.clock.now);
                     let was_short = link.is_short_of_signers(SAVED_RELAYS, now);
-                    let has_moved = link.handle_pong(connection, reachable, is_busy, round_trips_ms, now);
-                    link.handle_swamped(connection, swamped);
+                    let has_moved = link.handle_pong(connection, pong, now);
                     if was_short && !link.is_short_of_signers(SAVED_RELAYS, now) {
                         self.outbox.touch_waiting(context);
                     }

@@ -19,7 +19,7 @@ use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{Federation, NodeId, Refusal, RelayId, RelaySet, Rng, Time};
 
 use self::gateways::Gateways;
-use self::round::{Attempt, Goal, Round};
+use self::round::{Attempt, Goal, KEPT_WAITING, Round};
 use self::session::{EDITING_FOR, Session};
 use self::strain::Strain;
 use crate::agenda::{doubled, jittered};
@@ -62,6 +62,8 @@ pub(crate) struct Link {
     let_downs: [u8; RELAYS],
     left_as_slow: Option<RelayId>,
     full_until: [Time; RELAYS],
+    /// Relays that a pong has called busy are tried after the others until then.
+    busy_until: [Time; RELAYS],
     session: Option<Session>,
     round: Option<Round>,
     attempts: Vec<Attempt>,
@@ -105,6 +107,7 @@ impl Link {
             let_downs: Default::default(),
             left_as_slow: None,
             full_until: Default::default(),
+            busy_until: Default::default(),
             session: None,
             round: None,
             attempts: Vec::new(),
@@ -269,7 +272,7 @@ impl Link {
         if self.settles_at <= now && std::mem::take(&mut self.leaves_when_settled) {
             self.want_to_leave(now);
         }
-        if self.lull_at_busy_relay().is_some_and(|lull| lull.contains(&now)) {
+        if self.time_to_probe().is_some_and(|time| time.contains(&now)) {
             self.probe();
         }
         let is_queued = self.is_queued(now);
@@ -303,13 +306,16 @@ impl Link {
             .chain(self.next_dial(now))
             .chain(session)
             .chain(self.visit.map(|(_, until)| until))
-            .chain(self.lull_at_busy_relay().map(|lull| lull.start).filter(|start| now < *start))
+            .chain(self.time_to_probe().map(|time| time.start).filter(|start| now < *start))
             .chain(self.leaves_when_settled.then_some(self.settles_at))
             .min()
     }
 
-    fn lull_at_busy_relay(&self) -> Option<Range<Time>> {
-        self.session.as_ref().and_then(|session| session.busy).and(self.lull())
+    /// While the relay's word on its load could make the device leave. No strain puts that question off.
+    fn time_to_probe(&self) -> Option<Range<Time>> {
+        let session = self.session.as_ref()?;
+        let unsaved = self.unsaved_since().map(|since| since + KEPT_WAITING / 2..since + KEPT_WAITING);
+        unsaved.filter(|time| session.pinged_at < time.start).or(session.busy.and(self.lull()))
     }
 
     /// Whether the device is waiting its turn to be admitted or served, with no live work that a delay would hold up.

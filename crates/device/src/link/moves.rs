@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_wire::device::ToRelay;
+use tessellate_wire::device::{Pong, ToRelay};
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::{NodeId, RelayId, RelaySet, Time, encode};
@@ -57,14 +57,17 @@ impl Link {
         unswamped.count() < wanted && wanted <= self.reachable().len() && !self.is_on_probation(now)
     }
 
-    pub(super) fn is_swamped(&self, relay: RelayId) -> bool {
-        self.session.as_ref().is_some_and(|session| session.swamped.contains(relay))
+    /// How many relays are in reach and not busy. Any others may be late to answer, or lack recent records.
+    pub fn ready_relays(&self) -> usize {
+        self.reachable().iter().filter(|relay| !self.is_busy(*relay)).count()
     }
 
-    pub fn handle_swamped(&mut self, connection: ConnectionId, swamped: RelaySet) {
-        if let Some(session) = self.session.as_mut().filter(|session| session.connection == connection) {
-            session.swamped = swamped;
-        }
+    pub(super) fn is_busy(&self, relay: RelayId) -> bool {
+        self.session.as_ref().is_some_and(|session| session.busy_relays.contains(relay))
+    }
+
+    pub(super) fn is_swamped(&self, relay: RelayId) -> bool {
+        self.session.as_ref().is_some_and(|session| session.swamped.contains(relay))
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -144,25 +147,29 @@ impl Link {
         }
         attempt.step = Step::Greeted(now);
         self.outputs.push_back(Output::Send { connection, frame });
-        if is_urgent {
+        // A relay that is only slow is not left for one that is busy, and only the pong will say.
+        let takes_any = is_urgent && !self.is_only_slow(now);
+        if takes_any {
             self.adopt(connection, now);
         }
-        is_urgent
+        takes_any
+    }
+
+    fn is_only_slow(&self, now: Time) -> bool {
+        self.session.as_ref().is_some_and(|session| !session.is_doubted(now) && !session.has_misbehaved)
+            && self.reachable().len() >= MAJORITY
     }
 
     /// Returns whether a new session has begun.
-    pub fn handle_pong(
-        &mut self,
-        connection: ConnectionId,
-        reachable: RelaySet,
-        is_busy: bool,
-        round_trips_ms: [u16; RELAYS],
-        now: Time,
-    ) -> bool {
+    pub fn handle_pong(&mut self, connection: ConnectionId, pong: Pong, now: Time) -> bool {
+        let Pong { reachable, busy, round_trips_ms, .. } = pong;
+        let Some(NodeId { relay, .. }) = self.node_of(connection) else { return false };
+        let is_busy = busy.contains(relay);
+        self.busy_until[relay.index()] = now;
+        busy.iter().for_each(|relay| self.busy_until[relay.index()] = now + SHUN);
         let has_moved = !self.is_session(connection) && self.weigh(connection, reachable, is_busy, now);
         if let Some(session) = self.session.as_mut().filter(|session| session.connection == connection) {
-            session.handle_pong(now, is_busy);
-            let relay = session.node.relay;
+            session.handle_pong(now, pong);
             self.guess_distances(relay, round_trips_ms);
             self.failures = 0;
             self.note_reachable(reachable, now);
@@ -223,9 +230,12 @@ impl Link {
         let is_greeted =
             |attempt: &Attempt| attempt.connection == connection && matches!(attempt.step, Step::Greeted(_));
         let is_better = reachable.len() >= MAJORITY || reachable.len() > self.reachable().len();
+        let is_suffering =
+            self.session.as_ref().is_some_and(|session| self.suffers_at_busy_relay(session, now));
         let is_wanted = match self.goal(now).filter(|_| is_better && self.attempts.iter().any(is_greeted)) {
-            Some(Goal::Session) => true,
+            Some(Goal::Session) => !is_busy || !self.is_only_slow(now),
             Some(Goal::Majority) if self.reachable().len() < SAVED_RELAYS => true,
+            Some(Goal::Majority) if is_suffering && !is_busy => true,
             // What gave a neighbour its majority back will mostly do the same for the present relay in a moment.
             Some(Goal::Majority) if self.relay().is_some_and(|own| reachable.contains(own)) => {
                 now - *self.majority_found_at.get_or_insert(now) > QUICK_ANSWER * 2 && !is_busy

@@ -8,7 +8,7 @@ use rand::seq::SliceRandom;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 
-use super::session::EDITING_FOR;
+use super::session::{EDITING_FOR, Session};
 use super::{Link, QUICK_ANSWER, SEEK_HOME_EVERY, SEEK_MAJORITY_EVERY};
 use crate::agenda::{doubled, jittered};
 use crate::{ConnectionId, Output};
@@ -21,7 +21,7 @@ const NEXT_STEP_WITHIN: Duration = Duration::from_secs(3);
 const STAGGER: Duration = Duration::from_millis(300);
 const IN_USE_WITHIN: Duration = Duration::from_secs(15);
 /// Longer than a relay that is about to save, or has only just been reached, takes.
-const KEPT_WAITING: Duration = Duration::from_millis(1200);
+pub(super) const KEPT_WAITING: Duration = Duration::from_millis(1200);
 /// A node that has only restarted is busy for less.
 const STILL_BUSY: Duration = Duration::from_millis(900);
 const SEEK_RELIEF_EVERY: Duration = Duration::from_secs(2);
@@ -37,7 +37,7 @@ pub(super) enum Goal {
     SecondOpinion,
     /// Its relay hears from no majority.
     Majority,
-    /// Its relay says that it is busy, and saves or delivers nothing.
+    /// Its relay says that it is busy, and is slow to answer, or saves or delivers nothing.
     Relief,
     /// It is not at the preferred or the nearest relay.
     Home,
@@ -100,10 +100,7 @@ impl Link {
                     Some(Goal::SecondOpinion)
                 } else if self.reachable().len() < MAJORITY {
                     Some(Goal::Majority)
-                } else if session
-                    .busy
-                    .is_some_and(|busy| self.is_kept_waiting(now) || self.is_kept_blind(busy, now))
-                {
+                } else if self.suffers_at_busy_relay(session, now) {
                     Some(Goal::Relief)
                 } else if self.home().is_some_and(|home| home != session.node.relay) {
                     Some(Goal::Home)
@@ -179,6 +176,13 @@ impl Link {
         }
     }
 
+    pub(super) fn suffers_at_busy_relay(&self, session: &Session, now: Time) -> bool {
+        let is_slowed = self.was_in_use(now) && (self.is_slow() || session.was_ping_late());
+        session
+            .busy
+            .is_some_and(|busy| is_slowed || self.is_kept_waiting(now) || self.is_kept_blind(busy, now))
+    }
+
     fn is_kept_waiting(&self, now: Time) -> bool {
         self.unsaved_since().is_some_and(|since| (KEPT_WAITING..EDITING_FOR).contains(&(now - since)))
     }
@@ -222,9 +226,10 @@ impl Link {
             Goal::Home if self.is_slow() && self.strain.factor(now) > 1 => Vec::new(),
             Goal::Home => {
                 let is_early = self.home_back_at.is_some_and(|since| now - since < SEEK_HOME_EVERY);
-                let may_be_up = |home: &RelayId| self.reachable().contains(*home) || !is_early;
+                let may_be_ready =
+                    |home: &RelayId| self.reachable().contains(*home) && !self.is_busy(*home) || !is_early;
                 let may_serve = |home: &RelayId| !is_useless(*home) && !self.is_swamped(*home);
-                self.home().into_iter().filter(may_serve).filter(may_be_up).collect()
+                self.home().into_iter().filter(may_serve).filter(may_be_ready).collect()
             }
             Goal::Relief => {
                 let others = self.relay().into_iter().flat_map(RelayId::others);
@@ -245,7 +250,8 @@ impl Link {
         relays.sort_by_key(|&relay| {
             let distance = distance(relay).filter(|_| !scatters).unwrap_or(Duration::MAX);
             let has_let_down = self.session.is_some() && now < self.probation_until[relay.index()];
-            (is_shunned(relay), has_let_down, Some(relay) != self.preferred, distance)
+            let was_busy = now < self.busy_until[relay.index()];
+            (is_shunned(relay), was_busy, has_let_down, Some(relay) != self.preferred, distance)
         });
         let (mut at, patience) = (now, self.strain.factor(now));
         let mut dials = VecDeque::new();
@@ -255,7 +261,9 @@ impl Link {
             if Some(relay) == self.preferred && !is_shunned(relay) && self.session.is_none() {
                 at = at + PREFERRED_HEAD_START * patience;
             } else if distance(relay).is_some() || next_is_shunned || self.session.is_some() || patience > 1 {
-                at = at + STAGGER * if self.doubts_from <= now { 1 } else { patience };
+                // A relay's own word that it is busy is no false alarm.
+                at =
+                    at + STAGGER * if self.doubts_from <= now || goal == Goal::Relief { 1 } else { patience };
             }
         }
         dials
@@ -287,7 +295,7 @@ impl Link {
             }
             // A relay that has just come back is usually busy for only a moment.
             Goal::Home => {
-                if self.is_slow() {
+                if self.is_slow() || self.home().is_some_and(|home| self.is_busy(home)) {
                     self.probe();
                 }
                 let since_back = self.home_back_at.map_or(SEEK_HOME_EVERY, |back| now - back);

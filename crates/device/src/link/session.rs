@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tessellate_wire::codec::encode_into;
-use tessellate_wire::device::ToRelay;
+use tessellate_wire::device::{Pong, ToRelay};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{NodeId, RelaySet, Time};
 
@@ -44,7 +44,8 @@ pub(super) struct Session {
     pub crowded_at: Option<Time>,
     /// The first and the last of the pongs in a row that have called the relay busy.
     pub busy: Option<(Time, Time)>,
-    /// The other relays that it last called swamped.
+    /// The relays that it last called busy, and swamped.
+    pub busy_relays: RelaySet,
     pub swamped: RelaySet,
     pub active_at: Time,
     pub edited_at: Time,
@@ -61,7 +62,7 @@ pub(super) struct Session {
     heard_at: Time,
     /// The first request since anything was heard.
     asked_at: Option<Time>,
-    pinged_at: Time,
+    pub pinged_at: Time,
     awaits_pong: bool,
     pub round_trip: Duration,
     least_round_trip: Duration,
@@ -78,6 +79,7 @@ impl Session {
             reachable: None,
             crowded_at: None,
             busy: None,
+            busy_relays: RelaySet::default(),
             swamped: RelaySet::default(),
             active_at: now,
             edited_at: now,
@@ -127,8 +129,10 @@ impl Session {
         (self.heard_at, self.asked_at) = (now, None);
     }
 
-    pub fn handle_pong(&mut self, now: Time, is_busy: bool) {
-        self.busy = is_busy.then(|| (self.busy.map_or(now, |(first, _)| first), now));
+    pub fn handle_pong(&mut self, now: Time, pong: Pong) {
+        (self.busy_relays, self.swamped) = (pong.busy, pong.swamped);
+        self.busy =
+            pong.busy.contains(self.node.relay).then(|| (self.busy.map_or(now, |(first, _)| first), now));
         self.round_trip = (now - self.pinged_at).min(SLOWEST_ROUND_TRIP);
         self.least_round_trip = self.least_round_trip.min(self.round_trip);
         self.awaits_pong = false;
@@ -139,6 +143,11 @@ impl Session {
         let is_in_run = now - std::mem::replace(&mut self.restarted_at, now) < RESTART_GAP;
         self.restarts = if is_in_run { self.restarts.saturating_add(1) } else { 1 };
         self.restarts > RESTARTS_BORNE
+    }
+
+    /// Whether the last ping waited in a queue.
+    pub fn was_ping_late(&self) -> bool {
+        self.round_trip > self.least_round_trip + SUSPECT_AFTER
     }
 
     /// Whether the relay has lately said that it has a queue.

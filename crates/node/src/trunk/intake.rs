@@ -27,6 +27,8 @@ pub struct Intake {
     bulk: Queue,
     /// Live frames read by then are late. They all go together, so that the next ones are fresh and have no gaps.
     late_until: Option<Instant>,
+    /// Of this turn, for live frames that are not late.
+    live_time: Duration,
 }
 
 #[derive(Default)]
@@ -48,11 +50,16 @@ impl Intake {
             live: Queue::default(),
             bulk: Queue::default(),
             late_until: None,
+            live_time: LIVE_TIME,
         }
     }
 
     pub fn is_empty(&self) -> bool {
         self.live.frames.is_empty() && self.bulk.frames.is_empty()
+    }
+
+    pub fn has_live_frames(&self) -> bool {
+        !self.live.frames.is_empty()
     }
 
     pub fn has_room(&self) -> bool {
@@ -63,27 +70,31 @@ impl Intake {
         self.spent() < 2 * LIVE_TIME
     }
 
-    /// Passes on live frames that earlier turns left.
-    pub fn begin_turn(&mut self, deliver: &mut impl FnMut(Arrival<'_>)) {
+    /// Passes on live frames that earlier turns left. If those left packets too, reading comes first: in the socket
+    /// heartbeats wait behind batches, and nothing shows how old a batch is.
+    pub fn begin_turn(&mut self, has_unread_packets: bool, deliver: &mut impl FnMut(Arrival<'_>)) {
         self.turn_began = Instant::now();
-        while let Some(Waiting { read_at, from, frame }) = self.live.pop() {
+        self.live_time = if has_unread_packets && self.has_room() { Duration::ZERO } else { LIVE_TIME };
+        while let Some(&Waiting { read_at, .. }) = self.live.frames.front() {
             if Some(read_at) > self.late_until && self.turn_began > read_at + LATE_AFTER {
                 self.late_until = Some(self.turn_began);
             }
-            deliver(match Some(read_at) <= self.late_until {
+            let is_late = Some(read_at) <= self.late_until;
+            if self.spent() >= if is_late { LIVE_TIME } else { self.live_time } {
+                break;
+            }
+            let Some(Waiting { from, frame, .. }) = self.live.pop() else { break };
+            deliver(match is_late {
                 true => Arrival::LateFrame(from, &frame),
                 false => Arrival::Frame(from, Lane::Live, &frame),
             });
-            if self.spent() >= LIVE_TIME {
-                break;
-            }
         }
     }
 
     /// Consensus, heartbeats and the relay's own devices never wait.
     pub fn take(&mut self, from: NodeId, lane: Lane, frame: &[u8], deliver: &mut impl FnMut(Arrival<'_>)) {
         match lane {
-            Lane::Live if !self.live.frames.is_empty() || self.spent() >= LIVE_TIME => {
+            Lane::Live if !self.live.frames.is_empty() || self.spent() >= self.live_time => {
                 self.live.push(from, frame)
             }
             Lane::Bulk if self.bulk.bytes < MAX_BULK_BYTES => self.bulk.push(from, frame),
@@ -116,5 +127,26 @@ impl Queue {
 
     fn pop(&mut self) -> Option<Waiting> {
         self.frames.pop_front().inspect(|waiting| self.bytes -= waiting.frame.len() + size_of::<Waiting>())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tessellate_wire::RelayId;
+
+    use super::*;
+
+    #[test]
+    fn while_packets_are_unread_batches_wait_where_their_age_shows() {
+        let (mut intake, from) = (Intake::new(), NodeId { relay: RelayId::ALL[0], number: 0 });
+        let mut lateness = Vec::new();
+        let mut deliver = |arrival: Arrival<'_>| lateness.push(matches!(arrival, Arrival::LateFrame(..)));
+        intake.begin_turn(true, &mut deliver);
+        intake.take(from, Lane::Live, &[], &mut deliver);
+        intake.live.frames.iter_mut().for_each(|waiting| waiting.read_at -= 2 * LATE_AFTER);
+        while !intake.is_empty() {
+            intake.begin_turn(true, &mut deliver);
+        }
+        assert_eq!(lateness, [true]);
     }
 }

@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use mio::{Registry, Token};
@@ -43,6 +43,8 @@ const LINKS_PER_RELAY: usize = MAX_NODES + 64;
 const MAX_LINKS: usize = (RELAYS + 1) * LINKS_PER_RELAY;
 /// With more handshakes than this under way, a caller first has to prove its address.
 const UNPROVEN_HANDSHAKES: usize = 64;
+/// Longer than it takes to get over a hiccup.
+const BEHIND_AFTER: Duration = Duration::from_millis(100);
 
 pub struct TrunkConfig {
     pub id: NodeId,
@@ -68,6 +70,9 @@ pub struct Trunks {
     inbox: Inbox,
     intake: Intake,
     turn_length: TurnLength,
+    has_left_packets: bool,
+    /// The first of the turns in a row that have left live frames or packets for the next.
+    behind_since: Option<Instant>,
     links: BTreeMap<usize, Link>,
     /// The link that carries each peer's frames.
     chosen: HashMap<NodeId, usize>,
@@ -86,6 +91,8 @@ impl Trunks {
             inbox: Inbox::new(),
             intake: Intake::new(),
             turn_length: TurnLength::default(),
+            has_left_packets: false,
+            behind_since: None,
             config,
             links: BTreeMap::new(),
             chosen: HashMap::new(),
@@ -100,7 +107,7 @@ impl Trunks {
     }
 
     pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Arrival<'_>)) {
-        self.intake.begin_turn(&mut deliver);
+        self.intake.begin_turn(self.has_left_packets, &mut deliver);
         // Each read is passed on before the next, so frames keep roughly the order in which they came, and
         // are handled while the processor's cache still has them.
         loop {
@@ -113,6 +120,14 @@ impl Trunks {
             }
         }
         self.intake.end_turn(&mut deliver);
+        self.has_left_packets = self.socket.is_readable;
+        let is_behind = self.has_left_packets || self.intake.has_live_frames();
+        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
+    }
+
+    /// Whether peers have been sending more than this node has time for.
+    pub fn is_behind(&self, now: Instant) -> bool {
+        self.behind_since.is_some_and(|since| now > since + BEHIND_AFTER)
     }
 
     fn poll_links(&mut self, now: Instant, deliver: &mut impl FnMut(Arrival<'_>)) {

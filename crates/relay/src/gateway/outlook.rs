@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use tessellate_wire::device::ToDevice;
+use tessellate_wire::device::{Pong, ToDevice};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::link::Pace;
+use tessellate_wire::peer::Load;
 use tessellate_wire::{RelayId, RelaySet, encode};
 
 use super::sessions::Sessions;
@@ -56,12 +57,16 @@ impl Outlook {
 
 pub fn pong(cx: &Context) -> ToDevice {
     let round_trip_ms = |relay| cx.peers.nearest_round_trip(relay).map_or(0, |time| time.as_millis() as u16);
-    ToDevice::Pong {
+    let is_busy = |relay: &RelayId| match *relay == cx.id.relay {
+        true => cx.load >= Load::Busy,
+        false => cx.peers.is_partly_busy(*relay),
+    };
+    ToDevice::Pong(Pong {
         reachable: reachable(cx),
-        is_busy: cx.is_busy,
+        busy: RelayId::ALL.into_iter().filter(is_busy).collect(),
         swamped: cx.id.relay.others().filter(|relay| cx.peers.is_swamped(*relay)).collect(),
         round_trips_ms: RelayId::ALL.map(round_trip_ms),
-    }
+    })
 }
 
 /// Devices go home when they hear that their relay is back. While it is catching up it would turn them away, and

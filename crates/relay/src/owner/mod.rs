@@ -34,7 +34,7 @@ use space::trims::Trims;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::log::LogId;
-use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::peer::{Lane, PeerMessage, Pong};
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{NodeId, Time, Topic};
 use topics::TopicState;
@@ -130,14 +130,14 @@ impl<S: Store> Owner<S> {
                 if map_version < self.cx.federation.operator(from.relay).map_version {
                     self.tell_if_moved(from, &shards);
                 }
-                let pong = PeerMessage::Pong {
+                let pong = Pong {
                     sent_us,
                     can_vote: self.epochs.can_vote(),
                     is_repaired: self.is_repaired(),
-                    is_busy: self.cx.is_busy,
-                    is_swamped: self.is_overloaded() || self.reserve.has_left_gaps(),
+                    load: self.cx.load,
+                    batch_spacing_ms: self.cx.breather.spacing().as_millis() as u8,
                 };
-                self.cx.send(from, Lane::Control, &pong);
+                self.cx.send(from, Lane::Control, &PeerMessage::Pong(pong));
             }
             PeerMessage::Up(mut frame) => {
                 let link = self.audiences.links.accept(&mut self.cx, from, &frame);
@@ -147,10 +147,8 @@ impl<S: Store> Owner<S> {
                 }
             }
             _ if !shares_shards => tracing::debug!(?from, "ignoring a node that shares no shard"),
-            PeerMessage::Pong { sent_us, can_vote, is_repaired, is_busy, is_swamped } => {
-                self.cx.peers.note_swamped(from, is_swamped);
-                let now = self.cx.now();
-                if self.cx.peers.handle_pong(from, now, Time(sent_us), can_vote, is_repaired, is_busy) {
+            PeerMessage::Pong(pong) => {
+                if self.cx.peers.handle_pong(from, self.cx.clock.now, pong) {
                     self.note_outage();
                 }
             }

@@ -51,7 +51,9 @@ fn a_node_too_slow_for_batches_says_that_it_is_busy_and_gets_their_records_by_re
     assert_eq!(rig.nodes[&slow].status().records_repaired, 20);
     rig.send_frame(visitor, &encode(&ToRelay::Ping));
     rig.run_ms(10);
-    assert!(matches!(rig.clients[visitor].got.last(), Some(ToDevice::Pong { is_busy: true, .. })));
+    assert!(
+        matches!(rig.clients[visitor].got.last(), Some(ToDevice::Pong(pong)) if pong.busy.contains(slow.relay))
+    );
 }
 
 #[test]
@@ -85,7 +87,9 @@ fn devices_hear_that_a_relay_is_back_only_once_it_would_take_them() {
         rig.send_frame(client, &encode(&ToRelay::Ping));
         rig.run_ms(10);
         let pongs = rig.clients[client].got.iter().rev().find_map(|message| match message {
-            ToDevice::Pong { reachable, is_busy, .. } => Some((reachable.contains(home.relay), *is_busy)),
+            ToDevice::Pong(pong) => {
+                Some((pong.reachable.contains(home.relay), pong.busy.contains(home.relay)))
+            }
             _ => None,
         });
         pongs.unwrap()

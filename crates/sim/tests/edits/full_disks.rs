@@ -115,9 +115,9 @@ fn a_relay_that_falsely_calls_the_others_swamped_is_left() {
         world.tamper(move |packet| match &mut packet.message {
             _ if packet.from.relay() != Some(relay(0)) => Fate::Deliver,
             Message::ToDevice(ToDevice::Saved(_)) => Fate::Drop,
-            Message::ToDevice(ToDevice::Pong { swamped, .. }) => {
+            Message::ToDevice(ToDevice::Pong(pong)) => {
                 pongs += 1;
-                *swamped = relay(0).others().filter(|_| pongs % pongs_in_a_row > 0).collect();
+                pong.swamped = relay(0).others().filter(|_| pongs % pongs_in_a_row > 0).collect();
                 Fate::Deliver
             }
             _ => Fate::Deliver,

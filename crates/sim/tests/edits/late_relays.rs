@@ -9,12 +9,12 @@ use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
-use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::peer::{Load, PeerMessage};
 use tessellate_wire::record::Header;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
-use crate::{await_key, cut_from_peers, message_to, meter, move_to, pin, relay_of, team};
+use crate::{await_key, cut_from_peers, message_to, meter, move_to, pin, relay_of, snapshots, team};
 
 /// Ann is the admin, at relay 0. The others can reach only relay 4.
 fn with_eve_at_relay_4(seed: u64) -> (World, [Dev; 3], GroupId) {
@@ -204,8 +204,10 @@ fn a_removal_waits_for_a_relay_that_is_seconds_behind() {
 
 fn make_relay_4_say_it_is_busy(world: &mut World) {
     world.tamper(|packet| {
-        if let Message::Peer(PeerMessage::Pong { is_busy, .. }) = &mut packet.message {
-            *is_busy |= packet.from.relay() == Some(relay(4));
+        if let Message::Peer(PeerMessage::Pong(pong)) = &mut packet.message
+            && packet.from.relay() == Some(relay(4))
+        {
+            pong.load = pong.load.max(Load::Busy);
         }
         Fate::Deliver
     });
@@ -243,6 +245,47 @@ fn writers_go_on_while_a_removal_waits_and_the_removed_device_gets_none_of_it() 
     }
     assert_eq!(world.group(ann, group).unwrap().epoch, earlier);
     assert!(world.board(eve, group).keys().all(|key| key.len() > 1));
+}
+
+/// Ann and Bob on a board that has been trimmed, while Eve's removal waits for relay 4.
+fn trimmed_board_with_a_removal_withheld(seed: u64) -> (World, [Dev; 2], GroupId) {
+    let mut world = snapshots::world(seed, 40);
+    let ([ann, bob, eve], group) = team(&mut world);
+    snapshots::write(&mut world, ann, group, 100);
+    snapshots::await_trim(&mut world, group);
+    make_relay_4_say_it_is_busy(&mut world);
+    world.tamper(|packet| if is_epoch_news_for(packet, relay(4)) { Fate::Drop } else { Fate::Deliver });
+    world.change(ann, group, Change::Remove { user: world.user(eve) });
+    (world, [ann, bob], group)
+}
+
+#[test]
+fn a_member_that_reconnects_while_a_removal_waits_reads_on() {
+    let (mut world, [ann, bob], group) = trimmed_board_with_a_removal_withheld(12);
+    let earlier = world.group(bob, group).unwrap().epoch;
+    world.run_for(ms(1500));
+    world.reset_connections(bob);
+    world.set(ann, group, "missed", "1");
+    world.pause(bob);
+    world.run_for(ms(1000));
+    world.resume(bob);
+    await_key(&mut world, bob, group, "missed");
+    assert_eq!(world.group(bob, group).unwrap().epoch, earlier);
+}
+
+#[test]
+fn a_removal_that_waits_moves_nobody() {
+    let (mut world, [ann, bob], group) = trimmed_board_with_a_removal_withheld(13);
+    let earlier = world.group(bob, group).unwrap().epoch;
+    world.run_for(ms(1000));
+    world.restart(bob);
+    world.open(bob, group);
+    move_to(&mut world, bob, relay(1));
+    while world.group(bob, group).unwrap().epoch == earlier {
+        world.set(ann, group, "typing", "1");
+        world.run_for(ms(100));
+        assert_eq!(relay_of(&world, bob), Some(relay(1)));
+    }
 }
 
 #[test]

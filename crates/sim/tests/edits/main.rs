@@ -22,6 +22,7 @@ mod slow_repair;
 mod snapshots;
 mod stalls;
 mod stand_ins;
+mod starved_nodes;
 mod stories;
 
 use std::cell::Cell;

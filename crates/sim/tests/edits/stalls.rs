@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use tessellate_device::EditId;
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, World, ms, relay};
-use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::device::{Pong, Request, ToDevice, ToRelay};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{GroupId, RelayId, Rng};
 
@@ -161,10 +161,13 @@ fn when_a_relay_loses_its_peers_just_after_a_vain_search_for_a_majority() {
 
 /// Makes a pong say that its relay is busy, and delivers anything else.
 fn call_busy(packet: &Packet) -> Fate {
-    let Message::ToDevice(ToDevice::Pong { reachable, swamped, round_trips_ms, .. }) = packet.message else {
+    let Message::ToDevice(ToDevice::Pong(pong)) = packet.message else {
         return Fate::Deliver;
     };
-    let message = Message::ToDevice(ToDevice::Pong { reachable, is_busy: true, swamped, round_trips_ms });
+    let message = Message::ToDevice(ToDevice::Pong(Pong {
+        busy: pong.busy.iter().chain(packet.from.relay()).collect(),
+        ..pong
+    }));
     Fate::Replace(vec![Packet { from: packet.from, to: packet.to, message }])
 }
 

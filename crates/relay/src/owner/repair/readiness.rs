@@ -8,6 +8,7 @@ use std::time::Duration;
 use tessellate_storage::Store;
 use tessellate_wire::Time;
 use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::peer::Load;
 
 use super::lag::{Lag, Progress};
 use crate::Boot;
@@ -59,7 +60,8 @@ impl<S: Store> Owner<S> {
     pub fn note_overload(&mut self) {
         let now = self.cx.now();
         self.readiness.overloaded_until = now + BUSY_AFTER_OVERLOAD;
-        self.cx.is_busy = true;
+        self.cx.load = Load::Swamped;
+        self.cx.breather.note_behind();
         self.cx.counters.late_frames += 1;
         if !self.is_repaired() {
             self.readiness.takes_batches_from = now + REPAIR_ALONE;
@@ -86,7 +88,7 @@ impl<S: Store> Owner<S> {
         // A liar's batches can wait for ever, so waiting counts only where the node knows of a cause.
         let has_caught_up = back_for.is_none() && self.is_repaired();
         let is_overloaded = self.is_overloaded();
-        let is_held_up = (is_overloaded && !self.is_repaired())
+        let is_held_up = (is_overloaded && (!self.is_repaired() || self.cx.breather.is_spent()))
             || (back_for.is_some() && !self.epochs.is_recovered())
             || (records_wait && (!has_caught_up || is_overloaded));
         let progress = match (has_caught_up, is_behind || is_overloaded) {
@@ -96,12 +98,16 @@ impl<S: Store> Owner<S> {
         };
         self.readiness.lag.review(now, is_held_up, progress);
         self.audiences.links.set_lagging(self.readiness.lag.is_lagging);
-        self.cx.is_busy = is_behind
+        let is_busy = is_behind
             || now < self.readiness.starting_until
-            || is_overloaded
             || self.readiness.lag.is_lagging
-            || self.reserve.has_left_gaps()
+            || self.cx.breather.is_winded()
             || self.repair.pulls.urgent_backlog() > BUSY_BACKLOG;
+        self.cx.load = match (is_overloaded || self.reserve.has_left_gaps(), is_busy) {
+            (true, _) => Load::Swamped,
+            (false, true) => Load::Busy,
+            (false, false) => Load::Ready,
+        };
     }
 
     /// `None` once the node has fetched all that it missed.

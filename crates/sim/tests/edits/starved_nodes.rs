@@ -1,0 +1,153 @@
+//! Editors do not wait for nodes that are short of processor time, while two relays have some.
+
+use std::time::Duration;
+
+use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
+use tessellate_wire::GroupId;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::link::Down;
+use tessellate_wire::peer::{Load, PeerMessage};
+
+use crate::{meter, move_to, relay_of, team};
+
+fn is_from(packet: &Packet, seats: &[usize]) -> bool {
+    seats.iter().any(|seat| packet.from.relay() == Some(relay(*seat)))
+}
+
+/// These relays say that they are busy, and all that they send to devices is this late.
+fn starve(world: &mut World, seats: &'static [usize], lateness: Duration) {
+    world.tamper(move |packet| {
+        let (is_starved, sender) = (is_from(packet, seats), packet.from.relay());
+        match &mut packet.message {
+            _ if !is_starved => return Fate::Deliver,
+            Message::Peer(PeerMessage::Pong(pong)) => pong.load = Load::Busy,
+            Message::ToDevice(ToDevice::Pong(pong)) => pong.busy = pong.busy.iter().chain(sender).collect(),
+            _ => {}
+        }
+        if matches!(packet.message, Message::ToDevice(_)) { Fate::Delay(lateness) } else { Fate::Deliver }
+    });
+}
+
+/// Types until the device is at none of these relays. Returns how long that took.
+fn time_to_leave(world: &mut World, device: Dev, group: GroupId, seats: &[usize]) -> Duration {
+    let began = world.now();
+    while relay_of(world, device).is_none_or(|at| seats.contains(&at.index())) {
+        assert!(world.now() - began < Duration::from_secs(60), "it stays");
+        world.set(device, group, "typing", "1");
+        world.run_for(ms(100));
+    }
+    world.now() - began
+}
+
+fn count_dials(world: &mut World, device: Dev, seats: &'static [usize]) -> impl Fn() -> usize + use<> {
+    let dials = meter(world, move |packet| {
+        let is_challenge = matches!(packet.message, Message::ToDevice(ToDevice::Challenge { .. }));
+        usize::from(is_challenge && is_from(packet, seats) && packet.to == Place::from(device))
+    });
+    move || dials.get()
+}
+
+#[test]
+fn an_editor_leaves_a_busy_relay_that_saves_everything_late_and_dials_no_other_busy_one() {
+    let mut world = World::new(1);
+    let ([ann], group) = team(&mut world);
+    starve(&mut world, &[0, 1, 3], Duration::ZERO);
+    world.run_for(ms(1000));
+    starve(&mut world, &[0, 1, 3], ms(650));
+    let dials = count_dials(&mut world, ann, &[0, 1, 3]);
+    let took = time_to_leave(&mut world, ann, group, &[0, 1, 3]);
+    assert!(took < ms(2500), "{took:?}");
+    world.run_for(Duration::from_secs(15));
+    assert_eq!(dials(), 0);
+}
+
+#[test]
+fn a_relay_that_is_slow_to_save_is_not_left_for_a_busy_one() {
+    let mut world = World::new(2);
+    let ([ann], group) = team(&mut world);
+    starve(&mut world, &[1, 2, 3, 4], Duration::ZERO);
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Saved(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let dials = count_dials(&mut world, ann, &[1, 2, 3, 4]);
+    world.set(ann, group, "key", "1");
+    for _ in 0..200 {
+        world.run_for(ms(50));
+        assert_eq!(relay_of(&world, ann), Some(relay(0)));
+    }
+    assert!(dials() > 0);
+}
+
+#[test]
+fn a_relay_is_not_blamed_at_once_for_the_silence_of_busy_witnesses() {
+    let mut world = World::new(3);
+    let ([_, bob], group) = team(&mut world);
+    move_to(&mut world, bob, relay(4));
+    starve(&mut world, &[0, 1, 2], Duration::ZERO);
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Witness { .. }) if is_from(packet, &[0, 1, 2]) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.run_for(ms(1000));
+    let dials = count_dials(&mut world, bob, &[0, 1, 2, 3]);
+    world.act(bob, |core| core.sync_board(group));
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(dials(), 0);
+    // It may have made the others' load up.
+    world.run_for(Duration::from_secs(15));
+    assert!(dials() > 0);
+}
+
+#[test]
+fn origins_send_fewer_batches_while_a_peer_is_behind_and_for_no_longer() {
+    let mut world = World::new(4);
+    let ([ann], group) = team(&mut world);
+    let peer = world.federation().owner(relay(1), group.shard());
+    let batches = meter(&mut world, move |packet| {
+        usize::from(
+            matches!(packet.message, Message::Peer(PeerMessage::Batch(_))) && packet.to == peer.into(),
+        )
+    });
+    let batches_in_a_second = |world: &mut World, is_behind: bool| {
+        batches.set(0);
+        for _ in 0..200 {
+            if is_behind {
+                world.feed_node(peer, |node| node.note_behind());
+            }
+            world.set(ann, group, "typing", "1");
+            world.run_for(ms(5));
+        }
+        batches.get()
+    };
+    batches_in_a_second(&mut world, true);
+    assert!(batches_in_a_second(&mut world, true) < 40);
+    world.run_for(Duration::from_secs(15));
+    assert!(batches_in_a_second(&mut world, false) > 150);
+
+    world.tamper(|packet| {
+        if let Message::Peer(PeerMessage::Pong(pong)) = &mut packet.message {
+            pong.batch_spacing_ms = u8::MAX;
+        }
+        Fate::Deliver
+    });
+    world.run_for(ms(1000));
+    assert!(batches_in_a_second(&mut world, false) > 25, "a liar gets no more than an honest peer");
+}
+
+/// It then has no batch that waits, and so cannot tell how much it fails to pass on.
+#[test]
+fn an_owner_that_drops_every_batch_tells_its_gateways_that_it_lags() {
+    let mut world = World::with(Setup { gateways: [1, 0, 0, 0, 0], ..Setup::new(5) });
+    let (_, group) = team::<1>(&mut world);
+    let [owner, peer] = [0, 1].map(|seat| world.federation().owner(relay(seat), group.shard()));
+    let warnings = meter(&mut world, |packet| match &packet.message {
+        Message::Peer(PeerMessage::Down(frame)) => usize::from(frame.messages.contains(&Down::Lagging(true))),
+        _ => 0,
+    });
+    for _ in 0..15 {
+        world.feed_node(owner, |node| node.handle_late_peer_frame(peer, &[]));
+        world.run_for(ms(100));
+    }
+    assert_eq!(warnings.get(), 1);
+}
