@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::Path;
 
 use anyhow::Context;
@@ -97,6 +97,10 @@ fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> anyhow::Result<
         fs::create_dir_all(folder_of(path))?;
         let draft = path.with_added_extension(format!("{:08x}.new", u32::from_le_bytes(random())));
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
+        // Root may rewrite a file that a node's own user has to read. Nobody else can give one away.
+        if let Ok(old) = fs::metadata(path) {
+            let _ = fchown(&file, Some(old.uid()), Some(old.gid()));
+        }
         let written = file.write_all(contents).and_then(|()| file.sync_all());
         written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
         File::open(folder_of(path))?.sync_all()

@@ -2,13 +2,14 @@
 
 use std::fs::File;
 use std::io::Read;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::process::Command;
 
 use rustix::process::{Pid, Signal, kill_process};
 use rustix::pty::{OpenptFlags, openpt, ptsname, unlockpt};
 use tessellate_sdk::{SqliteStorage, Store};
 
-use crate::harness::{Outcome, Relays, eventually, status_once_safe, tessellate};
+use crate::harness::{Outcome, Relays, eventually, operator, status_once_safe, tessellate};
 
 #[test]
 fn the_example_units_command_runs_a_node_that_stops_cleanly() {
@@ -24,6 +25,21 @@ fn the_example_units_command_runs_a_node_that_stops_cleanly() {
     kill_process(Pid::from_child(&node), Signal::TERM).unwrap();
     assert!(node.wait().unwrap().success());
     assert_eq!(status.unwrap()["pid"], node.id());
+}
+
+#[test]
+fn a_key_file_stays_with_the_units_user_when_root_adds_a_key() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("operator.keys");
+    operator(folder.path(), "keygen --keys operator.keys").expect(0);
+    if rustix::process::geteuid().is_root() {
+        chown(&path, Some(1), Some(1)).unwrap();
+    }
+    let before = path.metadata().unwrap();
+    operator(folder.path(), "keygen --add --keys operator.keys").expect(0);
+    let after = path.metadata().unwrap();
+    assert!(after.len() > before.len());
+    assert_eq!((after.uid(), after.gid(), after.mode() & 0o777), (before.uid(), before.gid(), 0o600));
 }
 
 #[test]
