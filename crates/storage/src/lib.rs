@@ -9,7 +9,7 @@ mod memory;
 mod simulated;
 mod store;
 
-pub use disk::{Condition, DiskStore, Event, OpenError, Opened, Options, WriteGauge};
+pub use disk::{Condition, DiskStore, Event, OpenError, Opened, Options, WriteGauge, WriteLoad};
 pub use engine::{Engine, Failure};
 pub use memory::MemoryStore;
 pub use simulated::{SimDisk, SimStore};

@@ -1,4 +1,4 @@
-//! Huge pages, only while the node is flooded with records.
+//! Huge pages, only while the node stores records in bulk.
 //!
 //! They spare a busy node many misses in the processor's page tables, which cost most in a virtual machine. But each
 //! keeps 2 MiB resident for any part in use, so the allocator turns them off for the process, and they stay off in a node
@@ -31,6 +31,7 @@ mod system {
 
     /// Linux 6.1 has it. Older kernels give huge pages only for memory that is touched afresh.
     const MADV_COLLAPSE: i32 = 25;
+    const HUGE_PAGE_KIB: libc::c_long = 2048;
 
     #[expect(unsafe_code)]
     pub fn use_huge_pages(is_wanted: bool) -> io::Result<()> {
@@ -38,6 +39,9 @@ mod system {
             return Err(io::ErrorKind::Unsupported.into());
         }
         rustix::thread::disable_transparent_huge_pages(!is_wanted)?;
+        // Giving back less would split a huge page. Zero is the allocator's default.
+        let least_kib = if is_wanted { HUGE_PAGE_KIB } else { 0 };
+        mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, least_kib);
         if is_wanted {
             for (start, bytes) in
                 std::fs::read_to_string("/proc/self/maps")?.lines().filter_map(super::heap_mapping)

@@ -1,78 +1,89 @@
 //! How fast a store is written.
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-/// A flood begins with this much written of late, which takes 35 MB/s for good or 100 MB/s for six seconds.
-const FLOOD_BYTES: f64 = 500e6;
-/// Changing how memory and the disk are used has its own cost, so a flood ends only well below that.
-const EBB_BYTES: f64 = FLOOD_BYTES / 2.0;
-const HALF_LIFE: Duration = Duration::from_secs(10);
+/// Rates are in bytes a second. This is about fifty records.
+const LULL_RATE: f64 = 16e3;
+const SURGE_RATE: f64 = 20e6;
+/// Of the lasting rate, which 100 MB/s brings this far in six seconds. A flood ends at half of it.
+const FLOOD_RATE: f64 = 35e6;
+const PRESENT_HALF_LIFE: Duration = Duration::from_millis(500);
+const LASTING_HALF_LIFE: Duration = Duration::from_secs(10);
 
-/// Counts the bytes that go through the log. Clones share the count.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WriteLoad {
+    Lull,
+    Ordinary,
+    /// It may be over in seconds, as a repair is, and what it writes may well be read next.
+    Surge,
+    /// So much that caching it would only push everything else out.
+    Flood,
+}
+
+/// Follows the bytes that go through the log. Clones share the reading.
 #[derive(Clone)]
 pub struct WriteGauge(Arc<Mutex<Reading>>);
 
 struct Reading {
-    total_bytes: u64,
-    recent_bytes: f64,
+    present_rate: f64,
+    lasting_rate: f64,
     at: Instant,
-    is_flood: bool,
+    load: WriteLoad,
 }
 
 impl WriteGauge {
-    /// Whether so much is written that caching it would only push everything else out.
-    pub fn is_flood(&self) -> bool {
-        self.count(Instant::now(), 0).is_flood
-    }
-
-    /// Since the store was opened.
-    pub fn total_bytes(&self) -> u64 {
-        self.count(Instant::now(), 0).total_bytes
+    pub fn load(&self) -> WriteLoad {
+        self.count(Instant::now(), 0)
     }
 
     pub(super) fn new() -> WriteGauge {
-        let reading = Reading { total_bytes: 0, recent_bytes: 0.0, at: Instant::now(), is_flood: false };
+        let reading =
+            Reading { present_rate: 0.0, lasting_rate: 0.0, at: Instant::now(), load: WriteLoad::Lull };
         WriteGauge(Arc::new(Mutex::new(reading)))
     }
 
-    pub(super) fn note_written(&self, bytes: usize) {
-        drop(self.count(Instant::now(), bytes));
-    }
-
-    fn count(&self, now: Instant, bytes: usize) -> MutexGuard<'_, Reading> {
+    pub(super) fn count(&self, now: Instant, bytes: usize) -> WriteLoad {
         let mut reading = self.0.lock().expect("nothing panics under this lock");
-        let halvings = (now - reading.at).div_duration_f64(HALF_LIFE);
-        let recent_bytes = reading.recent_bytes / halvings.exp2() + bytes as f64;
-        *reading = Reading {
-            total_bytes: reading.total_bytes + bytes as u64,
-            recent_bytes,
-            at: now.max(reading.at),
-            is_flood: recent_bytes > if reading.is_flood { EBB_BYTES } else { FLOOD_BYTES },
+        let smoothed = |rate: f64, half_life: Duration| {
+            rate / (now - reading.at).div_duration_f64(half_life).exp2()
+                + bytes as f64 * std::f64::consts::LN_2 / half_life.as_secs_f64()
         };
-        reading
+        let present_rate = smoothed(reading.present_rate, PRESENT_HALF_LIFE);
+        let lasting_rate = smoothed(reading.lasting_rate, LASTING_HALF_LIFE);
+        let flood_rate = if reading.load == WriteLoad::Flood { FLOOD_RATE / 2.0 } else { FLOOD_RATE };
+        let load = match present_rate {
+            _ if lasting_rate > flood_rate => WriteLoad::Flood,
+            SURGE_RATE.. => WriteLoad::Surge,
+            LULL_RATE.. => WriteLoad::Ordinary,
+            _ => WriteLoad::Lull,
+        };
+        *reading = Reading { present_rate, lasting_rate, at: now.max(reading.at), load };
+        load
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::WriteLoad::*;
     use super::*;
 
     #[test]
-    fn only_a_lasting_high_rate_is_a_flood_and_a_dip_does_not_end_it() {
+    fn a_high_rate_is_a_surge_at_once_and_a_flood_only_if_it_lasts() {
         let (gauge, mut now) = (WriteGauge::new(), Instant::now());
-        let mut is_flood_after = |seconds, bytes_per_s| {
-            let each_second = (0..seconds).map(|_| {
-                now += Duration::from_secs(1);
-                gauge.count(now, bytes_per_s).is_flood
+        let mut load_after = |seconds: u32, bytes_per_s: usize| {
+            let each_tenth = (0..10 * seconds).map(|_| {
+                now += Duration::from_millis(100);
+                gauge.count(now, bytes_per_s / 10)
             });
-            each_second.fold(false, |_, is_flood| is_flood)
+            each_tenth.fold(Lull, |_, load| load)
         };
-        assert!(!is_flood_after(600, 10_000_000));
-        assert!(!is_flood_after(1, 200_000_000));
-        assert!(!is_flood_after(600, 25_000_000));
-        assert!(is_flood_after(10, 100_000_000));
-        assert!(is_flood_after(600, 25_000_000));
-        assert!(!is_flood_after(30, 10_000_000));
+        assert_eq!(load_after(600, 10_000_000), Ordinary);
+        assert_eq!(load_after(1, 200_000_000), Surge);
+        assert_eq!(load_after(600, 25_000_000), Surge);
+        assert_eq!(load_after(10, 100_000_000), Flood);
+        assert_eq!(load_after(600, 25_000_000), Flood, "a dip does not end it");
+        assert_eq!(load_after(30, 10_000_000), Ordinary);
+        assert_eq!(load_after(6, 1_000), Lull);
     }
 }

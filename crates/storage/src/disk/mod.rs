@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use self::files::Files;
-pub use self::gauge::WriteGauge;
+pub use self::gauge::{WriteGauge, WriteLoad};
 use self::table::DiskTable;
 use self::threads::Threads;
 use crate::engine::backend::{Backend, Outcome};

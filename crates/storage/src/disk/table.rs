@@ -12,7 +12,7 @@ use fjall::Slice;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::codec;
 
-use super::gauge::WriteGauge;
+use super::gauge::{WriteGauge, WriteLoad};
 use super::heap::{HeapWriter, Place};
 use super::index::{Index, Version};
 use crate::engine::backend::{Outcome, Sink, Table};
@@ -189,7 +189,7 @@ impl Table for DiskTable {
 
     fn ingest(&self, fill: impl FnOnce(Sink) -> Outcome<()>) -> Outcome<()> {
         let (mut heap, mut stored) = (lock(&self.writer), Vec::new());
-        let is_flood = self.gauge.is_flood();
+        let is_flood = self.gauge.load() == WriteLoad::Flood;
         self.index.ingest(|index| {
             fill(&mut |key, value| {
                 let is_flooding = is_flood && key.first() == Some(&CHUNK);

@@ -204,7 +204,7 @@ impl Shared {
                 }
                 self.unsynced_bytes.fetch_sub(bytes, Relaxed);
                 (self.on_event)(Event::Synced { ticket, counter: wal.counter() });
-                self.table.gauge.note_written(bytes);
+                self.table.gauge.count(Instant::now(), bytes);
             }
             if let Some(tail) = sealed {
                 _ = flusher.send(FlushWork::Flush(tail, wal.seal()));
