@@ -11,7 +11,7 @@ from common import Journal
 from crew import Crew
 from faults import FULL, MORE, PLAYS, QUICK, Faults
 from operators import Operators
-from relay import Node, scan
+from relay import DROP_EPOCHS, TRIM_OFTEN, Node, scan
 
 
 def script(name: str, *words: str | Path) -> list[str]:
@@ -58,6 +58,7 @@ def main() -> None:
     parser.add_argument("--faults", nargs="+", choices=PLAYS, help="play just these")
     parser.add_argument("--more", dest="faults", action="store_const", const=MORE, help="play the second list")
     parser.add_argument("--trim", action="store_true", help="take snapshots and trim boards often")
+    parser.add_argument("--drop-epochs", action="store_true", help="keep no epoch longer than needed")
     parser.add_argument("--fragile", action="store_true", help="kill and copy devices too")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--teams", type=int, default=6)
@@ -66,7 +67,7 @@ def main() -> None:
     folder.mkdir(parents=True)
     try:
         operators = Operators(program, folder, Crew())
-        operators.form(args.trim)
+        operators.form(TRIM_OFTEN * args.trim + DROP_EPOCHS * args.drop_epochs)
         with recording(program, folder, folder, args.teams, args.fragile):
             faults = Faults(operators, Journal(folder / "faults.jsonl"), 12, args.seed)
             faults.play_all(args.faults or (FULL if args.full else QUICK))

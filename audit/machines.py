@@ -11,7 +11,7 @@ from crew import CLIENT, Apart
 from faults import FULL, MORE, PLAYS, Faults
 from local import recording, require_plaintext, verdict
 from operators import Operators
-from relay import scan
+from relay import DROP_EPOCHS, TRIM_OFTEN, scan
 
 
 def load(args: argparse.Namespace, operators: Operators) -> None:
@@ -65,12 +65,13 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=0, help="chooses the relays")
     parser.add_argument("--teams", type=int, default=4)
     parser.add_argument("--trim", action="store_true", help="take snapshots and trim boards often")
+    parser.add_argument("--drop-epochs", action="store_true", help="keep no epoch longer than needed")
     parser.add_argument("--fragile", action="store_true", help="kill and copy devices too")
     args = parser.parse_args()
     args.program, args.dir = args.program.resolve(), args.dir.resolve()
     operators = Operators(args.program, args.dir, Apart(args.hosts, args.index, args.port))
     if args.step == "run":
-        operators.form(args.trim)
+        operators.form(TRIM_OFTEN * args.trim + DROP_EPOCHS * args.drop_epochs)
         load(args, operators)
     else:
         gather(args, operators)

@@ -44,11 +44,11 @@ class Operators:
         self.desks = list(range(5))
         self.seats = [[Post(seat, Node(program, folder / "nodes" / name))] for seat, name in enumerate(RELAYS)]
 
-    def form(self, trims: bool) -> None:
+    def form(self, limits: str) -> None:
         """No secret key leaves the machine that made it. The client's machine stands in for the app's maker."""
         self.formed.mkdir(parents=True)
         descriptions = [self.introduce(seat) for seat in range(5)]
-        self.crew.at(CLIENT, partial(assemble, self.program, self.formed, descriptions, trims))
+        self.crew.at(CLIENT, partial(assemble, self.program, self.formed, descriptions, limits))
         self.crew.hand_over(CLIENT, self.federation)
         self.crew.hand_over(CLIENT, self.formed / "limits.toml")
         for seat, [post] in enumerate(self.seats):

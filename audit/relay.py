@@ -13,7 +13,8 @@ from pathlib import Path
 
 from common import CANARY, Event
 
-TRIM_OFTEN = "[limits]\nsnapshot_after_records = 40\ntrim_grace_s = 2\n"
+TRIM_OFTEN = "snapshot_after_records = 40\ntrim_grace_s = 2\n"
+DROP_EPOCHS = "keep_epochs_s = 0\n"
 
 
 def operator(program: Path, *words: str | Path) -> str:
@@ -27,9 +28,9 @@ def describe(program: Path, keys: Path, name: str, address: str) -> None:
     description.write_text(operator(program, "describe", "--keys", keys, "--name", name, "--node", address))
 
 
-def assemble(program: Path, formed: Path, descriptions: list[Path], trims: bool) -> None:
+def assemble(program: Path, formed: Path, descriptions: list[Path], limits: str) -> None:
     """Writes federation.toml for nodes, and devices.toml, which adds a token."""
-    (formed / "limits.toml").write_text(TRIM_OFTEN if trims else "")
+    (formed / "limits.toml").write_text(f"[limits]\n{limits}")
     maker, federation = formed / "maker.keys", formed / "federation.toml"
     key = operator(program, "keygen", "--keys", maker).strip()
     operator(program, "assemble", "--federation", federation, "--admission-key", key, *descriptions)

@@ -6,7 +6,6 @@ import resource
 import subprocess
 import sys
 import time
-from collections import Counter
 from pathlib import Path
 
 import network
@@ -58,10 +57,11 @@ def all_succeed(processes: list[subprocess.Popen[bytes]]) -> bool:
     return {process.wait() for process in processes} == {0}
 
 
-def slow_down(processors: list[int], speed: float) -> None:
+def slow_down(processors: list[int], speeds: list[float]) -> None:
     """Leaves each processor only its machines' shares."""
-    for processor, machines in Counter(processors).items():
-        if (stolen := 1 - machines * speed) > 0:
+    for processor in set(processors):
+        stolen = 1 - sum(speed for own, speed in zip(processors, speeds, strict=True) if own == processor)
+        if stolen > 0:
             subprocess.Popen(script("thief", str(processor), str(stolen)))
 
 
@@ -89,8 +89,9 @@ def main() -> None:
     parser.add_argument("--programs", type=Path, default=Path("target/release"), help="the folder with both programs")
     parser.add_argument("--dir", type=Path, required=True, help="a new folder, which is kept")
     parser.add_argument("--relays-on", type=int, nargs=6, required=True, help="each relay's processor, and the spare's")
-    parser.add_argument("--devices-on", required=True, help="eight or more other processors, such as 8-15")
-    parser.add_argument("--speed", type=float, default=0.25, help="the share of a processor that each machine gets")
+    parser.add_argument("--devices-on", required=True, help="ten other processors, such as 6-15")
+    parser.add_argument("--speed", type=float, default=0.45, help="the share of a processor that each relay gets")
+    parser.add_argument("--spare-speed", type=float, default=0.22, help="the same for the spare")
     parser.add_argument("--outside", choices=PLANS, help="play these outages and cuts in place of a list")
     args, options = parser.parse_known_args()
     if os.getpid() != 1:
@@ -100,7 +101,7 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (files, files))
     subprocess.run(["mount", "-t", "tmpfs", "none", "/dev/shm"], check=True)
     network.build()
-    slow_down(args.relays_on, args.speed)
+    slow_down(args.relays_on, [args.speed] * SPARE + [args.spare_speed])
     machines = [Machine(n, str(args.relays_on[n]) if n < CLIENT else args.devices_on, args) for n in network.MACHINES]
     runs = [machine.play("run", options + ["--faults"] * bool(args.outside)) for machine in machines]
     if args.outside:

@@ -16,7 +16,9 @@ def wait_for(nodes: list[Node]) -> None:
         raise SystemExit("the relays did not recover")
 
 
-def run(description: str | None, play: Callable[[Setting, list[Node]], Iterable[str]], timeout: int) -> None:
+def run(
+    description: str | None, play: Callable[[Setting, list[Node]], Iterable[str]], timeout: int, limits: str = ""
+) -> None:
     """Exits with 1 if `play` names anything that went wrong."""
     parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--program", type=Path, default=Path("target/release/tessellate"))
@@ -26,7 +28,7 @@ def run(description: str | None, play: Callable[[Setting, list[Node]], Iterable[
     operators = Operators(program, args.dir, Crew())
     nodes = operators.here(list(range(5)))
     try:
-        operators.form(trims=False)
+        operators.form(limits)
         journal = Journal(args.dir / "clients.jsonl")
         wrong = [
             *play(Setting(program, operators.formed / "devices.toml", args.dir / "homes", journal, timeout), nodes)
