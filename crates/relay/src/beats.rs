@@ -35,7 +35,7 @@ pub struct Work {
 #[derive(Clone, Copy, Default)]
 pub struct Spacing {
     pub usual: Duration,
-    /// What this node needs for want of processor time, and the most that a peer does.
+    /// What this node needs for want of processor time, and what its peers do.
     pub own: Duration,
     pub peers: Duration,
 }

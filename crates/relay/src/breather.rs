@@ -5,8 +5,7 @@
 
 use std::time::Duration;
 
-/// Also the most that a lying peer can add to an edit's way.
-pub const WIDEST_SPACING: Duration = Duration::from_millis(32);
+const WIDEST_SPACING: Duration = Duration::from_millis(32);
 const FIRST_SPACING: Duration = Duration::from_millis(8);
 /// The spacing halves in about four seconds, and ends at the usual one.
 const EASING_TICKS: u32 = 32;

@@ -12,7 +12,7 @@ use tessellate_wire::peer::{Lane, Load, PeerMessage};
 use tessellate_wire::{Clock, NodeId, Rng, Time, codec};
 
 use crate::beats::{Beats, Haste, Spacing, Work};
-use crate::breather::{Breather, WIDEST_SPACING};
+use crate::breather::Breather;
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::job::Outcome;
@@ -279,7 +279,7 @@ impl<S: Store> Node<S> {
         Spacing {
             usual: cx.limits.batch_spacing(),
             own: cx.breather.spacing(),
-            peers: cx.peers.wanted_batch_spacing().min(WIDEST_SPACING),
+            peers: cx.peers.wanted_batch_spacing(),
         }
     }
 

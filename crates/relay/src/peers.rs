@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tessellate_wire::ids::common_shards;
+use tessellate_wire::ids::{RELAYS, common_shards};
 use tessellate_wire::peer::{Load, Pong};
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
 
@@ -54,13 +54,13 @@ impl Peer {
         self.is_up.then_some(self.round_trip)
     }
 
+    pub fn is_busy(&self) -> bool {
+        self.is_up && self.load >= Load::Busy
+    }
+
     /// How far behind it seems to be in handling what it is sent.
     pub fn lag(&self, now: Time) -> Duration {
-        self.lateness(now).max(if self.is_up && self.load >= Load::Busy {
-            LAG_WHEN_BUSY
-        } else {
-            Duration::ZERO
-        })
+        self.lateness(now).max(if self.is_busy() { LAG_WHEN_BUSY } else { Duration::ZERO })
     }
 
     fn lateness(&self, now: Time) -> Duration {
@@ -115,16 +115,21 @@ impl Peers {
     /// Whether the relay answers, but has a node that is busy or silent.
     pub fn is_partly_busy(&self, relay: RelayId) -> bool {
         self.nearest_round_trip(relay).is_some()
-            && self.iter().any(|(node, peer)| node.relay == relay && (!peer.is_up || peer.load >= Load::Busy))
+            && self.iter().any(|(node, peer)| node.relay == relay && (!peer.is_up || peer.is_busy()))
     }
 
     pub fn is_swamped(&self, relay: RelayId) -> bool {
         self.all_answering(relay, |peer| peer.load == Load::Swamped)
     }
 
-    /// The widest that any peer which answers has asked for.
+    /// The widest that two relays have asked for, so that no single one can slow the others' edits.
     pub fn wanted_batch_spacing(&self) -> Duration {
-        self.0.values().filter(|peer| peer.is_up).map(|peer| peer.batch_spacing).max().unwrap_or_default()
+        let mut wanted = [Duration::ZERO; RELAYS];
+        for (node, peer) in self.iter().filter(|(_, peer)| peer.is_up) {
+            wanted[node.relay.index()] = wanted[node.relay.index()].max(peer.batch_spacing);
+        }
+        wanted.sort_unstable();
+        wanted[RELAYS - 2]
     }
 
     /// A message has come from the node. Returns whether it is a peer.

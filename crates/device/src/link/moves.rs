@@ -255,6 +255,10 @@ impl Link {
             self.adopt(connection, now);
         } else {
             self.drop_attempt(connection);
+            // Where others are busy too, each further complaint would only cost them a round of handshakes.
+            if is_busy && self.goal(now) == Some(Goal::Session) {
+                self.settles_at = self.settles_at.max(now + SETTLE_IN * self.strain.factor(now).min(2));
+            }
         }
         is_wanted
     }

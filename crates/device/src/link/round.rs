@@ -233,7 +233,7 @@ impl Link {
             }
             Goal::Relief => {
                 let others = self.relay().into_iter().flat_map(RelayId::others);
-                others.filter(|relay| !self.is_swamped(*relay)).collect()
+                others.filter(|relay| !self.is_busy(*relay)).collect()
             }
             _ => RelayId::ALL.into_iter().filter(|relay| Some(*relay) != self.relay()).collect(),
         };

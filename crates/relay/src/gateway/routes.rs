@@ -9,6 +9,7 @@ use tessellate_wire::ids::SHARDS;
 use tessellate_wire::{NodeId, RelayId, Shard};
 
 use crate::context::Context;
+use crate::peers::Peer;
 
 /// What a gateway knows of an owner.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,6 +43,8 @@ pub struct Review {
     pub to_probe: BTreeSet<NodeId>,
     /// Whether links to other relays' owners are still of use.
     pub looks_abroad: bool,
+    /// Whether a better owner was passed over for now.
+    pub is_put_off: bool,
 }
 
 impl Default for Routes {
@@ -62,7 +65,10 @@ impl Routes {
             let Some(owner) = route else { continue };
             let still_owns = cx.federation.owner(owner.relay, shard) == *owner;
             let best = choose(cx, shard, &health);
-            if !still_owns || rank(cx, shard, best, &health) < rank(cx, shard, *owner, &health) {
+            let is_better = rank(cx, shard, best, &health) < rank(cx, shard, *owner, &health);
+            let is_put_off = is_better && health(*owner) == Health::Lagging && is_move_futile(cx, best);
+            review.is_put_off |= is_put_off;
+            if !still_owns || is_better && !is_put_off {
                 review.left.insert(std::mem::replace(owner, best));
             }
             if health(*owner) == Health::Lagging {
@@ -86,6 +92,11 @@ pub fn choose(cx: &Context, shard: Shard, health: impl Fn(NodeId) -> Health) -> 
     let distance = |owner: NodeId| cx.peers.nearest_round_trip(owner.relay).unwrap_or(Duration::MAX);
     let owners = RelayId::ALL.into_iter().map(|relay| cx.federation.owner(relay, shard));
     owners.min_by_key(|owner| (rank(cx, shard, *owner, &health), distance(*owner))).unwrap_or(home)
+}
+
+/// Where every node is short of time, a stand-in soon lags under its guests, and the restarts keep them all behind.
+fn is_move_futile(cx: &Context, stand_in: NodeId) -> bool {
+    cx.breather.is_winded() && cx.peers.get(stand_in).is_some_and(Peer::is_busy)
 }
 
 fn rank(cx: &Context, shard: Shard, owner: NodeId, health: impl Fn(NodeId) -> Health) -> Rank {

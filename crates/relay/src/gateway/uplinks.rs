@@ -28,6 +28,8 @@ pub struct Uplinks {
     routes: Routes,
     /// Some owner's health, or a map, has changed since the routes were last reviewed.
     has_news: bool,
+    /// The last review has to be repeated at the next tick.
+    is_put_off: bool,
 }
 
 #[derive(Default)]
@@ -103,6 +105,7 @@ impl Uplinks {
             return BTreeSet::new();
         }
         let mut review = self.routes.review(cx, |owner| self.links.health(cx, owner));
+        self.is_put_off = review.is_put_off;
         review.to_probe.remove(&cx.id);
         review.to_probe.into_iter().for_each(|owner| _ = self.links.open(cx, owner));
         if !review.looks_abroad {
@@ -155,6 +158,7 @@ impl Uplinks {
     }
 
     pub fn keep_alive(&mut self, cx: &mut Context) {
+        self.has_news |= self.is_put_off;
         for (owner, link) in &mut self.links.remote {
             link.end.owes_frame = true;
             if cx.now() - link.end.heard_at > SILENCE {

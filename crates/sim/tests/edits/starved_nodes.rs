@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
-use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::Down;
 use tessellate_wire::peer::{Load, PeerMessage};
+use tessellate_wire::{GroupId, NodeId};
 
-use crate::{meter, move_to, relay_of, team};
+use crate::{message_to, meter, move_to, pin, relay_of, team};
 
 fn is_from(packet: &Packet, seats: &[usize]) -> bool {
     seats.iter().any(|seat| packet.from.relay() == Some(relay(*seat)))
@@ -72,11 +72,11 @@ fn a_relay_that_is_slow_to_save_is_not_left_for_a_busy_one() {
     });
     let dials = count_dials(&mut world, ann, &[1, 2, 3, 4]);
     world.set(ann, group, "key", "1");
-    for _ in 0..200 {
+    for _ in 0..320 {
         world.run_for(ms(50));
         assert_eq!(relay_of(&world, ann), Some(relay(0)));
     }
-    assert!(dials() > 0);
+    assert_eq!(dials(), 4, "one round is enough");
 }
 
 #[test]
@@ -100,39 +100,30 @@ fn a_relay_is_not_blamed_at_once_for_the_silence_of_busy_witnesses() {
 }
 
 #[test]
-fn origins_send_fewer_batches_while_a_peer_is_behind_and_for_no_longer() {
+fn origins_send_fewer_batches_while_two_relays_are_behind_and_for_no_longer() {
     let mut world = World::new(4);
     let ([ann], group) = team(&mut world);
-    let peer = world.federation().owner(relay(1), group.shard());
+    let [peer, other] = [1, 2].map(|seat| world.federation().owner(relay(seat), group.shard()));
     let batches = meter(&mut world, move |packet| {
         usize::from(
             matches!(packet.message, Message::Peer(PeerMessage::Batch(_))) && packet.to == peer.into(),
         )
     });
-    let batches_in_a_second = |world: &mut World, is_behind: bool| {
+    let batches_in_a_second = |world: &mut World, behind: &[NodeId]| {
         batches.set(0);
         for _ in 0..200 {
-            if is_behind {
-                world.feed_node(peer, |node| node.note_behind());
-            }
+            behind.iter().for_each(|node| world.feed_node(*node, |node| node.note_behind()));
             world.set(ann, group, "typing", "1");
             world.run_for(ms(5));
         }
         batches.get()
     };
-    batches_in_a_second(&mut world, true);
-    assert!(batches_in_a_second(&mut world, true) < 40);
+    batches_in_a_second(&mut world, &[peer]);
+    assert!(batches_in_a_second(&mut world, &[peer]) > 150, "one relay may be lying");
+    batches_in_a_second(&mut world, &[peer, other]);
+    assert!(batches_in_a_second(&mut world, &[peer, other]) < 40);
     world.run_for(Duration::from_secs(15));
-    assert!(batches_in_a_second(&mut world, false) > 150);
-
-    world.tamper(|packet| {
-        if let Message::Peer(PeerMessage::Pong(pong)) = &mut packet.message {
-            pong.batch_spacing_ms = u8::MAX;
-        }
-        Fate::Deliver
-    });
-    world.run_for(ms(1000));
-    assert!(batches_in_a_second(&mut world, false) > 25, "a liar gets no more than an honest peer");
+    assert!(batches_in_a_second(&mut world, &[]) > 150);
 }
 
 /// It then has no batch that waits, and so cannot tell how much it fails to pass on.
@@ -150,4 +141,41 @@ fn an_owner_that_drops_every_batch_tells_its_gateways_that_it_lags() {
         world.run_for(ms(100));
     }
     assert_eq!(warnings.get(), 1);
+}
+
+#[test]
+fn a_gateway_that_is_short_of_time_restarts_no_session_for_a_busy_stand_in() {
+    let mut world = World::new(6);
+    let ([ann], group) = team(&mut world);
+    pin(&mut world, ann, relay(0));
+    let [owner, peer] = [0, 1].map(|seat| world.federation().owner(relay(seat), group.shard()));
+    let restarts_in_overload = |world: &mut World| {
+        let restarts =
+            meter(world, move |packet| usize::from(message_to(packet, ann) == Some(&ToDevice::Restart)));
+        for _ in 0..30 {
+            world.feed_node(owner, |node| node.handle_late_peer_frame(peer, &[]));
+            world.run_for(ms(100));
+        }
+        restarts.get()
+    };
+    starve(&mut world, &[1, 2, 3, 4], Duration::ZERO);
+    assert_eq!(restarts_in_overload(&mut world), 0);
+    world.stop_tampering();
+    assert_eq!(restarts_in_overload(&mut world), 1);
+}
+
+#[test]
+fn an_editor_that_hears_that_all_relays_are_busy_dials_none() {
+    let mut world = World::new(7);
+    let ([ann], group) = team(&mut world);
+    starve(&mut world, &[0, 1, 2, 3, 4], Duration::ZERO);
+    world.run_for(ms(1000));
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Saved(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let dials = count_dials(&mut world, ann, &[1, 2, 3, 4]);
+    world.set(ann, group, "key", "1");
+    world.run_for(Duration::from_secs(3));
+    assert_eq!(dials(), 0);
 }
