@@ -69,3 +69,5 @@ a read, and it touches pledges and fences. Merging unsaved edits before they are
 
 - **Spreading a dead relay's devices.** At the peak nearly every device has a board in use, so letting idle ones wait gains little. I did not reproduce that case.
 - **The mixed phase of `faults.toml`**, which stalls 5.2 s with up to three faults at once.
+
+What the audit found next is in [the third round](editors-beside-starved-nodes.md).
