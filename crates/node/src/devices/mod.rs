@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use mio::event::Event;
 use mio::{Interest, Registry, Token};
+use smallvec::SmallVec;
 use tessellate_relay::{Node, SessionId};
 use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
@@ -40,6 +41,23 @@ pub struct Devices {
     closing: VecDeque<(Instant, SessionId)>,
     unfinished_bytes: usize,
     scratch: Scratch,
+}
+
+/// A connection that is lent to whichever thread sends its frames.
+struct Write {
+    session: SessionId,
+    connection: Connection,
+    frames: SmallVec<[Bytes; 1]>,
+    written: io::Result<usize>,
+}
+
+impl Write {
+    fn run(&mut self) {
+        self.written = self.frames.iter().try_fold(0, |bytes, frame| {
+            self.connection.queue(frame);
+            Ok(bytes + self.connection.flush()?)
+        });
+    }
 }
 
 impl Devices {
@@ -126,16 +144,12 @@ impl Devices {
         mut frames: Vec<(SessionId, Bytes)>,
     ) {
         frames.sort_by_key(|(session, _)| *session);
-        let mut writes: Vec<_> = (frames.chunk_by(|one, next| one.0 == next.0))
-            .filter_map(|frames| Some((self.connections.remove_entry(&frames[0].0)?, frames, Ok(0))))
-            .collect();
-        writers.for_each(&mut writes, |((_, connection), frames, written)| {
-            *written = frames.iter().try_fold(0, |bytes, (_, frame)| {
-                connection.queue(frame);
-                Ok(bytes + connection.flush()?)
-            });
+        let writes = frames.chunk_by_mut(|one, next| one.0 == next.0).filter_map(|frames| {
+            let (session, connection) = self.connections.remove_entry(&frames[0].0)?;
+            let frames = frames.iter_mut().map(|(_, frame)| std::mem::take(frame)).collect();
+            Some(Write { session, connection, frames, written: Ok(0) })
         });
-        for ((session, connection), _, written) in writes {
+        for Write { session, connection, written, .. } in writers.write_all(writes.collect(), Write::run) {
             let is_closing = connection.is_closing();
             self.connections.insert(session, connection);
             self.report_written(core, session, is_closing, written);

@@ -3,7 +3,7 @@
 //! Writes are half of a full gateway's work, and the only part that needs nothing of the core.
 
 use std::num::NonZeroUsize;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, mpsc};
 
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 
@@ -28,20 +28,30 @@ impl Writers {
         Ok(Writers { helpers: (count > 0).then(|| builder.build()).transpose()? })
     }
 
-    /// Returns when all are done. The calling thread takes part.
-    pub fn for_each<T: Send>(&self, writes: &mut [T], write: impl Fn(&mut T) + Sync) {
-        let wanted = (writes.len() / WRITES_PER_THREAD).saturating_sub(1);
+    /// Returns them done, in any order. The calling thread takes part, and waits for no helper that has yet to begin.
+    pub fn write_all<T: Send + 'static>(&self, mut writes: Vec<T>, write: fn(&mut T)) -> Vec<T> {
+        let (count, wanted) = (writes.len(), (writes.len() / WRITES_PER_THREAD).saturating_sub(1));
         let Some(helpers) = self.helpers.as_ref().filter(|_| wanted > 0) else {
-            return writes.iter_mut().for_each(write);
+            writes.iter_mut().for_each(write);
+            return writes;
         };
-        let chunks = Mutex::new(writes.chunks_mut(WRITES_AT_ONCE));
-        let next = || chunks.lock().ok()?.next();
-        let work = || std::iter::from_fn(next).flatten().for_each(&write);
-        helpers.in_place_scope(|scope| {
-            (0..wanted.min(helpers.current_num_threads())).for_each(|_| scope.spawn(|_| work()));
-            work();
-        });
+        let (waiting, (finish, done)) = (Arc::new(Mutex::new(writes)), mpsc::channel());
+        let work = move || {
+            while let Some(mut some) = take_some(&waiting) {
+                some.iter_mut().for_each(write);
+                finish.send(some).expect("the caller waits for every write");
+            }
+        };
+        (0..wanted.min(helpers.current_num_threads())).for_each(|_| helpers.spawn(work.clone()));
+        work();
+        done.iter().flatten().take(count).collect()
     }
+}
+
+fn take_some<T>(waiting: &Mutex<Vec<T>>) -> Option<Vec<T>> {
+    let mut waiting = waiting.lock().ok().filter(|waiting| !waiting.is_empty())?;
+    let rest = waiting.len().saturating_sub(WRITES_AT_ONCE);
+    Some(waiting.drain(rest..).collect())
 }
 
 #[cfg(test)]
@@ -51,23 +61,35 @@ mod tests {
 
     use super::*;
 
+    fn are_all_on_this_thread(writers: &Writers, count: usize) -> bool {
+        let done = writers.write_all(vec![None::<ThreadId>; count], |by| *by = Some(current().id()));
+        done == vec![Some(current().id()); count]
+    }
+
     #[test]
     fn a_few_writes_stay_on_the_calling_thread() {
-        let mut writes: Vec<Option<ThreadId>> = vec![None; 2 * WRITES_PER_THREAD - 1];
-        Writers::with_helpers(2).unwrap().for_each(&mut writes, |by| *by = Some(current().id()));
-        assert!(writes.iter().all(|by| *by == Some(current().id())));
+        assert!(are_all_on_this_thread(&Writers::with_helpers(2).unwrap(), 2 * WRITES_PER_THREAD - 1));
+    }
+
+    #[test]
+    fn a_helper_that_gets_no_time_is_not_waited_for() {
+        let (writers, (_release, held)) = (Writers::with_helpers(1).unwrap(), mpsc::channel::<()>());
+        writers.helpers.as_ref().unwrap().spawn(move || _ = held.recv());
+        assert!(are_all_on_this_thread(&writers, 1000));
     }
 
     #[test]
     fn many_writes_are_each_made_once_by_three_threads_at_a_time() {
-        let mut writes: Vec<(usize, u32)> = (0..1000).map(|index| (index, 0)).collect();
-        let all_three = Barrier::new(3);
-        Writers::with_helpers(2).unwrap().for_each(&mut writes, |(index, times)| {
-            if *index < 3 * WRITES_AT_ONCE {
-                all_three.wait();
-            }
-            *times += 1;
-        });
-        assert!(writes.iter().all(|(_, times)| *times == 1));
+        static ALL_THREE: Barrier = Barrier::new(3);
+        let writes = (0..1000).map(|index| (index, 0)).collect();
+        let mut done =
+            Writers::with_helpers(2).unwrap().write_all(writes, |(index, times): &mut (usize, u32)| {
+                if *index >= 1000 - 3 * WRITES_AT_ONCE {
+                    ALL_THREE.wait();
+                }
+                *times += 1;
+            });
+        done.sort_unstable();
+        assert!(done.into_iter().eq((0..1000).map(|index| (index, 1))));
     }
 }
