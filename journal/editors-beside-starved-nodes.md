@@ -34,7 +34,7 @@ The record of the audit cannot show which of these its editor met. The first fit
 | | Longest stall, s | Caught up after, s |
 |---|---|---|
 | Three loops, before (6038b8e) | 15.2 | 295 |
-| Three loops, after | 2.4 | 72 |
+| Three loops, after | 2.4, 2.2 | 72, 100 |
 | Five loops, before | 7.4 | 107 |
 | Four loops, part of the way: devices' patience unchanged, and the socket not read first | 3.9 | Not in 120 |
 | Four loops, after | 1.6, 2.0 | Not measured |
@@ -42,6 +42,8 @@ The record of the audit cannot show which of these its editor met. The first fit
 The load ended 65 s after the replacement in the first two rows and 35 s after it in the next two, so only the first two can be compared.
 
 "Busy" and "swamped" are now two levels of one `Load`. "Lagging" stays apart, as it is no third level: a full disk is swamped and still serves what it has, and it must travel in order with a link's frames.
+
+The audit's own rig, on c874b07, still failed on time. A shard move took 72 s, and editors stalled 4.5 s just after three paused relays resumed. I traced neither.
 
 ## Is unfinished work ever stuck?
 
@@ -65,11 +67,11 @@ I had expected copies of edits to be the cause, and they were not: devices resen
 In the fourth row, dials after the load were 25 to 40 a second. In the fifth they were still 300 to 400 while the loops ran, since silent relays are dialled too.
 The crowding differed between runs, so the times prove no gain. Asking again for receipts without appending is still not built. It would not help after a move, and a move is when most copies are made.
 
-One run of 6038b8e ended with a single device that had not synced for 160 s. Three relays were still starved then, and one had not caught up. It had no tracing, and I did not see it again.
+One run of 6038b8e ended with a single device that had not synced for 160 s. Three relays were still starved then, and one had not caught up. It had no tracing. The new code did not show it in two runs of that seed.
 
 ## The mixed phase of `faults.toml`
 
-It stalled 8.0 s on c874b07, in a run that was void for 55 ms of generator lag. São Paulo's editors meet three faults in a row. This is one of them, whose edit waited 6.4 s for its receipts:
+It stalled 8.0 s on c874b07 and 8.4 s on 06b20eb, in runs that were void for 55 and 60 ms of generator lag. São Paulo's editors meet three faults in a row. This is one of them, whose edit waited 6.4 s for its receipts:
 
 | Second | |
 |---|---|
@@ -80,3 +82,6 @@ It stalled 8.0 s on c874b07, in a run that was void for 55 ms of generator lag. 
 | 14.1 | It leaves for Sydney, the one relay that is not busy, and is saved at 15.0. |
 
 About 2 s of that is not forced: the dead stand-in, and a last move that threw away a submission under way. Neither is mended.
+
+The restart of all five stalled 3.8 s in the first of those runs and 6.3 s in the second. There Sydney's gateway restarted its sessions three times in 1.1 s, presumably for one stand-in after another.
+One run each cannot say whether the change between them is to blame.
