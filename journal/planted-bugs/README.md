@@ -1,7 +1,7 @@
 # Planted bugs
 
 Each patch here breaks one rule. `run.sh` applies them one at a time to a copy of `HEAD` and runs seeds until one fails that
-passes without the patch. If none does, it tries the scripts in `crates/sim/tests`: `narrow_races.rs`, `hidden_votes.rs` and `edits/`.
+passes without the patch. If none does, it tries the scripts in `crates/sim/tests`: `narrow_races.rs`, `hidden_votes.rs`, `edits/` and `membership/`.
 Seeds shift as the code changes, so the numbers are from one run.
 
 | Bug | First seed | Caught by |

@@ -30,7 +30,7 @@ first_catch() {
 # Prints the first of the scripted scenarios that fails.
 failing_script() {
     local results
-    results=$(cargo test --profile quick -p tessellate-sim --no-fail-fast --test narrow_races --test hidden_votes --test edits 2>/dev/null || true)
+    results=$(cargo test --profile quick -p tessellate-sim --no-fail-fast --test narrow_races --test hidden_votes --test edits --test membership 2>/dev/null || true)
     grep -m1 -o '^test .* FAILED' <<<"$results"
 }
 

@@ -83,7 +83,13 @@ impl Acceptor {
 
     /// The current slot has a certificate. The promise carries over to the next.
     pub fn advance(&mut self) {
-        self.0.slot += 1;
+        self.advance_past(self.slot());
+    }
+
+    /// The current slot or a later one has a certificate, and so has every slot before it.
+    pub fn advance_past(&mut self, slot: u64) {
+        assert!(slot >= self.slot(), "an acceptor never goes back");
+        self.0.slot = slot + 1;
         self.0.voted.clear();
     }
 

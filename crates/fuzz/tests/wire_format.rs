@@ -8,7 +8,7 @@ use tessellate_group::{Action, EpochHeader, Mail};
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::encode;
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::record::{Fence, Header, SnapshotNotice};
+use tessellate_wire::record::{Cut, Fence, Header, SnapshotNotice};
 
 #[test]
 fn every_message_keeps_its_bytes() {
@@ -18,6 +18,7 @@ fn every_message_keeps_its_bytes() {
         lines::<PeerMessage>(),
         lines::<Header>(),
         lines::<Fence>(),
+        lines::<Cut>(),
         lines::<SnapshotNotice>(),
         lines::<Action>(),
         lines::<Mail>(),

@@ -19,6 +19,8 @@ pub enum Error {
     /// The caller must fetch the value with its Welcome.
     #[error("the epoch's Welcome is not attached")]
     WelcomeMissing,
+    #[error("the epoch follows another history of the group")]
+    OtherHistory,
     #[error("this device is not a member of the group")]
     NotMember,
     /// See [`crate::Status::LockedOut`].

@@ -15,7 +15,7 @@ impl EpochValue {
 
     /// The same epoch with a Welcome that relays accept and that no newcomer can open.
     pub fn with_unusable_welcome(&self, committer: &Identity) -> Result<EpochValue, Error> {
-        let mut welcome = self.open_welcome()?;
+        let (mut welcome, _) = self.open_welcome()?;
         welcome.secrets = with_last_bit_flipped(&welcome.secrets).into();
         Ok(EpochValue { welcome: Some(encode(&welcome).into()), ..self.clone() }.signed_again(committer))
     }
@@ -96,7 +96,7 @@ mod tests {
     #[test]
     fn relays_refuse_a_signed_welcome_that_would_mislead_a_newcomer() {
         let (committer, relay, value) = proposal();
-        let honest = || value.open_welcome().unwrap();
+        let honest = || value.open_welcome().unwrap().0;
         let flipped = |part: &[u8]| with_last_bit_flipped(part).into();
         for welcome in [
             Welcome { tree: flipped(&honest().tree), ..honest() },

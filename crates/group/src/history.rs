@@ -37,6 +37,12 @@ impl History {
         HistoryDigest::EMPTY.extended(&self.hashes, &self.links)
     }
 
+    /// Whether the first epochs had the keys that `digest` stands for. Two branches of a fork share no key.
+    pub fn begins_with(&self, epochs: u64, digest: HistoryDigest) -> bool {
+        let first = self.hashes.get(..epochs as usize);
+        first.is_some_and(|first| HistoryDigest::EMPTY.extended(first, &[]).hashes == digest.hashes)
+    }
+
     pub fn push(&mut self, key_hash: Hash, links: &[KeyLink]) {
         self.hashes.push(key_hash);
         self.links.extend(links);
@@ -72,6 +78,17 @@ impl Keys {
         self.unlinked.insert(self.by_epoch.len() as u64);
         self.by_epoch.push(key);
         self.follow_links(first_new_link);
+    }
+
+    /// Adds the keys of a state from earlier in the same history.
+    pub fn absorb(&mut self, earlier: &Keys) {
+        self.by_epoch.iter_mut().zip(&earlier.by_epoch).for_each(|(key, known)| *key = key.or(*known));
+        self.follow_links(0);
+    }
+
+    /// Whether links lead from the newest key to every other.
+    pub fn is_unbroken(&self) -> bool {
+        self.unlinked.len() <= 1
     }
 
     pub fn get(&self, epoch: u64) -> Option<ContentKey> {

@@ -38,7 +38,7 @@ pub enum Action {
     Leave,
     /// Admins.
     SetRole { user: UserId, role: Role },
-    /// Made by [`crate::Member::update_key`].
+    /// What releases before 0.3.0 made in place of `Rotate`.
     UpdateKey(KeyUpdate),
     /// Gives a locked-out author a new leaf. Use the last-resort package.
     Rejoin(KeyPackage),
@@ -52,6 +52,9 @@ pub enum Action {
     SetTitle { epoch: u64, sealed: Bytes },
     /// Admins. No epoch follows.
     Delete,
+    /// Made by [`crate::Member::update_key`]. Checkpoints seat the author from `standby`, whose keys are as
+    /// new as the update's.
+    Rotate { update: KeyUpdate, standby: Box<KeyPackage> },
 }
 
 /// A new MLS leaf. Unlike an MLS Update proposal, it is good in any later epoch.

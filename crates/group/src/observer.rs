@@ -40,6 +40,15 @@ impl Observer {
         advance(&self.roster, Some(&self.mls), value)
     }
 
+    /// The state after a certified checkpoint, from its Welcome alone. `known` is any earlier state held.
+    pub fn resume(known: Option<&Observer>, checkpoint: &EpochValue) -> Result<Observer, Error> {
+        require(checkpoint.is_checkpoint(), "the epoch is no checkpoint")?;
+        let (welcome, roster) =
+            checkpoint.open_welcome_after(known.map_or(&Roster::empty(), Observer::roster))?;
+        let mls = Public::observe(&welcome.group_info, Some(&welcome.tree))?;
+        Ok(Observer { roster, mls, welcome: checkpoint.welcome.clone() })
+    }
+
     pub fn roster(&self) -> &Roster {
         &self.roster
     }

@@ -49,7 +49,7 @@ impl Step {
             _ => before.seat(header.committer).ok_or(Error::Invalid("the committer is not a member"))?.user,
         };
         let fresh = match &body.basis {
-            Basis::Previous => None,
+            Basis::Previous | Basis::Checkpoint { .. } => None,
             Basis::Founding { group_info, .. } | Basis::Reset { group_info, .. } => {
                 Some(Public::start(group_info, user, header.committer)?)
             }
@@ -64,7 +64,10 @@ impl Step {
             (decision, commit)
         };
         decision.changes.has_plain_path = header.rules == 1;
-        require(header.welcome.is_some() == decision.has_newcomers, "a Welcome goes with newcomers")?;
+        require(
+            header.welcome.is_some() == decision.has_welcome,
+            "a Welcome goes with newcomers and checkpoints",
+        )?;
         require(body.secrets.is_some() != decision.rekeyed.is_empty(), "secrets go with new leaves")?;
         let encoded_roster = decision.record_key(header.key, header.link);
         require(part_hash(&encoded_roster) == header.roster, "the committer reached another roster")?;

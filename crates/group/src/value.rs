@@ -8,7 +8,7 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Signable, Signature, decode, enco
 
 use crate::error::require;
 use crate::history::History;
-use crate::{Action, Error, KeyLink, KeyPackage, RULES_VERSION};
+use crate::{Action, Error, KeyLink, KeyPackage, RULES_VERSION, Roster};
 
 /// Signed as a whole, since MLS's own signature leaves a commit's tags open to tampering.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,8 +55,19 @@ pub(crate) struct Body {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Basis {
     Previous,
-    Founding { group_info: Bytes, founder: Credential, actions: Vec<Action> },
-    Reset { group_info: Bytes, packages: Vec<KeyPackage> },
+    Founding {
+        group_info: Bytes,
+        founder: Credential,
+        actions: Vec<Action>,
+    },
+    Reset {
+        group_info: Bytes,
+        packages: Vec<KeyPackage>,
+    },
+    /// The previous group, with last-resort packages for the seats that have no standby.
+    Checkpoint {
+        packages: Vec<KeyPackage>,
+    },
 }
 
 /// All that a newcomer needs. Relays check every part but `secrets`.
@@ -127,10 +138,29 @@ impl EpochValue {
         EpochValue { welcome: None, ..self.clone() }
     }
 
-    pub(crate) fn open_welcome(&self) -> Result<Welcome, Error> {
+    /// Whether every seat can start from this epoch's Welcome, so that no earlier epoch is needed.
+    pub fn is_checkpoint(&self) -> bool {
+        decode(&self.body).is_ok_and(|body: Body| matches!(body.basis, Basis::Checkpoint { .. }))
+    }
+
+    /// The Welcome and the roster in it, both checked against the header.
+    pub(crate) fn open_welcome(&self) -> Result<(Welcome, Roster), Error> {
+        self.check_but_for_body()?;
         let welcome: Welcome = decode(self.welcome.as_ref().ok_or(Error::WelcomeMissing)?)?;
         require(part_hash(&welcome.roster) == self.header.roster, "the Welcome holds another roster")?;
-        Ok(welcome)
+        let mut roster: Roster = decode(&welcome.roster)?;
+        require(roster.epoch() == self.header.epoch, "the Welcome is for another epoch")?;
+        require(roster.history == welcome.history.digest(), "the Welcome holds other keys")?;
+        roster.settle(self);
+        Ok((welcome, roster))
+    }
+
+    /// Like [`EpochValue::open_welcome`], for someone who has followed the group as far as `known`.
+    pub(crate) fn open_welcome_after(&self, known: &Roster) -> Result<(Welcome, Roster), Error> {
+        let (welcome, roster) = self.open_welcome()?;
+        require(roster.epoch() >= known.next_epoch(), "the Welcome is not for a later epoch")?;
+        let follows = welcome.history.begins_with(known.next_epoch(), known.history);
+        if follows { Ok((welcome, roster)) } else { Err(Error::OtherHistory) }
     }
 
     pub fn to_wire(&self) -> Value {

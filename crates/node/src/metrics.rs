@@ -34,6 +34,7 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("records_copied_total", "Records copied live from other relays.", core.records_copied),
         ("records_repaired_total", "Records fetched by repair.", core.records_repaired),
         ("records_trimmed_total", "Records dropped under a confirmed snapshot.", core.records_trimmed),
+        ("epochs_dropped_total", "Epochs dropped under a checkpoint.", core.epochs_dropped),
         ("deliveries_total", "Live records handed to devices.", core.deliveries),
         ("backfill_bytes_total", "Bytes of history served to devices.", core.backfill_bytes),
         ("refusals_total", "Requests refused.", core.refusals),

@@ -59,6 +59,10 @@ pub struct Limits {
     pub snapshot_after_records: u64,
     /// How long a confirmed snapshot stands before the records under it are dropped.
     pub trim_grace_s: u64,
+    /// How long a group's checkpoint stands before the epochs under it are dropped.
+    pub keep_epochs_s: u64,
+    /// With this many of a group's intents in its own logs, a relay has all drop those that are spent.
+    pub cut_after_intents: u64,
 }
 
 impl Limits {
@@ -91,6 +95,8 @@ impl Default for Limits {
             write_spacing_us: 4_000,
             snapshot_after_records: 5_000,
             trim_grace_s: 120,
+            keep_epochs_s: 90 * 24 * 3600,
+            cut_after_intents: 16,
         }
     }
 }

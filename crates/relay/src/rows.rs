@@ -14,6 +14,7 @@ pub enum Table {
     Certificates = b'C',
     Standing = b'E',
     Forks = b'F',
+    Horizons = b'H',
     Intents = b'I',
     Losses = b'L',
     Seats = b'M',
@@ -32,6 +33,8 @@ pub enum Table {
     Boots = b'b',
     /// A feed sequence, to the topics that changed.
     Changes = b'c',
+    /// A group, to the cuts that its logs of intents begin at.
+    Cuts = b'd',
     /// The feed's own state.
     Feed = b'f',
     /// The log that a clean shutdown left ready to continue.

@@ -18,6 +18,7 @@ pub struct Status {
     pub records_copied: u64,
     pub records_repaired: u64,
     pub records_trimmed: u64,
+    pub epochs_dropped: u64,
     pub deliveries: u64,
     pub backfill_bytes: u64,
     pub refusals: u64,

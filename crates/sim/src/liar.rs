@@ -2,15 +2,18 @@
 
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use tessellate_group::EpochValue;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{Accept, Certificate, Epoch, EpochPeerMessage, EpochReply, EpochRequest};
-use tessellate_wire::epoch::{Incarnations, Promise, Promised, Value, Voted};
+use tessellate_wire::epoch::{Incarnations, Promise, Promised, Trimmed, Value, Voted};
 use tessellate_wire::log::{LogId, Records, Run};
 use tessellate_wire::peer::{BatchEntry, PeerMessage};
 use tessellate_wire::receipt::{SavedProof, Stored, Taken};
-use tessellate_wire::record::Record;
-use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{Map, RelayId, RelaySigned, RelaySigner, Rng, Topic, merkle};
+use tessellate_wire::record::{Cut, Record};
+use tessellate_wire::repair::{RepairMessage, TopicPage};
+use tessellate_wire::{
+    DeviceId, GroupId, Map, RelayId, RelaySigned, RelaySigner, Rng, Topic, encode, merkle,
+};
 
 use crate::{Fate, Message, Packet, Place, World};
 
@@ -38,6 +41,10 @@ pub enum Lie {
     DropPromises,
     /// Gives devices the first two logs of a topic under each other's names.
     Misname,
+    /// Says that it has dropped epochs: it offers a checkpoint in their place, or says that a device has no seat.
+    FakeTrimmed,
+    /// Cuts its logs of intents at their ends, and says the same of the others' logs.
+    CutTooSoon,
 }
 
 struct Liar {
@@ -51,6 +58,9 @@ struct Liar {
     /// For each topic, the names to swap. Empty if it is honest about that topic's.
     misnamed: Map<Topic, Vec<LogId>>,
     incarnations: Incarnations,
+    /// The latest that it has passed on whole.
+    checkpoints: Map<GroupId, Epoch>,
+    devices: Map<Place, DeviceId>,
 }
 
 impl World {
@@ -70,6 +80,12 @@ impl World {
             directories,
             misnamed,
             incarnations,
+            checkpoints: Map::default(),
+            devices: self
+                .devices()
+                .into_iter()
+                .map(|device| (device.into(), self.device_id(device)))
+                .collect(),
         };
         self.tamper(move |packet| {
             match (packet.from.relay() == Some(relay), packet.to.relay() == Some(relay)) {
@@ -126,6 +142,7 @@ impl Liar {
         {
             return Fate::Drop;
         }
+        self.fake_trimmed(packet);
         let is_second_audience = match packet.to {
             Place::Device(_) => self.rng.random(),
             place => place.relay().is_some_and(|relay| relay.index() % 2 == 0),
@@ -189,6 +206,7 @@ impl Liar {
             }
             PeerMessage::Repair(RepairMessage::Pulled { pages, .. }) => {
                 for page in pages {
+                    self.cut_too_soon(page);
                     page.runs
                         .iter_mut()
                         .for_each(|run| self.retell(&page.holding.topic, run, is_second_audience));
@@ -199,6 +217,50 @@ impl Liar {
             _ => {}
         }
         true
+    }
+
+    fn fake_trimmed(&mut self, packet: &mut Packet) {
+        match &mut packet.message {
+            Message::Peer(PeerMessage::Epoch(message)) => {
+                let EpochPeerMessage::Epochs { group, epochs, .. } = message else { return };
+                let is_checkpoint = |epoch: &&Epoch| {
+                    EpochValue::from_wire(&epoch.value).is_ok_and(|value| value.is_checkpoint())
+                };
+                self.checkpoints
+                    .extend(epochs.iter().rfind(is_checkpoint).map(|epoch| (*group, epoch.clone())));
+                if let Some(checkpoint) =
+                    self.checkpoints.get(group).cloned().filter(|_| self.tells(Lie::FakeTrimmed))
+                {
+                    *message = EpochPeerMessage::Checkpoint(Box::new(checkpoint));
+                }
+            }
+            Message::ToDevice(ToDevice::Epoch { group, reply }) => {
+                let EpochReply::Epochs { newest, .. } = *reply else { return };
+                if self.tells(Lie::FakeTrimmed) {
+                    let checkpoint = self.checkpoints.get(group).cloned().filter(|_| self.rng.random());
+                    let first = checkpoint.as_ref().map_or(newest, Epoch::number);
+                    let unseated = self.devices.get(&packet.to).copied();
+                    let notice = self.signer.sign(Trimmed { group: *group, first, unseated });
+                    *reply = EpochReply::Trimmed {
+                        notice,
+                        checkpoint: checkpoint.map(|epoch| Box::new(epoch.into())),
+                    };
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn cut_too_soon(&mut self, page: &mut TopicPage) {
+        let Topic::Intents(group) = page.holding.topic else { return };
+        if self.tells(Lie::CutTooSoon) {
+            let heads = &page.holding.heads;
+            let own = heads.iter().copied().filter(|(log, _)| log.relay == self.signer.relay).collect();
+            let cuts = [own, heads.clone()]
+                .map(|bases| encode(&Record::Cut(self.signer.sign(Cut { group, bases }))));
+            (page.trimmed, page.snapshots, page.runs) =
+                (heads.clone(), cuts.into_iter().collect(), Vec::new());
+        }
     }
 
     fn misname(&mut self, message: &mut Message) {

@@ -24,6 +24,7 @@ mod runner;
 mod seeded;
 mod world;
 
+pub use checks::Skips;
 pub use liar::Lie;
 pub use runner::{Command, Violation, run_seeds};
 pub use seeded::{Outcome, run_seed};

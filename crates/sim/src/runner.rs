@@ -5,6 +5,8 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::process::ExitCode;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
@@ -16,6 +18,9 @@ const LONGEST_RUN: Duration = Duration::from_secs(60);
 
 /// When each seed that is being played began.
 static RUNNING: Mutex<BTreeMap<u64, Instant>> = Mutex::new(BTreeMap::new());
+
+/// How many seeds have taken each of the paths in [`crate::Skips`].
+static SKIPPING: [AtomicU32; 3] = [const { AtomicU32::new(0) }; 3];
 
 /// Runs the deterministic simulator.
 #[derive(Debug, clap::Args)]
@@ -60,6 +65,10 @@ impl Command {
             }
         };
         violations.iter().for_each(|Violation { seed, what }| println!("seed {seed}: {what}"));
+        let [relays, resumed, removed] = &SKIPPING;
+        println!(
+            "trimmed epochs were missed by a relay in {relays:?} seeds, a member in {resumed:?}, a removed device in {removed:?}"
+        );
         println!("{} of {count} seeds passed in {:.1?}", count - violations.len(), began.elapsed());
         let Some(Violation { seed, .. }) = violations.first() else { return ExitCode::SUCCESS };
         eprintln!("to replay one: tessellate-lab sim --seeds {seed} --trace");
@@ -70,6 +79,11 @@ impl Command {
         RUNNING.lock().expect("no holder panics").insert(seed, Instant::now());
         let outcome = check(seed, self.trace);
         RUNNING.lock().expect("no holder panics").remove(&seed);
+        if let Ok(Outcome { skips, .. }) = &outcome {
+            let counts =
+                [skips.checkpoints_sent_to_relays, skips.devices_resumed, skips.devices_told_of_removal];
+            SKIPPING.iter().zip(counts).for_each(|(seeds, count)| _ = seeds.fetch_add(count.min(1), Relaxed));
+        }
         if let Some(least) = self.slower_than.map(Duration::from_secs) {
             match &outcome {
                 Ok(Outcome { slowest_rest, .. }) if *slowest_rest <= least => {}

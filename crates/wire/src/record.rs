@@ -20,6 +20,8 @@ pub enum Record<'a> {
     Proof(SavedProof),
     /// The same from a relay that signed for them, which does not need the author to return.
     Pledge(Box<Pledge>),
+    /// Written by a relay into its own log of a group's intents.
+    Cut(RelaySigned<Cut>),
 }
 
 /// A record that a device signed. Relays read the header and leave the signature to other devices.
@@ -69,6 +71,17 @@ pub struct Fence {
 
 impl Signable for Fence {
     const PURPOSE: &'static str = "tessellate fence";
+}
+
+/// "In my own logs of the group's intents, every one up to these heads has been decided or has expired."
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cut {
+    pub group: GroupId,
+    pub bases: Heads,
+}
+
+impl Signable for Cut {
+    const PURPOSE: &'static str = "tessellate cut";
 }
 
 /// Says that a blob, which three relays have synced, holds everything in a board's logs up to `covers`.

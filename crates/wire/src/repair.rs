@@ -65,7 +65,7 @@ pub struct Holding {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TopicPage {
     pub holding: Holding,
-    /// Where the peer's logs begin, and the signed notices of the snapshots that justify it.
+    /// Where the peer's logs begin, and the signed notices of the snapshots, or the cuts, that justify it.
     pub trimmed: Heads,
     pub snapshots: Records,
     pub runs: Vec<Run>,

@@ -9,13 +9,15 @@ use super::Role;
 
 #[derive(Debug, Clone)]
 pub struct Settings {
-    /// How old the device's keys in a group may grow. `None` rotates them only on request.
+    /// How old the device's keys in a group may grow. `None` rotates them only on request, and makes no checkpoints.
     pub rotate_after: Option<Duration>,
+    /// The epochs between a small group's checkpoints, before which relays may drop them. At least 2.
+    pub checkpoint_every: u64,
 }
 
 impl Default for Settings {
     fn default() -> Settings {
-        Settings { rotate_after: Some(Duration::from_secs(7 * 24 * 3600)) }
+        Settings { rotate_after: Some(Duration::from_secs(7 * 24 * 3600)), checkpoint_every: 64 }
     }
 }
 

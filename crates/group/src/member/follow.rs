@@ -1,35 +1,59 @@
 //! Entering epochs that consensus has chosen.
 
-use tessellate_wire::decode;
+use bytes::Bytes;
 
+use super::seeds::standby;
 use super::{Member, Mls, Root};
 use crate::error::require;
 use crate::history::Keys;
 use crate::mls::{Keyed, Public, in_batch};
 use crate::roster::Decision;
 use crate::step::Step;
+use crate::value::Welcome;
 use crate::{Access, EpochValue, Error, Identity, Keyring, Roster, Transition};
 
 impl Member {
     /// From the certified value that seated this identity, with its Welcome. Holds every earlier key.
     /// If the Welcome's secrets are of no use, the member starts out locked out.
     pub fn join(identity: &Identity, keyring: &mut Keyring, value: &EpochValue) -> Result<Member, Error> {
-        value.check_but_for_body()?;
-        let welcome = value.open_welcome()?;
-        let mut roster: Roster = decode(&welcome.roster)?;
-        require(roster.epoch() == value.header.epoch, "the Welcome is for another epoch")?;
-        require(roster.history == welcome.history.digest(), "the Welcome holds other keys")?;
-        roster.settle(value);
+        let (welcome, roster) = value.open_welcome()?;
+        let open = |keyring: &Keyring| {
+            Keyed::join(identity, keyring.secrets(), &welcome.secrets, &welcome.tree).ok()
+        };
+        let joined = open(keyring).or_else(|| open(&standby(identity, roster.group(), None)));
+        let (keyed, used) = joined.filter(|(keyed, _)| has_key_of(keyed, value)).unzip();
+        let member = Member::seated(identity, welcome, roster, keyed)?;
+        used.iter().for_each(|used| keyring.mark_used(used));
+        Ok(member)
+    }
+
+    /// Skips to a certified checkpoint, given its Welcome. A copy that a key update has left behind arrives
+    /// locked out. After an error nothing has changed.
+    pub fn resume(&mut self, keyring: &Keyring, checkpoint: &EpochValue) -> Result<(), Error> {
+        let (welcome, roster) = checkpoint.open_welcome_after(&self.roster)?;
+        let (keyed, root) = self.take_new_leaf(keyring, &welcome.secrets, &welcome.tree, checkpoint).unzip();
+        let mut resumed = Member::seated(&self.identity, welcome, roster, keyed)?;
+        resumed.keys.absorb(&self.keys);
+        (resumed.root, resumed.pending) = (root.flatten(), std::mem::take(&mut self.pending));
+        resumed.pending.handle_epoch(resumed.root);
+        *self = resumed;
+        Ok(())
+    }
+
+    fn seated(
+        identity: &Identity,
+        welcome: Welcome,
+        roster: Roster,
+        keyed: Option<Keyed>,
+    ) -> Result<Member, Error> {
         if roster.access(identity.device()) == Access::None {
             return Err(Error::NotMember);
         }
-        let joined = Keyed::join(identity, keyring.secrets(), &welcome.secrets, &welcome.tree).ok();
-        let (mls, key) = match joined.filter(|(keyed, _)| has_key_of(keyed, value)) {
-            Some((keyed, used)) => {
+        let (mls, key) = match keyed {
+            Some(keyed) => {
                 let has_no_strangers = keyed.leaves().devices().all(|device| roster.seat(device).is_some());
                 require(has_no_strangers, "the tree has a leaf that the roster does not show")?;
                 let key = keyed.content_key()?;
-                keyring.mark_used(&used);
                 (Mls::Keyed(Box::new(keyed)), Some(key))
             }
             None => {
@@ -96,21 +120,21 @@ impl Member {
 
     fn follow(&mut self, keyring: &Keyring, step: &Step, value: &EpochValue) -> Result<(Mls, Root), Error> {
         let is_own = value.header.committer == self.identity.device();
-        let opens_epoch = |keyed: &Keyed| has_key_of(keyed, value);
         if is_own && let Some((keyed, root)) = self.remake_commit(step, value) {
             return Ok((Mls::Keyed(Box::new(keyed)), root));
         }
         let public = if is_own || !self.follow_with_keys(step) {
             self.follow_in_public(step)?
-        } else if opens_epoch(self.keyed()?) {
+        } else if has_key_of(self.keyed()?, value) {
             let update = step.decision.updates.get(&self.identity.device());
             let root = update.and_then(|update| self.pending.update(update)).or(self.root);
             return Ok((std::mem::replace(&mut self.mls, Mls::Gone), root));
         } else {
             self.keyed()?.to_public()?
         };
-        Ok(match self.take_new_leaf(keyring, step, &public).filter(opens_epoch) {
-            Some(keyed) => (Mls::Keyed(Box::new(keyed)), None),
+        let new_leaf = |secrets: &Bytes| self.take_new_leaf(keyring, secrets, &public.tree().ok()?, value);
+        Ok(match step.body.secrets.as_ref().and_then(new_leaf) {
+            Some((keyed, root)) => (Mls::Keyed(Box::new(keyed)), root),
             None => (Mls::Public(Box::new(public)), None),
         })
     }
@@ -151,11 +175,21 @@ impl Member {
         }
     }
 
-    fn take_new_leaf(&self, keyring: &Keyring, step: &Step, public: &Public) -> Option<Keyed> {
-        let secrets = step.body.secrets.as_ref()?;
-        let (keyed, _) =
-            Keyed::join(&self.identity, keyring.secrets(), secrets, &public.tree().ok()?).ok()?;
-        Some(keyed)
+    /// A leaf from a published key package comes with no root. One from a standby keeps the standby's.
+    fn take_new_leaf(
+        &self,
+        keyring: &Keyring,
+        secrets: &[u8],
+        tree: &[u8],
+        value: &EpochValue,
+    ) -> Option<(Keyed, Root)> {
+        let open =
+            |keyring: &Keyring| Some(Keyed::join(&self.identity, keyring.secrets(), secrets, tree).ok()?.0);
+        let by_standby = || self.standbys().find_map(|(root, standby)| Some((open(&standby)?, root)));
+        open(keyring)
+            .map(|keyed| (keyed, None))
+            .or_else(by_standby)
+            .filter(|(keyed, _)| has_key_of(keyed, value))
     }
 }
 

@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use tessellate_wire::crypto::random_bytes;
-use tessellate_wire::{Rng, encode};
+use tessellate_wire::{DeviceId, Rng, encode};
 
-use super::{Member, Mls, Nonce, Prepared, Status};
+use super::{Member, Mls, Nonce, Prepared, Root, Status};
+use crate::error::require;
 use crate::history::Keys;
 use crate::mls::Keyed;
 use crate::roster::Draft;
@@ -74,6 +75,45 @@ impl Member {
         Ok(self.offer(built))
     }
 
+    /// The devices whose last-resort packages a checkpoint needs, or `None` if this member should make none.
+    /// A seat that started from it would lack any key that no link leads to, and a lone device's backups
+    /// must be able to follow every epoch.
+    pub fn checkpoint_needs(&self) -> Option<Vec<DeviceId>> {
+        let keyed = self.keyed().ok().filter(|_| self.keys.is_unbroken() && !self.is_only_device())?;
+        self.roster.seats_without_package(&keyed.leaves(), self.identity.device())
+    }
+
+    /// Whether other members can make no checkpoint until this device has updated its key.
+    pub fn lacks_standby(&self) -> bool {
+        self.keyed().is_ok_and(|keyed| self.roster.lacks_standby(&keyed.leaves(), self.identity.device()))
+    }
+
+    /// Like [`Member::propose`], but also seats everyone else again. `intents` must hold a key update that this
+    /// member has made, and `packages` be for those that [`Member::checkpoint_needs`].
+    pub fn propose_checkpoint(
+        &mut self,
+        packages: &[KeyPackage],
+        intents: &[Intent],
+        unix_s: u64,
+        rng: &mut Rng,
+    ) -> Result<EpochValue, Error> {
+        let is_ready = self.fresh_root(intents.iter()).is_some() && self.checkpoint_needs().is_some();
+        require(is_ready, "the member cannot make a checkpoint now")?;
+        let basis = Basis::Checkpoint { packages: packages.to_vec() };
+        let built = self.build(self.keyed()?, basis, intents, unix_s, random_bytes(rng))?;
+        Ok(self.offer(built))
+    }
+
+    /// The seed of this member's last key update among the intents.
+    fn fresh_root<'a>(&self, intents: impl DoubleEndedIterator<Item = &'a Intent>) -> Root {
+        intents.rev().filter(|intent| intent.author() == self.identity.device()).find_map(|intent| {
+            match intent.action() {
+                Action::UpdateKey(update) | Action::Rotate { update, .. } => self.pending.update(update),
+                _ => None,
+            }
+        })
+    }
+
     fn offer(&mut self, (value, prepared): (EpochValue, Prepared)) -> EpochValue {
         self.prepared = Some(Box::new(prepared));
         value
@@ -91,10 +131,7 @@ impl Member {
         let leaves = mls.leaves();
         let mut draft = Draft::new(&self.roster, &leaves, &basis, committer, unix_s)?;
         let decided: Vec<_> = intents.iter().filter(|intent| draft.decide(intent).is_ok()).collect();
-        let fresh_root = decided.iter().rev().find_map(|intent| match intent.action() {
-            Action::UpdateKey(update) if intent.author() == committer => self.pending.update(update),
-            _ => None,
-        });
+        let fresh_root = self.fresh_root(decided.iter().copied());
         // Whoever resets may be a copy that was left behind, and the others must be able to follow.
         let root = fresh_root.or(self.root.filter(|_| matches!(basis, Basis::Previous)));
         let intents: Vec<_> = decided.iter().map(|intent| intent.record().clone()).collect();
@@ -108,7 +145,7 @@ impl Member {
         let link = self.keys.link_from(&key);
         let roster = decision.record_key(key.hash(), link);
         let welcome = match &commit.secrets {
-            Some(secrets) if decision.has_newcomers => {
+            Some(secrets) if decision.has_welcome => {
                 let mut history = self.keys.history().clone();
                 history.push(key.hash(), &decision.links);
                 let (tree, group_info) = (commit.next.tree()?.into(), commit.next.group_info(false)?);

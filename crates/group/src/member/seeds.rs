@@ -6,10 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::{Seed, random_bytes};
-use tessellate_wire::{Hash, Rng};
+use tessellate_wire::{GroupId, Hash, Rng};
 
 use super::Member;
-use crate::{Action, Error, KeyUpdate, SeatKind};
+use crate::{Action, Error, Identity, KeyUpdate, Keyring, PackageKind, SeatKind};
 
 /// If a forgotten one is committed after all, the device is locked out and rejoins.
 const MAX_PENDING_UPDATES: usize = 64;
@@ -66,7 +66,18 @@ impl Member {
         let updates = &mut self.pending.updates;
         updates.extend(is_fresh.then(|| (update.clone(), seed)));
         updates.drain(..updates.len().saturating_sub(MAX_PENDING_UPDATES));
-        Ok(Action::UpdateKey(update))
+        let standby =
+            self.standby(if is_fresh { Some(seed) } else { self.root }).last_resort().clone().into();
+        Ok(Action::Rotate { update, standby })
+    }
+
+    pub fn is_only_device(&self) -> bool {
+        self.roster.seats().filter(|(_, seat)| seat.kind == SeatKind::Device).nth(1).is_none()
+    }
+
+    /// Each root that the group may hold a standby package of, with the package's secrets.
+    pub(super) fn standbys(&self) -> impl Iterator<Item = (Root, Keyring)> {
+        std::iter::once(self.root).chain(self.pending.roots()).map(|root| (root, self.standby(root)))
     }
 
     /// What a thief who holds `older` and has come by this epoch's group secrets could act as.
@@ -101,7 +112,11 @@ impl Member {
         self.identity.secret("tessellate key update", &(self.root, self.roster.group(), replaced))
     }
 
-    fn is_only_device(&self) -> bool {
-        self.roster.seats().filter(|(_, seat)| seat.kind == SeatKind::Device).nth(1).is_none()
+    fn standby(&self, root: Root) -> Keyring {
+        standby(&self.identity, self.roster.group(), root)
     }
+}
+
+pub fn standby(identity: &Identity, group: GroupId, root: Root) -> Keyring {
+    Keyring::derived(identity, PackageKind::LastResort, identity.secret("tessellate standby", &(root, group)))
 }

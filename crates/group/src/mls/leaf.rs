@@ -64,10 +64,12 @@ impl<'a> Leaves<'a> {
     }
 
     pub fn key(&self, device: DeviceId) -> Option<[u8; 32]> {
-        let Some(Node::Leaf(leaf)) = &self.tree.nodes()[2 * self.index(device)? as usize] else {
-            return None;
-        };
-        encryption_key(leaf)
+        encryption_key(self.leaf(device)?)
+    }
+
+    /// Whether the device has replaced the leaf that a key package gave it.
+    pub fn is_updated(&self, device: DeviceId) -> bool {
+        self.leaf(device).is_some_and(|leaf| !matches!(leaf.leaf_node_source, LeafNodeSource::KeyPackage(_)))
     }
 
     pub fn devices(&self) -> impl Iterator<Item = DeviceId> {
@@ -106,6 +108,13 @@ impl<'a> Leaves<'a> {
     pub fn path_recipients(&self, leaf: u32) -> usize {
         let levels = self.tree.nodes().len().checked_ilog2().unwrap_or(0);
         (0..levels).map(|level| self.resolution(level, (leaf as usize >> level) ^ 1)).sum()
+    }
+
+    fn leaf(&self, device: DeviceId) -> Option<&LeafNode> {
+        match &self.tree.nodes()[2 * self.index(device)? as usize] {
+            Some(Node::Leaf(leaf)) => Some(leaf),
+            _ => None,
+        }
     }
 
     fn resolution(&self, level: u32, position: usize) -> usize {

@@ -2,8 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessellate_wire::{DeviceId, Map, UserId};
+use tessellate_wire::{DeviceId, Map, UserId, encode};
 
+use super::checkpoint::MAX_STANDBY_BYTES;
 use super::{Access, AccessChange, Progress, Roster, Seat, SeatKind, Transition, WriteSpan};
 use crate::error::require;
 use crate::history::MAX_SHARED_LINKS;
@@ -20,16 +21,18 @@ pub struct Draft<'a> {
     pub(super) roster: Roster,
     pub(super) leaves: &'a Leaves<'a>,
     pub(super) unix_s: u64,
-    committer: DeviceId,
+    pub(super) committer: DeviceId,
     is_committer_a_device: bool,
     is_reset: bool,
+    /// For a checkpoint: the packages that it brings.
+    checkpoint: Option<&'a [KeyPackage]>,
     /// Seats whose present leaf goes.
     pub(super) dropped: BTreeSet<DeviceId>,
     pub(super) added: BTreeMap<DeviceId, NewLeaf>,
     pub(super) updated: BTreeMap<DeviceId, (NewLeaf, KeyUpdate)>,
     new_keys: Map<[u8; 32], DeviceId>,
     given_roles: BTreeSet<UserId>,
-    is_committer_updating: bool,
+    pub(super) is_committer_updating: bool,
     links: Vec<KeyLink>,
     outcomes: Vec<(IntentId, Outcome)>,
     intent_bytes: usize,
@@ -46,7 +49,7 @@ pub struct Decision {
     pub updates: BTreeMap<DeviceId, KeyUpdate>,
     /// Seats that already existed and get a new leaf.
     pub rekeyed: BTreeSet<DeviceId>,
-    pub has_newcomers: bool,
+    pub has_welcome: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -54,7 +57,7 @@ impl<'a> Draft<'a> {
     pub fn new(
         before: &'a Roster,
         leaves: &'a Leaves<'a>,
-        basis: &Basis,
+        basis: &'a Basis,
         committer: DeviceId,
         unix_s: u64,
     ) -> Result<Draft<'a>, Error> {
@@ -71,6 +74,7 @@ impl<'a> Draft<'a> {
             committer,
             is_committer_a_device: before.seat(committer).is_none_or(|seat| seat.kind == SeatKind::Device),
             is_reset: matches!(basis, Basis::Reset { .. }),
+            checkpoint: None,
             dropped: BTreeSet::new(),
             added: BTreeMap::new(),
             updated: BTreeMap::new(),
@@ -92,6 +96,7 @@ impl<'a> Draft<'a> {
                 }
             }
             Basis::Reset { packages, .. } => draft.rekey_all(packages)?,
+            Basis::Checkpoint { packages } => draft.checkpoint = Some(packages),
         }
         require(draft.roster.seat(committer).is_some(), "the committer is not a member")?;
         if draft.is_committer_a_device {
@@ -127,6 +132,8 @@ impl<'a> Draft<'a> {
     }
 
     pub fn finish(mut self) -> Result<Decision, Error> {
+        let is_checkpoint =
+            self.checkpoint.map(|packages| self.seat_all_again(packages)).transpose()?.is_some();
         let committer_index = self.leaves.index(self.committer).ok_or(Error::LockedOut)?;
         let removals = self.dropped.iter().filter_map(|device| self.leaves.removal(*device));
         let mut proposals: Vec<_> = removals.map(|proposal| (proposal, committer_index)).collect();
@@ -147,7 +154,14 @@ impl<'a> Draft<'a> {
         );
 
         let access = self.record_access();
-        let transition = Transition { epoch: self.before.epochs, outcomes: self.outcomes, access };
+        let mends_keys = self.is_reset || !rekeyed.is_empty() || !self.links.is_empty();
+        let transition = Transition {
+            epoch: self.before.epochs,
+            outcomes: self.outcomes,
+            access,
+            is_checkpoint,
+            mends_keys,
+        };
         let mut roster = self.roster;
         roster.epochs += 1;
         roster.last_committer = Some(self.committer);
@@ -162,7 +176,7 @@ impl<'a> Draft<'a> {
             links: self.links,
             updates,
             rekeyed,
-            has_newcomers: !newcomers.is_empty(),
+            has_welcome: is_checkpoint || !newcomers.is_empty(),
         })
     }
 
@@ -195,7 +209,17 @@ impl<'a> Draft<'a> {
                 self.remove(removal);
             }
             Action::SetRole { user, role } => self.set_role(author, *user, *role)?,
-            Action::UpdateKey(update) => self.update_key(author, update)?,
+            Action::UpdateKey(update) => {
+                self.update_key(author, update)?;
+                self.set_standby(author, None);
+            }
+            Action::Rotate { update, standby } => {
+                if encode(standby).len() > MAX_STANDBY_BYTES {
+                    return Err(Reason::TooLarge);
+                }
+                self.update_key(author, update)?;
+                self.set_standby(author, Some(standby.clone()));
+            }
             Action::Rejoin(package) => self.rejoin(author, package)?,
             Action::ShareKeys(links) => self.share_keys(author, links)?,
             Action::SetTitle { epoch, sealed } => {
@@ -248,6 +272,7 @@ impl<'a> Draft<'a> {
         self.roster.authorise(author, Role::Viewer)?;
         if author != self.committer {
             self.rekey(author, package)?;
+            self.set_standby(author, None);
             self.mark_keyed(author, self.unix_s);
         }
         Ok(())
@@ -256,7 +281,10 @@ impl<'a> Draft<'a> {
     fn rekey_all(&mut self, packages: &[KeyPackage]) -> Result<(), Error> {
         require(self.is_committer_a_device, "only a device resets a group")?;
         require(packages.len() <= self.before.seats.len(), "more key packages than seats")?;
-        let kept = self.before.seats.values().filter_map(|seat| seat.package.as_deref());
+        let (devices, others): (Vec<_>, Vec<_>) =
+            self.before.seats().partition(|(_, seat)| seat.kind == SeatKind::Device);
+        devices.into_iter().for_each(|(device, _)| self.set_standby(device, None));
+        let kept = others.into_iter().filter_map(|(_, seat)| seat.package.as_deref());
         for package in kept.chain(packages) {
             let Some(device) = package.device() else { continue };
             if device != self.committer
@@ -273,7 +301,7 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    fn rekey(&mut self, device: DeviceId, package: &KeyPackage) -> Result<(), Reason> {
+    pub(super) fn rekey(&mut self, device: DeviceId, package: &KeyPackage) -> Result<(), Reason> {
         let (owner, leaf) = package.leaf(self.unix_s)?;
         if owner != device || self.roster.seat(device).map(|seat| seat.user) != Some(package.credential.user)
         {

@@ -1,6 +1,7 @@
 //! Who is in a group, and who was.
 
 mod admission;
+mod checkpoint;
 mod draft;
 mod removal;
 mod sorted;
@@ -55,7 +56,8 @@ pub struct Seat {
     /// The devices between the user's key and this one.
     linked_by: Vec<DeviceId>,
     invited_by: Option<DeviceId>,
-    /// Kept for links and recovery keys, which cannot come online to rejoin after a reset.
+    /// What seats it again at a checkpoint: the standby of a device's last key update, or the one package of a
+    /// link or recovery key. Those two cannot come online to rejoin, so a reset uses theirs too.
     package: Option<Box<KeyPackage>>,
 }
 
@@ -118,6 +120,9 @@ pub struct Transition {
     pub outcomes: Vec<(IntentId, Outcome)>,
     /// A change from `Access::None` is a newcomer, who needs this epoch's Welcome.
     pub access: Vec<AccessChange>,
+    pub is_checkpoint: bool,
+    /// It gave a seat a new leaf or shared old keys, as follows when a key update leaves a copy behind.
+    pub mends_keys: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -203,6 +208,11 @@ impl Roster {
         let mut spans = self.past_writers.get(&device).into_iter().flatten();
         let span = spans.find(|span| (span.since..span.lost_in).contains(&epoch));
         span.map_or(WriteRight::Never, |span| WriteRight::LostIn(span.lost_in))
+    }
+
+    /// Each device that has ever lost the right to write, with an epoch in which it did. A device's are in order.
+    pub fn lost_rights(&self) -> impl Iterator<Item = (DeviceId, u64)> {
+        self.past_writers.iter().flat_map(|(device, spans)| spans.iter().map(|span| (*device, span.lost_in)))
     }
 
     /// The user of a device that is a member or ever could write.

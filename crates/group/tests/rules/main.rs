@@ -1,5 +1,6 @@
 //! The membership rules, through the public API.
 
+mod checkpoints;
 mod conflicts;
 mod copies;
 mod devices;

@@ -53,6 +53,7 @@ pub struct Group<'a, H> {
     pub load: &'a mut Load,
     pub budgets: &'a mut PageBudgets,
     pub learned: &'a mut VecDeque<Learned>,
+    pub dropped: &'a mut u64,
     pub busy: &'a mut Busy,
 }
 

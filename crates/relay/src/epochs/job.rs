@@ -38,11 +38,17 @@ pub enum Work {
     Validate(Value),
     /// Consecutive epochs that `source` says were chosen.
     Apply { epochs: Vec<Epoch>, source: NodeId, federation: Arc<Federation> },
+    /// A checkpoint beyond the next epoch, whose certificate has been checked.
+    Resume { checkpoint: Epoch, source: NodeId },
+}
+
+pub struct Advance {
+    pub steps: Vec<Step>,
+    pub state: State,
 }
 
 /// The state after some epochs, with its rows ready to write.
-pub struct Advance {
-    pub steps: Vec<Step>,
+pub struct State {
     pub observer: Arc<Observer>,
     pub roster: Arc<Roster>,
     pub observer_row: Bytes,
@@ -84,6 +90,7 @@ fn advance(group: GroupId, base: Base, work: &Work) -> Result<Advance, Error> {
             }
             epochs.iter().map(|epoch| &epoch.value).collect()
         }
+        Work::Resume { checkpoint, .. } => vec![&checkpoint.value],
     };
     let mut steps = Vec::new();
     for sent in values {
@@ -93,6 +100,9 @@ fn advance(group: GroupId, base: Base, work: &Work) -> Result<Advance, Error> {
             (None, Work::Apply { .. }) => Observer::start(&value)?,
             (Some(observer), Work::Validate(_)) => observer.validate(&value)?,
             (Some(observer), Work::Apply { .. }) => observer.apply(&value)?,
+            (known, Work::Resume { .. }) => {
+                (Observer::resume(known.as_deref(), &value)?, Transition::default())
+            }
         };
         let reset_by = value.header.is_reset.then_some(value.header.committer);
         let value = Value { welcome: next.welcome().cloned().unwrap_or_default(), ..sent.clone() };
@@ -103,13 +113,13 @@ fn advance(group: GroupId, base: Base, work: &Work) -> Result<Advance, Error> {
         observer = Some(Arc::new(next));
     }
     let observer = observer.expect("a job has at least one value");
-    Ok(Advance {
-        steps,
+    let state = State {
         observer_row: encode(&Bytes::from(observer.to_bytes())).into(),
         roster_row: encode(observer.roster()).into(),
         roster: Arc::new(observer.roster().clone()),
         observer,
-    })
+    };
+    Ok(Advance { steps, state })
 }
 
 fn standing(roster: &Roster) -> Standing {

@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use tessellate_consensus::{Tally, is_certified, is_fork};
+use tessellate_consensus::{Acceptor, Offers, Tally, is_certified, is_fork};
 use tessellate_group::{Access, Observer};
 use tessellate_wire::device::Interest;
-use tessellate_wire::epoch::{Certificate, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
+use tessellate_wire::epoch::{Certificate, Choice, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
 use tessellate_wire::{GroupId, Hash, NodeId, RelayId, RelaySet, Time};
 
 use super::busy::Group;
 use super::inquiry::Inquiry;
-use super::job::{self, Advance, Base, Job, JobDone, Step, Work};
+use super::job::{self, Advance, Base, Job, JobDone, State, Step, Work};
 use super::rows::{self, SeatRow};
 use super::{Host, Learned};
 
@@ -26,6 +26,8 @@ pub struct Learner {
     pub tally: Tally,
     /// A group has one job at a time, and its slot stays put meanwhile.
     pub is_working: bool,
+    /// The checkpoints that peers have sent in place of the next epoch.
+    pub offers: Offers<(NodeId, Epoch)>,
     observer: Option<Arc<Observer>>,
     validated: Option<(Hash, Value, Advance)>,
     /// Epochs whose certificates are not checked yet.
@@ -40,6 +42,10 @@ pub struct Learner {
 impl Learner {
     pub fn validated(&self, hash: &Hash) -> Option<&Value> {
         self.validated.as_ref().filter(|(held, ..)| held == hash).map(|(_, value, _)| value)
+    }
+
+    pub fn note_answer(&mut self, peer: RelayId) {
+        self.fetching.take_if(|(asked, _)| *asked == peer);
     }
 
     /// The validated value with its Welcome filled in.
@@ -163,6 +169,11 @@ impl<H: Host> Group<'_, H> {
             }
             (Work::Validate(value), Err(error)) => self.handle_invalid(&value, &error.to_string()),
             (Work::Apply { epochs, .. }, Ok(advance)) => self.install(epochs, advance),
+            (Work::Resume { checkpoint, .. }, Ok(advance)) => self.install_checkpoint(checkpoint, advance),
+            (Work::Resume { source, .. }, Err(error)) => {
+                tracing::warn!(group = %self.id, ?source, %error, "cannot start from a checkpoint");
+                self.learner.ahead.remove(&source.relay);
+            }
             (Work::Apply { epochs, source, .. }, Err(error)) => {
                 tracing::warn!(group = %self.id, ?source, %error, "cannot apply an epoch");
                 self.voter.discard(&epochs[0].value);
@@ -181,7 +192,7 @@ impl<H: Host> Group<'_, H> {
 
     pub fn tend_learning(&mut self) {
         while !self.learner.is_working && self.learn_next() {}
-        if !self.learner.is_working {
+        if !self.learner.is_working && !self.start_resuming() {
             self.fetch_if_behind();
         }
     }
@@ -229,6 +240,7 @@ impl<H: Host> Group<'_, H> {
         self.learner.ahead.retain(|_, (_, claimed)| *claimed > slot);
         // Drawn at random, so that a near relay which claims much and sends nothing cannot stall this one.
         let sources = self.learner.ahead.values().map(|(peer, _)| *peer);
+        let sources = sources.filter(|peer| self.learner.offers.first_at(peer.relay).is_none());
         let (answering, silent): (Vec<_>, Vec<_>) =
             sources.partition(|peer| self.host.round_trip(*peer).is_some());
         let sources = if answering.is_empty() { silent } else { answering };
@@ -250,6 +262,7 @@ impl<H: Host> Group<'_, H> {
         let (id, unix_s) = (self.id, self.host.clock().unix_s);
         let newest = epochs.last().expect("a job has at least one value").certificate.choice;
         let (mut acceptor, mut vacated) = (self.row.acceptor.clone(), BTreeSet::new());
+        let mut checkpoints = Vec::new();
         for (epoch, Step { transition, standing, reset_by, value }) in epochs.into_iter().zip(advance.steps) {
             let store = self.host.store();
             let choice = epoch.certificate.choice;
@@ -272,22 +285,33 @@ impl<H: Host> Group<'_, H> {
                     rows::LOSSES.put(store, id, &change.device, &choice.slot);
                 }
             }
+            if transition.is_checkpoint && !value.welcome.is_empty() {
+                checkpoints.push(choice.slot);
+            }
             acceptor.advance();
             self.note_learned(&transition);
-            self.learned.push_back(Learned { group: id, standing });
+            let revoked_in = transition.revokes().then_some(choice.slot);
+            self.learned.push_back(Learned { group: id, standing, revoked_in });
         }
-        let store = self.host.store();
-        rows::ROSTERS.put_encoded(store, id, &(), advance.roster_row);
-        rows::OBSERVERS.put_encoded(store, id, &(), advance.observer_row);
-        rows::drop_spent_welcomes(store, id, vacated);
-        if advance.roster.is_deleted() {
-            rows::WELCOMES.clear(store, id);
+        self.review_horizon(checkpoints.last().copied());
+        vacated.extend(checkpoints);
+        rows::drop_spent_welcomes(self.host.store(), id, vacated);
+        if advance.state.roster.is_deleted() {
+            self.drop_welcomes();
         }
+        self.finish_install(acceptor, advance.state, newest);
+    }
+
+    /// Moves on to the slot after `newest`.
+    pub fn finish_install(&mut self, acceptor: Acceptor, state: State, newest: Choice) {
+        let (id, store) = (self.id, self.host.store());
+        rows::ROSTERS.put_encoded(store, id, &(), state.roster_row);
+        rows::OBSERVERS.put_encoded(store, id, &(), state.observer_row);
         self.set_acceptor(acceptor);
-        self.roster = Some(advance.roster);
+        self.roster = Some(state.roster);
         let slot = self.slot();
         let learner = &mut self.learner;
-        learner.observer = Some(advance.observer);
+        learner.observer = Some(state.observer);
         (learner.validated, learner.fetching, learner.behind_since) = (None, None, None);
         learner.tally.forget_below(slot);
         self.voter.close_slot();

@@ -3,6 +3,8 @@
 //! An idle group is only [`rows`]. Anything that happens to a group makes it [`busy`] for a few seconds.
 
 mod busy;
+mod checkpoints;
+mod horizon;
 mod host;
 mod inquiry;
 mod job;
@@ -29,7 +31,8 @@ use memory::Memory;
 use pages::PageBudgets;
 use serde::{Deserialize, Serialize};
 use sweep::Sweep;
-use tessellate_wire::epoch::{EpochPeerMessage, EpochRequest, Findings};
+use tessellate_group::IntentId;
+use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, Findings};
 use tessellate_wire::record::Authored;
 use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time};
 use voting::Via;
@@ -47,6 +50,7 @@ pub struct Epochs {
     busy: Map<GroupId, Box<Busy>>,
     timers: BTreeSet<(Time, GroupId)>,
     learned: VecDeque<Learned>,
+    dropped: u64,
 }
 
 /// The little that the edit path needs of a group. The node caches it beside the board's logs.
@@ -67,11 +71,13 @@ pub enum Access {
     Write,
 }
 
-/// This node now holds the certificate of an epoch. Reported once for each epoch, in order.
+/// This node now holds the certificate of an epoch. Reported once for each epoch that it does not skip, in order.
 #[derive(Debug)]
 pub struct Learned {
     pub group: GroupId,
     pub standing: Standing,
+    /// The first epoch since the last report that took rights away.
+    pub revoked_in: Option<u64>,
 }
 
 impl Epochs {
@@ -85,6 +91,7 @@ impl Epochs {
             busy: Map::default(),
             timers: BTreeSet::new(),
             learned: VecDeque::new(),
+            dropped: 0,
         };
         for (group, first) in rows::WITHHELD.across_groups(host.store(), &[], usize::MAX) {
             epochs.visit_lazily(host, group, |group| group.resume_withholding(first));
@@ -173,6 +180,16 @@ impl Epochs {
             Message::Epochs { group, epochs, newest } => {
                 self.visit(host, group, |group| group.handle_epochs(from, epochs, newest));
             }
+            Message::Checkpoint(epoch) => self
+                .visit(host, epoch.certificate.choice.group, |group| group.handle_checkpoint(from, *epoch)),
+            Message::AskTrimmed { group, session, unseated } => {
+                if let Some(notice) = horizon::notice(host, group, unseated) {
+                    host.send(from, Message::Trimmed { session, notice });
+                }
+            }
+            Message::Trimmed { session, notice } => {
+                host.reply(session, notice.statement.group, EpochReply::Trimmed { notice, checkpoint: None })
+            }
             Message::Fork(evidence) => {
                 self.visit(host, evidence[0].choice.group, |group| group.handle_fork(evidence))
             }
@@ -208,6 +225,11 @@ impl Epochs {
     /// A record was added to the group's `Intents` topic, from a device or from a peer.
     pub fn handle_intent(&mut self, host: &mut impl Host, group: GroupId, record: &Authored) {
         self.visit_lazily(host, group, |group| group.handle_intent(record));
+    }
+
+    /// Whether an intent's record is in the pool. One small read.
+    pub fn is_waiting(&self, host: &mut impl Host, group: GroupId, record: &Authored) -> bool {
+        rows::INTENTS.get(host.store(), group, &IntentId::of(&record.header, record.body)).is_some()
     }
 
     /// A device subscribed to the board, or joined its waiting list.
@@ -281,6 +303,11 @@ impl Epochs {
         self.memory.is_whole()
     }
 
+    /// How many old epochs have been deleted since the node started.
+    pub fn epochs_dropped(&self) -> u64 {
+        self.dropped
+    }
+
     /// How many groups take up memory.
     pub fn busy_groups(&self) -> usize {
         self.busy.len()
@@ -327,6 +354,7 @@ impl Epochs {
             load: &mut self.load,
             budgets: &mut self.budgets,
             learned: &mut self.learned,
+            dropped: &mut self.dropped,
             busy: &mut busy,
         };
         let result = act(&mut group);

@@ -59,9 +59,14 @@ impl PageBudgets {
         if from > newest || !budget.wait(now, BURST).is_zero() {
             return tell_holds(host, to, group, newest);
         }
-        let epochs = rows::epochs(host.store(), group, from..newest + 1, Welcomes::With);
+        let first = rows::horizon(host.store(), group).first;
+        let numbers = if from < first { first..first + 1 } else { from..newest + 1 };
+        let mut epochs = rows::epochs(host.store(), group, numbers, Welcomes::With);
         budget.spend(now, size(&epochs), host.limits().repair_bytes_per_s);
-        host.send(to, EpochPeerMessage::Epochs { group, epochs, newest });
+        match epochs.pop_if(|_| from < first) {
+            Some(checkpoint) => host.send(to, EpochPeerMessage::Checkpoint(Box::new(checkpoint))),
+            None => host.send(to, EpochPeerMessage::Epochs { group, epochs, newest }),
+        }
     }
 }
 
@@ -70,15 +75,32 @@ impl<H: Host> Group<'_, H> {
     pub fn tend_pages(&mut self) {
         while !self.pages.owed.is_empty() && self.is_due(self.pages.resume_at) {
             let Some((session, numbers)) = self.pages.take_next() else { return };
-            let newest = numbers.end - 1;
-            let epochs = rows::epochs(self.host.store(), self.id, numbers, Welcomes::Without);
-            let (bytes, budget) = (size(&epochs), &mut self.budgets.devices);
+            let bytes = self.send_page(session, numbers);
+            let budget = &mut self.budgets.devices;
             budget.spend(self.now, bytes, self.host.limits().backfill_bytes_per_s);
             if bytes > SMALL_PAGE_BYTES {
                 self.busy.pages.resume_at = self.now + budget.wait(self.now, BURST).min(LONGEST_PAUSE);
             }
-            self.reply(session, EpochReply::Epochs { epochs, newest });
         }
+    }
+
+    /// Returns its size.
+    fn send_page(&mut self, session: u64, numbers: Range<u64>) -> u64 {
+        let (first, newest) = (self.horizon().first, numbers.end - 1);
+        if numbers.start >= first {
+            let epochs = rows::epochs(self.host.store(), self.id, numbers, Welcomes::Without);
+            let bytes = size(&epochs);
+            self.reply(session, EpochReply::Epochs { epochs, newest });
+            return bytes;
+        }
+        // All that the session may read may have been dropped since it asked.
+        let Some(checkpoint) = rows::epoch(self.host.store(), self.id, first).filter(|_| first <= newest)
+        else {
+            return 0;
+        };
+        let bytes = checkpoint.value.welcome.len() as u64;
+        self.tell_trimmed(session, None, Some(Box::new(checkpoint.into())));
+        bytes
     }
 }
 

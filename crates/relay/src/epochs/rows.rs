@@ -14,12 +14,15 @@ use tessellate_wire::epoch::{Certificate, Epoch, Value};
 use tessellate_wire::{DeviceId, GroupId, Hash};
 
 use super::Standing;
+use super::horizon::Horizon;
 use crate::rows::{Table, parse};
 
 pub const ACCEPTORS: GroupTable<(), AcceptorRow> = GroupTable::new(Table::Acceptors);
 pub const CERTIFICATES: GroupTable<u64, Certificate> = GroupTable::new(Table::Certificates);
 pub const STANDING: GroupTable<(), Standing> = GroupTable::new(Table::Standing);
 pub const FORKS: GroupTable<(), Box<[Certificate; 2]>> = GroupTable::new(Table::Forks);
+/// Absent until the group's first checkpoint.
+pub const HORIZONS: GroupTable<(), Horizon> = GroupTable::new(Table::Horizons);
 /// Waiting intents: each one's place in the queue, and its record.
 pub const INTENTS: GroupTable<IntentId, (u64, Bytes)> = GroupTable::new(Table::Intents);
 /// The last epoch in which each device lost the right to write.
@@ -55,6 +58,13 @@ pub struct SeatRow {
     pub expires_unix_s: Option<u64>,
 }
 
+impl SeatRow {
+    /// The end of the epochs that the device may fetch.
+    pub fn readable_epochs(&self) -> u64 {
+        if self.access == Access::None { self.since + 1 } else { u64::MAX }
+    }
+}
+
 pub struct GroupTable<K, V>(Table, PhantomData<(K, V)>);
 
 impl<K: Serialize, V: Serialize + DeserializeOwned> GroupTable<K, V> {
@@ -83,8 +93,11 @@ impl<K: Serialize, V: Serialize + DeserializeOwned> GroupTable<K, V> {
         self.scan_group(store, group).iter().map(|(_, row)| parse(row)).collect()
     }
 
-    pub fn clear(&self, store: &mut dyn Store, group: GroupId) {
-        self.scan_group(store, group).iter().for_each(|(key, _)| store.delete(key));
+    pub fn keys(&self, store: &dyn Store, group: GroupId) -> Vec<K>
+    where
+        K: DeserializeOwned,
+    {
+        self.scan_group(store, group).iter().map(|(key, _)| parse(&key[1 + size_of::<GroupId>()..])).collect()
     }
 
     pub fn across_groups(&self, store: &dyn Store, from: &[u8], limit: usize) -> Vec<(GroupId, V)> {
@@ -131,11 +144,17 @@ pub fn delete_value(store: &mut dyn Store, group: GroupId, hash: &Hash) {
     WELCOMES.delete(store, group, hash);
 }
 
-/// Of these epochs, drops the Welcome of each from which no seat dates any more. Nobody could ask for it.
+pub fn horizon(store: &dyn Store, group: GroupId) -> Horizon {
+    HORIZONS.get(store, group, &()).unwrap_or_default()
+}
+
+/// Of these epochs, drops the Welcome of each that nobody could ask for: no seat dates from it any more, and it
+/// is no checkpoint in use.
 pub fn drop_spent_welcomes(store: &mut dyn Store, group: GroupId, mut epochs: BTreeSet<u64>) {
     if epochs.is_empty() {
         return;
     }
+    horizon(store, group).checkpoints().for_each(|epoch| _ = epochs.remove(&epoch));
     for seat in SEATS.of_group(store, group).iter().filter(|seat| seat.access != Access::None) {
         epochs.remove(&seat.since);
     }
@@ -155,6 +174,11 @@ pub fn voted_values(store: &dyn Store, group: GroupId, acceptor: &Acceptor) -> V
 pub enum Welcomes {
     With,
     Without,
+}
+
+/// One epoch, with its Welcome if that is held.
+pub fn epoch(store: &dyn Store, group: GroupId, number: u64) -> Option<Epoch> {
+    epochs(store, group, number..number + 1, Welcomes::With).pop()
 }
 
 /// A page of the epochs in `numbers`: as many as fit the limits, and at least one if the first is held.

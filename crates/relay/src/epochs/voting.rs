@@ -6,8 +6,8 @@ use std::time::Duration;
 use tessellate_consensus::{Acceptor, Rejection, Verifier, is_justified, is_signed_prepare, is_valid_claim};
 use tessellate_group::EpochValue;
 use tessellate_wire::epoch::{
-    Accept, Ballot, Choice, Claim, Denial, EpochPeerMessage, EpochReply, Prepare, Promise, Reached,
-    RoundMark, Value, Voted,
+    Accept, Ballot, Choice, Claim, Denial, EpochPeerMessage, EpochReply, EpochRequest, Prepare, Promise,
+    Reached, RoundMark, Value, Voted,
 };
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::{DeviceId, Hash, NodeId, RelayId, Time};
@@ -99,6 +99,9 @@ impl<H: Host> Group<'_, H> {
         }
         if self.slot() == 0 && self.voter.creation.is_none() && self.load.is_full() {
             return self.reply(caller.session, EpochReply::Denied(Denial::CatchingUp));
+        }
+        if self.horizon().first > 0 {
+            return self.handle_request(caller, EpochRequest::Fetch { from: 0, leaf: None });
         }
         self.follow(caller.session, 0, 1);
         if self.slot() == 0 {

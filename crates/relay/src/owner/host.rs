@@ -45,21 +45,21 @@ impl<S: Store> Owner<S> {
         result
     }
 
-    fn enter_epoch(&mut self, &Learned { group, standing }: &Learned) {
+    fn enter_epoch(&mut self, &Learned { group, standing, revoked_in }: &Learned) {
         let board = Topic::Board(group);
         if let Some(intents) = self.topics.get_mut(&Topic::Intents(group)) {
             intents.standing = Some(standing);
         }
+        self.consider_cut(group);
         self.topic(&board).standing = Some(standing);
         self.note_change(&board);
-        if standing.is_deleted || (standing.epoch > 0 && standing.last_revocation == standing.epoch) {
+        if standing.is_deleted || revoked_in.is_some() {
             self.topic(&board).access.clear();
             self.evict_removed(group, standing.epoch);
             self.copies.newly_revoked.push(group);
-            if standing.is_deleted {
-                self.erase_group(group);
-            } else {
-                self.raise_fence(group, standing.epoch);
+            match revoked_in.filter(|_| !standing.is_deleted) {
+                Some(epoch) => self.raise_fence(group, epoch),
+                None => self.erase_group(group),
             }
         } else {
             self.topic(&board).access.retain(|(_, access)| *access == Access::Write);

@@ -28,6 +28,7 @@ use serving::lookup::RunningLookups;
 pub use serving::lookup::{Found, Lookup};
 use serving::presence::Presence;
 use space::allowances::Allowances;
+use space::cuts::Cuts;
 use space::reserve::Reserve;
 use space::snapshot_questions::SnapshotQuestions;
 use space::trims::Trims;
@@ -66,6 +67,7 @@ pub struct Owner<S> {
     readiness: Readiness,
     reserve: Reserve,
     trims: Trims,
+    cuts: Cuts,
     snapshot_questions: SnapshotQuestions,
     allowances: Allowances,
     lookups: RunningLookups,
@@ -91,6 +93,7 @@ impl<S: Store> Owner<S> {
         };
         let mut owner = Owner {
             epochs: Epochs::new(host, boot),
+            cuts: Cuts::default(),
             trims: Trims::open(&store, now),
             pledges: Pledges::open(&store),
             cx,
@@ -234,6 +237,7 @@ impl<S: Store> Owner<S> {
         self.review_readiness();
         self.prune_feed();
         self.trim_due();
+        self.tend_cuts();
         self.repeat_snapshot_questions();
         if self.feed.is_era_over(now) {
             self.feed.end_era(&mut self.store, now);
@@ -294,6 +298,7 @@ impl<S: Store> Owner<S> {
             is_repaired: self.is_repaired(),
             cached_topics: self.topics.len(),
             busy_groups: self.epochs.busy_groups(),
+            epochs_dropped: self.epochs.epochs_dropped(),
             topics_to_repair: self.repair.backlog(),
             peers: peers.collect(),
             ..self.cx.counters.clone()

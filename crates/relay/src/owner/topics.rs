@@ -174,11 +174,13 @@ impl<S: Store> Owner<S> {
                 Topic::Board(group) => {
                     Header::of(bytes).inspect(|header| self.inspect_board_record(group, header, bytes));
                 }
-                Topic::Intents(group) => {
-                    if let Ok(Record::Authored(record)) = Record::parse(bytes) {
+                Topic::Intents(group) => match Record::parse(bytes) {
+                    Ok(Record::Authored(record)) => {
                         self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record))
                     }
-                }
+                    Ok(Record::Cut(_)) => self.cuts.note_appended(group, bytes),
+                    _ => {}
+                },
                 Topic::Blob(group, _) if is_of_snapshot(bytes) => self.handle_snapshot_chunk(group),
                 _ => break,
             }

@@ -5,6 +5,7 @@ mod epochs;
 mod removal;
 mod secrecy;
 mod synced;
+mod trims;
 
 use std::sync::Arc;
 
@@ -22,6 +23,8 @@ use self::removal::Removals;
 pub use self::secrecy::PLAINTEXT;
 use self::secrecy::Secrecy;
 use self::synced::Synced;
+pub use self::trims::Skips;
+use self::trims::Trims;
 use crate::world::Written;
 use crate::{Dev, Message, Packet, Place, SimDevice};
 
@@ -31,6 +34,7 @@ pub struct Checks {
     pub edits: Edits,
     pub secrecy: Secrecy,
     pub removals: Removals,
+    pub trims: Trims,
     synced: Synced,
 }
 
@@ -43,6 +47,7 @@ impl Checks {
             edits: Edits::default(),
             secrecy: Secrecy::default(),
             removals: Removals::default(),
+            trims: Trims::default(),
             synced: Synced::default(),
         }
     }
@@ -92,6 +97,7 @@ impl Checks {
             self.synced.see_witness(device, witness);
         }
         self.removals.see(packet);
+        self.trims.see(packet, self.liars);
         self.see_forgery(packet);
     }
 
@@ -131,8 +137,9 @@ impl Checks {
         }
     }
 
-    pub fn see_device_start(&mut self, device: Dev) {
+    pub fn see_device_start(&mut self, device: Dev, core: &SimDevice) {
         self.secrecy.see_device_start(device);
+        self.trims.see_device_start(device, core);
     }
 
     pub fn see_event(&mut self, device: Dev, core: &mut SimDevice, event: &Event) {
@@ -156,6 +163,7 @@ impl Checks {
             Event::Membership(event) => {
                 self.epochs.see_event(device, event);
                 self.secrecy.see_event(device, core, event);
+                self.trims.see_event(device, core, event);
                 if let membership::Event::Epoch { group, .. } = event {
                     self.removals.see_epoch_entered(core, *group);
                 }

@@ -10,10 +10,10 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use tessellate_wire::Rng;
 
-use self::faults::Faults;
+use self::faults::{Fault, Faults};
 pub use self::plan::Plan;
 use self::work::Work;
-use crate::{Setup, World, ms};
+use crate::{Setup, Skips, World, ms};
 
 const STEPS: usize = 60;
 
@@ -23,6 +23,7 @@ pub struct Outcome {
     pub history: u64,
     /// The longest that the run took to come to rest, of the minute that it may.
     pub slowest_rest: Duration,
+    pub skips: Skips,
 }
 
 /// Plays the seed, and panics if a promise breaks.
@@ -33,7 +34,10 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let mut work = Work::begin(&plan, &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
     let longest_gap_ms = pick(rng, &[30, 150, 400]);
-    for _ in 0..STEPS {
+    for step in 0..STEPS {
+        if plan.absence_from == Some(step) {
+            work.begin_absence(&mut world, rng);
+        }
         faults.step(&mut world, rng);
         work.step(&mut world, rng);
         world.run_for(ms(if rng.random_ratio(1, 3) { 0 } else { rng.random_range(0..longest_gap_ms) }));
@@ -44,7 +48,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     }
     world.settle();
     work.finish(&mut world);
-    Outcome { history: world.history(), slowest_rest: world.slowest_rest }
+    Outcome { history: world.history(), slowest_rest: world.slowest_rest, skips: world.skips() }
 }
 
 fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World {
@@ -52,7 +56,12 @@ fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World
     setup.limits.snapshot_after_records = plan.snapshot_after_records;
     setup.limits.trim_grace_s = pick(rng, &[0, 2]);
     setup.limits.read_bytes_per_turn = pick(rng, &[500, 512 << 10]);
+    setup.limits.cut_after_intents = pick(rng, &[1, 3, 16]);
+    setup.limits.keep_epochs_s = plan.keep_epochs_s.unwrap_or(setup.limits.keep_epochs_s);
     let mut world = World::with(setup);
+    world.device_config.membership.checkpoint_every = plan.checkpoint_every;
+    world.checks.trims.may_trim = plan.keep_epochs_s.is_some();
+    world.checks.trims.may_lock_out = plan.faults.contains(&Fault::CopyDevice) || plan.liar.is_some();
     world.device_config.page_bytes = pick(rng, &[300, 2_000, 256 << 10]);
     world.device_config.merge_backlog = rng.random();
     world.note(format_args!("{plan:?} {:?}", world.limits));

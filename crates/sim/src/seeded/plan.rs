@@ -20,6 +20,11 @@ pub struct Plan {
     pub owners: [usize; RELAYS],
     pub gateways: [usize; RELAYS],
     pub snapshot_after_records: u64,
+    pub checkpoint_every: u64,
+    /// The step at which one of the first members is switched off, for as long as the faults last.
+    pub absence_from: Option<usize>,
+    /// `None` if relays keep epochs for as long as they do by default.
+    pub keep_epochs_s: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -43,10 +48,17 @@ impl Plan {
             never_stops: rng.random(),
         });
         let is_large = rng.random_ratio(1, 4);
+        let (checkpoint_every, mut tasks) = (pick(rng, &[2, 3, 64, 64]), draw_tasks(rng));
+        if checkpoint_every < 64 {
+            tasks.extend([Task::Rotate; 3]);
+        }
         Plan {
             faults,
             liar,
-            tasks: draw_tasks(rng),
+            tasks,
+            checkpoint_every,
+            absence_from: pick(rng, &[None, Some(0), Some(10)]).filter(|_| checkpoint_every < 64),
+            keep_epochs_s: pick(rng, &[Some(0), Some(0), Some(2), None]),
             owners: [(); RELAYS].map(|()| if is_large { pick(rng, &[1, 1, 2, 3]) } else { 1 }),
             gateways: [(); RELAYS].map(|()| usize::from(is_large && rng.random_ratio(1, 4))),
             snapshot_after_records: pick(rng, &[6, 15, 5_000, 5_000]),
@@ -73,6 +85,8 @@ fn draw_faults(rng: &mut Rng) -> (Vec<Fault>, Vec<Lie>) {
         SwapKeyPackages,
         IgnoreRemovals,
         Misname,
+        FakeTrimmed,
+        CutTooSoon,
     ];
     let mut lies = some(rng, &lies, 0.3);
     match rng.random_range(0..10) {

@@ -19,6 +19,8 @@ pub struct Work {
     groups: Vec<GroupId>,
     links: Vec<(GroupId, InviteLink)>,
     tasks: Vec<Task>,
+    /// The share of steps that are tasks and not edits.
+    task_share: f64,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -56,12 +58,22 @@ impl Work {
             groups: vec![group],
             links: Vec::new(),
             tasks: plan.tasks.clone(),
+            task_share: if plan.absence_from.is_some() { 0.4 } else { 0.25 },
         }
     }
 
     /// The users that must last until the end.
     pub fn needed_users(&self, world: &World) -> [UserId; 2] {
         [self.founder, self.latecomer].map(|device| world.user(device))
+    }
+
+    /// Half the time the absent user is removed at once.
+    pub fn begin_absence(&self, world: &mut World, rng: &mut Rng) {
+        let absent = self.users[0];
+        world.kill(absent);
+        if rng.random() && world.is_awake(self.founder) {
+            _ = world.try_change(self.founder, self.groups[0], Change::Remove { user: world.user(absent) });
+        }
     }
 
     pub fn step(&mut self, world: &mut World, rng: &mut Rng) {
@@ -71,7 +83,7 @@ impl Work {
         if world.group(device, group).is_some() {
             world.open(device, group);
         }
-        match self.tasks.choose(rng).copied().filter(|_| rng.random_ratio(1, 4)) {
+        match self.tasks.choose(rng).copied().filter(|_| rng.random_bool(self.task_share)) {
             Some(task) => self.perform(task, device, group, world, rng),
             None => (0..pick(rng, &[1, 1, 1, 3])).for_each(|_| edit(world, device, group, rng, 1)),
         }

@@ -142,8 +142,8 @@ impl World {
         let handset = &mut self.handsets[device.0];
         let mut disk = std::mem::take(&mut handset.disk);
         disk.writes_until_failure = None;
-        handset.core = Some(Box::new(Device::open(config, disk, clock).expect("a device reopens its store")));
-        self.checks.see_device_start(device);
+        let core = Device::open(config, disk, clock).expect("a device reopens its store");
+        self.checks.see_device_start(device, handset.core.insert(Box::new(core)));
         std::mem::take(&mut handset.boards).into_iter().for_each(|group| self.open(device, group));
         self.wake(device.into(), Duration::ZERO);
     }

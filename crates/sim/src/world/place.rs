@@ -9,7 +9,7 @@ use tessellate_wire::{NodeId, RelayId};
 pub struct Dev(pub(super) usize);
 
 /// What a fault applies to.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Place {
     /// Every node of the relay.
     Relay(RelayId),

@@ -6,7 +6,7 @@ use tessellate_wire::log::LogId;
 use tessellate_wire::{GroupId, RelayId, Topic};
 
 use super::{Dev, PATIENCE, Place, World, ms};
-use crate::checks::{read_map, read_text};
+use crate::checks::{Skips, read_map, read_text};
 
 type Unmet = Result<(), String>;
 
@@ -51,6 +51,10 @@ impl World {
         listed.filter(|device| !self.has_orphaned_seat(*device, group)).collect()
     }
 
+    pub fn skips(&self) -> Skips {
+        self.checks.trims.skips
+    }
+
     /// A revoked device is told of no group, and its user's other devices take its seats away.
     /// If they are all destroyed or revoked before that, the seat stays and is never used.
     fn has_orphaned_seat(&self, device: Dev, group: GroupId) -> bool {
@@ -78,7 +82,8 @@ impl World {
             members.iter().for_each(|member| self.open(*member, group));
             self.unmet_epochs(group, &members)?;
             self.unmet_boards(group, &members)?;
-            self.unmet_copies(group)?;
+            self.unmet_copies(Topic::Board(group))?;
+            self.unmet_copies(Topic::Intents(group))?;
             members.first().into_iter().for_each(|member| self.check_removed_writers(group, *member));
         }
         Ok(())
@@ -156,17 +161,17 @@ impl World {
 
     /// Once a relay has lied, logs may be held under other names and beside false ones. Then it is enough
     /// that every honest relay has what each of them took from devices.
-    fn unmet_copies(&mut self, group: GroupId) -> Unmet {
+    fn unmet_copies(&mut self, topic: Topic) -> Unmet {
         let liars = self.checks.liars;
         let honest = RelayId::ALL.into_iter().filter(|relay| !liars.contains(*relay));
-        let owners: Vec<_> = honest.map(|relay| self.federation().owner(relay, group.shard())).collect();
-        let held: Vec<_> = owners.iter().map(|owner| self.store(*owner).logs(&Topic::Board(group))).collect();
+        let owners: Vec<_> = honest.map(|relay| self.federation().owner(relay, topic.shard())).collect();
+        let held: Vec<_> = owners.iter().map(|owner| self.store(*owner).logs(&topic)).collect();
         for (holder, spans) in owners.iter().zip(&held) {
             let is_genuine = |log: LogId| liars.is_empty() || (log.relay == holder.relay && !log.is_branch());
             for span in spans.iter().filter(|span| is_genuine(span.log) && span.head.position > 0) {
                 for (other, theirs) in owners.iter().zip(&held) {
                     let is_copied = theirs.iter().any(|copy| copy.head == span.head);
-                    require(is_copied, || format!("{:?} lacks {span:?} of {group:?}", Place::from(*other)))?;
+                    require(is_copied, || format!("{:?} lacks {span:?} of {topic:?}", Place::from(*other)))?;
                 }
             }
         }

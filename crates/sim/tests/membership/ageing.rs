@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 
 use tessellate_device::membership::Change;
-use tessellate_sim::{Dev, World, relay};
+use tessellate_sim::{Dev, World, ms, relay};
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
-use crate::support::{Membership, seconds};
+use crate::support::{DAY_S, Membership, seconds};
 
 /// Bytes by a row's table, or by the kind of a topic.
 fn holdings(world: &mut World, relay: RelayId, group: GroupId) -> BTreeMap<String, i64> {
@@ -46,7 +46,7 @@ fn cost(world: &mut World, group: GroupId, what: &str, act: impl Fn(&mut World, 
     total
 }
 
-/// These are the figures in docs/storage.md, with a little room.
+/// These are the figures in docs/storage.md, with a little room. No epoch is old enough to be dropped.
 #[test]
 fn what_no_snapshot_frees_is_small() {
     let mut world = World::new(1);
@@ -74,5 +74,42 @@ fn what_no_snapshot_frees_is_small() {
         world.run_for(seconds(20));
         world.save(members[nth % 5], group, "key");
     });
-    assert!(rotation < 2_500 && visit < 7_500 && start == 0 && crash - edit < 100);
+    assert!(rotation < 3_500 && visit < 7_500 && start == 0 && crash - edit < 100);
+}
+
+/// Default settings, with the clocks moved on a week at a time. One of the six devices is lost for good.
+#[test]
+fn a_group_that_rotates_weekly_stops_growing_but_for_its_keys() {
+    const YEARS: usize = 6;
+    let mut world = World::new(1);
+    let (members, [lost]): ([Dev; 5], _) = (world.add_users(), world.add_users());
+    let group = world.group_of(members[0], &[&members[1..], &[lost]].concat());
+    members.iter().zip(RelayId::ALL).for_each(|(member, relay)| world.prefer_relay(*member, relay));
+    world.save(members[0], group, "first");
+    world.commit(lost, group, Change::Rotate);
+    world.kill(lost);
+
+    let mut peaks = [0; YEARS];
+    for (year, peak) in peaks.iter_mut().enumerate() {
+        for _week in 0..52 {
+            RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 7 * DAY_S, ms(0)));
+            members.iter().for_each(|member| _ = world.commit(*member, group, Change::Rotate));
+            *peak = holdings(&mut world, relay(4), group).values().sum::<i64>().max(*peak);
+        }
+        let epoch = world.epoch(members[4], group);
+        println!(
+            "year {}: {epoch} epochs, at most {peak} bytes; now {:?}",
+            year + 1,
+            holdings(&mut world, relay(4), group)
+        );
+    }
+    let per_rotation = (peaks[YEARS - 1] - peaks[1]) / (5 * 52 * (YEARS as i64 - 2));
+    println!("a rotation, in the long run: {per_rotation} bytes");
+    assert!(per_rotation < 200);
+
+    members.into_iter().for_each(|member| world.kill(member));
+    world.start(lost);
+    world.await_key(lost, group, "first");
+    world.run_until("it has caught up", |world| world.epoch(lost, group) > 5 * 52 * YEARS as u64);
+    world.save(lost, group, "found");
 }

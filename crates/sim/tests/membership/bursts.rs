@@ -4,9 +4,12 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tessellate_device::membership::{Change, ChangeId, Role};
+use tessellate_group::{Action, Intent};
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::encode;
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
 
 use crate::support::{Membership, epoch_request, seconds};
@@ -101,11 +104,17 @@ fn a_large_group_refills_its_tree_after_a_removal_and_then_rests() {
     world.run_for(seconds(60));
     assert_eq!(world.epoch(owner, group), onboarded);
 
-    let commit_bytes = Rc::new(Cell::new(0));
-    let latest = commit_bytes.clone();
+    let [commit_bytes, standby_bytes] = [(); 2].map(|()| Rc::new(Cell::new(0)));
+    let (latest, latest_standby) = (commit_bytes.clone(), standby_bytes.clone());
     world.tamper(move |packet| {
         if let Some(EpochRequest::Accept { value: Some(value), .. }) = epoch_request(packet) {
             latest.set(value.body.len());
+        }
+        if let Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) = &packet.message
+            && let Some(Ok(intent)) = records.iter().next().map(|record| Intent::parse(group, record))
+            && let Action::Rotate { standby, .. } = intent.action()
+        {
+            latest_standby.set(encode(standby).len());
         }
         Fate::Deliver
     });
@@ -118,7 +127,11 @@ fn a_large_group_refills_its_tree_after_a_removal_and_then_rests() {
     world.run_for(seconds(120));
     assert_eq!(world.epoch(owner, group), filled);
     world.commit(owner, group, Change::Rotate);
-    assert!(commit_bytes.get() + 12 * 34 < blank_bytes, "commits have not shrunk by a dozen keys");
+    // A removal carries no standby package.
+    assert!(
+        commit_bytes.get() - standby_bytes.get() + 12 * 34 < blank_bytes,
+        "commits have not shrunk by a dozen keys"
+    );
 }
 
 #[test]

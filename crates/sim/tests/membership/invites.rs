@@ -8,7 +8,7 @@ use tessellate_wire::GroupId;
 use crate::support::{DAY_S, Membership, refused, seconds};
 
 /// Good for a day.
-fn invite(world: &mut World, admin: Dev, group: GroupId, role: Role) -> InviteLink {
+pub fn invite(world: &mut World, admin: Dev, group: GroupId, role: Role) -> InviteLink {
     let made = world.act(admin, |core| {
         core.with_membership(|membership, host| {
             let unix_s = tessellate_device::membership::Host::clock(host).unix_s;
@@ -20,7 +20,7 @@ fn invite(world: &mut World, admin: Dev, group: GroupId, role: Role) -> InviteLi
     link
 }
 
-fn accept(world: &mut World, device: Dev, link: &InviteLink) -> ChangeId {
+pub fn accept(world: &mut World, device: Dev, link: &InviteLink) -> ChangeId {
     world
         .act(device, |core| core.with_membership(|membership, host| membership.accept_invite(host, link)))
         .unwrap()

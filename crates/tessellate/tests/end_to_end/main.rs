@@ -19,5 +19,6 @@ mod packaging;
 mod presence;
 mod secrecy;
 mod snapshots;
+mod trimming;
 mod upkeep;
 mod users;

@@ -26,7 +26,7 @@ pub use peer::{AcceptorState, Announced, Announcement, EpochPeerMessage, Finding
 use serde::{Deserialize, Serialize};
 
 use crate::log::Records;
-use crate::{DeviceId, GroupId, Hash, RelaySet, SecretKey, Signable, Signature};
+use crate::{DeviceId, GroupId, Hash, RelaySet, RelaySigned, SecretKey, Signable, Signature};
 
 /// What fills one slot. The membership rules give the parts their meaning.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,6 +52,19 @@ pub struct Seating {
     pub certificate: Certificate,
     pub header: Bytes,
     pub welcome: Bytes,
+}
+
+/// "I no longer hold the epochs before this one." It is a checkpoint, whose Welcome stands in for them.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trimmed {
+    pub group: GroupId,
+    pub first: u64,
+    /// "And this device has had no seat from then on."
+    pub unseated: Option<DeviceId>,
+}
+
+impl Signable for Trimmed {
+    const PURPOSE: &'static str = "tessellate trimmed epochs";
 }
 
 /// Lets a session act as a leaf whose key it holds, such as an invite link's.
@@ -128,6 +141,12 @@ pub enum EpochReply {
     Fork(Box<[Certificate; 2]>),
     /// The epoch that the device asked for is waiting for a late relay. Edits should not wait that long.
     Withheld,
+    /// In place of epochs that are gone. A device that has had a seat since also gets the checkpoint.
+    /// The other relays' notices follow.
+    Trimmed {
+        notice: RelaySigned<Trimmed>,
+        checkpoint: Option<Box<Seating>>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -5,8 +5,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::{Accept, Ballot, Certificate, Claim, Epoch, Incarnation, Prepare, Promise, Proposal, RoundMark};
-use super::{Value, Vote};
-use crate::{GroupId, Hash, RelaySet, RelaySigned, Signable};
+use super::{Trimmed, Value, Vote};
+use crate::{DeviceId, GroupId, Hash, RelaySet, RelaySigned, Signable};
 
 /// Between the owners of a shard.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,6 +67,18 @@ pub enum EpochPeerMessage {
     Report(Report),
     /// The receiver has signed under an incarnation that one of these supersedes.
     Outdated(Vec<Announcement>),
+    /// Answers a `Fetch` of epochs that are gone: the first that the sender holds, with its Welcome.
+    Checkpoint(Box<Epoch>),
+    /// For a session at the sender, which needs a second relay's word. Answered by `Trimmed`, if anything is.
+    AskTrimmed {
+        group: GroupId,
+        session: u64,
+        unseated: Option<DeviceId>,
+    },
+    Trimmed {
+        session: u64,
+        notice: RelaySigned<Trimmed>,
+    },
 }
 
 /// A node's new incarnation. It is signed so that no other relay can raise it.

@@ -5,8 +5,9 @@
 
 use std::time::Duration;
 
+use tessellate_consensus::Offers;
 use tessellate_wire::Time;
-use tessellate_wire::epoch::EpochRequest;
+use tessellate_wire::epoch::{EpochRequest, Seating};
 
 use super::replica::kept_epoch;
 use super::{Context, Group, ask};
@@ -40,6 +41,10 @@ pub(super) struct CatchUp {
     pub retry: Retry,
     /// The newest epoch carried to the relay in this session.
     carried: Option<u64>,
+    /// The relays that have dropped the next epoch, with the checkpoint if they have sent it.
+    pub checkpoints: Offers<Option<Box<Seating>>>,
+    /// Those of them that say the device has no seat, and from which epoch.
+    pub removals: Offers<u64>,
 }
 
 impl CatchUp {
@@ -69,6 +74,8 @@ impl CatchUp {
 
     pub fn handle_entered(&mut self, epoch: u64) {
         self.offer.take_if(|offered| *offered <= epoch);
+        self.checkpoints.forget_through(epoch);
+        self.removals.forget_through(epoch);
         if self.rumour.take_if(|heard| *heard <= epoch).is_some() {
             self.fetches_for_rumour = 0;
         }

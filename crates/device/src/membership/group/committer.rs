@@ -10,9 +10,11 @@ use tessellate_group::{Action, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPO
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Accept, Choice, Claim, EpochRequest, Promise, RoundMark, Value};
+use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::log::Records;
 use tessellate_wire::{DeviceId, Federation, GroupId, SecretKey, Set, StreamId, Time};
 
+use super::checkpoint::is_checkpoint_due;
 use super::replica::Replica;
 use super::{Context, Group, ask};
 use crate::membership::{Host, Status};
@@ -31,6 +33,18 @@ const TIME_PER_BYTE: Duration = Duration::from_micros(2);
 /// A rehearsal keeps the device busy, so what it has just sent gets this long to leave.
 const REHEARSAL_DELAY: Duration = Duration::from_millis(30);
 
+/// A checkpoint that is larger would leave its Welcome no room in a frame.
+const MAX_CHECKPOINT_BYTES: usize = MAX_FRAME_BYTES / 8 * 7;
+
+/// What the next commit is to be. The packages are other seats' last-resort ones.
+#[derive(Clone, Copy)]
+pub(super) enum Style<'a> {
+    Plain,
+    Reset(&'a [KeyPackage]),
+    /// A plain commit if that fails.
+    Checkpoint(&'a [KeyPackage]),
+}
+
 pub(super) struct Committer {
     group: GroupId,
     key: SecretKey,
@@ -39,6 +53,8 @@ pub(super) struct Committer {
     turn: Option<Turn>,
     /// The device's latest value, with its slot.
     offered: Option<(u64, Value)>,
+    /// Its committer can enter a checkpoint only from the epoch before, and so must not lose that one.
+    may_offer_checkpoint: bool,
     /// Phase 2, held back until the member has been stored.
     unsent: Option<Accept>,
     /// The proposal last sent with its value in this turn, and when that upload may be repeated.
@@ -67,6 +83,7 @@ impl Committer {
             proposer: None,
             turn: None,
             offered: None,
+            may_offer_checkpoint: false,
             unsent: None,
             uploaded: None,
             failures: (0, 0),
@@ -152,7 +169,7 @@ impl Committer {
     }
 
     /// Takes the proposer as far as it can go.
-    fn advance(&mut self, host: &mut dyn Host, member: &mut Member, reset: Option<&[KeyPackage]>) {
+    fn advance(&mut self, host: &mut dyn Host, member: &mut Member, style: Style) {
         let (now, slot) = (host.clock().now, member.epoch() + 1);
         self.offered.take_if(|(offered_slot, _)| *offered_slot != slot);
         while let (Some(proposer), Some(turn)) = (&mut self.proposer, &mut self.turn) {
@@ -164,7 +181,8 @@ impl Committer {
                 }
                 Some(Step::Accept(accept)) => self.unsent = Some(accept),
                 Some(Step::Choose) => {
-                    self.offered = build(host, member, &turn.intents, reset).map(|value| (slot, value));
+                    self.may_offer_checkpoint = matches!(style, Style::Checkpoint(_));
+                    self.offered = build(host, member, &turn.intents, style).map(|value| (slot, value));
                     match self.offered.as_ref().map(|(_, value)| proposer.propose(now, slot, value.hash())) {
                         Some(accept) => self.unsent = accept,
                         None => self.decline(host),
@@ -200,13 +218,17 @@ impl Committer {
         }
         self.uploaded = value.as_ref().map(|value| (choice, now + TIME_PER_BYTE * value.size() as u32));
         let request = Request::Epoch { group: self.group, request: EpochRequest::Accept { accept, value } };
-        if are_own_intents_durable { host.send(request) } else { host.send_when_durable(request) }
+        if are_own_intents_durable && !self.may_offer_checkpoint {
+            host.send(request)
+        } else {
+            host.send_when_durable(request)
+        }
     }
 }
 
 impl Replica {
-    /// Commits the prompted intents, as a reset if `reset` holds the other seats' last-resort packages.
-    pub fn commit(&mut self, host: &mut dyn Host, reset: Option<&[KeyPackage]>) -> Option<Time> {
+    /// Commits the prompted intents.
+    pub fn commit(&mut self, host: &mut dyn Host, style: Style) -> Option<Time> {
         let (roster, seat) = (self.member.roster(), self.committer.seat());
         let turn = self.committer.turn.as_mut().filter(|turn| turn.epoch <= roster.epoch())?;
         turn.intents.retain(|intent| {
@@ -217,7 +239,7 @@ impl Replica {
             is_open
         });
         let mut waiting = turn.intents.iter().filter(|intent| intent.epoch() <= roster.epoch()).peekable();
-        if reset.is_none() {
+        if !matches!(style, Style::Reset(_)) {
             if waiting.peek().is_none() && !turn.has_skipped {
                 return None;
             }
@@ -228,7 +250,7 @@ impl Replica {
                 return None;
             }
         }
-        self.committer.advance(host, &mut self.member, reset);
+        self.committer.advance(host, &mut self.member, style);
         let rehearse_at = self.committer.use_the_wait(host, &mut self.member);
         self.committer.proposer.as_ref()?.deadline().into_iter().chain(rehearse_at).min()
     }
@@ -275,20 +297,25 @@ impl Group {
 
     pub(super) fn advance_commit(&mut self, context: &mut Context) -> Option<Time> {
         let reset = self.lockout.as_ref().and_then(|lockout| lockout.packages.as_deref());
-        self.replica.as_mut()?.commit(context.host, reset)
+        let roster = self.replica.as_ref()?.member.roster();
+        let gathered = self.checkpoint.as_ref().and_then(|checkpoint| checkpoint.packages());
+        let checkpoint =
+            gathered.or(is_checkpoint_due(roster, roster.epoch() + 1, context.settings).then_some(&[]));
+        let style = reset.map(Style::Reset).or(checkpoint.map(Style::Checkpoint)).unwrap_or(Style::Plain);
+        self.replica.as_mut()?.commit(context.host, style)
     }
 }
 
-fn build(
-    host: &mut dyn Host,
-    member: &mut Member,
-    intents: &[Intent],
-    reset: Option<&[KeyPackage]>,
-) -> Option<Value> {
+fn build(host: &mut dyn Host, member: &mut Member, intents: &[Intent], style: Style) -> Option<Value> {
     let unix_s = host.clock().unix_s;
-    let built = match reset {
-        Some(packages) => member.propose_reset(packages, intents, unix_s, host.rng()),
-        None => member.propose(intents, unix_s, host.rng()),
+    let built = match style {
+        Style::Plain => member.propose(intents, unix_s, host.rng()),
+        Style::Reset(packages) => member.propose_reset(packages, intents, unix_s, host.rng()),
+        Style::Checkpoint(packages) => match member.propose_checkpoint(packages, intents, unix_s, host.rng())
+        {
+            Ok(value) if value.to_wire().size() <= MAX_CHECKPOINT_BYTES => Ok(value),
+            _ => member.propose(intents, unix_s, host.rng()),
+        },
     };
     let group = member.roster().group();
     built

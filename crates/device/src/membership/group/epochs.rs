@@ -53,7 +53,12 @@ impl Group {
         summary.info.role = roster.role(identity.user()).filter(|_| seat.is_some() && !roster.is_deleted());
         summary.info.title = member.title().unwrap_or(std::mem::take(&mut summary.info.title));
         summary.key = member.key(roster.epoch());
-        summary.keyed_unix_s = seat.map_or(0, |seat| seat.keyed_unix_s);
+        summary.keyed_unix_s = match seat {
+            // A lone device's rotation would shut nobody out, and no checkpoint would ever drop it.
+            Some(_) if member.is_only_device() => u64::MAX,
+            Some(seat) if !member.lacks_standby() => seat.keyed_unix_s,
+            _ => 0,
+        };
         self.is_summary_stored = false;
     }
 
@@ -80,6 +85,13 @@ impl Group {
                 self.summary.info.committer = Some(committer);
                 keep_epoch(context.host, group, epoch);
                 self.handle_transition(context, &transition);
+                // What one checkpoint brings about must not call for the next.
+                if committer == context.account.identity().device()
+                    && !transition.is_checkpoint
+                    && !transition.mends_keys
+                {
+                    self.consider_checkpoint(context);
+                }
             }
             Err(Rejected::Forked) => self.stop_at_fork(context, epoch.number() - 1),
             Err(error) => tracing::warn!(?group, epoch = epoch.number(), %error, "cannot enter an epoch"),
@@ -102,13 +114,17 @@ impl Group {
             self.plan_filling(context);
         }
         if status != Status::Member {
-            self.summary.removed_unix_s = Some(context.host.clock().unix_s);
-            self.abandon_wishes(context);
-            context.events.push_back(Event::Removed { group: self.id(), epoch: transition.epoch });
+            self.handle_unseated(context, transition.epoch);
         }
     }
 
-    fn announce(&self, context: &mut Context, revokes: bool) {
+    pub(super) fn handle_unseated(&mut self, context: &mut Context, epoch: u64) {
+        self.summary_mut().removed_unix_s = Some(context.host.clock().unix_s);
+        self.abandon_wishes(context);
+        context.events.push_back(Event::Removed { group: self.id(), epoch });
+    }
+
+    pub(super) fn announce(&self, context: &mut Context, revokes: bool) {
         let (group, epoch, fingerprint) = (self.id(), self.info().epoch, self.info().fingerprint);
         context.events.push_back(Event::Epoch { group, epoch, fingerprint, revokes });
     }
@@ -131,7 +147,7 @@ impl Group {
         certificate.choice.group == self.id() && is_valid_certificate(context.host.federation(), certificate)
     }
 
-    fn stop_at_fork(&mut self, context: &mut Context, epoch: u64) {
+    pub(super) fn stop_at_fork(&mut self, context: &mut Context, epoch: u64) {
         tracing::error!(group = ?self.id(), epoch, "relays certified two values for one epoch");
         let summary = self.summary_mut();
         (summary.info.status, summary.key) = (Status::Forked, None);

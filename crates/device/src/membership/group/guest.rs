@@ -10,6 +10,7 @@ use tessellate_wire::epoch::{Epoch, EpochRequest, LeafProof};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Time, Topic};
 
+use super::committer::Style;
 use super::replica::Replica;
 use super::{Context, ask};
 use crate::membership::Host;
@@ -65,6 +66,13 @@ impl Guest {
         }
     }
 
+    /// The epochs that it was following are gone, so it starts again from the seat's newer Welcome.
+    pub fn handle_trimmed(&mut self, first: u64) {
+        if self.replica.take_if(|replica| replica.member.epoch() < first).is_some() {
+            self.asked = None;
+        }
+    }
+
     pub fn handle_epochs(&mut self, host: &dyn Host, epochs: &[Epoch], newest: u64) {
         let Some(replica) = &mut self.replica else { return };
         self.newest = newest;
@@ -100,7 +108,7 @@ impl Guest {
             Some(Progress::Waiting | Progress::Early) => {}
         }
         match self.replica.as_mut().filter(|replica| replica.committer.has_turn()) {
-            Some(replica) => Verdict::Waiting(replica.commit(context.host, None)),
+            Some(replica) => Verdict::Waiting(replica.commit(context.host, Style::Plain)),
             None => self.ask_once(context.host, EpochRequest::Volunteer { has_own_commit: false, leaf }),
         }
     }

@@ -1,6 +1,7 @@
 //! One group as this device takes part in it.
 
 mod catch_up;
+mod checkpoint;
 mod committer;
 mod epochs;
 mod founding;
@@ -10,6 +11,7 @@ mod leaving;
 mod lockout;
 mod nudge;
 mod replica;
+mod resuming;
 mod signing;
 mod upkeep;
 mod wishes;
@@ -17,6 +19,7 @@ mod wishes;
 use std::collections::{BTreeMap, VecDeque};
 
 use catch_up::CatchUp;
+use checkpoint::Checkpoint;
 use joining::Seeking;
 use lockout::Lockout;
 use nudge::Nudge;
@@ -52,6 +55,7 @@ pub(super) struct Group {
     directories: BTreeMap<UserId, Directory>,
     upkeep: Upkeep,
     lockout: Option<Box<Lockout>>,
+    checkpoint: Option<Box<Checkpoint>>,
 }
 
 /// All that an idle group keeps in memory.
@@ -60,6 +64,7 @@ pub(super) struct Summary {
     info: GroupInfo,
     /// Of the newest epoch. `None` while the device is locked out of it.
     key: Option<ContentKey>,
+    /// What the next scheduled rotation is counted from.
     keyed_unix_s: u64,
     /// When an invitation last came that has not led to a seat.
     invited_unix_s: Option<u64>,
@@ -93,6 +98,7 @@ impl Group {
             directories: BTreeMap::new(),
             upkeep: Upkeep::default(),
             lockout: None,
+            checkpoint: None,
         }
     }
 
@@ -231,12 +237,14 @@ impl Group {
                     replica.committer.decline(context.host);
                 }
             }
+            EpochReply::Trimmed { notice, checkpoint } => self.handle_trimmed(context, &notice, checkpoint),
             EpochReply::Withheld => self.catch_up.handle_withheld(context.host.clock().now),
             EpochReply::Denied(Denial::CatchingUp) => {}
         }
     }
 
     pub fn handle_directory(&mut self, user: UserId, directory: Directory) {
+        self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.handle_directory(user, &directory));
         self.directories.insert(user, directory);
     }
 
@@ -254,6 +262,7 @@ impl Group {
             Status::Member => vec![
                 self.advance_lockout(context),
                 self.advance_upkeep(context),
+                self.advance_checkpoint(context),
                 self.advance_catch_up(context),
                 self.advance_wishes(context),
                 self.advance_commit(context),

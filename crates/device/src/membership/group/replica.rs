@@ -53,6 +53,24 @@ impl Replica {
         Ok(Replica { checkpoint: Some(checkpoint), ..Replica::new(member, account.identity()) })
     }
 
+    /// Skips to a certified checkpoint. After an error nothing has changed.
+    pub fn resume(
+        &mut self,
+        host: &mut dyn Host,
+        keyring: &Keyring,
+        checkpoint: &EpochValue,
+    ) -> Result<(), tessellate_group::Error> {
+        let (group, left) = (self.member.roster().group(), self.member.epoch());
+        self.member.resume(keyring, checkpoint)?;
+        for number in left.saturating_sub(KEPT_EPOCHS)..=left {
+            host.rows_mut().delete(Table::Epochs.of(&(group, number)));
+        }
+        self.seats = self.member.roster().seats().count();
+        self.committer.stop();
+        self.note_new_secrets();
+        Ok(())
+    }
+
     pub fn weight(&self) -> usize {
         const FIXED_COST: usize = 8;
         self.seats + FIXED_COST

@@ -189,7 +189,7 @@ impl Group {
             };
             self.end_wish(context, id, part);
         }
-        (self.nudge, self.lockout, self.upkeep) = (None, None, Default::default());
+        (self.nudge, self.lockout, self.checkpoint, self.upkeep) = Default::default();
         self.directories.clear();
         self.replica.iter_mut().for_each(|replica| replica.committer.stop());
     }

@@ -11,12 +11,15 @@ use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{DeviceId, RelayId, RelaySet, Set, Time};
 
 use super::busy::Group;
+use super::horizon::is_unseated;
 use super::job::is_complete;
-use super::rows::{self, SeatRow, Welcomes};
+use super::rows::{self, SeatRow};
 use super::{Caller, Host};
 
 /// A large group's Welcome is megabytes, and thousands may be owed it at once.
 const WELCOME_BYTES_PER_MS: usize = 256 * 1024;
+/// Any stranger can ask to be told that it has no seat, which takes a signature at each relay.
+const NOTICE_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Audience {
     /// Devices may be told of the epochs below this one.
@@ -36,6 +39,7 @@ pub struct Audience {
     /// The same, while the Welcome is being fetched from a peer.
     unwelcomed: BTreeSet<(u64, u64)>,
     welcomes_resume_at: Time,
+    notices_resume_at: Time,
     /// Sessions that asked who enforces an epoch.
     askers: BTreeMap<u64, u64>,
     /// Sessions that have brought an epoch, and may have the next.
@@ -65,6 +69,7 @@ impl Audience {
             joiners: BTreeSet::new(),
             unwelcomed: BTreeSet::new(),
             welcomes_resume_at: Time::default(),
+            notices_resume_at: Time::default(),
             askers: BTreeMap::new(),
             carriers: BTreeMap::new(),
             authors: Set::default(),
@@ -81,6 +86,10 @@ impl Audience {
 
     pub fn withholds(&self, epoch: u64) -> bool {
         (self.released..self.released + self.unreleased.len() as u64).contains(&epoch)
+    }
+
+    pub fn has_released(&self, epoch: u64) -> bool {
+        epoch < self.released
     }
 
     pub fn is_withholding(&self) -> bool {
@@ -127,8 +136,18 @@ impl<H: Host> Group<'_, H> {
                 self.handle_volunteer(caller, device, has_own_commit);
             }
             EpochRequest::Fetch { from, leaf } => {
-                let (_, seat) = self.seat(caller, leaf)?;
-                let end = if seat.access == Access::None { seat.since + 1 } else { u64::MAX };
+                let first = self.horizon().first;
+                if leaf.is_none()
+                    && from <= first
+                    && is_unseated(self.host.store(), self.id, caller.device, first)
+                {
+                    if self.now >= self.audience.notices_resume_at {
+                        self.audience.notices_resume_at = self.now + NOTICE_INTERVAL;
+                        self.tell_trimmed(session, Some(caller.device), None);
+                    }
+                    return Ok(());
+                }
+                let end = self.seat(caller, leaf)?.1.readable_epochs();
                 if from >= end {
                     return Err(self.not_member());
                 }
@@ -223,7 +242,9 @@ impl<H: Host> Group<'_, H> {
         }
         self.wake_by(self.now);
         let owed = self.busy.audience.joiners.extract_if(..(number + 1, 0), |_| true);
-        let epoch = rows::epochs(self.host.store(), self.id, number..number + 1, Welcomes::With).pop();
+        // A checkpoint seats everyone again.
+        let number = number.max(rows::horizon(self.host.store(), self.id).first);
+        let epoch = rows::epoch(self.host.store(), self.id, number);
         // The creator is seated by epoch 0, which then may have no Welcome at all.
         let is_whole =
             |epoch: &Epoch| !epoch.value.welcome.is_empty() || (number == 0 && is_complete(&epoch.value));

@@ -62,6 +62,13 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
+    /// The node has skipped to a checkpoint, which devices were told of long ago.
+    pub fn note_resumed(&mut self, checkpoint: u64, seated_or_removed: Vec<DeviceId>) {
+        let resumed =
+            Unreleased { revokes: false, seated_or_removed, learned_at: self.now, is_resumed: false };
+        (self.audience.released, self.audience.unreleased) = (checkpoint, [resumed].into());
+    }
+
     /// The node stopped while it was withholding the epochs from `first` on.
     pub fn resume_withholding(&mut self, first: u64) {
         let resumed = |_| Unreleased {

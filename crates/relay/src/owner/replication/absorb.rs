@@ -46,7 +46,12 @@ impl<S: Store> Owner<S> {
         if is_overtaken && !self.copies.patience.may_check_repeat(self.cx.now()) {
             return Absorbed::Unverifiable;
         }
-        self.absorb_from(*topic, run.log.relay, run, digests)
+        let absorbed = self.absorb_from(*topic, run.log.relay, run, digests);
+        // A snapshot holds what is trimmed from a board. Nothing holds intents that were skipped at a cut.
+        let is_cut =
+            |span: &LogSpan| span.log.is_family_of(run.log) && span.base.position > run.after.position;
+        let may_be_skipped = matches!(topic, Topic::Intents(_)) && self.topic(topic).logs.iter().any(is_cut);
+        if may_be_skipped && absorbed == Absorbed::Held { Absorbed::Unverifiable } else { absorbed }
     }
 
     /// Returns whether the rest of the run's log can be had from the teller. `had` is what was here on asking.
@@ -130,20 +135,16 @@ impl<S: Store> Owner<S> {
         run: &Run,
         digests: &[Hash],
     ) -> Absorbed {
-        let (is_own, now) = (run.log == self.origin.log, self.cx.now());
+        let is_own = run.log == self.origin.log;
         let state = self.topic(&topic);
         let is_taken = is_own || state.span(run.log).is_some();
-        let (logs, is_graft) = (state.logs.len(), run.after != Head::START);
+        let is_graft = run.after != Head::START;
         let rename = if is_graft { LogId::graft } else { LogId::branch };
         let log = if is_taken { rename(run.log, &run.after.followed_by(digests).hash) } else { run.log };
         if state.span(log).is_some() || (is_graft && !self.is_under_snapshot(topic, log, run.after)) {
             return Absorbed::Unverifiable;
         }
-        // A node that has lost its disk needs every log at once.
-        let logs = if self.repair.repairing_since.is_some() { 0 } else { logs };
-        if !self.heeds(topic, teller, log, run, digests)
-            || !self.repair.pulls.new_logs.admit(topic, teller, logs, now)
-        {
+        if !self.heeds(topic, teller, log, run, digests) || !self.admits_new_log(topic, teller) {
             return Absorbed::Unverifiable;
         }
         if is_taken {
@@ -158,6 +159,12 @@ impl<S: Store> Owner<S> {
         } else {
             self.extend(topic, teller, log, run.after, run, digests)
         }
+    }
+
+    pub(in crate::owner) fn admits_new_log(&mut self, topic: Topic, teller: RelayId) -> bool {
+        // A node that has lost its disk needs every log at once.
+        let logs = if self.repair.repairing_since.is_some() { 0 } else { self.topic(&topic).logs.len() };
+        self.repair.pulls.new_logs.admit(topic, teller, logs, self.cx.now())
     }
 
     /// Whether the teller may add the run to the log here that is called `log`. An origin that contradicts what

@@ -1,6 +1,7 @@
 //! Bounding what is stored: quotas, the reserve on the disk, and the snapshots that let logs be trimmed.
 
 pub mod allowances;
+pub mod cuts;
 pub mod reserve;
 pub mod snapshot_questions;
 mod snapshots;

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Heads, Records, head_of};
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
-use tessellate_wire::{DeviceId, GroupId, Hash, RelaySet, Topic, decode};
+use tessellate_wire::{DeviceId, GroupId, Hash, RelaySet, Topic, decode, encode};
 
 use crate::epochs::Access;
 use crate::owner::Owner;
@@ -99,6 +99,9 @@ impl<S: Store> Owner<S> {
     }
 
     pub(in crate::owner) fn snapshot_notices(&self, topic: &Topic) -> Records {
+        if let Topic::Intents(group) = topic {
+            return self.cuts_of(*group).into_iter().map(|cut| encode(&Record::Cut(cut))).collect();
+        }
         let Topic::Board(group) = topic else { return Records::default() };
         let snapshots = self.snapshots_of(*group);
         let mut offered: Vec<&Snapshot> = snapshots.standing().collect();

@@ -54,12 +54,17 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// Lets this node's logs begin where a peer's do, as far as confirmed snapshots cover the difference.
+    /// Lets this node's logs begin where a peer's do, as far as confirmed snapshots or cuts cover the difference.
     pub(in crate::owner) fn adopt_snapshots(&mut self, topic: Topic, teller: RelayId, page: &TopicPage) {
-        let Topic::Board(group) = topic else { return };
-        for record in page.snapshots.iter().take(MAX_NOTICES_FROM_PEER) {
-            self.note_snapshot(group, record);
-            self.note_voucher(group, teller, record);
+        match topic {
+            Topic::Board(group) => {
+                for record in page.snapshots.iter().take(MAX_NOTICES_FROM_PEER) {
+                    self.note_snapshot(group, record);
+                    self.note_voucher(group, teller, record);
+                }
+            }
+            Topic::Intents(group) => self.apply_cuts(group, &page.snapshots),
+            _ => return,
         }
         for &(log, base) in &page.trimmed {
             // The base of a story that is held may be trimmed here too, and would become a log that never grows.
@@ -69,7 +74,9 @@ impl<S: Store> Owner<S> {
             if places.any(|place| self.peek(&topic, |state, store| state.holds(store, &topic, log, place))) {
                 continue;
             }
-            if self.is_under_snapshot(topic, log, base) {
+            if let Topic::Board(group) = topic
+                && self.is_under_snapshot(topic, log, base)
+            {
                 self.rescue_pledged(group, log);
             }
             let state = self.topic(&topic);
@@ -78,7 +85,8 @@ impl<S: Store> Owner<S> {
                 Some(span) => span.head.position < base.position && branches_of(state, log.relay) == 0,
                 None => true,
             };
-            if is_behind && log != self.origin.log && self.is_under_snapshot(topic, log, base) {
+            let may_skip = is_behind && log != self.origin.log && self.is_under_snapshot(topic, log, base);
+            if may_skip && (matches!(topic, Topic::Board(_)) || self.may_begin_at_cut(topic, log, teller)) {
                 self.trim(topic, log, base);
                 self.note_change(&topic);
             } else if !is_behind {
@@ -88,8 +96,16 @@ impl<S: Store> Owner<S> {
     }
 
     pub(in crate::owner) fn is_under_snapshot(&self, topic: Topic, log: LogId, base: Head) -> bool {
-        let Topic::Board(group) = topic else { return false };
-        self.snapshots_of(group).standing().any(|snapshot| covers_base(&snapshot.notice.covers, log, base))
+        match topic {
+            Topic::Board(group) => self
+                .snapshots_of(group)
+                .standing()
+                .any(|snapshot| covers_base(&snapshot.notice.covers, log, base)),
+            Topic::Intents(group) => {
+                self.cuts_of(group).iter().any(|cut| covers_base(&cut.statement.bases, log, base))
+            }
+            _ => false,
+        }
     }
 
     /// At most one relay lies, so a snapshot that two call confirmed is.

@@ -108,6 +108,7 @@ impl<S: Store> Owner<S> {
             self.erase(topic);
         }
         Table::Snapshots.delete(&mut self.store, &group.0);
+        Table::Cuts.delete(&mut self.store, &group.0);
     }
 
     fn erase(&mut self, topic: Topic) {

@@ -1,0 +1,112 @@
+//! Coming back to a group whose relays have dropped the epochs that the device missed.
+//!
+//! It skips to a checkpoint, or learns that it has been removed. Either takes the word of two relays.
+
+use tessellate_group::{EpochValue, Error, Progress, Roster};
+use tessellate_wire::RelaySigned;
+use tessellate_wire::epoch::{Seating, Trimmed};
+
+use super::catch_up::CatchUp;
+use super::{Context, Goal, Group};
+use crate::membership::changes::Part;
+use crate::membership::{Refused, Status};
+use crate::rows::Table;
+
+const OUTCOME_UNKNOWN: &str = "the device was away too long to learn whether this took effect";
+
+impl Group {
+    pub(super) fn handle_trimmed(
+        &mut self,
+        context: &mut Context,
+        notice: &RelaySigned<Trimmed>,
+        checkpoint: Option<Box<Seating>>,
+    ) {
+        let Trimmed { group, first, unseated } = notice.statement;
+        if let Some(guest) = self.seeking.as_mut().and_then(|seeking| seeking.guest.as_mut()) {
+            return checkpoint.iter().for_each(|_| guest.handle_trimmed(first));
+        }
+        let is_as_signed = checkpoint.as_ref().is_none_or(|seating| {
+            seating.certificate.choice.slot == first && self.is_own_certificate(context, &seating.certificate)
+        });
+        let is_news = self.is_seated() && group == self.id() && first > self.info().epoch;
+        if !(is_news && is_as_signed && notice.is_valid(context.host.federation())) {
+            return;
+        }
+        // A bare notice may be any relay's, and must not stop the device from sealing.
+        if checkpoint.is_some() {
+            self.note_offer(first);
+        }
+        let CatchUp { checkpoints, removals, .. } = &mut self.catch_up;
+        if checkpoint.is_some() || checkpoints.first_at(notice.relay) < Some(first) {
+            checkpoints.add(notice.relay, first, checkpoint);
+        }
+        if unseated == Some(context.account.identity().device()) {
+            removals.add(notice.relay, first, first);
+        }
+        if let Some(checkpoint) = checkpoints.take_seconded(Option::is_some).flatten() {
+            self.resume(context, &checkpoint);
+        } else if let Some(epoch) = removals.take_seconded(|_| true) {
+            self.give_up_seat(context, epoch);
+        }
+    }
+
+    fn resume(&mut self, context: &mut Context, checkpoint: &Seating) {
+        let (group, left, device) = (self.id(), self.info().epoch, context.account.identity().device());
+        let Ok(value) = EpochValue::from_seating(checkpoint) else { return };
+        let Some(replica) = self.load(context.host, context.account) else { return };
+        match replica.resume(context.host, &context.account.keyring, &value) {
+            Ok(()) => {}
+            Err(Error::NotMember) => return self.give_up_seat(context, value.header.epoch),
+            Err(Error::OtherHistory) => return self.stop_at_fork(context, left),
+            Err(error) => return tracing::warn!(?group, %error, "cannot start from a checkpoint"),
+        }
+        let roster = replica.member.roster().clone();
+        let was_created = self.info().status == Status::Member;
+        self.summarise(context, Status::Member);
+        self.summary.info.committer = Some(value.header.committer);
+        self.end_forgotten_wishes(context, Some(&roster));
+        self.settle_wishes(context);
+        if !was_created {
+            context.host.rows_mut().delete(Table::Genesis.of(&group));
+            self.take_seat(context, value.header.committer);
+        } else if let Some(seat) = roster.seat(device).filter(|seat| seat.joined > left) {
+            self.summary.info.status = Status::Removed;
+            self.handle_unseated(context, seat.joined - 1);
+            self.take_seat(context, value.header.committer);
+        } else {
+            self.catch_up.handle_entered(roster.epoch());
+            self.announce(context, roster.last_revocation() > left);
+            self.review();
+        }
+    }
+
+    /// The device was removed in `epoch` or before. Its state stays that of the last epoch that it entered.
+    fn give_up_seat(&mut self, context: &mut Context, epoch: u64) {
+        if self.info().status == Status::Creating {
+            context.host.rows_mut().delete(Table::Genesis.of(&self.id()));
+            for id in self.wish_ids(|wish| matches!(wish.goal, Goal::Create)) {
+                self.end_wish(context, id, Part::Committed { epoch: 0 });
+            }
+        }
+        let summary = self.summary_mut();
+        (summary.info.status, summary.info.role, summary.key) = (Status::Removed, None, None);
+        self.catch_up = CatchUp::default();
+        self.end_forgotten_wishes(context, None);
+        self.handle_unseated(context, epoch);
+    }
+
+    /// An intent that has expired unseen may have been committed, so it must not be signed again.
+    /// Only a second key rotation would do no harm.
+    fn end_forgotten_wishes(&mut self, context: &mut Context, roster: Option<&Roster>) {
+        let forgotten = self.wish_ids(|wish| {
+            wish.intent.as_ref().is_some_and(|intent| {
+                roster.is_none_or(|roster| {
+                    roster.progress(intent) == Progress::Expired && !matches!(wish.goal, Goal::Rotate)
+                })
+            })
+        });
+        for id in forgotten {
+            self.end_wish(context, id, Part::Refused(Refused(OUTCOME_UNKNOWN.into())));
+        }
+    }
+}

@@ -1,0 +1,193 @@
+//! Dropping the intents that have been decided or have expired.
+//!
+//! Only a log's own relay may cut it, or a liar could make the others skip what an honest one has yet to write.
+//! A cut that comes too soon hides nothing: whoever holds a waiting intent under it takes that into its own log.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base};
+use tessellate_wire::record::{Cut, Record};
+use tessellate_wire::{GroupId, RelayId, RelaySigned, Topic, encode};
+
+use crate::owner::Owner;
+use crate::owner::rows::Table;
+use crate::owner::topics::hash_at;
+
+const GROUPS_PER_TICK: usize = 64;
+const MAX_QUEUED: usize = 16_384;
+const MAX_CUTS_FROM_PEER: usize = 64;
+/// No log gets this long, and sums of positions stay far from overflowing.
+const MAX_POSITION: u64 = 1 << 40;
+/// Of one log at a time. The next cut goes further.
+const READ_BYTES: usize = 1 << 20;
+
+/// Work that is put off to the next tick, since logs are growing when it comes up. The next cut makes up for any
+/// that is lost.
+#[derive(Default)]
+pub struct Cuts {
+    to_make: BTreeSet<GroupId>,
+    to_apply: VecDeque<(GroupId, Bytes)>,
+}
+
+impl Cuts {
+    pub fn note_appended(&mut self, group: GroupId, record: &[u8]) {
+        if self.to_apply.len() < MAX_QUEUED {
+            self.to_apply.push_back((group, Bytes::copy_from_slice(record)));
+        }
+    }
+}
+
+impl<S: Store> Owner<S> {
+    /// The group has a new epoch.
+    pub(in crate::owner) fn consider_cut(&mut self, group: GroupId) {
+        let logs = self.topics.get(&Topic::Intents(group)).into_iter().flat_map(|state| &state.logs);
+        let own =
+            logs.filter(|span| self.is_own(span.log)).map(|span| span.head.position - span.base.position);
+        if own.sum::<u64>() >= self.cx.limits.cut_after_intents && self.cuts.to_make.len() < MAX_QUEUED {
+            self.cuts.to_make.insert(group);
+        }
+    }
+
+    pub(in crate::owner) fn tend_cuts(&mut self) {
+        for _ in 0..GROUPS_PER_TICK {
+            self.cuts.to_make.pop_first().into_iter().for_each(|group| self.make_cut(group));
+        }
+        for _ in 0..self.cuts.to_apply.len().min(5 * GROUPS_PER_TICK) {
+            let Some((group, record)) = self.cuts.to_apply.pop_front() else { return };
+            self.apply_cuts(group, &Records::one(&record));
+            self.retry_parked(Topic::Intents(group));
+        }
+    }
+
+    pub(in crate::owner) fn apply_cuts(&mut self, group: GroupId, records: &Records) {
+        let topic = Topic::Intents(group);
+        let is_sound = |cut: &RelaySigned<Cut>| {
+            cut.statement.group == group
+                && cut.statement.bases.iter().all(|(log, base)| {
+                    log.relay == cut.relay && !log.is_branch() && base.position < MAX_POSITION
+                })
+                && cut.is_valid(&self.cx.federation)
+        };
+        let mut kept = self.cuts_of(group);
+        let offered =
+            records.iter().take(MAX_CUTS_FROM_PEER).filter_map(|record| match Record::parse(record) {
+                Ok(Record::Cut(cut)) if !kept.contains(&cut) && is_sound(&cut) => Some(cut),
+                _ => None,
+            });
+        let new: Vec<_> = offered.collect();
+        if new.is_empty() || !self.cx.owns(group.shard()) || self.topic(&topic).is_gone() {
+            return;
+        }
+        for cut in &new {
+            let skipped =
+                cut.statement.bases.iter().filter(|(log, base)| self.cut_log(group, *log, *base)).count();
+            // Nothing here has checked what was skipped, so those who hold it must see the cut.
+            if skipped > 0 {
+                self.take(topic, Records::one(&encode(&Record::Cut(cut.clone()))), None);
+            }
+        }
+        let mut unjustified = self.topic(&topic).trimmed();
+        let mut is_needed = |cut: &RelaySigned<Cut>| {
+            unjustified.extract_if(.., |(log, base)| covers_base(&cut.statement.bases, *log, *base)).count()
+                > 0
+        };
+        new.iter().for_each(|cut| _ = is_needed(cut));
+        kept.retain(is_needed);
+        Table::Cuts.put(&mut self.store, &group.0, &[new, kept].concat());
+    }
+
+    pub(in crate::owner) fn cuts_of(&self, group: GroupId) -> Vec<RelaySigned<Cut>> {
+        Table::Cuts.get(&self.store, &group.0).unwrap_or_default()
+    }
+
+    fn is_own(&self, log: LogId) -> bool {
+        log.relay == self.cx.id.relay && !log.is_branch()
+    }
+
+    fn make_cut(&mut self, group: GroupId) {
+        let topic = Topic::Intents(group);
+        let Some(epoch) = self.topic(&topic).epoch().filter(|_| self.cx.owns(group.shard())) else { return };
+        // Peers that have yet to learn the deciding epoch would take the newest intents again.
+        let before_epoch = epoch.saturating_sub(self.cx.limits.cut_after_intents / 4);
+        let (mut bases, mut has_moved) = (Heads::default(), false);
+        for span in self.topic(&topic).logs.clone() {
+            if !self.is_own(span.log) {
+                continue;
+            }
+            let mut base = span.base;
+            let run = self.store.read(&topic, span.log, base.position, READ_BYTES);
+            for bytes in run.iter().flat_map(|run| run.records.iter()) {
+                if let Ok(Record::Authored(record)) = Record::parse(bytes) {
+                    let is_recent = (before_epoch..=epoch).contains(&record.header.epoch);
+                    if is_recent || self.with_epochs(|epochs, host| epochs.is_waiting(host, group, &record)) {
+                        break;
+                    }
+                    has_moved = true;
+                }
+                base = base.next(&Record::digest(&topic, bytes));
+            }
+            bases.extend((base.position > 0).then_some((span.log, base)));
+        }
+        if has_moved {
+            let cut = Record::Cut(self.cx.signer.sign(Cut { group, bases }));
+            self.take(topic, Records::one(&encode(&cut)), None);
+        }
+    }
+
+    /// Returns whether records were skipped that this node never held.
+    fn cut_log(&mut self, group: GroupId, log: LogId, base: Head) -> bool {
+        let topic = Topic::Intents(group);
+        let kin: Vec<LogSpan> = self.topic(&topic).kin(log).copied().collect();
+        let mut is_held = false;
+        for span in kin {
+            let is_story = hash_at(&self.store, &topic, &span, base.position) == Some(base.hash);
+            if is_story || span.log == log {
+                self.rescue_intents(group, &span, base.position);
+            }
+            if is_story && span.base != base {
+                let (held, dropped) =
+                    (span.head.position - span.base.position, base.position - span.base.position);
+                let all: u64 =
+                    self.topic(&topic).logs.iter().map(|span| span.head.position - span.base.position).sum();
+                self.change_usage(topic, |bytes| bytes - bytes / all.max(held) * dropped);
+                self.trim(topic, span.log, base);
+            }
+            is_held |= is_story;
+        }
+        let is_behind =
+            !is_held && log != self.origin.log && self.topic(&topic).head(log).position < base.position;
+        let may_skip = is_behind && self.may_begin_at_cut(topic, log, log.relay);
+        if may_skip {
+            self.trim(topic, log, base);
+            self.note_change(&topic);
+        }
+        may_skip
+    }
+
+    /// A cut costs its signer nothing, so the logs that it starts count against the same limit as any others.
+    pub(super) fn may_begin_at_cut(&mut self, topic: Topic, log: LogId, teller: RelayId) -> bool {
+        self.topic(&topic).span(log).is_some() || self.admits_new_log(topic, teller)
+    }
+
+    /// Takes the waiting intents before `end` into this node's own log, once each.
+    fn rescue_intents(&mut self, group: GroupId, span: &LogSpan, end: u64) {
+        let (topic, end) = (Topic::Intents(group), end.min(span.head.position));
+        let (mut position, mut waiting) = (span.base.position, Vec::new());
+        while position < end
+            && let Some(run) = self.store.read(&topic, span.log, position, READ_BYTES)
+        {
+            for bytes in run.records.iter().take((end - position) as usize) {
+                position += 1;
+                if let Ok(Record::Authored(record)) = Record::parse(bytes)
+                    && self.with_epochs(|epochs, host| epochs.is_waiting(host, group, &record))
+                    && self.topic(&topic).handed_in.insert(Record::digest(&topic, bytes))
+                {
+                    waiting.push(bytes.to_vec());
+                }
+            }
+        }
+        self.take_all(topic, waiting.into_iter().collect(), None);
+    }
+}

@@ -1,0 +1,85 @@
+//! Dropping spent intents.
+
+use tessellate_device::membership::Change;
+use tessellate_sim::{Fate, Message, Packet, Place, World, relay};
+use tessellate_wire::log::{Head, Records};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::record::{Cut, Record};
+use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::{GroupId, Hash, Topic, encode};
+
+use crate::support::{Membership, seconds};
+
+fn records_held(world: &mut World, seat: usize, group: GroupId) -> u64 {
+    let owner = world.federation().owner(relay(seat), group.shard());
+    world
+        .store(owner)
+        .logs(&Topic::Intents(group))
+        .iter()
+        .map(|span| span.head.position - span.base.position)
+        .sum()
+}
+
+#[test]
+fn relays_that_missed_dropped_intents_sign_for_later_ones() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.prefer_relay(ann, relay(0));
+    world.kill(relay(3));
+    (0..40).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
+    world.wipe(relay(4));
+    world.settle();
+    assert!((0..5).all(|seat| records_held(&mut world, seat, group) < 20));
+    [1, 2].into_iter().for_each(|seat| world.kill(relay(seat)));
+    world.commit(ann, group, Change::Rotate);
+}
+
+/// The leaver's request is saved at the liar and one other relay. The only member who can commit it uses a third.
+#[test]
+fn a_liar_cannot_hide_a_waiting_intent_under_a_cut() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let (liar, signer) = (relay(0), world.signer(relay(0)).clone());
+    world.distrust(liar);
+    world.prefer_relay(bob, liar);
+    world.prefer_relay(ann, relay(4));
+    world.run_for(seconds(20));
+    world.kill(ann);
+    let misled = [2, 3, 4].map(|seat| Place::from(relay(seat)));
+    misled.into_iter().for_each(|place| world.cut(relay(1), place));
+    world.tamper(move |packet: &mut Packet| {
+        if packet.from.relay() != Some(liar) || packet.to.relay().is_none_or(|to| to.index() < 2) {
+            return Fate::Deliver;
+        }
+        match &mut packet.message {
+            Message::Peer(PeerMessage::Batch(_)) => return Fate::Drop,
+            Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) => {
+                for page in pages.iter_mut().filter(|page| page.holding.topic == Topic::Intents(group)) {
+                    let own = page.holding.heads.iter().filter(|(log, _)| log.relay == liar);
+                    let far = Head { position: 1_000, hash: Hash::ZERO };
+                    let cut = Cut { group, bases: own.map(|(log, _)| (*log, far)).collect() };
+                    (page.snapshots, page.runs) =
+                        (Records::one(&encode(&Record::Cut(signer.sign(cut)))), Vec::new());
+                }
+            }
+            _ => {}
+        }
+        Fate::Deliver
+    });
+    world.change(bob, group, Change::Leave);
+    world.run_for(seconds(2));
+    world.destroy(bob);
+    world.run_for(seconds(40));
+    let owner = world.federation().owner(relay(4), group.shard());
+    assert!(world.store(owner).logs(&Topic::Intents(group)).iter().any(|span| span.base.position == 1_000));
+    world.kill(liar);
+    world.heal();
+    world.run_for(seconds(40));
+
+    world.start(ann);
+    world.open(ann, group);
+    world.run_for(seconds(20));
+    world.assert_members(group, &[ann]);
+}

@@ -1,0 +1,313 @@
+//! Relays that drop old epochs, and those who come back after that.
+
+use tessellate_device::Event;
+use tessellate_device::membership::{self, Change, Enrolment, Role, Status};
+use tessellate_group::INTENT_WINDOW_EPOCHS;
+use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Setup, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::epoch::{EpochReply, EpochRequest, Trimmed};
+use tessellate_wire::{GroupId, RelayId};
+
+use crate::invites::{accept, invite};
+use crate::support::{DAY_S, Membership, seconds};
+
+/// With the default time for keeping epochs.
+fn world_with_checkpoints(seed: u64) -> World {
+    let mut world = World::with(Setup::new(seed));
+    world.device_config.membership.checkpoint_every = 4;
+    world
+}
+
+fn rotate(world: &mut World, device: Dev, group: GroupId, times: usize) {
+    for _ in 0..times {
+        world.commit(device, group, Change::Rotate);
+        world.run_for(ms(700));
+    }
+}
+
+/// Has the relays drop every epoch so far. The first 91 days are for any checkpoint that was already waiting.
+fn age(world: &mut World, device: Dev, group: GroupId) {
+    for _ in 0..2 {
+        rotate(world, device, group, 5);
+        RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 91 * DAY_S, ms(0)));
+        rotate(world, device, group, 1);
+    }
+}
+
+fn epochs_entered(world: &World, device: Dev) -> Vec<u64> {
+    let epoch = |event: &Event| match event {
+        Event::Membership(membership::Event::Epoch { epoch, .. }) => Some(*epoch),
+        _ => None,
+    };
+    world.events(device).iter().filter_map(epoch).collect()
+}
+
+#[test]
+fn an_ordinary_absence_is_a_plain_catch_up_even_at_a_liar() {
+    let mut world = world_with_checkpoints(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.make_liar(relay(0), &[Lie::FakeTrimmed], 1.0);
+    world.prefer_relay(ann, relay(1));
+    world.prefer_relay(bob, relay(0));
+    world.kill(bob);
+    world.kill(relay(4));
+    rotate(&mut world, ann, group, 6);
+    RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 89 * DAY_S, ms(0)));
+    rotate(&mut world, ann, group, 6);
+    world.settle();
+    assert!(epochs_entered(&world, bob).windows(2).all(|pair| pair[1] <= pair[0] + 1));
+    assert_eq!(world.skips().devices_resumed + world.skips().devices_told_of_removal, 0);
+}
+
+#[test]
+fn a_liars_notice_stops_no_device_at_another_relay() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.prefer_relay(ann, relay(1));
+    world.run_for(seconds(20));
+    world.distrust(relay(0));
+    let notice =
+        world.signer(relay(0)).sign(Trimmed { group, first: 1_000, unseated: Some(world.device_id(ann)) });
+    world.tamper(move |packet| {
+        let Message::ToDevice(ToDevice::Saved(_)) = packet.message else { return Fate::Deliver };
+        let reply = EpochReply::Trimmed { notice: notice.clone(), checkpoint: None };
+        let passed_on = Packet { message: Message::ToDevice(ToDevice::Epoch { group, reply }), ..*packet };
+        Fate::Replace(vec![passed_on, packet.clone()])
+    });
+    for key in ["first", "second"] {
+        let edit = world.set(ann, group, key, "yes");
+        world.run_for(seconds(1));
+        assert!(world.is_saved(edit));
+    }
+}
+
+#[test]
+fn devices_that_were_away_read_and_write_with_nobody_else_online() {
+    let mut world = world_with_checkpoints(1);
+    let [ann, rotated, joined, invited] = world.add_users();
+    let group = world.group_of(ann, &[rotated, joined]);
+    world.kill(invited);
+    world.commit(ann, group, world.adding(&[invited]));
+    rotate(&mut world, rotated, group, 1);
+    world.save(ann, group, "old");
+    for device in [rotated, joined] {
+        world.isolate(device);
+        world.set(device, group, &format!("unsent {device:?}"), "yes");
+    }
+    world.run_for(seconds(1));
+    [rotated, joined].into_iter().for_each(|device| world.kill(device));
+    world.heal();
+    rotate(&mut world, ann, group, 3);
+    world.save(ann, group, "in a dropped epoch");
+    let dropped = world.epoch(ann, group);
+    age(&mut world, ann, group);
+    world.save(ann, group, "new");
+    let epoch = world.epoch(ann, group);
+    world.destroy(ann);
+
+    for device in [rotated, joined, invited] {
+        world.start(device);
+        ["old", "in a dropped epoch", "new"].into_iter().for_each(|key| world.await_key(device, group, key));
+        world.save(device, group, &format!("back {device:?}"));
+        assert_eq!(world.epoch(device, group), epoch, "it needed no epoch to get back in");
+        assert!(!epochs_entered(&world, device).contains(&dropped));
+        world.kill(device);
+    }
+    world.settle();
+    assert_eq!(world.board(invited, group).len(), 8);
+}
+
+#[test]
+fn a_link_and_a_recovery_key_outlive_their_welcomes() {
+    let mut world = world_with_checkpoints(1);
+    let (ann, key) = world.add_user();
+    let [bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    // Relays judge the link's day by their own clocks.
+    world.jump_clock(ann, 182 * DAY_S, ms(0));
+    let link = invite(&mut world, ann, group, Role::Editor);
+    world.save(ann, group, "old");
+    age(&mut world, ann, group);
+    [ann, bob].into_iter().for_each(|device| world.destroy(device));
+
+    let joining = accept(&mut world, cat, &link);
+    world.await_outcome(cat, joining).unwrap();
+    world.await_key(cat, group, "old");
+    world.kill(cat);
+    let found = world.add_device(Enrolment::Recover(key));
+    world.await_key(found, group, "old");
+    assert!(is_trimmed(&mut world, group));
+}
+
+#[test]
+fn a_removed_device_is_told_so_and_handed_nothing() {
+    let mut world = world_with_checkpoints(1);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[bob, cat]);
+    world.save(bob, group, "saved before");
+    world.kill(bob);
+    world.commit(ann, group, world.removing(bob));
+    age(&mut world, ann, group);
+    world.save(ann, group, "later");
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Epoch { reply, .. }) = &packet.message
+            && packet.to == bob.into()
+        {
+            let is_content = matches!(
+                reply,
+                EpochReply::Trimmed { checkpoint: Some(_), .. }
+                    | EpochReply::Welcome { .. }
+                    | EpochReply::Epochs { .. }
+            );
+            assert!(!is_content, "{reply:?}");
+        }
+        Fate::Deliver
+    });
+    world.start(bob);
+    world.open(bob, group);
+    world.run_until("it knows", |world| world.group(bob, group).unwrap().status == Status::Removed);
+    world.settle();
+    assert!(
+        !world.board(bob, group).contains_key("later")
+            && world.board(cat, group).contains_key("saved before")
+    );
+
+    world.stop_tampering();
+    world.commit(ann, group, world.adding(&[bob]));
+    world.await_key(bob, group, "later");
+    world.settle();
+}
+
+#[test]
+fn a_device_that_was_removed_and_added_again_meanwhile_gets_back_in() {
+    for is_added_before_the_checkpoint in [true, false] {
+        let mut world = world_with_checkpoints(1);
+        let [ann, bob, cat] = world.add_users();
+        let group = world.group_of(ann, &[bob, cat]);
+        world.kill(bob);
+        world.commit(ann, group, world.removing(bob));
+        if is_added_before_the_checkpoint {
+            world.commit(ann, group, world.adding(&[bob]));
+        }
+        age(&mut world, ann, group);
+        if !is_added_before_the_checkpoint {
+            world.commit(ann, group, world.adding(&[bob]));
+        }
+        world.save(ann, group, "later");
+        [ann, cat].into_iter().for_each(|device| world.kill(device));
+        world.start(bob);
+        world.await_key(bob, group, "later");
+        world.save(bob, group, "back");
+        world.settle();
+    }
+}
+
+#[test]
+fn a_checkpoint_does_not_let_back_a_thief_whom_a_rotation_shut_out() {
+    let mut world = world_with_checkpoints(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    rotate(&mut world, bob, group, 1);
+    let thief = world.copy_device(bob);
+    world.kill(thief);
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(
+            Request::Submit { .. } | Request::Epoch { request: EpochRequest::Accept { .. }, .. },
+        )) if packet.from == thief.into() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.save(ann, group, "before");
+    rotate(&mut world, bob, group, 1);
+    world.kill(bob);
+    age(&mut world, ann, group);
+    world.save(ann, group, "later");
+    world.start(thief);
+    world.open(thief, group);
+    world.run_for(seconds(30));
+    assert!(is_trimmed(&mut world, group));
+    assert_eq!(world.epoch(thief, group), world.epoch(ann, group));
+    assert_eq!(world.board(thief, group).into_keys().collect::<Vec<_>>(), ["before"]);
+
+    // As a backup, which asks for a new leaf.
+    world.stop_tampering();
+    world.await_key(thief, group, "later");
+    world.settle();
+}
+
+#[test]
+fn a_change_whose_outcome_was_dropped_is_not_made_twice() {
+    let mut world = world_with_checkpoints(1);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.promote(ann, group, bob);
+    world.tamper(move |packet| match &packet.message {
+        Message::ToDevice(ToDevice::Epoch { .. }) if packet.to == bob.into() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let adding = world.change(bob, group, world.adding(&[cat]));
+    world.run_until("another commits it", |world| world.is_member(cat, group));
+    world.kill(bob);
+    world.stop_tampering();
+    world.commit(ann, group, world.removing(cat));
+    rotate(&mut world, ann, group, INTENT_WINDOW_EPOCHS as usize);
+    age(&mut world, ann, group);
+    world.start(bob);
+    assert!(world.await_outcome(bob, adding).unwrap_err().0.contains("whether this took effect"));
+    world.settle();
+    world.assert_members(group, &[ann, bob]);
+}
+
+#[test]
+fn relays_with_empty_and_old_disks_start_from_a_checkpoint_and_enforce_what_they_missed() {
+    let mut world = world_with_checkpoints(1);
+    let [ann, bob, cat] = world.add_users();
+    let group = world.group_of(ann, &[bob, cat]);
+    world.save(cat, group, "old");
+    world.run_for(seconds(2));
+    [bob, cat].into_iter().for_each(|device| world.kill(device));
+    world.prefer_relay(ann, relay(0));
+    world.kill(relay(3));
+    world.commit(ann, group, world.removing(cat));
+    age(&mut world, ann, group);
+    world.save(ann, group, "later");
+    world.start(relay(3));
+    world.wipe(relay(4));
+    world.start(relay(4));
+    world.run_until("both have recovered", |world| {
+        world.has_recovered(relay(3)) && world.has_recovered(relay(4))
+    });
+    assert!(world.skips().checkpoints_sent_to_relays >= 4);
+
+    [0, 1].into_iter().for_each(|seat| world.kill(relay(seat)));
+    for (device, seat) in [(bob, 4), (cat, 3)] {
+        world.prefer_relay(device, relay(seat));
+        world.start(device);
+        world.open(device, group);
+    }
+    world.await_key(bob, group, "later");
+    world.commit(bob, group, Change::Rotate);
+    world.run_until("it knows", |world| !world.is_member(cat, group));
+    world.settle();
+    assert!(!world.board(cat, group).contains_key("later") && world.board(bob, group).contains_key("old"));
+}
+
+#[test]
+fn a_device_that_was_away_learns_that_the_group_is_deleted() {
+    let mut world = world_with_checkpoints(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.kill(bob);
+    age(&mut world, ann, group);
+    world.commit(ann, group, Change::Delete);
+    world.start(bob);
+    world.open(bob, group);
+    world.run_until("it knows", |world| world.group(bob, group).unwrap().status == Status::Deleted);
+    assert!(is_trimmed(&mut world, group));
+}
+
+fn is_trimmed(world: &mut World, group: GroupId) -> bool {
+    let first_certificate = [b"C", &group.0[..], &[0]].concat();
+    world.nodes().into_iter().all(|node| world.store(node).get(&first_certificate).is_none())
+}
