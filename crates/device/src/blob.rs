@@ -111,7 +111,7 @@ impl Download {
     pub fn restart(&mut self) {
         self.feed.restart();
         // The last relay may have led the cursor past chunks that it spoiled.
-        if self.failures > 0 {
+        if std::mem::take(&mut self.has_seen_forgery) || self.failures > 0 {
             self.feed.cursor = Cursor::default();
         }
     }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::{Error, Event};
-use tessellate_sim::{Dev, Fate, Lie, Packet, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::{BlobId, Topic};
 
@@ -198,4 +198,43 @@ fn chunks_that_a_relay_spoils_are_fetched_from_another() {
     };
     assert!((0..5).any(|_| is_here(&mut world)));
     assert_ne!(relay_of(&world, bob), Some(relay(1)));
+}
+
+#[test]
+fn a_chunk_that_the_last_relay_spoiled_is_fetched_again_at_once() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.prefer_relay(ann, relay(1));
+    world.prefer_relay(bob, relay(0));
+    world.run_for(ms(20_000));
+    world.act(ann, |core| core.add_attachment(group, b"content")).unwrap();
+    world.run_for(ms(2_000));
+    let saved =
+        |event: &Event| if let Event::AttachmentSaved { blob, .. } = event { Some(*blob) } else { None };
+    let blob = world.events(ann).iter().find_map(saved).unwrap();
+
+    world.distrust(relay(0));
+    let has_spoiled = Rc::new(Cell::new(false));
+    let flag = has_spoiled.clone();
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Page { topic: Topic::Blob(..), runs, .. }) = &mut packet.message
+            && packet.from.relay() == Some(relay(0))
+        {
+            if flag.replace(true) {
+                return Fate::Drop;
+            }
+            let mut record = runs[0].records.iter().next().unwrap().to_vec();
+            *record.last_mut().unwrap() ^= 1;
+            runs[0].records = [record].into_iter().collect();
+        }
+        Fate::Deliver
+    });
+    let fetch = |world: &mut World| world.act(bob, |core| core.attachment(group, blob)).unwrap();
+    assert_eq!(fetch(&mut world), None);
+    world.run_for(ms(300));
+    assert!(has_spoiled.get());
+    world.kill(relay(0));
+    world.run_for(ms(1_500));
+    assert_eq!(fetch(&mut world).as_deref(), Some(&b"content"[..]));
 }
