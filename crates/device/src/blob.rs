@@ -10,9 +10,9 @@ use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Refusal, StreamId, Topic}
 
 use crate::Store;
 use crate::context::{Context, Core, Errand};
-use crate::cursor::Cursor;
-use crate::feed::Feed;
 use crate::membership::Authority;
+use crate::reading::cursor::Cursor;
+use crate::reading::feed::Feed;
 use crate::rows::{Rows, Table};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 

@@ -14,9 +14,9 @@ use super::content::Content;
 use super::replica::{Replica, stream_of};
 use super::snapshot::{Fetched, Purpose, Snapshot};
 use crate::context::Core;
-use crate::cursor::{Arrival, Cursor};
-use crate::feed::Feed;
 use crate::outbox::Outbox;
+use crate::reading::cursor::{Arrival, Cursor};
+use crate::reading::feed::Feed;
 use crate::{Document, Store};
 
 /// From having the snapshot. A right one matches as soon as the records after it are read.

@@ -8,8 +8,8 @@ use tessellate_wire::log::LogId;
 use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::{Federation, GroupId, Hash, RelayId, RelaySet, Time};
 
-use crate::cursor::{Cursor, Place, Relation};
-use crate::renaming::Renaming;
+use crate::reading::cursor::{Cursor, Place, Relation};
+use crate::reading::renaming::Renaming;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Evidence {

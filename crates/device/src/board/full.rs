@@ -11,11 +11,11 @@ use super::presence::Presence;
 use super::snapshot::{BYTES_PER_RECORD, Offers, Snapshot, Stance, parse_notice, post_notice};
 use crate::agenda::doubled;
 use crate::context::{Core, Standing};
-use crate::cursor::Cursor;
-use crate::feed::Feed;
 use crate::outbox::Outbox;
-use crate::renaming::Renaming;
-use crate::witnesses::Witnesses;
+use crate::reading::cursor::Cursor;
+use crate::reading::feed::Feed;
+use crate::reading::renaming::Renaming;
+use crate::reading::witnesses::Witnesses;
 use crate::{Document, Store};
 
 /// Witnesses are asked early when this much is kept.

@@ -17,8 +17,8 @@ use super::quickest::Quickest;
 use crate::Store;
 use crate::agenda::doubled;
 use crate::context::Context;
-use crate::cursor::Cursor;
 use crate::membership::Host;
+use crate::reading::cursor::Cursor;
 
 /// Each answer costs a relay a signature.
 const LEAST_SPACING: Duration = Duration::from_millis(20);

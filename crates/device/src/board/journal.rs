@@ -10,7 +10,7 @@ use tessellate_wire::{GroupId, Topic, encode};
 
 use super::replica::{Replica, StreamKey};
 use crate::Store;
-use crate::cursor::Cursor;
+use crate::reading::cursor::Cursor;
 use crate::rows::{Rows, Table};
 
 /// Updates are folded in once they outweigh both this and the state before them.

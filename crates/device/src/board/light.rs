@@ -8,7 +8,7 @@ use tessellate_wire::record::Kind;
 use tessellate_wire::{GroupId, Map, StreamId};
 
 use crate::context::Core;
-use crate::feed::Feed;
+use crate::reading::feed::Feed;
 use crate::sealing::{edits_of, parse_authored};
 use crate::{Edits, Event, Store};
 

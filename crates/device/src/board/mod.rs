@@ -29,11 +29,11 @@ pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::snapshot::Offers;
 use crate::blob::ABSENT_FOR;
 use crate::context::{Context, Core, Standing};
-use crate::cursor::{Arrival, Cursor};
-use crate::feed::Feed;
 use crate::outbox::Outbox;
+use crate::reading::cursor::{Arrival, Cursor};
+use crate::reading::feed::Feed;
+use crate::reading::witnesses::Witnesses;
 use crate::rows::Rows;
-use crate::witnesses::Witnesses;
 use crate::{Document, Edits, Event, Store};
 
 pub(crate) struct Board<D> {

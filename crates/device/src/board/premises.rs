@@ -14,10 +14,10 @@ use tessellate_wire::{GroupId, Map, Time, Topic};
 use super::inquiry::Inquiry;
 use super::kept::Kept;
 use crate::context::Context;
-use crate::cursor::{Cursor, Place};
 use crate::document::outline::{Ids, Part, outline};
-use crate::feed::Feed;
 use crate::outbox::Outbox;
+use crate::reading::cursor::{Cursor, Place};
+use crate::reading::feed::Feed;
 use crate::{EditId, Store};
 
 /// After this the device publishes the records' updates itself, whatever kept witnesses from showing them.

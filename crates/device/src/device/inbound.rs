@@ -11,9 +11,9 @@ use tessellate_wire::{NodeId, Refusal, Topic};
 use super::Device;
 use crate::board::Board;
 use crate::context::Standing;
-use crate::cursor::Cursor;
 use crate::link::dismissal;
-use crate::mailbox::Mailbox;
+use crate::reading::cursor::Cursor;
+use crate::reading::mailbox::Mailbox;
 use crate::rows::Table;
 use crate::{ConnectionId, Document, Event, Store};
 

@@ -18,11 +18,11 @@ use crate::blob::Download;
 use crate::board::Board;
 use crate::context::{Context, Core};
 use crate::link::Link;
-use crate::mailbox::Mailbox;
 use crate::membership::{Enrolment, Membership};
 use crate::outbox::Outbox;
+use crate::reading::mailbox::Mailbox;
+use crate::reading::subscriptions::Subscriptions;
 use crate::rows::{Rows, Table};
-use crate::subscriptions::Subscriptions;
 use crate::{Config, Connectivity, Document, Error, Store};
 
 /// Each version only adds to the last, which an older release would misread. So opening a store marks it as this one's.

@@ -8,9 +8,9 @@ use super::Device;
 use crate::blob::{self, Download, Progress};
 use crate::board::Board;
 use crate::context::{Errand, Standing};
-use crate::mailbox::Mailbox;
 use crate::membership::{self, Host};
 use crate::outbox::{Cargo, Permit};
+use crate::reading::mailbox::Mailbox;
 use crate::{Document, Event, Output, Store};
 
 const USUAL_LATENESS: Duration = Duration::from_millis(20);

@@ -10,8 +10,8 @@ use crate::Store;
 use crate::board::evidence::Verdict;
 use crate::board::replica::Replica;
 use crate::context::Core;
-use crate::cursor::{Cursor, Place};
 use crate::membership::Authority;
+use crate::reading::cursor::{Cursor, Place};
 use crate::sealing::parse_authored;
 
 /// Long enough for the fences of the relays that are up to arrive.

@@ -15,8 +15,8 @@ use tessellate_wire::{GroupId, Hash, Map, Set, Time};
 
 pub(super) use self::doubts::Lost;
 use super::replica::StreamKey;
-use crate::cursor::{Arrival, Cursor, Place};
-use crate::renaming::Renaming;
+use crate::reading::cursor::{Arrival, Cursor, Place};
+use crate::reading::renaming::Renaming;
 use crate::sealing::parse_authored;
 
 pub(super) struct Kept {

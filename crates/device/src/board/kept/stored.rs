@@ -7,7 +7,7 @@ use tessellate_wire::{GroupId, Hash, Map, Topic};
 use super::Kept;
 use crate::Store;
 use crate::context::Core;
-use crate::cursor::{Cursor, Place};
+use crate::reading::cursor::{Cursor, Place};
 use crate::rows::{Rows, Table};
 
 type Row = Vec<(Bytes, Option<Place>)>;

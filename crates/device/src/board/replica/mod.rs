@@ -14,8 +14,8 @@ use self::opening::Opened;
 use super::evidence::{Evidence, Hearsay, names_unknown_key};
 use super::signatures::are_all_signed;
 use crate::context::Core;
-use crate::cursor::{Arrival, Cursor, Place};
 use crate::membership::Authority;
+use crate::reading::cursor::{Arrival, Cursor, Place};
 use crate::sealing::{edits_of, parse_authored};
 use crate::{EditId, Edits, Store, blob};
 

@@ -14,9 +14,9 @@ use super::{
 use crate::board::evidence::{Evidence, Hearsay, Verdict, names_unknown_key};
 use crate::board::kept::Lost;
 use crate::context::Core;
-use crate::cursor::{Arrival, Cursor, Place};
 use crate::membership::Authority;
-use crate::renaming::Renaming;
+use crate::reading::cursor::{Arrival, Cursor, Place};
+use crate::reading::renaming::Renaming;
 use crate::sealing::parse_authored;
 use crate::{Edits, Store};
 

@@ -5,7 +5,7 @@
 
 use tessellate_wire::log::{Head, Heads, LogId};
 
-use crate::cursor::{Cursor, Relation};
+use crate::reading::cursor::{Cursor, Relation};
 
 /// Exchanges of two names, in order. So no two logs ever end under one.
 #[derive(Debug, Default)]

@@ -5,10 +5,10 @@ use tessellate_wire::{Refusal, Topic};
 
 use crate::Store;
 use crate::context::{Context, Core};
-use crate::cursor::{Arrival, Cursor};
-use crate::feed::Feed;
+use crate::reading::cursor::{Arrival, Cursor};
+use crate::reading::feed::Feed;
+use crate::reading::witnesses::Witnesses;
 use crate::rows::Table;
-use crate::witnesses::Witnesses;
 
 pub(crate) struct Mailbox {
     pub feed: Feed,

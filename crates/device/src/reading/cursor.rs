@@ -7,7 +7,7 @@ use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::Record;
 use tessellate_wire::{Hash, Topic};
 
-use crate::renaming::Renaming;
+use crate::reading::renaming::Renaming;
 
 /// Of this many relays, one tells the truth.
 const WITH_ONE_HONEST: usize = 2;

@@ -13,9 +13,9 @@ use tessellate_wire::{RelayId, RelaySet, Time, Topic};
 use crate::Store;
 use crate::agenda::{doubled, jittered};
 use crate::context::{Context, Core};
-use crate::cursor::Place;
-use crate::feed::Feed;
 use crate::membership::Host;
+use crate::reading::cursor::Place;
+use crate::reading::feed::Feed;
 
 /// On a board that is in use. Each answer costs a relay a signature.
 const ASK_EVERY: Duration = Duration::from_secs(16);

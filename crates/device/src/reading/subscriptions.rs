@@ -5,8 +5,8 @@ use tessellate_wire::{Map, Refusal, Topic};
 
 use crate::Store;
 use crate::context::Context;
-use crate::exchange::Exchange;
 use crate::membership::Host;
+use crate::reading::exchange::Exchange;
 
 #[derive(Default)]
 pub(crate) struct Subscriptions {

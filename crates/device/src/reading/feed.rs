@@ -6,10 +6,10 @@ use tessellate_wire::{Refusal, Set, Topic};
 
 use crate::Store;
 use crate::context::Context;
-use crate::cursor::{Arrival, Cursor, Place, Relation};
-use crate::exchange::Exchange;
 use crate::membership::Host;
-use crate::renaming::Renaming;
+use crate::reading::cursor::{Arrival, Cursor, Place, Relation};
+use crate::reading::exchange::Exchange;
+use crate::reading::renaming::Renaming;
 
 /// Live runs that wait for backfill. Beyond this they are dropped, and fetched in their turn.
 const EARLY_BYTES: usize = 1 << 20;

@@ -1,0 +1,9 @@
+//! Reading any topic from a relay that may be behind or lying. Boards, blobs and mail build on it.
+
+pub mod cursor;
+mod exchange;
+pub mod feed;
+pub mod mailbox;
+pub mod renaming;
+pub mod subscriptions;
+pub mod witnesses;
