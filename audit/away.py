@@ -67,11 +67,15 @@ def play(setting: Setting, nodes: list[Node]) -> Iterator[str]:
     group.age()
     # Until then the last edit may be only at the two relays that stop next.
     time.sleep(SPREAD)
+    if not all(node.counter("epochs_dropped") for node in nodes[:4]):
+        yield "a relay has dropped no epoch, so this shows nothing"
 
     for node in nodes[2:4]:
         node.stop()
     group.first.show(group.id)
-    if missing := group.saved - group.keys_at(group.first):
+    # A removed writer's edits need a third.
+    owed = {key for key in group.saved if not key.startswith(group.removed.name)}
+    if missing := owed - group.keys_at(group.first):
         yield f"with two relays in reach, a member lacks {len(missing)} edits, such as {min(missing)}"
 
     # One at a time, three relays come to know the group only from a checkpoint. Then the others go.

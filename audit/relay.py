@@ -117,6 +117,9 @@ class Node:
         self.wipe()
         self.old_data.rename(self.data)
 
+    def counter(self, name: str) -> int:
+        return int(json.loads(operator(self.program, "status", "--config", self.config, "--json"))["core"][name])
+
     def has_recovered(self, seconds: int = 60) -> bool:
         command = [str(self.program), "operator", "status", "--config", str(self.config), "--wait", str(seconds)]
         return subprocess.run(command, capture_output=True, check=False).returncode == 0

@@ -1,7 +1,7 @@
-# Six audits
+# Seven audits
 
 Each was made by a model that wrote none of the system and did not read its implementation, so the verdicts here are
-model-labelled. The harness is in [audit/](../audit/README.md). The last four ran on separate machines, with real power
+model-labelled. The harness is in [audit/](../audit/README.md). The third to the sixth ran on separate machines, with real power
 loss and partitions. None played a lying relay.
 
 ## The first
@@ -465,3 +465,75 @@ The first list was not played on this build with seed 0 or `--fragile`, nor were
 | All others | They only add cases or move helpers. |
 
 Nobody but the auditor has checked its own changes: the `gather` step, the edit in `stale.py`, `handed.py` and `syncs.py`. No rule in `check.py` changed.
+
+## The seventh
+
+**All of it ran on one machine.** So it had no real power loss, no real network, and one disk for everyone.
+
+### The checker's self-test depended on luck
+
+CI failed with `StopIteration` in `doctor.py`. Each forgery searched the first team's real calls for one to spoil, and that run had no guest's read that owed an edit.
+In the one-minute list such reads are rare, because a read owes nothing from a chain of wide faults.
+
+| Option | Verdict |
+|---|---|
+| Skip a forgery that finds nothing | Looser |
+| Keep one real record in the repository | No luck, but the checker would no longer be tried on what today's recorder writes. |
+| Play one more calm visit after the load | Real calls, but on a slow machine any of them can time out. |
+| Add an honest [scene](../audit/scene.py) to the real record, and spoil that | Chosen. The scene must itself break no rule. |
+
+The searches had also proved that the run gave each rule something to judge. That is now required of all teams together.
+The first scene had a lucky choice of its own: it overwrote any saved key, and in one of 9 old records that key had a single writer.
+A second model compared old and new on one record, found the new as strict, and asked for two more forgeries. There are 33.
+CI's audit then passed 16 times of 16, on 2 to 8 shared processors.
+
+### A stand-in for slow machines
+
+Run T failed where four nodes shared one slow core, and whole processors did not show that. [`rig.py`](../audit/rig.py) leaves each machine a share of one.
+The shares were chosen on T's code, before any fix was tried in it. Each row is one run of the first list with `--trim --seed 1`.
+
+| Share: relay, spare | Valid | Stall after three paused; ten kills, s | Longest with one relay harmed, s | The new operator caught up in |
+|---|---|---|---|---|
+| Run T itself | Yes | 2.0; 4.6 | 6.8 | 64 s |
+| 0.30, 0.30 | No | 2.8; 56 | 32 | 47 s |
+| 0.28, 0.28 | No | 13; 34 | 17 | 74 s |
+| 0.25, 0.25 | No | 23; 25 | 16 | 39 s |
+| 0.35, 0.22 | Yes | 2.8; 26 | 14 | 92 s |
+| **0.45, 0.22** | Yes | 4.8; 15 | 4.9 | 58 s |
+
+The void runs had two relays on a processor, and the lab shared its own. In all five the load had ended before the operator was replaced,
+so that step was easier than in T, and **T's stall in that very step was not reproduced.** A list cut to 190 s passed at 0.30. At 0.25 it stalled an editor for 4.2 s, and a new node took over 60 s.
+
+The wrong guess was one share for all: half the speed, less the host's fifth and the tunnel's part. Relays at that share carry the steady load, but take up to twelve times as long as T's to clear a backlog.
+T's spent more of their time in the kernel than in their own code, so they probably had more left for bursts. The last row is the closest to T, and still harsher, so it is the default.
+No run gave a wrong answer.
+
+### Run U's late lab
+
+Its cause is still unknown. The record allows this much.
+
+| Candidate | Evidence |
+|---|---|
+| The relays were still repairing | No. All five had caught up 4 s before the load ended, and the other two labs' newcomers read their boards. |
+| A cut had not healed | No. The relays' witnesses heard that machine again at each heal. |
+| The machine was slow | Partly, at most. In run T it reported after 31 s against 16 and 20, with no violation, and one thread was busy for most of that. The same ratio in U gives 4 s, not 25. |
+| The machine stalled or died | Possible. A witness records only a silence that ends. |
+| It waited for something that never came | Possible. Three more replays on slow relays found no violation. Their labs were starved, so they are void, and all nine reported 20 to 22 s late. |
+
+### Dropped epochs
+
+[`away.py`](../audit/away.py) came with the feature. It found that the new guarantee said too much: with two relays in reach, a member lacked a removed writer's
+long-saved edit, in 6 runs of 6, and exited with 3. The first guess was the test's own haste, since it stopped two relays 30 ms after the last edit. But the missing edit was another,
+and the code from before the feature did the same: a fence counts only once a majority holds it. The guarantee now asks for three relays there, and the case follows it.
+
+### Changes to the tests since 6038b8e
+
+| Change | As strict? |
+|---|---|
+| `faults.toml` has six load processes, not two (2694bb3). | Yes. Two fell behind, and a void run proves nothing. The same seed now draws other teams. |
+| Three backfill tests no longer race a download (7ecb321). | Yes, with the simulator's new test, which has the same sizes and bound, adds a limit of 500 ms, and led to two fixes. On real processes the bound on bytes is gone, and the large board waits on its link, not on the relay's budget. |
+| Batches widen only if two relays ask (06b20eb). | The test of the cap on one liar's request is gone. It now requires that one relay changes nothing, which is stricter. |
+| A rotation may cost a relay 3,500 bytes, not 2,500, before it is dropped. | **Looser.** Each carries a key package now. A new test bounds six years of them at 200 bytes each. |
+| The refilled tree's commit is measured without that package. | Yes. The removal that it is compared with has none. |
+| The simulator draws checkpoints, absences and two more lies. | More is checked, and nothing less, but every seed is dealt anew. The check that a member has every key is off in runs with copies or a liar. |
+| All others | They add cases, move code or follow the new pong. |
