@@ -24,10 +24,14 @@ class Post:
     number: int = 0
 
 
+# Below those that the kernel hands out. Each is tried once, since a node that is not running does not hold its port.
+UNTRIED_PORTS = random.SystemRandom().sample(range(10_000, 16_000, 2), 3000)
+
+
 def free_address(host: str) -> str:
-    """A port that is free with the next one, below those that the kernel hands out."""
+    """A port that is free with the next one."""
     while True:
-        port = random.SystemRandom().randrange(10_000, 16_000, 2)
+        port = UNTRIED_PORTS.pop()
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
             for kind, offset in [(socket.SOCK_STREAM, 0), (socket.SOCK_DGRAM, 0), (socket.SOCK_STREAM, 1)]:
                 stack.enter_context(socket.socket(type=kind)).bind(("", port + offset))
