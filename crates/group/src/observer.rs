@@ -5,7 +5,7 @@ use tessellate_wire::{decode, encode};
 
 use crate::error::require;
 use crate::mls::Public;
-use crate::step::Step;
+use crate::step::{Step, as_certified};
 use crate::value::Welcome;
 use crate::{EpochValue, Error, Roster, Transition, stored};
 
@@ -21,23 +21,23 @@ impl Observer {
     /// Validates epoch 0, Welcome included.
     pub fn genesis(value: &EpochValue) -> Result<(Observer, Transition), Error> {
         require_welcome(value)?;
-        Observer::start(value)
+        advance(&Roster::empty(), None, value)
     }
 
     /// Validates a value for the next epoch, Welcome included, and returns the state after it.
     pub fn validate(&self, value: &EpochValue) -> Result<(Observer, Transition), Error> {
         require_welcome(value)?;
-        self.apply(value)
+        advance(&self.roster, Some(&self.mls), value)
     }
 
     /// Like [`Observer::genesis`], for a certified value that may have come without its Welcome.
     pub fn start(value: &EpochValue) -> Result<(Observer, Transition), Error> {
-        advance(&Roster::empty(), None, value)
+        as_certified(value, || advance(&Roster::empty(), None, value))
     }
 
     /// Like [`Observer::validate`], for a certified value that may have come without its Welcome.
     pub fn apply(&self, value: &EpochValue) -> Result<(Observer, Transition), Error> {
-        advance(&self.roster, Some(&self.mls), value)
+        as_certified(value, || advance(&self.roster, Some(&self.mls), value))
     }
 
     /// The state after a certified checkpoint, from its Welcome alone. `known` is any earlier state held.

@@ -21,17 +21,6 @@ pub struct Step {
 }
 
 impl Step {
-    /// Like [`Step::check`] and several times as fast, for a value that relays have certified.
-    pub fn check_certified(before: &Roster, leaves: &Leaves, value: &EpochValue) -> Result<Step, Error> {
-        let check = || Step::check(before, Some(leaves), value);
-        // A reset leaves out a bad package without a word, so its roster would not show a wrong guess.
-        if value.header.is_reset {
-            return check();
-        }
-        // The batch fails for a sound epoch too, if that refuses an intent for a bad signature in it.
-        in_batch_but_for_leaves(check).or_else(|_| check())
-    }
-
     /// `leaves` are those of the previous epoch, if there is one.
     pub fn check(before: &Roster, leaves: Option<&Leaves>, value: &EpochValue) -> Result<Step, Error> {
         let header = &value.header;
@@ -74,6 +63,16 @@ impl Step {
         decision.roster.settle(value);
         Ok(Step { decision, body, commit, fresh, encoded_roster })
     }
+}
+
+/// Makes a `check` that includes [`Step::check`] several times as fast, for a value that relays have certified.
+pub fn as_certified<T>(value: &EpochValue, check: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+    // A reset leaves out a bad package without a word, so its roster would not show a wrong guess.
+    if value.header.is_reset {
+        return check();
+    }
+    // The batch fails for a sound epoch too, if that refuses an intent for a bad signature in it.
+    in_batch_but_for_leaves(&check).or_else(|_| check())
 }
 
 impl Decision {

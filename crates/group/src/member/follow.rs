@@ -8,7 +8,7 @@ use crate::error::require;
 use crate::history::Keys;
 use crate::mls::{Keyed, Public, in_batch};
 use crate::roster::Decision;
-use crate::step::Step;
+use crate::step::{Step, as_certified};
 use crate::value::Welcome;
 use crate::{Access, EpochValue, Error, Identity, Keyring, Roster, Transition};
 
@@ -88,7 +88,8 @@ impl Member {
             Mls::Public(public) => public.leaves(),
             Mls::Gone => return Err(Error::NotMember),
         };
-        self.take_step(keyring, Step::check_certified(&self.roster, &leaves, value)?, value)
+        let step = as_certified(value, || Step::check(&self.roster, Some(&leaves), value))?;
+        self.take_step(keyring, step, value)
     }
 
     fn take_step(&mut self, keyring: &Keyring, step: Step, value: &EpochValue) -> Result<Transition, Error> {

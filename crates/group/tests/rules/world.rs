@@ -167,6 +167,12 @@ impl World {
     pub fn choose(&mut self, value: &EpochValue) -> Transition {
         let value = EpochValue::from_wire(&value.to_wire()).unwrap();
         let (relay, transition) = self.relay.validate(&value.in_outline().unwrap()).unwrap();
+        let (late_relay, _) = self.relay.apply(&value).unwrap();
+        assert_eq!(
+            late_relay.to_bytes(),
+            relay.to_bytes(),
+            "a relay that did not vote reaches the same state"
+        );
         assert_eq!(relay.welcome(), value.welcome.as_ref());
         for Device { identity, keyring, member } in &mut self.devices {
             match member {
