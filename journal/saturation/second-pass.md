@@ -3,6 +3,7 @@
 This follows [holding the top rate](README.md), which ended at 2.2 to 2.4 times NATS and 39 to 42% of its CPU an edit.
 
 **It ended at 2.5 times and 33 to 35%.** An edit costs 13% less, but the rate rose only 8%, and the relays no longer fill their processors.
+The [third pass](third-pass.md) found why.
 
 ## Where it ended
 
