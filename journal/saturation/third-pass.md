@@ -34,6 +34,17 @@ A virtual disk is handed each piece of physical memory separately. The block lay
 which is its limit of 254 pieces. **So the buffers were in small pages, although the heap had been moved to huge ones**: only 60 to 75% of a node's memory was.
 The allocator splits a huge page whenever it gives part back. The two buffers now have mappings of their own.
 
+The trace then showed whole writes, and 90% of memory in huge pages. **The rate did not follow:** 222,000 a second at 20.8 µs (5b988de), with the host taking 3% of each processor.
+A write took 1.7 ms in place of 3.4, and a sync 6 to 7 ms in place of 9 to 11. Three limits now lie close together, and in a closed loop each leaves the others idle at times:
+
+| Limit | Measured |
+|---|---|
+| The ten writers. A device is one task, and signs every edit. | A writer at the least busy node made 24,000 a second, no more than one at the busiest. With stores in memory it made 29,000 to 32,000. The generator's processors were 87% busy. |
+| The main thread of the node with three writers and a reader | 82% running and 10% waiting for a processor. The others ran 56 to 69%. |
+| The disk's syncs, two in each edit's way | 89% busy |
+
+The relays' time was 72% main threads, 17% flushes, 6% the log and 4% compaction.
+
 ## Huge pages: early, and once
 
 One gauge in the store now says lull, ordinary, surge or flood. The node had a second one, which counted records.
@@ -41,14 +52,23 @@ One gauge in the store now says lull, ordinary, surge or flood. The node had a s
 **Our first version had only "flood"**, which takes six seconds or more so that a repair stays in the cache. By then both tails had been touched in small
 pages. Moving them took each node 2.5 s of processor time, and the rate fell to a third meanwhile. Memory needs the quick answer and the cache the slow one.
 
-That run also fell to a fifth for 3 s when the pages were joined again, as was done every 16 s. The allocator is now told to give back only
+That run also fell to a fifth for 3 s about when the pages were due to be joined again, as was done every 16 s. The allocator is now told to give back only
 whole huge pages during a surge, and nothing is joined again.
 
 A lull forced a collection every 2 s. Once would not do, since the tail is freed after 10 s and topics after 25. It is now six times in the first minute.
 
 ## Spacing the syncs
 
-SPACING
+It stays. With the two alternating every 400 ms within one run, in thousands of edits a second and µs an edit:
+
+| The run | Spaced | Not spaced |
+|---|---|---|
+| Disk full, before the buffers were mended | 192 at 20.8 | 172 at 22.7 |
+| The same, with twice the window | 217 at 20.8 | 203 at 21.8 |
+| After | 228 at 19.8 | 227 at 20.7 |
+| Two runs without link-time optimisation (see below) | 145 and 110 | 139 and 123 |
+
+It saves about 4% of the CPU, and gains 7 to 12% where the disk is the limit. Halving the batches' spacing as well changed nothing.
 
 ## Twice the nodes
 
@@ -60,16 +80,30 @@ relays repaired 270,000 records, served 166 MB of backfill, and readers were 14 
 That is the [first pass's](README.md) decline again. An owner now tells its relay's other nodes.
 Braking only the devices that use that owner would be finer, but a bulk writer of many groups uses them all.
 
-SCALE
+| 5b988de, 8 s of warm-up and 17 s measured | Thousand edits a second | µs an edit | Repaired | Backfill | Seen at p99 | Disk busy | Generator's processors idle |
+|---|---|---|---|---|---|---|---|
+| One node a relay, two processors | 107 | 18.1 | 0 | 7 MB | 0.25 s | 41% | 65% |
+| Two nodes, four processors | 147 | 25.3 | 8,592 | 0 | 0.86 s | 51% | 44% |
+
+**The collapse is gone, and 1.37 times still misses.** It is one pair, and the host was slower than for the first. Neither the disk nor the generator was the limit. What is left:
+
+- **Uneven shards.** The busiest groups fall to one node of each pair, which used 43% of a processor against 31%. The brake was on for up to half of the time, and holds both to the busier one.
+- **Fresh pages** were 8% of the profile with two nodes, in the flush's thread. A node under 35 MB/s writes its heap through the cache. Both runs were still speeding up after their short warm-up.
+- **The hop** and the signatures are presumably the rest. They were not separated.
+
+The brake's floor also matters on nodes this small. Twenty writers at 2 MB/s are 110,000 edits a second, so a slower cluster than that cannot be protected.
+A processor for each node needs ten for the nodes and about eighteen for the generator, and was not run.
 
 ## Not built
 
 | Idea | Why not |
 |---|---|
-| Writing a record once | The disk is no longer full. A quiet board would cost a read for each record, and the log takes 40% more room than the heap. |
+| Writing a record once | It would still shorten the syncs, but only where five relays share a disk. A quiet board would cost a read for each record, and the log takes 40% more room than the heap. |
 | A shorter pledge row | Leaving it out altogether took the log from 490 to 415 B a record. A shorter one would save about 3% of the disk's bytes. |
 | Tails of 256 MiB during a flood | Compaction is 7 to 8% of the relays' time after 15 s, and this should cut it. It was not measured. |
 | More writers or a larger window | The window changed nothing, and ten writers are what NATS is measured with. |
 
-**A build without link-time optimisation misled us for three runs.** It cost 35 to 39 µs an edit, and we first blamed the host. Its profile shows the hashing's
+**Builds without link-time optimisation spoiled several runs.** They cost 35 to 39 µs an edit, on a host that was also slow. The two were never separated. Its profile shows the hashing's
 and prefetching's small functions as calls. With it, a fixed 25,000 edits a second a team overloaded the nodes, and that comparison of one node with two told us nothing.
+Its two-node run was void, and reported 1,346 boards of one reader as never caught up. That reader reconnected some seconds before the lab ended the drain early,
+and the lab does not look again at groups that have settled. We take it for a false alarm, but have not shown that.
