@@ -32,6 +32,11 @@ Seeds shift as the code changes, so the numbers are from one run.
 | `synced-before-the-fences` | 639 | A board was synced without a removed writer's saved edit |
 | `trust-a-logs-name` | none of 1,000 | Script: a liar hid an edit behind a longer log |
 | `fence-over-a-private-story` | none of 1,000 | Script: an edit counted on one board alone |
+| `skip-on-one-relays-word` | 63 | A device took a liar's word that it was removed |
+| `checkpoint-leaves-out-a-seat` | 69 | A member that skipped to a checkpoint lacked a key |
+| `standby-outlives-a-rotation` | none of 150 | Script: a checkpoint let a thief back in |
+| `checkpoint-forgets-a-removal` | none of 150 | Script: a relay that skipped a removal went on seating the device |
+| `cut-hides-a-waiting-intent` | none of 150 | Script: a saved request to leave was never committed |
 
 Those that no seed catches show the limit of random runs. Devices leave a relay that does not save within seconds and hand in what they
 built on, and either habit hides a bug unless several faults line up. The fork that `three-promises-suffice` brings back was in 1 seed of 100,000.

@@ -228,6 +228,9 @@ fn a_chunk_that_the_last_relay_spoiled_is_fetched_again_at_once() {
             *record.last_mut().unwrap() ^= 1;
             runs[0].records = [record].into_iter().collect();
         }
+        if let Message::ToDevice(ToDevice::Page { topic: Topic::Blob(..), runs, .. }) = &packet.message {
+            assert!(!runs.is_empty(), "the device asked an honest relay for what follows the spoiled chunk");
+        }
         Fate::Deliver
     });
     let fetch = |world: &mut World| world.act(bob, |core| core.attachment(group, blob)).unwrap();
