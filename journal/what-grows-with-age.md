@@ -79,7 +79,8 @@ The standby made an intent 783 bytes, so they had to go too.
 - **That let any relay stop any device.** A notice counted as the own relay's offer of a newer epoch, which stops sealing. No seed found it; a model's review of the code did.
   The same review found that a cut could start any number of logs.
 - **A relay signed a receipt for an intent that it had skipped** (2 of 1,500), since the chain hash at the cut matched.
-- **The count of devices that skipped was a third of the truth,** because the check forgot a device's epoch when it restarted. It missed the same cases.
+- **The count of devices that skipped was too low, 1.7% of seeds against 5%,** because the check forgot a device's epoch when it restarted. It missed the same cases.
+- **The new seeds found an old stall** (1 of 22,000). A liar spoiled a snapshot's chunk, the device changed relay with its cursor past it, and the blob counted as absent for 30 s.
 
 ## What still grows
 
