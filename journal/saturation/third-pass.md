@@ -4,7 +4,7 @@ This follows the [second pass](second-pass.md). All runs are on six, four or two
 the rest, and are shortened with `--time-scale` 0.25 to 0.45. The same build gave 173,000 and 233,000 edits a second a quarter of an hour apart.
 So only what was measured *within* a run decided anything.
 
-## `saturate`: the disk, fed from small pages
+## `saturate`: the disk first, and then three limits at once
 
 Beside each run we read every thread's time running and waiting to run, and the disk's counters. `trace.patch` adds the time of each sync,
 and switches options every 400 ms in a shuffled order, so that all see the same noise.
@@ -44,6 +44,10 @@ A write took 1.7 ms in place of 3.4, and a sync 6 to 7 ms in place of 9 to 11. T
 | The disk's syncs, two in each edit's way | 89% busy |
 
 The relays' time was 72% main threads, 17% flushes, 6% the log and 4% compaction.
+
+A last pair went the wrong way: 181,000 at 22.1 µs for 5b988de (NATS 90,000 at 62.8 in the same run), and then 217,000 at 20.7 for 6038b8e. During the first the disk also took
+twice as many writes, presumably others', and the reader's node ran 88% of the time. **So no gain in rate has been shown**, only shorter writes: 2.1 ms against 3.2.
+`steady` and `idle` were not run again.
 
 ## Huge pages: early, and once
 
