@@ -1,6 +1,7 @@
 //! Five relays, each node a child process.
 
 use std::fs::OpenOptions;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Child;
 
@@ -38,6 +39,7 @@ impl Relays {
 
     /// Starts a cluster that lies in `folder`.
     pub fn run(cluster: Cluster, folder: TempDir) -> Relays {
+        cluster.nodes.iter().for_each(|node| await_release(&node.config));
         let mut relays = Relays { processes: cluster.nodes.iter().map(|_| None).collect(), cluster, folder };
         relays.restart(0..relays.processes.len());
         relays.wait_until_ready();
@@ -87,6 +89,7 @@ impl Relays {
     /// Starts a node that has been set up in `dir` since the cluster was laid out, and returns its number.
     pub fn adopt(&mut self, dir: PathBuf) -> usize {
         let home = tessellate_node::Home::open(&dir.join("node.toml")).unwrap();
+        await_release(&home.config);
         self.cluster.nodes.push(ClusterNode { id: home.id, name: home.name(), dir, config: home.config });
         self.processes.push(None);
         let node = self.processes.len() - 1;
@@ -148,6 +151,23 @@ impl Relays {
     pub fn log(&self, node: usize) -> PathBuf {
         self.node(node).dir.join("test.log")
     }
+}
+
+/// Ports are found free by binding them. A process that another test starts just then holds copies of those
+/// sockets until it gets to `exec`. Binding again to find out could leave new copies, so this asks the kernel.
+fn await_release(config: &NodeFile) {
+    const LISTENING: &str = "0A";
+    const UNCONNECTED: &str = "07";
+    let is_bound = |protocol: &str, state: &str, addresses: &[SocketAddr]| {
+        let ports: Vec<_> = addresses.iter().map(|address| format!(":{:04X}", address.port())).collect();
+        std::fs::read_to_string(format!("/proc/net/{protocol}")).unwrap().lines().any(|row| {
+            let columns: Vec<_> = row.split_whitespace().take(4).collect();
+            columns[3] == state && ports.iter().any(|port| columns[1].ends_with(port))
+        })
+    };
+    let (listen, browsers) = (&config.listen, config.browsers.as_ref().map(|browsers| browsers.listen));
+    let tcp: Vec<_> = [listen.devices, Some(listen.admin), browsers].into_iter().flatten().collect();
+    eventually(|| !is_bound("tcp", LISTENING, &tcp) && !is_bound("udp", UNCONNECTED, &[listen.trunks]));
 }
 
 impl Drop for Relays {
