@@ -26,43 +26,48 @@ async fn after_a_trim_a_wiped_relay_serves_a_device_that_was_away_and_turns_away
         soon(group.add(&[client.user()], Role::Editor).unwrap()).await.unwrap();
         soon(client.group(group.id()).joined()).await.unwrap();
     }
-    let left_in = soon(bob.group(group.id()).rotate().unwrap()).await.unwrap().epoch;
+    soon(bob.group(group.id()).rotate().unwrap()).await.unwrap();
     let removed = carol.user();
     for client in [bob, carol] {
         client.close().await.unwrap();
     }
 
     let board = group.open_board().unwrap();
-    soon(group.remove(removed).unwrap()).await.unwrap();
+    let removed_in = soon(group.remove(removed).unwrap()).await.unwrap().epoch;
     for key in 0..24 {
         soon(board.saved(set(&board, key, "yes"))).await.unwrap();
         soon(group.rotate().unwrap()).await.unwrap();
     }
     alice.close().await.unwrap();
-    relays.wait_until(|report| report.core.epochs_dropped > left_in + 1);
+    relays.wait_until(|report| report.core.epochs_dropped > removed_in);
     relays.kill([4]);
     relays.wipe(4);
     relays.restart([4]);
     relays.wait_until_repaired();
     relays.kill([0, 1]);
 
-    let entered = Arc::new(Mutex::new(Vec::new()));
-    let log = entered.clone();
-    let options = relays.options(4).on_event(move |event| {
-        if let Event::Membership(membership::Event::Epoch { epoch, .. }) = event {
-            log.lock().unwrap().push(*epoch);
-        }
-    });
-    let bob = Client::open(SqliteStorage::open(&paths[0]).unwrap(), options).unwrap();
+    // Also returns the epochs that the device enters from now on.
+    let reopen = |path| {
+        let entered = Arc::new(Mutex::new(Vec::new()));
+        let log = entered.clone();
+        let options = relays.options(4).on_event(move |event| {
+            if let Event::Membership(membership::Event::Epoch { epoch, .. }) = event {
+                log.lock().unwrap().push(*epoch);
+            }
+        });
+        (Client::open(SqliteStorage::open(path).unwrap(), options).unwrap(), entered)
+    };
+    let (bob, entered) = reopen(&paths[0]);
     let board = bob.group(group.id()).open_board().unwrap();
     eventually(|| contents(&board).len() == 24);
-    assert!(entered.lock().unwrap()[0] > left_in + 2, "it skipped nothing");
+    assert!(entered.lock().unwrap()[0] > removed_in + 1, "it skipped nothing");
     soon(board.saved(set(&board, "back", "yes"))).await.unwrap();
     // This needs the vote of the relay that was wiped.
     soon(board.group().rotate().unwrap()).await.unwrap();
 
-    let carol = Client::open(SqliteStorage::open(&paths[1]).unwrap(), relays.options(4)).unwrap();
+    let (carol, entered) = reopen(&paths[1]);
     let outside = carol.group(group.id());
     eventually(|| outside.info().unwrap().unwrap().status == membership::Status::Removed);
-    assert!(outside.info().unwrap().unwrap().epoch <= left_in);
+    assert!(outside.info().unwrap().unwrap().epoch < removed_in);
+    assert!(entered.lock().unwrap().is_empty(), "it was handed an epoch");
 }
