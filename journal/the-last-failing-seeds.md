@@ -59,3 +59,13 @@ So a clean sweep of the seeds that guided the work says little about the rest.
 
 The last sweep, at 13434d0, failed 88263: a reader that had been synced went home, met the liar's stories under other names, and was still
 reading them again, one record to a page, when the minute ended. That is the cost which [second stories](second-stories.md) left unbuilt. It was [mended later](names-and-fences.md).
+
+## A snapshot confirmed what it had not seen
+
+Seed 37012, in the deal that came with dropped epochs, ended with two synced devices holding different boards. The defect was older.
+A liar swapped two logs' names, so a reader had a removed writer's unsaved edits waiting at the start of an honest log. Before any witness had
+spoken it loaded a snapshot, which moved that log to a confirmed head. Its own places came along, and the honest log's fences then covered them.
+
+No hash links what a reader has read to a head that it skips to. So it now forgets its waiting records' places in such a log, since the snapshot brings
+the true ones, and where it had found fenced heads there. Reading the fix showed a sibling: a record that was *merged* from such a place passed for
+confirmed, and was never handed in. It now counts as missing if the snapshot lacks it. `tests/edits/names.rs` scripts the first and the last; the fenced heads have no script.

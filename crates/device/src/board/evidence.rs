@@ -103,6 +103,16 @@ impl Evidence {
         is_news
     }
 
+    /// Undoes [`Evidence::locate`] where it relied on these places.
+    pub fn forget_found(&mut self, is_unproven: impl Fn(Place) -> bool) {
+        for (name, head) in self.fences.iter().flat_map(|(_, fence)| &fence.heads) {
+            let logs = self.found_in.get(&head.hash).map_or(&[][..], Vec::as_slice);
+            if logs.iter().chain([name]).any(|log| is_unproven((*log, head.position))) {
+                self.found_in.remove(&head.hash);
+            }
+        }
+    }
+
     pub fn rename(&mut self, renaming: &Renaming) {
         self.found_in.values_mut().flatten().for_each(|log| renaming.apply(log));
     }

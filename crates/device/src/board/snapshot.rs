@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base};
+use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base, head_of};
 use tessellate_wire::record::{Header, Kind, SnapshotNotice};
-use tessellate_wire::{BlobId, GroupId, Topic, decode, encode};
+use tessellate_wire::{BlobId, GroupId, Map, Topic, decode, encode};
 
 use super::content::Content;
 use super::replica::{Pending, StreamKey};
@@ -15,7 +15,7 @@ use crate::context::{Context, Core, Errand};
 use crate::document::apply_all;
 use crate::membership::Authority;
 use crate::outbox::{Cargo, Outbox};
-use crate::reading::cursor::Cursor;
+use crate::reading::cursor::{Cursor, Place};
 use crate::reading::feed::Feed;
 use crate::reading::renaming::Renaming;
 use crate::rows::Table;
@@ -116,13 +116,20 @@ impl Snapshot {
         self.pending.rename(&renaming);
         // A log that is not followed holds other records here, which other fences cover.
         self.pending.keep_places(|(log, _)| reach.iter().any(|(followed, _)| *followed == log));
+        // Nothing links what was read of a skipped log to the snapshot's head, so it may have been another story.
+        let is_skipped = |log: LogId| cursor.position(log) < head_of(&reach, log).position;
+        content.replica.pending.keep_places(|(log, _)| !is_skipped(log));
+        let is_unproven = |place: Place| is_skipped(place.0) && !cursor.is_confirmed(place);
+        content.replica.pending.evidence.forget_found(is_unproven);
+        let streams: Map<StreamKey, u64> = self.streams.iter().copied().collect();
+        content.kept.unplace_left_out(&streams, &self.pending, is_unproven);
         apply_all(&mut content.document, &[&self.state]);
         content.note_applied(self.state);
         content.replica.absorb(&self.streams, self.pending);
         cursor.skip_to(&reach);
         content.skipped.skip_to(&reach);
         content.replica.hearsay.retain(|hearsay| !cursor.is_confirmed(hearsay.place));
-        content.kept.handle_snapshot(cursor, &self.streams);
+        content.kept.handle_snapshot(cursor, &streams);
         let streams = (self.streams.into_iter())
             .map(|((author, stream), count)| Edits { first: EditId { author, stream, sequence: 0 }, count });
         core.context.emit(Event::SnapshotMerged { group: content.group, streams: streams.collect() });

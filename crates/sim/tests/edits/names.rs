@@ -199,6 +199,60 @@ fn a_snapshots_waiting_record_does_not_count_under_the_fences_of_another_story()
     assert_eq!(world.board(cat, group), world.board(ann, group));
 }
 
+/// The liar shows a newcomer Eve's unsaved edit as the start of an honest log, which a snapshot then skips.
+fn skip_a_misplaced_edit(is_eve_removed: bool) -> (World, [Dev; 2], GroupId) {
+    let mut world = world(9, 30);
+    let ([ann, _, eve], group) = team(&mut world);
+    let edit = swallow_last_edit(&mut world, eve, group, "late");
+    write(&mut world, ann, group, 5);
+    world.run_for(Duration::from_secs(1));
+    let (log, _) = logs_at(&mut world, relay(0), group)[0];
+    if is_eve_removed {
+        // The snapshot keeps the fences only because the edit also waits in a log of the liar's.
+        tell_stories(&mut world, group, &[0, 1, 2, 3].map(|peer| (peer, 1, "xy")));
+        world.commit(ann, group, Change::Remove { user: world.user(eve) });
+        world.run_for(Duration::from_secs(1));
+        let late = Run { log: LogId { relay: relay(4), run: 2 }, after: Head::START, records: edit.clone() };
+        (0..4).for_each(|peer| tell(&mut world, relay(peer), group, late.clone()));
+    }
+    let cat = add_member(&mut world, ann, group, 4, Role::Editor);
+    world.distrust(relay(4));
+    world.tamper(move |packet| match &mut packet.message {
+        _ if (packet.from.relay(), packet.to) != (Some(relay(4)), cat.into()) => Fate::Deliver,
+        Message::ToDevice(ToDevice::Page { .. } | ToDevice::Witness(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.open(cat, group);
+    world.run_for(ms(500));
+    show(&mut world, cat, group, Run { log, after: Head::START, records: edit });
+    world.run_for(ms(500));
+    assert_eq!(world.board(cat, group).contains_key("late"), !is_eve_removed);
+    world.isolate(cat);
+    write(&mut world, ann, group, 40);
+    world.run_until("relay 0 has trimmed", |world| trimmed_at(world, relay(0), group) > 0);
+    world.prefer_relay(cat, relay(0));
+    world.reset_connections(cat);
+    world.heal();
+    await_sync(&mut world, cat, group);
+    world.run_for(Duration::from_secs(30));
+    assert!(count_events(&world, cat, |event| matches!(event, Event::SnapshotMerged { .. })) > 0);
+    (world, [ann, cat], group)
+}
+
+#[test]
+fn a_misplaced_edit_does_not_count_under_the_fences_of_a_log_that_a_snapshot_skips() {
+    let (world, [ann, cat], group) = skip_a_misplaced_edit(true);
+    assert!(!world.board(ann, group).contains_key("late"));
+    assert_eq!(world.board(cat, group), world.board(ann, group));
+}
+
+#[test]
+fn a_misplaced_edit_that_was_merged_is_handed_in_though_a_snapshot_skips_its_place() {
+    let (world, [ann, cat], group) = skip_a_misplaced_edit(false);
+    assert!(world.board(cat, group).contains_key("late"));
+    assert_eq!(world.board(cat, group), world.board(ann, group));
+}
+
 /// As when a relay has trimmed a story's start under one name, and holds the rest under another.
 #[test]
 fn two_witnesses_with_a_head_that_cannot_be_matched_hold_up_no_sync() {

@@ -14,7 +14,7 @@ use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::{GroupId, Hash, Map, Set, Time};
 
 pub(super) use self::doubts::Lost;
-use super::replica::StreamKey;
+use super::replica::{Pending, StreamKey};
 use crate::reading::cursor::{Arrival, Cursor, Place};
 use crate::reading::renaming::Renaming;
 use crate::sealing::parse_authored;
@@ -177,8 +177,7 @@ impl Kept {
 
     /// A snapshot has taken the cursor past records that will now not be delivered again. What its `streams`
     /// include counts, though the evidence for that may be gone.
-    pub fn handle_snapshot(&mut self, cursor: &Cursor, streams: &[(StreamKey, u64)]) {
-        let streams: Map<StreamKey, u64> = streams.iter().copied().collect();
+    pub fn handle_snapshot(&mut self, cursor: &Cursor, streams: &Map<StreamKey, u64>) {
         for merged in &mut self.records {
             if let Some(&next) = merged.stream.and_then(|stream| streams.get(&stream))
                 && next > merged.sequence
@@ -189,6 +188,22 @@ impl Kept {
         self.retain(|merged, _| {
             merged.lost_in.is_some() || !merged.place.is_some_and(|place| cursor.is_confirmed(place))
         });
+    }
+
+    /// A snapshot that is about to be loaded covers these places. A record that it lacks was never there.
+    pub fn unplace_left_out(
+        &mut self,
+        streams: &Map<StreamKey, u64>,
+        pending: &Pending,
+        is_covered: impl Fn(Place) -> bool,
+    ) {
+        for merged in &mut self.records {
+            let is_merged = merged.stream.is_none_or(|stream| streams.get(&stream) > Some(&merged.sequence));
+            if !is_merged && merged.place.is_some_and(&is_covered) && !pending.has_waiting(&merged.digest) {
+                (merged.place, self.missed_at, self.are_rows_outdated) = (None, None, true);
+                self.orphans.insert(merged.digest, merged.serial);
+            }
+        }
     }
 
     /// Drops these records, even if earlier ones of their streams stay.

@@ -27,6 +27,10 @@ impl Pending {
         self.evidence.rename(renaming);
     }
 
+    pub fn has_waiting(&self, digest: &Hash) -> bool {
+        self.waiting.keys().any(|(.., waiting)| waiting == digest)
+    }
+
     /// A record that is left with no place goes too. It waits again once it is read.
     pub fn keep_places(&mut self, is_kept: impl Fn(Place) -> bool) {
         self.waiting.retain(|_, waiting| {
