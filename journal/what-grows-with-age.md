@@ -74,7 +74,10 @@ The standby made an intent 783 bytes, so they had to go too.
 ## What went wrong
 
 - **Checkpoints called for each other** (3 of the first 1,500 seeds). The committer's rotation left its copy behind, the copy's rejoin was an epoch, and that made the next one due.
-  An epoch that mends keys now calls for none.
+  Letting no such epoch call for one passed 22,000 seeds, and still failed 6 of 100,000, in which only copies of one device were left: every copy took the commit for its own,
+  and a leftover rejoin mends nothing. Now only the copy that proposed follows up, and not within ten minutes of any mending.
+- **A rotation outlived its author's removal** (2 of 100,000). It was committed after the device was added again, when the seed was gone. The device now keeps such seeds.
+- **A removal was dated by a liar** (1 of 100,000). Of two relays' notices the earlier epoch is safe to skip to, but only the later is sure to be after the removal.
 - **A returning device went back and forth between its relay and a silent liar** for 34 s (seed 1309), looking for a second relay's word. Its own relay now fetches the others' notices.
 - **That let any relay stop any device.** A notice counted as the own relay's offer of a newer epoch, which stops sealing. No seed found it; a model's review of the code did.
   The same review found that a cut could start any number of logs.

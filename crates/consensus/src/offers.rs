@@ -26,6 +26,11 @@ impl<T> Offers<T> {
         self.0.get(&relay).map(|(first, _)| *first)
     }
 
+    /// The furthest that any relay says it has trimmed.
+    pub fn furthest(&self) -> Option<u64> {
+        self.0.values().map(|(first, _)| *first).max()
+    }
+
     pub fn forget_through(&mut self, epoch: u64) {
         self.0.retain(|_, (first, _)| *first > epoch);
     }

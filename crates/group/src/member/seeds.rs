@@ -71,6 +71,11 @@ impl Member {
         Ok(Action::Rotate { update, standby })
     }
 
+    /// A key update made in an earlier seat may still be committed in this one.
+    pub fn take_over_updates(&mut self, earlier: &Member) {
+        self.pending.updates.clone_from(&earlier.pending.updates);
+    }
+
     pub fn is_only_device(&self) -> bool {
         self.roster.seats().filter(|(_, seat)| seat.kind == SeatKind::Device).nth(1).is_none()
     }

@@ -71,8 +71,10 @@ impl Trims {
         let is_removal = matches!(event, Event::Removed { .. });
         if last.is_some_and(|last| epoch > last + u64::from(!is_removal)) {
             let trimmed = self.trimmed.get(&group).copied().unwrap_or(0);
+            // A removal is dated no earlier than it was, so what it skips begins after the last epoch entered.
+            let skipped_to = last.filter(|_| is_removal).map_or(epoch, |last| last + 1);
             assert!(
-                epoch <= trimmed,
+                skipped_to <= trimmed,
                 "{device:?} skipped to {event:?}, and honest relays trimmed only to {trimmed}"
             );
             self.skips.devices_told_of_removal += u32::from(is_removal);

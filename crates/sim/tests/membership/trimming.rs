@@ -1,12 +1,15 @@
 //! Relays that drop old epochs, and those who come back after that.
 
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
 use tessellate_device::Event;
-use tessellate_device::membership::{self, Change, Enrolment, Role, Status};
+use tessellate_device::membership::{self, Change, Enrolment, Host, Role, Status};
 use tessellate_group::INTENT_WINDOW_EPOCHS;
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochReply, EpochRequest, Trimmed};
-use tessellate_wire::{GroupId, RelayId};
+use tessellate_wire::{GroupId, RelayId, Topic};
 
 use crate::invites::{accept, invite};
 use crate::support::{DAY_S, Membership, seconds};
@@ -291,6 +294,66 @@ fn relays_with_empty_and_old_disks_start_from_a_checkpoint_and_enforce_what_they
     world.run_until("it knows", |world| !world.is_member(cat, group));
     world.settle();
     assert!(!world.board(cat, group).contains_key("later") && world.board(bob, group).contains_key("old"));
+}
+
+#[test]
+fn a_rotation_asked_for_before_a_removal_strands_nobody_after_the_return() {
+    let mut world = world_with_checkpoints(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let held = Rc::new(RefCell::new(None));
+    let (slot, is_holding) = (held.clone(), Rc::new(Cell::new(true)));
+    let holds = is_holding.clone();
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Submit { topic: Topic::Intents(_), records, .. }))
+            if packet.from == bob.into() && holds.get() =>
+        {
+            slot.borrow_mut().get_or_insert_with(|| records.iter().next().unwrap().to_vec());
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    let rotation = world.change(bob, group, Change::Rotate);
+    world.run_for(ms(100));
+    world.kill(bob);
+    world.commit(ann, group, world.removing(bob));
+    world.start(bob);
+    world.await_outcome(bob, rotation).unwrap_err();
+    world.commit(ann, group, world.adding(&[bob]));
+    world.run_for(seconds(5));
+    world.assert_members(group, &[ann, bob]);
+
+    // Its author commits it, and so leaves its standby in the roster.
+    is_holding.set(false);
+    world.kill(ann);
+    let (before, record) = (world.epoch(bob, group), held.take().unwrap());
+    world.act(bob, |core| core.with_membership(|_, host| host.post(Topic::Intents(group), record.into())));
+    world.run_until("it is committed", |world| world.epoch(bob, group) > before);
+    world.kill(bob);
+    world.start(ann);
+    age(&mut world, ann, group);
+    world.save(ann, group, "later");
+    world.kill(ann);
+    world.start(bob);
+    world.await_key(bob, group, "later");
+}
+
+#[test]
+fn copies_of_a_device_do_not_keep_each_other_making_checkpoints() {
+    for seed in 0..8 {
+        let mut world = World::new(seed);
+        world.device_config.membership.checkpoint_every = 2;
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        world.destroy(bob);
+        let copies = [(); 4].map(|()| world.copy_device(ann));
+        copies.into_iter().zip(RelayId::ALL).for_each(|(copy, relay)| world.prefer_relay(copy, relay));
+        for title in ["one", "two"] {
+            world.commit(ann, group, Change::SetTitle { title: title.into() });
+        }
+        world.run_for(seconds(120));
+        assert!(world.epoch(ann, group) < 16, "seed {seed}: {} epochs", world.epoch(ann, group));
+    }
 }
 
 #[test]

@@ -43,8 +43,8 @@ pub(super) struct CatchUp {
     carried: Option<u64>,
     /// The relays that have dropped the next epoch, with the checkpoint if they have sent it.
     pub checkpoints: Offers<Option<Box<Seating>>>,
-    /// Those of them that say the device has no seat, and from which epoch.
-    pub removals: Offers<u64>,
+    /// Those of them that say the device has no seat.
+    pub removals: Offers<()>,
 }
 
 impl CatchUp {

@@ -4,8 +4,9 @@
 //! other seat. A committer that lacks either gets them and tries once more. Failing that, the group waits.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use tessellate_group::{Directory, KeyPackage, Roster};
+use tessellate_group::{Directory, KeyPackage, Roster, Transition};
 use tessellate_wire::{DeviceId, Set, Time, UserId};
 
 use super::{Context, Goal, Group};
@@ -14,6 +15,8 @@ use crate::membership::Settings;
 /// A checkpoint's cost grows with the seats and with the epochs behind it. Beyond these, so does the interval.
 const SMALL_GROUP_SEATS: u64 = 64;
 const YOUNG_GROUP_EPOCHS: u64 = 16_384;
+/// A rotation leaves the device's copies behind. Mending that takes several epochs, and one may be due again.
+const PAUSE_AFTER_MENDING: Duration = Duration::from_secs(600);
 
 pub(super) struct Checkpoint {
     /// Seats that have no standby package, and their users that have yet to be looked up.
@@ -39,9 +42,16 @@ impl Checkpoint {
 }
 
 impl Group {
-    /// The device has just entered an epoch that it committed.
-    pub(super) fn consider_checkpoint(&mut self, context: &mut Context) {
-        let group = self.id();
+    /// The device has just entered an epoch. What one attempt brings about must not call for the next.
+    pub(super) fn consider_checkpoint(&mut self, context: &mut Context, epoch: &Transition, is_own: bool) {
+        let (group, now) = (self.id(), context.host.clock().now);
+        if epoch.mends_keys && !epoch.is_checkpoint {
+            self.upkeep.checkpoints_resume_at = now + PAUSE_AFTER_MENDING;
+        }
+        let is_attempting = self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.has_rotated);
+        if !is_own || is_attempting || epoch.is_checkpoint || now < self.upkeep.checkpoints_resume_at {
+            return;
+        }
         let Some(member) = self.replica.as_ref().map(|replica| &replica.member) else { return };
         let is_due = is_checkpoint_due(member.roster(), member.epoch(), context.settings);
         let Some(devices) = is_due.then(|| member.checkpoint_needs()).flatten() else { return };

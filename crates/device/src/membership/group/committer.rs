@@ -12,7 +12,7 @@ use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Accept, Choice, Claim, EpochRequest, Promise, RoundMark, Value};
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::log::Records;
-use tessellate_wire::{DeviceId, Federation, GroupId, SecretKey, Set, StreamId, Time};
+use tessellate_wire::{DeviceId, Federation, GroupId, Hash, SecretKey, Set, StreamId, Time};
 
 use super::checkpoint::is_checkpoint_due;
 use super::replica::Replica;
@@ -92,6 +92,11 @@ impl Committer {
 
     pub fn seat(&self) -> DeviceId {
         DeviceId(self.key.public().0)
+    }
+
+    /// False for the value of a copy of the device.
+    pub fn has_offered(&self, value: Hash) -> bool {
+        self.offered.as_ref().is_some_and(|(_, offered)| offered.hash() == value)
     }
 
     pub fn has_turn(&self) -> bool {

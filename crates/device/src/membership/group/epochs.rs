@@ -82,16 +82,11 @@ impl Group {
         let Some(replica) = self.load(context.host, context.account) else { return };
         match replica.enter(context.host.federation(), &context.account.keyring, epoch) {
             Ok((committer, transition)) => {
+                let is_own = replica.committer.has_offered(epoch.certificate.choice.value);
                 self.summary.info.committer = Some(committer);
                 keep_epoch(context.host, group, epoch);
                 self.handle_transition(context, &transition);
-                // What one checkpoint brings about must not call for the next.
-                if committer == context.account.identity().device()
-                    && !transition.is_checkpoint
-                    && !transition.mends_keys
-                {
-                    self.consider_checkpoint(context);
-                }
+                self.consider_checkpoint(context, &transition, is_own);
             }
             Err(Rejected::Forked) => self.stop_at_fork(context, epoch.number() - 1),
             Err(error) => tracing::warn!(?group, epoch = epoch.number(), %error, "cannot enter an epoch"),

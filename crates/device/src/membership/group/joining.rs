@@ -168,7 +168,10 @@ impl Group {
             false => Err(Error::NotMember),
         };
         match joined {
-            Ok(member) => {
+            Ok(mut member) => {
+                self.member(context.host, context.account)
+                    .into_iter()
+                    .for_each(|earlier| member.take_over_updates(earlier));
                 context.account.handle_joined(context.host);
                 self.start_as(context, member, value.header.committer);
                 self.note_offer(newest);

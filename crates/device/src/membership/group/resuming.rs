@@ -32,8 +32,8 @@ impl Group {
         if !(is_news && is_as_signed && notice.is_valid(context.host.federation())) {
             return;
         }
-        // A bare notice may be any relay's, and must not stop the device from sealing.
-        if checkpoint.is_some() {
+        // Another relay's bare notice must not stop the device from sealing.
+        if checkpoint.is_some() || context.host.relay() == Some(notice.relay) {
             self.note_offer(first);
         }
         let CatchUp { checkpoints, removals, .. } = &mut self.catch_up;
@@ -41,11 +41,14 @@ impl Group {
             checkpoints.add(notice.relay, first, checkpoint);
         }
         if unseated == Some(context.account.identity().device()) {
-            removals.add(notice.relay, first, first);
+            removals.add(notice.relay, first, ());
         }
         if let Some(checkpoint) = checkpoints.take_seconded(Option::is_some).flatten() {
             self.resume(context, &checkpoint);
-        } else if let Some(epoch) = removals.take_seconded(|_| true) {
+        } else if let Some(epoch) = removals.furthest()
+            && removals.take_seconded(|_| true).is_some()
+        {
+            // The earlier of the two epochs may be a liar's, and before the removal.
             self.give_up_seat(context, epoch);
         }
     }

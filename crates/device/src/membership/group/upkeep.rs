@@ -22,6 +22,7 @@ const FILL_INTERVAL: Duration = Duration::from_secs(10);
 pub(super) struct Upkeep {
     needs_review: bool,
     fill_at: Option<Time>,
+    pub checkpoints_resume_at: Time,
     /// Each is asked for once while the store is open, so that a refusal starts no loop.
     asked: Vec<Action>,
 }
