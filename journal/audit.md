@@ -506,7 +506,7 @@ so that step was easier than in T, and **T's stall in that very step was not rep
 
 The wrong guess was one share for all: half the speed, less the host's fifth and the tunnel's part. Relays at that share carry the steady load, but take up to twelve times as long as T's to clear a backlog.
 T's spent more of their time in the kernel than in their own code, so they probably had more left for bursts. The last row is the closest to T, and still harsher, so it is the default.
-No run gave a wrong answer.
+No run gave a wrong answer. These runs shared the host with a load of 50 to 170 on its other processors, which may have slowed the pinned ones too.
 
 ### Run U's late lab
 
@@ -526,6 +526,12 @@ Its cause is still unknown. The record allows this much.
 long-saved edit, in 6 runs of 6, and exited with 3. The first guess was the test's own haste, since it stopped two relays 30 ms after the last edit. But the missing edit was another,
 and the code from before the feature did the same: a fence counts only once a majority holds it. The guarantee now asks for three relays there, and the case follows it.
 
+Its first runs were also hollow. Once relays counted dropped epochs, the case required some, and there were none after 208 epochs.
+A command exits before it has looked up the key package of a member that has never rotated, so it makes no checkpoint. With all five rotated first, 192 were dropped.
+That is now a known defect. The case rotates everyone, so **it does not cover a member that never rotated.** The command line's groups in `--drop-epochs` runs have such members, so only the lab's can drop any.
+
+Once, `stale.py` and `syncs.py` had both not ended after 170 s, with five federations on one loopback. Their records were deleted by mistake, and a shared port is a guess. Each then held four times of four, in 58 to 72 s.
+
 ### Changes to the tests since 6038b8e
 
 | Change | As strict? |
@@ -536,4 +542,6 @@ and the code from before the feature did the same: a fence counts only once a ma
 | A rotation may cost a relay 3,500 bytes, not 2,500, before it is dropped. | **Looser.** Each carries a key package now. A new test bounds six years of them at 200 bytes each. |
 | The refilled tree's commit is measured without that package. | Yes. The removal that it is compared with has none. |
 | The simulator draws checkpoints, absences and two more lies. | More is checked, and nothing less, but every seed is dealt anew. The check that a member has every key is off in runs with copies or a liar. |
+| A removed device must enter no epoch after it returns, in place of ending in the one in which another left (5af27e9). | Stricter. The old bound was wrong, since it may enter one more before it closes. |
+| The simulator no longer bounds the epoch that a removal is dated to (ea54b25). | **Looser.** The old bound is wrong with a liar, as devices now take the later of two dates. Without one it would still hold. |
 | All others | They add cases, move code or follow the new pong. |
