@@ -15,6 +15,7 @@ pub struct Trims {
     pub skips: Skips,
     /// The furthest that an honest relay has said it has trimmed.
     trimmed: Map<GroupId, u64>,
+    has_liar_claimed_trim: bool,
     /// The last epoch that each device has stored or reported in its present seat.
     entered: Map<(Dev, GroupId), u64>,
 }
@@ -30,7 +31,7 @@ pub struct Skips {
 impl Default for Trims {
     fn default() -> Trims {
         let (skips, trimmed, entered) = Default::default();
-        Trims { may_trim: true, may_lock_out: true, skips, trimmed, entered }
+        Trims { may_trim: true, may_lock_out: true, skips, trimmed, has_liar_claimed_trim: false, entered }
     }
 }
 
@@ -49,6 +50,7 @@ impl Trims {
             }
             _ => return,
         };
+        self.has_liar_claimed_trim |= liars.contains(relay);
         if !liars.contains(relay) {
             assert!(self.may_trim, "{relay:?} has dropped the epochs of {group:?} before {first} too soon");
             let trimmed = self.trimmed.entry(group).or_default();
@@ -71,8 +73,9 @@ impl Trims {
         let is_removal = matches!(event, Event::Removed { .. });
         if last.is_some_and(|last| epoch > last + u64::from(!is_removal)) {
             let trimmed = self.trimmed.get(&group).copied().unwrap_or(0);
-            // A removal is dated no earlier than it was, so what it skips begins after the last epoch entered.
-            let skipped_to = last.filter(|_| is_removal).map_or(epoch, |last| last + 1);
+            // A liar can date a removal too late. What is skipped then begins after the last epoch entered.
+            let skipped_to =
+                last.filter(|_| is_removal && self.has_liar_claimed_trim).map_or(epoch, |last| last + 1);
             assert!(
                 skipped_to <= trimmed,
                 "{device:?} skipped to {event:?}, and honest relays trimmed only to {trimmed}"
