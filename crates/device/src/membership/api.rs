@@ -62,7 +62,7 @@ pub enum Event {
     Epoch { group: GroupId, epoch: u64, fingerprint: Hash, revokes: bool },
     /// These relays are known to hold the epoch, and so to enforce its removals.
     Enforced { group: GroupId, epoch: u64, by: RelaySet },
-    /// The device was removed or left, or the group was deleted, in this epoch.
+    /// The device was removed or left, or the group was deleted, in this epoch. If relays had dropped it, a later one is named.
     Removed { group: GroupId, epoch: u64 },
     /// Relays certified two values for this epoch. The device does nothing more in the group.
     Forked { group: GroupId, epoch: u64 },
