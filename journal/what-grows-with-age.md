@@ -107,3 +107,12 @@ any snapshots. A record now counts once for each 256 bytes of the board's mean. 
 |---|---|---|---|
 | By records | 2,188 ms (1,371–3,784) | 91 MB | 17.6 MB |
 | By bytes | 263 ms (173–364) | 43 MB | 2.0 MB |
+
+## Snapshots that nobody freed
+
+A last run of `long_history`, beside other work, gave a table of 14.5 MB for the board of 1 MB, where the run before had given 1.6. At ten million edits it was 52 MB against 17.7.
+No change since explained it. A heap file that never went away held some twenty whole snapshots of different sizes.
+
+A relay tracks 16 unconfirmed snapshots, and frees the overtaken ones when it trims. Past 16 it forgot the oldest, and with it the only name of its blob. A busy board whose
+confirmations fall behind gets there within one grace period, so the leak depended on timing, and one good run had hidden it. A relay now makes room by freeing one that a confirmed snapshot has replaced.
+In `tests/edits/snapshots/taking.rs` that leaves one blob in place of eleven. If more than 16 in a row go unconfirmed it still forgets the oldest, but each of those doubles the wait for the next.

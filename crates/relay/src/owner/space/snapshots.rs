@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Heads, Records, head_of};
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
-use tessellate_wire::{DeviceId, GroupId, Hash, RelaySet, Topic, decode, encode};
+use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, RelaySet, Topic, decode, encode};
 
 use crate::epochs::Access;
 use crate::owner::Owner;
@@ -49,6 +49,16 @@ impl Snapshots {
     /// The confirmed ones that no other confirmed one includes.
     pub fn standing(&self) -> impl Iterator<Item = &Snapshot> {
         self.0.iter().filter(|snapshot| snapshot.is_confirmed && !self.is_replaced(snapshot))
+    }
+
+    /// Forgets an unconfirmed one if there are too many. Returns its blob if a trim would have freed that.
+    fn make_room(&mut self) -> Option<BlobId> {
+        let unconfirmed = || self.0.iter().enumerate().filter(|(_, snapshot)| !snapshot.is_confirmed);
+        let (oldest, _) = unconfirmed().next().filter(|_| unconfirmed().count() > MAX_UNCONFIRMED)?;
+        let spent = unconfirmed().find(|(_, one)| !one.signers.is_empty() && self.is_replaced(one));
+        let spent = spent.map(|(index, _)| index);
+        let blob = self.0.remove(spent.unwrap_or(oldest)).notice.blob;
+        spent.map(|_| blob).filter(|_| self.0.iter().all(|kept| kept.notice.blob != blob))
     }
 
     fn is_replaced(&self, snapshot: &Snapshot) -> bool {
@@ -158,9 +168,8 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn save_snapshots(&mut self, group: GroupId, mut snapshots: Snapshots) {
-        let unconfirmed = || snapshots.0.iter().enumerate().filter(|(_, snapshot)| !snapshot.is_confirmed);
-        if let Some((oldest, _)) = unconfirmed().next().filter(|_| unconfirmed().count() > MAX_UNCONFIRMED) {
-            snapshots.0.remove(oldest);
+        if let Some(blob) = snapshots.make_room() {
+            self.release_blob(group, blob);
         }
         Table::Snapshots.put(&mut self.store, &group.0, &snapshots);
     }

@@ -83,6 +83,30 @@ fn two_snapshots_that_race_lose_nothing() {
     world.settle();
 }
 
+/// A busy board makes more of them within one grace period than a relay keeps track of.
+#[test]
+fn overtaken_snapshots_are_freed_however_many_there_are() {
+    let mut world = World::new(3);
+    let ([ann, _], group) = team(&mut world);
+    for round in 0..50 {
+        world.tamper(move |packet| match packet.message {
+            Message::ToDevice(ToDevice::SnapshotWanted { confirm: Some(_), .. }) if round % 2 == 0 => {
+                Fate::Drop
+            }
+            _ => Fate::Deliver,
+        });
+        write(&mut world, ann, group, 2);
+        ask_for_snapshot(&mut world, ann, 0, group);
+        world.run_for(Duration::from_secs(2));
+        world.stop_tampering();
+    }
+    world.run_for(Duration::from_secs(180));
+    for node in world.nodes() {
+        let topics = tessellate_storage::Store::topics(world.store(node), &group.0, 100);
+        assert_eq!(topics.iter().filter(|topic| matches!(topic, Topic::Blob(..))).count(), 1);
+    }
+}
+
 #[test]
 fn a_crash_at_each_step_of_snapshotting_and_trimming_loses_nothing() {
     for step in 0..24 {
