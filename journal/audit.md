@@ -543,5 +543,34 @@ Once, `stale.py` and `syncs.py` had both not ended after 170 s, with five federa
 | The refilled tree's commit is measured without that package. | Yes. The removal that it is compared with has none. |
 | The simulator draws checkpoints, absences and two more lies. | More is checked, and nothing less, but every seed is dealt anew. The check that a member has every key is off in runs with copies or a liar. |
 | A removed device must enter no epoch after it returns, in place of ending in the one in which another left (5af27e9). | Stricter. The old bound was wrong, since it may enter one more before it closes. |
-| The simulator no longer bounds the epoch that a removal is dated to (ea54b25). | **Looser.** The old bound is wrong with a liar, as devices now take the later of two dates. Without one it would still hold. |
+| The simulator no longer bounds the epoch that a removal is dated to (ea54b25). | Looser than needed. The old bound is wrong with a liar, as devices now take the later of two dates. 160cbf3 restores it for all other runs. |
 | All others | They add cases, move code or follow the new pong. |
+
+### The results
+
+**The audit does not pass.** The [README](../audit/README.md#the-latest-result) has each verdict. These are all the runs of the first list at the rig's default shares.
+
+| Commit | Stall in the rolling restarts, s | In the shard move | With a new operator | Slowest catch-up in the move, s | Of the new operator | Stall after ten kills |
+|---|---|---|---|---|---|---|
+| 484dfba, before the fixes | 0.7, 2.0 | **4.9** | After the load | 54 | 58 | 15 |
+| 5b988de, built without link-time optimisation | Under 2.5 | Under 2.5 | After the load | 42 | Stopped early | 12 |
+| 36c5ec7 | 0.5, 1.5 | 1.5 | 1.4, for 21 s of 31 | 41 for both steps | 28 | 3.9 |
+| 160cbf3 | 0.5, 1.7 | 1.4 | 1.3, for 4 s of 29 | 51 | 26 | 6.3 |
+| fc84bf8 | **3.8**, 1.7 | 1.6 | 3.0, for 24 s of 106 | 40 for both steps | **103** | 4.8 |
+
+The run on 5b988de also stalled an editor for 4.5 s with an empty disk, just after a pause of three. The one on 484dfba did so for 3.1 s.
+
+Stalls beside a starved node look shorter. But the host was quieter for the last three runs, and there was no time to replay the old code on it, so **the gain is not established by this rig.**
+Catching up is no faster, and varies fourfold. On fc84bf8 one lab device was catching up for the last 42 s, and three more had begun again in the last 2 s. The lab found no board that differed.
+No run had the load on for the whole change of operator, so T's failure is not cleared. The load was left at 280 s, since that is the test that failed.
+
+**`status --wait` can answer too soon after a drain.** On 160cbf3 it exited with 0 at the gaining node about when that node first heard of the map, 0.7 s after the drained one did.
+The node then restarted, and took 51 s to hold its shards. The audit's next check waited for it, but an operator who follows the guide might not.
+
+**Two of the auditor's mistakes.** It started each rig while the one before was checking its record, with its slowing loops still running. So relays had almost no processor for the first 9 s of two loads.
+That failed the twelve outside faults, with silences that nobody had applied, and gave the second list a stall of 3.0 s before its first fault. And two runs got too few processors for their devices.
+
+**A false alarm that is left in.** `leaks.py` ends a removal only when another member has seen the next add. On fc84bf8 the device itself saw it first, at 248.37 s, got its backlog from 248.40 s,
+and the others followed at 248.46 s. The add had been asked for at 247.77 s and committed in that epoch. Counting the device's own entry would mend this, but loosens a check, and nobody was free to review that.
+
+A second model checked the new `doctor.py`. Nobody but the auditor has checked `rig.py`, `away.py` or the choice of ports. No rule in `check.py` changed.
