@@ -167,3 +167,9 @@ Three whole runs of `burst.toml` at ef83b22, with seeds 11 to 13, on a Zen 5 mac
 The slowest change of the burst took 1.88, 1.68 and 1.65 s, takeover 2.75, 2.61 and 2.62 s, and onboarding 7.0, 8.6 and 8.4 s. So the limits are met there and
 missed on the shared machine, and the difference is the processors that 2,000 devices share. The previous release was not run beside it.
 A fourth run, at 87aa402 with seed 14, gave 1.88, 1.99 and 7.9 s.
+
+## After old epochs could be dropped
+
+Three runs of fc84bf8 took 2.08, 3.18 and 2.16 s for the burst, in 4, 5 and 4 epochs, so the limit is missed again. The host took 12% of the processors in the second, and almost none in the first.
+The likely cause is the [standby package](what-grows-with-age.md), which makes a burst's commits 219 KB in place of 174 and is copied with the roster. The group's own benchmark had shown only 4% more time,
+and we landed the change on that, without running this workload. Not tried: keeping only the package's hash in the roster, or sending none in very large groups.

@@ -37,5 +37,9 @@ The hurried line's share of a turn went from eight to four, since what is left i
 
 On that workload, in single runs with other work on the machine, the longest stall went from 6.3 s to 2.1 s. Seen p99 in the next 8 s went from 479 ms to 23.
 
+On `peak-slice.toml`, with the machine to itself, two runs of fc84bf8 stalled for 1.5 and 2.0 s. Three of 484dfba, earlier that day, had stalled for 5.3 to 7.6 s. Old and new were not
+run in turn, and the lobby's share of the gain was not separated from the writers'. A paused relay stalled one writer for 3.6 s on the small workload. The sampled editors had all saved within 2.5 s,
+so it was probably one that had not edited lately, and so pings seldom.
+
 The first version joined its helpers as a scope does, so a helper that got no processor held up a turn whose writes were all done. A review saw that. Connections are now lent
 to whichever thread takes them, and the turn waits only for those.
