@@ -171,5 +171,6 @@ A fourth run, at 87aa402 with seed 14, gave 1.88, 1.99 and 7.9 s.
 ## After old epochs could be dropped
 
 Three runs of fc84bf8 took 2.08, 3.18 and 2.16 s for the burst, in 4, 5 and 4 epochs, so the limit is missed again. The host took 12% of the processors in the second, and almost none in the first.
-The likely cause is the [standby package](what-grows-with-age.md), which makes a burst's commits 219 KB in place of 174 and is copied with the roster. The group's own benchmark had shown only 4% more time,
-and we landed the change on that, without running this workload. Not tried: keeping only the package's hash in the roster, or sending none in very large groups.
+We first blamed the [standby package](what-grows-with-age.md), which makes a burst's commits 219 KB in place of 174 and is copied with the roster. The group's own benchmark had shown only 4% more time,
+and we landed the change on that, without running this workload. But the old code (484dfba), run once just afterwards with the first seed, took 2.92 s in 5 epochs, where it had taken 1.79 that morning.
+So the machine had changed, and these runs say nothing about the package. Not tried: keeping only the package's hash in the roster, or sending none in very large groups.
