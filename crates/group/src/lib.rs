@@ -42,7 +42,7 @@ pub use value::{EpochHeader, EpochValue};
 
 /// The version of the rules. Every epoch names the one that it was made under.
 /// Version 2 seals a path's secrets more compactly.
-pub const RULES_VERSION: u16 = 2;
+pub const RULES_VERSION: u16 = 3;
 /// An intent can be decided until the group is this many epochs past the one that it names.
 pub const INTENT_WINDOW_EPOCHS: u64 = 256;
 pub const MAX_INTENTS_PER_EPOCH: usize = 4096;

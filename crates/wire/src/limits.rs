@@ -1,6 +1,6 @@
 //! Sizes that every implementation agrees on.
 
-pub const PROTOCOL_VERSION: u16 = 3;
+pub const PROTOCOL_VERSION: u16 = 4;
 
 /// One encoded record. Larger edits and attachments travel as chunks of a blob.
 pub const MAX_RECORD_BYTES: usize = 64 * 1024;

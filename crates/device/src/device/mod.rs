@@ -26,7 +26,7 @@ use crate::rows::{Rows, Table};
 use crate::{Config, Connectivity, Document, Error, Store};
 
 /// Each version only adds to the last, which an older release would misread. So opening a store marks it as this one's.
-const STORE_VERSION: u32 = 2;
+const STORE_VERSION: u32 = 3;
 
 pub struct Device<S, D> {
     core: Core<S>,
