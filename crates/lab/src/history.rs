@@ -22,6 +22,9 @@ pub struct GroupHistory {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Seat {
     pub region: Region,
+    /// An index into the workload's classes of links.
+    #[serde(default)]
+    pub link_class: Option<usize>,
     pub is_full: bool,
     pub is_writer: bool,
     /// Whether it is a member, as far as it knows.
@@ -53,6 +56,19 @@ pub struct Seat {
     pub first_edit: Option<Span>,
     /// A digest of a full device's board at the end.
     pub board: Option<Hash>,
+    /// When it moved its cursor, and what it was shown of others'. Kept for full devices.
+    #[serde(default)]
+    pub cursor_moves: Vec<Micros>,
+    #[serde(default)]
+    pub cursors_shown: Vec<CursorShown>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct CursorShown {
+    pub author: u32,
+    /// When the author's cursor was at the place that is shown.
+    pub moved: Micros,
+    pub at: Micros,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -70,6 +86,9 @@ pub struct Sent {
     pub saved: Micros,
     /// The size of its update.
     pub bytes: u32,
+    /// It is a frame of a drag, and not the first.
+    #[serde(default)]
+    pub continues_drag: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -128,6 +147,7 @@ impl Seat {
     pub fn new(region: Region) -> Seat {
         Seat {
             region,
+            link_class: None,
             is_full: false,
             is_writer: false,
             is_member: false,
@@ -145,6 +165,8 @@ impl Seat {
             catch_ups: Vec::new(),
             first_edit: None,
             board: None,
+            cursor_moves: Vec::new(),
+            cursors_shown: Vec::new(),
         }
     }
 
@@ -163,7 +185,10 @@ impl Seat {
     /// The entries for these edits of the device's own, made if they are missing.
     pub fn sent_mut(&mut self, stream: StreamId, sequences: Range<u32>, now: Micros) -> &mut [Sent] {
         let (sent, end) = (self.sent.entry(stream).or_default(), sequences.end as usize);
-        sent.resize(sent.len().max(end), Sent { due: NEVER, made: now, saved: NEVER, bytes: 0 });
+        sent.resize(
+            sent.len().max(end),
+            Sent { due: NEVER, made: now, saved: NEVER, bytes: 0, continues_drag: false },
+        );
         &mut sent[sequences.start as usize..end]
     }
 
@@ -174,10 +199,19 @@ impl Seat {
     }
 
     pub fn synced(&mut self, now: Micros) {
-        if !self.is_away {
+        if self.is_viewer && !self.is_away {
             close_span(&mut self.catch_ups, now);
             open_span(&mut self.watching, now);
         }
+    }
+
+    pub fn is_watching(&self) -> bool {
+        self.watching.last().is_some_and(|span| span.end == NEVER)
+    }
+
+    /// Whether it watched from `due` until `seen`.
+    pub fn watched(&self, due: Micros, seen: Micros) -> bool {
+        self.watching.iter().any(|span| span.contains(&due) && seen <= span.end)
     }
 
     pub fn stop_watching(&mut self, now: Micros) {

@@ -164,7 +164,7 @@ impl Iterator for Arrivals {
     fn next(&mut self) -> Option<Micros> {
         loop {
             let (end, per_s) = *self.rates.last()?;
-            let gap_s = -self.rng.random_range(f64::MIN_POSITIVE..1.0).ln() / per_s;
+            let gap_s = exponential(&mut self.rng) / per_s;
             self.at += gap_s * f64::from(time::from_seconds(1.0));
             if self.at < f64::from(end) {
                 return Some(self.at as Micros);
@@ -173,6 +173,11 @@ impl Iterator for Arrivals {
             self.rates.pop();
         }
     }
+}
+
+/// A draw with a mean of one.
+pub fn exponential(rng: &mut SmallRng) -> f64 {
+    -rng.random_range(f64::MIN_POSITIVE..1.0).ln()
 }
 
 /// Picks the first, and after it at least `share` of any number of candidates, evenly.

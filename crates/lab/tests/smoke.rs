@@ -6,10 +6,15 @@ use std::process::{Command, Output};
 use serde_json::Value;
 
 const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/smoke.toml");
+const WORKDAY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/workday.toml");
 
 fn lab(dir: &Path, command: &str, arguments: &[&str]) -> Output {
+    lab_with(SMOKE, dir, command, arguments)
+}
+
+fn lab_with(workload: &str, dir: &Path, command: &str, arguments: &[&str]) -> Output {
     let mut lab = Command::new(env!("CARGO_BIN_EXE_tessellate-lab"));
-    lab.current_dir(dir).args([command, SMOKE]).args(arguments).output().unwrap()
+    lab.current_dir(dir).args([command, workload]).args(arguments).output().unwrap()
 }
 
 fn json(path: &Path) -> Value {
@@ -52,4 +57,24 @@ fn a_run_is_clean_and_its_doctored_history_is_not() {
     let check = lab(dir, "check", &["doctored.jsonl"]);
     assert_eq!(check.status.code(), Some(1));
     assert!(String::from_utf8_lossy(&check.stdout).contains("saved_is_delivered"));
+}
+
+#[test]
+fn a_working_day_is_clean_and_reports_cursors_links_and_costs() {
+    let scratch = tempfile::tempdir().unwrap();
+    let run = lab_with(WORKDAY, scratch.path(), "run", &["--report=report.json"]);
+    assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stderr));
+
+    let report = json(&scratch.path().join("report.json"));
+    let figure = |pointer: &str| report.pointer(pointer).and_then(Value::as_f64).expect(pointer);
+    for class in ["wired", "mobile"] {
+        for wait in ["seen_first", "seen_rest", "saved_first", "saved_rest", "cursor_age"] {
+            assert!(figure(&format!("/links/{class}/{wait}_excess_ms/count")) > 0.0, "{class} {wait}");
+        }
+    }
+    for cost in ["socket_writes", "syncs", "signatures", "checks", "bytes_to_devices", "wake_ups"] {
+        assert!(figure(&format!("/per_edit/{cost}")) > 0.0, "{cost}");
+    }
+    // Most cursors are shown at all, and some people switched boards or came back.
+    assert!(figure("/cursor_age_ms/p50") < 60_000.0 && figure("/catch_up_ms/count") > 0.0);
 }

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use mio::{Events, Poll, Token};
 use tessellate_relay::{Boot, Node, NodeConfig, Output, Status};
 use tessellate_storage::DiskStore;
+use tessellate_wire::crypto::usage;
 use tessellate_wire::ids::common_shards;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, Clock, NodeId, Time};
@@ -15,6 +16,7 @@ use crate::cluster::node_name;
 use crate::devices::{Devices, Writers};
 use crate::jobs::Jobs;
 use crate::mailbox::{DiskSpace, Input};
+use crate::report::Effort;
 use crate::trunk::{Arrival, Trunks};
 use crate::{Home, Report, files};
 
@@ -58,6 +60,7 @@ pub struct Driver {
     has_unread_inputs: bool,
     leaving: Option<Leaving>,
     turns: u64,
+    syncs: u64,
     busy: Duration,
 }
 
@@ -91,6 +94,7 @@ impl Driver {
             has_unread_inputs: true,
             leaving: None,
             turns: 0,
+            syncs: 0,
             busy: Duration::ZERO,
         }
     }
@@ -198,7 +202,10 @@ impl Driver {
             Input::Device(accepted) => {
                 self.devices.insert(&mut self.core, self.parts.poll.registry(), accepted)
             }
-            Input::Synced(ticket) => self.core.handle_synced(ticket),
+            Input::Synced(ticket) => {
+                self.syncs += 1;
+                self.core.handle_synced(ticket)
+            }
             Input::JobDone(done) => self.core.handle_job_done(*done),
             Input::DiskSpace(space) => {
                 if space.is_nearly_full != self.space.is_nearly_full {
@@ -265,6 +272,12 @@ impl Driver {
             is_disk_nearly_full: self.space.is_nearly_full,
             turns: self.turns,
             busy: self.busy,
+            effort: Effort {
+                sockets: self.devices.calls,
+                syncs: self.syncs,
+                signatures_made: usage::signatures_made(),
+                signatures_checked: usage::signatures_checked(),
+            },
             peer_names: core.peers.iter().map(|peer| node_name(federation, peer.node)).collect(),
             trunks: self.parts.trunks.report(),
             core,

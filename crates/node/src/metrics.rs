@@ -39,6 +39,10 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("backfill_bytes_total", "Bytes of history served to devices.", core.backfill_bytes),
         ("refusals_total", "Requests refused.", core.refusals),
         ("late_frames_total", "Peers' frames left to repair, for lack of processor time.", core.late_frames),
+        ("socket_writes_total", "Writes to devices' sockets.", report.effort.sockets.writes),
+        ("device_sent_bytes_total", "Bytes written to devices.", report.effort.sockets.written_bytes),
+        ("device_received_bytes_total", "Bytes read from devices.", report.effort.sockets.read_bytes),
+        ("syncs_total", "Syncs of the write-ahead log.", report.effort.syncs),
         ("turns_total", "Turns of the main thread.", report.turns),
     ];
     let times = [

@@ -33,11 +33,32 @@ pub struct Report {
     pub turns: u64,
     /// Time that the main thread spent working. Near `uptime`, the node is saturated.
     pub busy: Duration,
+    #[serde(default)]
+    pub effort: Effort,
     pub core: Status,
     /// The names of `core.peers`, in the same order.
     pub peer_names: Vec<String>,
     /// The open connections to other nodes. Each appears in the reports of both ends.
     pub trunks: Vec<TrunkReport>,
+}
+
+/// Counts of the operations that cost a node most, since it started.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Effort {
+    pub sockets: SocketCalls,
+    /// Of the write-ahead log.
+    pub syncs: u64,
+    pub signatures_made: u64,
+    pub signatures_checked: u64,
+}
+
+/// System calls on devices' sockets after their handshakes, and the bytes that those carried.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SocketCalls {
+    pub reads: u64,
+    pub read_bytes: u64,
+    pub writes: u64,
+    pub written_bytes: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

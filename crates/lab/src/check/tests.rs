@@ -24,7 +24,7 @@ fn enter(seat: &mut Seat, epoch: u64, at: Micros) {
 fn edit(history: &mut GroupHistory, author: usize, at: Micros, epoch: u32, viewers: &[usize]) {
     let sent = history.seats[author].sent.entry(stream(author)).or_default();
     let sequence = sent.len() as u32;
-    sent.push(Sent { due: at, made: at, saved: at + 120_000, bytes: 20 });
+    sent.push(Sent { due: at, made: at, saved: at + 120_000, bytes: 20, continues_drag: false });
     for viewer in viewers {
         let sequences = sequence..sequence + 1;
         history.seats[*viewer].receive(Arrival { stream: stream(author), sequences, epoch, at: at + 30_000 });

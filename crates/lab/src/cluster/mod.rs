@@ -2,6 +2,7 @@
 
 mod node;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
@@ -14,7 +15,8 @@ use tessellate_wire::ids::RELAYS;
 
 use self::node::{FAULTS_FILE, NodeProcess};
 use crate::check::{Promise, Violation};
-use crate::report::tally::{NodeUsage, Tally, Wait};
+use crate::process::Usage;
+use crate::report::tally::{Cost, NodeUsage, Tally, Wait};
 use crate::time::{Micros, NEVER, RunClock};
 use crate::workload::{Fault, FaultKind, Timeline, Workload};
 
@@ -172,6 +174,25 @@ fn time_repair(process: &NodeProcess, clock: &RunClock, end: Micros) -> JoinHand
     })
 }
 
+fn costs(report: &Report, usage: Usage) -> BTreeMap<Cost, u64> {
+    let effort = report.effort;
+    BTreeMap::from([
+        (Cost::Records, report.core.records_taken),
+        (Cost::SocketWrites, effort.sockets.writes),
+        (Cost::SocketReads, effort.sockets.reads),
+        (Cost::Syncs, effort.syncs),
+        (Cost::Signatures, effort.signatures_made),
+        (Cost::Checks, effort.signatures_checked),
+        (Cost::BytesToDevices, effort.sockets.written_bytes),
+        (Cost::BytesFromDevices, effort.sockets.read_bytes),
+        (Cost::TrunkPackets, report.trunks.iter().map(|trunk| trunk.sent_packets).sum()),
+        (Cost::TrunkBytes, report.trunks.iter().map(|trunk| trunk.sent_bytes).sum()),
+        (Cost::DiskBytes, usage.disk_bytes),
+        (Cost::WakeUps, usage.wake_ups),
+        (Cost::Turns, report.turns),
+    ])
+}
+
 /// A paused node is slow to answer, so it is asked on a thread that holds up no fault.
 fn sample(process: &NodeProcess) -> JoinHandle<NodeUsage> {
     let (usage, node) = (process.usage(), process.node.clone());
@@ -181,6 +202,7 @@ fn sample(process: &NodeProcess) -> JoinHandle<NodeUsage> {
             busy_us: report.busy.as_micros() as u64,
             backfill_bytes: report.core.backfill_bytes,
             records_repaired: report.core.records_repaired,
+            costs: costs(&report, usage),
             ..NodeUsage::default()
         });
         NodeUsage { cpu_us: usage.cpu_us, rss_kib: usage.rss_kib, ..said.unwrap_or_default() }

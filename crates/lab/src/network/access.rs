@@ -22,11 +22,13 @@ use tokio::time::Sleep;
 
 use super::Network;
 use crate::time::{self, RunClock};
-use crate::workload::Region;
+use crate::workload::{LinkClass, Region};
 
 /// Bytes in flight each way, as a TCP window would bound them.
 const WINDOW_BYTES: usize = 1 << 20;
 const SEGMENT_BYTES: usize = 1400;
+/// Of TCP and IP, on each segment.
+const HEADER_BYTES: usize = 52;
 /// TCP hides a loss as a pause. This is Linux's shortest retransmission timeout.
 const RETRANSMISSION: Duration = Duration::from_millis(200);
 
@@ -35,6 +37,8 @@ pub struct Access {
     network: Arc<Network>,
     pub clock: RunClock,
     pub region: Region,
+    /// An index into the workload's classes of links.
+    pub link_class: Option<usize>,
     seed: u64,
     pub received_bytes: AtomicU64,
     /// Dials that failed because this process had no descriptor left.
@@ -59,11 +63,15 @@ pub struct AccessStream {
 struct Lane {
     chunks: VecDeque<(Instant, Bytes)>,
     bytes: usize,
+    mbit_s: Option<f64>,
+    /// When the last byte so far has left.
+    free_at: Option<Instant>,
 }
 
 impl Access {
     pub fn new(network: Arc<Network>, clock: RunClock, region: Region, seed: u64) -> Access {
         Access {
+            link_class: network.links.class_at(SmallRng::seed_from_u64(!seed).random()),
             network,
             clock,
             region,
@@ -83,12 +91,18 @@ impl Access {
             self.starved_dials.fetch_add((Errno::from_io_error(error) == Some(Errno::MFILE)).into(), Relaxed);
         })?;
         socket.set_nodelay(true)?;
-        let (inbound, outbound) = Default::default();
+        let rates = self.class().map_or([None; 2], |class| [class.down_mbit_s, class.up_mbit_s]);
+        let [inbound, outbound] = rates.map(|mbit_s| Lane { mbit_s, ..Lane::default() });
         Ok(AccessStream { socket, access: self, relay, rng, inbound, outbound, has_ended: false, timer })
     }
 
+    fn class(&self) -> Option<&LinkClass> {
+        self.network.links.class(self.link_class)
+    }
+
     fn delay(&self, relay: RelayId) -> Duration {
-        time::duration(self.network.at(0).access[self.region.index()][relay.index()])
+        let distance = self.network.at(0).access[self.region.index()][relay.index()];
+        time::duration(distance + self.network.last_hop(self.link_class))
     }
 
     /// When bytes that are sent now get to the other end.
@@ -96,16 +110,26 @@ impl Access {
         let (links, now) = (&self.network.links, Instant::now());
         let restored = self.network.access_restored(self.region, relay, self.clock.at(now));
         let departure = self.clock.instant(restored).filter(|_| restored > 0).map_or(now, |at| at.max(now));
-        let jitter = time::duration(time::from_ms(links.device_jitter_ms * rng.random::<f64>()));
-        let is_lost =
-            (0..bytes.div_ceil(SEGMENT_BYTES)).any(|_| rng.random_bool(links.device_loss_percent / 100.0));
+        let jitter_ms = links.device_jitter_ms + self.class().map_or(0.0, |class| class.jitter_ms);
+        let loss_percent = links.device_loss_percent + self.class().map_or(0.0, |class| class.loss_percent);
+        let jitter = time::duration(time::from_ms(jitter_ms * rng.random::<f64>()));
+        let is_lost = (0..bytes.div_ceil(SEGMENT_BYTES)).any(|_| rng.random_bool(loss_percent / 100.0));
         let pause = if is_lost { RETRANSMISSION + 2 * self.delay(relay) } else { Duration::ZERO };
         departure + self.delay(relay) + jitter + pause
     }
 }
 
 impl Lane {
-    fn push(&mut self, due: Instant, chunk: &[u8]) {
+    /// `due` is when the chunk would arrive if it took no time to send.
+    fn push(&mut self, mut due: Instant, chunk: &[u8]) {
+        if let Some(mbit_s) = self.mbit_s {
+            let (now, bytes) =
+                (Instant::now(), chunk.len() + chunk.len().div_ceil(SEGMENT_BYTES) * HEADER_BYTES);
+            let sent_at = self.free_at.map_or(now, |free_at| free_at.max(now))
+                + Duration::from_secs_f64(bytes as f64 * 8.0 / 1e6 / mbit_s);
+            self.free_at = Some(sent_at);
+            due += sent_at - now;
+        }
         self.bytes += chunk.len();
         self.chunks.push_back((due, Bytes::copy_from_slice(chunk)));
     }
@@ -252,5 +276,13 @@ mod tests {
         stream.read_exact(&mut got[1..]).await.unwrap();
         assert!(got == sent);
         assert_eq!(access.received_bytes.load(Relaxed), 100_000);
+    }
+
+    #[test]
+    fn chunks_queue_behind_each_other_on_a_narrow_link() {
+        let (mut lane, began) = (Lane { mbit_s: Some(0.008), ..Lane::default() }, Instant::now());
+        (0..3).for_each(|_| lane.push(Instant::now(), &[0; 1000 - HEADER_BYTES]));
+        let seconds = lane.chunks.iter().map(|(due, _)| (*due - began).as_secs_f64().round());
+        assert!(seconds.eq([1.0, 2.0, 3.0]));
     }
 }

@@ -63,6 +63,11 @@ impl Network {
         &self.periods[later - 1].1
     }
 
+    /// What a class of links adds to the delay each way.
+    pub fn last_hop(&self, link_class: Option<usize>) -> Micros {
+        self.links.class(link_class).map_or(0, |class| time::from_ms(class.delay_ms))
+    }
+
     pub fn cuts_trunks(&self) -> bool {
         self.periods.iter().any(|(_, conditions)| conditions.trunk.as_flattened().contains(&NEVER))
     }

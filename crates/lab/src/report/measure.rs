@@ -8,7 +8,7 @@ use super::tally::{Count, PhaseTally, Wait};
 use crate::check::Group;
 use crate::history::{GroupHistory, Outcome, Seat};
 use crate::network::{Conditions, Network};
-use crate::time::{Micros, NEVER};
+use crate::time::{Micros, NEVER, Span};
 use crate::workload::{Region, Timeline};
 
 /// What a record adds to its update at the least: header, nonce, tag, signature and lengths.
@@ -20,12 +20,16 @@ pub struct Measurer<'a> {
     pub phases: &'a mut [PhaseTally],
 }
 
-/// A wait for an edit to be saved or seen.
+/// A wait for an edit to be saved or seen, or for a cursor to be shown.
 struct Sample {
     due: Micros,
     ended: Micros,
     /// The configured delay on the best path. `None` if at some point there was no path.
     floor: Option<Micros>,
+    /// The worse of the two devices'.
+    link_class: Option<usize>,
+    /// The part of the excess that it also counts for.
+    part: Option<Wait>,
 }
 
 impl Measurer<'_> {
@@ -35,6 +39,7 @@ impl Measurer<'_> {
             self.edits(&group, device, seat);
             if seat.is_full {
                 self.views(teams, &group, device, seat);
+                self.cursors(&group, device, seat);
             }
             if let Some(span) = &seat.first_edit {
                 self.record(Wait::FirstEdit, seat.region, span.start, span.end);
@@ -53,7 +58,10 @@ impl Measurer<'_> {
             self.record(Wait::GeneratorLag, seat.region, edit.due, edit.made);
             self.count(Count::EditsSaved, edit.saved);
             if seat.is_full && (edit.saved != NEVER || group.is_owed_saving(device, edit)) {
-                samples.push(self.sample(edit.due, edit.saved, |now| now.saved[seat.region.index()]));
+                let sample =
+                    self.sample(edit.due..edit.saved, [seat; 2], |now| now.saved[seat.region.index()]);
+                let part = if edit.continues_drag { Wait::SavedRestExcess } else { Wait::SavedFirstExcess };
+                samples.push(Sample { part: Some(part), ..sample });
             }
         }
         self.record_all([Wait::Saved, Wait::SavedExcess], seat, &mut samples);
@@ -68,15 +76,14 @@ impl Measurer<'_> {
         }
         let mut samples = Vec::new();
         for (stream, (author, sent)) in group.streams.iter().filter(|(_, (author, _))| *author != device) {
-            let (times, from) =
-                (seen_at.remove(stream).unwrap_or_default(), group.seats[*author].region.index());
+            let times = seen_at.remove(stream).unwrap_or_default();
             for (sequence, edit) in sent.iter().enumerate() {
                 let seen = times.get(sequence).copied().unwrap_or(NEVER);
                 let is_owed = || edit.saved != NEVER || group.is_owed_saving(*author, edit);
-                let was_watching =
-                    seat.watching.iter().any(|span| span.contains(&edit.due) && seen <= span.end);
-                if was_watching && (seen != NEVER || is_owed()) {
-                    samples.push(self.sample(edit.due, seen, |now| now.seen[from][seat.region.index()]));
+                if seat.watched(edit.due, seen) && (seen != NEVER || is_owed()) {
+                    let sample = self.sample_between(edit.due..seen, group.seats[*author], seat);
+                    let part = if edit.continues_drag { Wait::SeenRestExcess } else { Wait::SeenFirstExcess };
+                    samples.push(Sample { part: Some(part), ..sample });
                 }
             }
         }
@@ -85,6 +92,24 @@ impl Measurer<'_> {
             let begun = samples.iter().filter(|sample| self.timeline.phase_at(sample.due) == Some(phase));
             let latency = tally.seen_excess_by_teams.entry(teams.to_owned()).or_default();
             begun.filter_map(Sample::excess).for_each(|excess| latency.record(excess));
+        }
+    }
+
+    /// A move that is skipped waits for the next that is shown, so a dropped cursor counts as an old one.
+    fn cursors(&mut self, group: &Group, device: usize, seat: &Seat) {
+        for (index, author) in group.seats.iter().enumerate().filter(|(index, _)| *index != device) {
+            let mut shown =
+                seat.cursors_shown.iter().filter(|shown| shown.author as usize == index).peekable();
+            let mut moves = author.cursor_moves.clone();
+            moves.sort_unstable();
+            for moved in moves {
+                while shown.next_if(|shown| shown.moved < moved).is_some() {}
+                let at = shown.peek().map_or(NEVER, |shown| shown.at);
+                if seat.watched(moved, at) && author.watched(moved, at) {
+                    let sample = self.sample_between(moved..at, author, seat);
+                    self.record_sample([Wait::CursorAge, Wait::CursorAgeExcess], seat.region, &sample);
+                }
+            }
         }
     }
 
@@ -126,26 +151,52 @@ impl Measurer<'_> {
         }
     }
 
-    fn sample(&self, due: Micros, ended: Micros, best: impl Fn(&Conditions) -> Micros) -> Sample {
-        let had_path = self.network.during(&(due..ended)).all(|conditions| best(conditions) != NEVER);
-        Sample { due, ended, floor: had_path.then(|| best(self.network.at(due))) }
+    fn sample_between(&self, wait: Span, author: &Seat, viewer: &Seat) -> Sample {
+        self.sample(wait, [author, viewer], |now| now.seen[author.region.index()][viewer.region.index()])
+    }
+
+    /// The path begins at one of `ends` and ends at the other.
+    fn sample(&self, wait: Span, ends: [&Seat; 2], best: impl Fn(&Conditions) -> Micros) -> Sample {
+        let had_path = self.network.during(&wait).all(|conditions| best(conditions) != NEVER);
+        let last_hops: Micros = ends.iter().map(|seat| self.network.last_hop(seat.link_class)).sum();
+        Sample {
+            due: wait.start,
+            ended: wait.end,
+            floor: had_path.then(|| best(self.network.at(wait.start)).saturating_add(last_hops)),
+            link_class: ends[0].link_class.max(ends[1].link_class),
+            part: None,
+        }
     }
 
     /// A stall lasts from when a writer begins to wait until anything that it waits for comes.
-    fn record_all(&mut self, [whole, excess]: [Wait; 2], seat: &Seat, samples: &mut [Sample]) {
+    fn record_all(&mut self, waits: [Wait; 2], seat: &Seat, samples: &mut [Sample]) {
         samples.sort_unstable_by_key(|sample| (sample.ended, sample.due));
         let mut last_progress = 0;
         for sample in samples {
             let waiting_since = sample.due.max(std::mem::replace(&mut last_progress, sample.ended));
-            let Some(phase) = self.timeline.phase_at(sample.due) else { continue };
-            let tally = &mut self.phases[phase];
-            tally.record(whole, seat.region, wait(sample.due, sample.ended));
-            let Some(micros) = sample.excess() else { continue };
-            tally.record(excess, seat.region, micros);
-            if seat.is_writer {
+            if let Some(tally) = self.record_sample(waits, seat.region, sample).filter(|_| seat.is_writer) {
                 tally.longest_stall = tally.longest_stall.max(wait(waiting_since, sample.ended));
             }
         }
+    }
+
+    /// Returns the sample's phase, if it had a path.
+    fn record_sample(
+        &mut self,
+        [whole, excess]: [Wait; 2],
+        region: Region,
+        sample: &Sample,
+    ) -> Option<&mut PhaseTally> {
+        let tally = &mut self.phases[self.timeline.phase_at(sample.due)?];
+        tally.record(whole, region, wait(sample.due, sample.ended));
+        let micros = sample.excess()?;
+        for kind in [excess].into_iter().chain(sample.part) {
+            tally.record(kind, region, micros);
+            if let Some(class) = self.network.links.class(sample.link_class) {
+                tally.record_by_link(&class.name, kind, micros);
+            }
+        }
+        Some(tally)
     }
 
     fn record(&mut self, kind: Wait, region: Region, began: Micros, ended: Micros) {
@@ -175,11 +226,13 @@ fn wait(began: Micros, ended: Micros) -> Micros {
 mod tests {
     use super::*;
     use crate::check::tests::{SECOND, honest, stream};
-    use crate::history::Sent;
+    use crate::history::{CursorShown, Sent};
     use crate::network::tests::workload;
 
+    const CLASSES: &str = "{ name = 'wired', share = 1 }, { name = 'mobile', share = 1, delay_ms = 15 }";
+
     fn measured(history: &GroupHistory) -> PhaseTally {
-        let workload = workload("regions = true, device_delay_ms = 5", "");
+        let workload = workload(&format!("regions = true, device_delay_ms = 5, classes = [{CLASSES}]"), "");
         let (timeline, mut phases) = (workload.timeline(), [PhaseTally::default()]);
         let network = Network::new(&workload.links, &timeline);
         Measurer { timeline: &timeline, network: &network, phases: &mut phases }.add("teams", history);
@@ -199,10 +252,39 @@ mod tests {
     }
 
     #[test]
+    fn a_wait_counts_for_the_worse_link_and_for_its_part_of_a_drag() {
+        let mut history = honest();
+        history.seats.iter_mut().zip([0, 0, 1]).for_each(|(seat, class)| seat.link_class = Some(class));
+        history.seats[0].sent_mut(stream(0), 1..2, 0)[0].continues_drag = true;
+        let by_link = measured(&history).waits_by_link;
+        let summary = |link: &str, wait| {
+            by_link[link].get(&wait).map(|all| (all.summary()["count"].clone(), all.ms_at(1.0).round()))
+        };
+        assert_eq!(summary("wired", Wait::SeenFirstExcess), Some((1.into(), 20.0)));
+        assert_eq!(summary("wired", Wait::SeenRestExcess), Some((1.into(), 20.0)));
+        assert_eq!(summary("mobile", Wait::SeenFirstExcess), Some((1.into(), 5.0)));
+        assert_eq!(summary("mobile", Wait::SeenRestExcess), None);
+    }
+
+    #[test]
+    fn a_cursor_that_is_skipped_ages_until_a_later_one_is_shown() {
+        let mut history = honest();
+        history.seats[0].cursor_moves = vec![40 * SECOND, 41 * SECOND];
+        history.seats[1].cursors_shown = vec![CursorShown { author: 0, moved: 41 * SECOND, at: 43 * SECOND }];
+        let ages = measured(&history).latency(Wait::CursorAge);
+        assert_eq!([0.0, 1.0].map(|quantile| (ages.ms_at(quantile) / 100.0).round()), [20.0, 30.0]);
+    }
+
+    #[test]
     fn a_device_needs_only_what_was_written_while_it_was_away() {
         let mut history = honest();
-        history.seats[0].sent_mut(stream(0), 2..3, 0)[0] =
-            Sent { due: 50 * SECOND, made: 50 * SECOND, saved: 51 * SECOND, bytes: 57 };
+        history.seats[0].sent_mut(stream(0), 2..3, 0)[0] = Sent {
+            due: 50 * SECOND,
+            made: 50 * SECOND,
+            saved: 51 * SECOND,
+            bytes: 57,
+            continues_drag: false,
+        };
         assert_eq!(measured(&history).total(Count::NeededBytes), 0);
         history.seats[1].stop_watching(49 * SECOND);
         history.seats[1].catch_ups.push(52 * SECOND..53 * SECOND);
@@ -213,7 +295,7 @@ mod tests {
     fn an_edit_that_never_arrives_is_the_slowest() {
         let mut history = honest();
         history.seats[0].sent_mut(stream(0), 2..3, 0)[0] =
-            Sent { due: 50 * SECOND, made: 50 * SECOND, saved: NEVER, bytes: 20 };
+            Sent { due: 50 * SECOND, made: 50 * SECOND, saved: NEVER, bytes: 20, continues_drag: false };
         let tally = measured(&history);
         assert!(
             tally.latency(Wait::Seen).ms_at(1.0) > 3.6e6 && tally.latency(Wait::Saved).ms_at(1.0) > 3.6e6

@@ -4,7 +4,7 @@ pub mod latency;
 pub mod measure;
 pub mod tally;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::process::ExitCode;
 
@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use serde_json::{Map, Value, json};
 use tessellate_node::cluster::REGIONS;
 
-use self::tally::{Count, NodeUsage, PhaseTally, Tally, Wait};
+use self::tally::{Cost, Count, NodeUsage, PhaseTally, Tally, Wait};
 use crate::nats;
 use crate::workload::Workload;
 
@@ -117,12 +117,21 @@ fn figures(tally: &PhaseTally, seconds: f64) -> Value {
     });
     let teams = tally.seen_excess_by_teams.iter();
     let teams = teams.map(|(name, latency)| (name.clone(), json!({ "seen_excess_ms": latency.summary() })));
+    let links = tally.waits_by_link.iter().map(|(name, waits)| {
+        (name.clone(), waits.iter().map(|(wait, latency)| (wait.key(), latency.summary())).collect())
+    });
+    let mut per_edit = BTreeMap::<Cost, f64>::new();
+    for (cost, amount) in tally.nodes.values().flat_map(|node| &node.costs) {
+        *per_edit.entry(*cost).or_default() += *amount as f64 / total(Count::EditsSaved).max(1.0);
+    }
+    per_edit.values_mut().for_each(|figure| *figure = (*figure * 1e3).round() / 1e3);
     let mut keys = json!({
         "groups": tally.total(Count::Groups),
         "devices_connected": tally.total(Count::DevicesConnected),
         "full_device_share": total(Count::FullBoards) / total(Count::Boards).max(1.0),
         "edits_per_s": round(total(Count::EditsSaved) / seconds),
         "deliveries_per_s": round(total(Count::Deliveries) / seconds),
+        "cursor_moves_per_s": round(total(Count::CursorMoves) / seconds),
         "changes_committed": tally.total(Count::ChangesCommitted),
         "changes_refused": tally.total(Count::ChangesRefused),
         "epochs": tally.total(Count::Epochs),
@@ -138,12 +147,13 @@ fn figures(tally: &PhaseTally, seconds: f64) -> Value {
         "relay_links": (!tally.nodes.is_empty()).then(|| over_nodes(|node| node.links) as u64 / 2),
         "worker_cores": round(total(Count::WorkerCpuUs) / 1e6 / seconds),
         "regions": regions.collect::<Map<_, _>>(),
+        "per_edit": (!per_edit.is_empty()).then_some(per_edit),
+        "links": links.collect::<Map<_, _>>(),
         "teams": teams.collect::<Map<_, _>>(),
         "nodes": nodes.collect::<Map<_, _>>(),
     });
     for wait in Wait::ALL {
-        keys[format!("{}_ms", json!(wait).as_str().expect("a unit variant is a string"))] =
-            tally.latency(wait).summary();
+        keys[wait.key()] = tally.latency(wait).summary();
     }
     keys
 }

@@ -14,7 +14,7 @@ use crate::plan::Share;
 use crate::time::Micros;
 use crate::workload::{Region, Workload};
 
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 /// Keeps a result small when everything goes wrong.
 const LISTED_VIOLATIONS: usize = 100;
 
@@ -38,6 +38,8 @@ pub struct PhaseTally {
     pub waits: BTreeMap<Wait, [Latency; RELAYS]>,
     /// `seen_excess_ms` for each class of teams.
     pub seen_excess_by_teams: BTreeMap<String, Latency>,
+    /// By the name of a class of links. A wait between two devices counts for the worse class.
+    pub waits_by_link: BTreeMap<String, BTreeMap<Wait, Latency>>,
     pub counts: BTreeMap<Count, u64>,
     pub longest_stall: Micros,
     pub nodes: BTreeMap<String, NodeUsage>,
@@ -51,6 +53,14 @@ pub enum Wait {
     Saved,
     SeenExcess,
     SavedExcess,
+    /// Of edits that stand alone or begin a drag, and of a drag's later frames.
+    SeenFirstExcess,
+    SeenRestExcess,
+    SavedFirstExcess,
+    SavedRestExcess,
+    /// From a cursor's move until a viewer shows that place or a later one.
+    CursorAge,
+    CursorAgeExcess,
     Commit,
     Join,
     FirstEdit,
@@ -68,6 +78,7 @@ pub enum Count {
     FullBoards,
     EditsSaved,
     Deliveries,
+    CursorMoves,
     ChangesCommitted,
     ChangesRefused,
     Epochs,
@@ -77,7 +88,7 @@ pub enum Count {
 }
 
 /// CPU and bytes over a phase; memory and links at its end.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct NodeUsage {
     pub cpu_us: u64,
     /// How long the main thread worked, by its own account.
@@ -86,6 +97,26 @@ pub struct NodeUsage {
     pub links: u64,
     pub backfill_bytes: u64,
     pub records_repaired: u64,
+    pub costs: BTreeMap<Cost, u64>,
+}
+
+/// Each is a key of the report's `per_edit`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cost {
+    Records,
+    SocketWrites,
+    SocketReads,
+    Syncs,
+    Signatures,
+    Checks,
+    BytesToDevices,
+    BytesFromDevices,
+    TrunkPackets,
+    TrunkBytes,
+    DiskBytes,
+    WakeUps,
+    Turns,
 }
 
 impl Tally {
@@ -144,6 +175,10 @@ impl PhaseTally {
         self.waits.entry(wait).or_default()[region.index()].record(micros);
     }
 
+    pub fn record_by_link(&mut self, link: &str, wait: Wait, micros: Micros) {
+        self.waits_by_link.entry(link.to_owned()).or_default().entry(wait).or_default().record(micros);
+    }
+
     pub fn count(&mut self, count: Count, amount: u64) {
         *self.counts.entry(count).or_default() += amount;
     }
@@ -172,6 +207,10 @@ impl PhaseTally {
         for (teams, latency) in &other.seen_excess_by_teams {
             self.seen_excess_by_teams.entry(teams.clone()).or_default().add(latency);
         }
+        for (link, waits) in &other.waits_by_link {
+            let ours = self.waits_by_link.entry(link.clone()).or_default();
+            waits.iter().for_each(|(wait, latency)| ours.entry(*wait).or_default().add(latency));
+        }
         other.counts.iter().for_each(|(count, amount)| self.count(*count, *amount));
         self.longest_stall = self.longest_stall.max(other.longest_stall);
         for (name, theirs) in &other.nodes {
@@ -180,6 +219,7 @@ impl PhaseTally {
             ours.busy_us += theirs.busy_us;
             ours.backfill_bytes += theirs.backfill_bytes;
             ours.records_repaired += theirs.records_repaired;
+            theirs.costs.iter().for_each(|(cost, amount)| *ours.costs.entry(*cost).or_default() += amount);
             ours.rss_kib = ours.rss_kib.max(theirs.rss_kib);
             ours.links = ours.links.max(theirs.links);
         }
@@ -198,7 +238,9 @@ impl NodeUsage {
     /// A node's own counters start again when it does.
     pub fn since(&self, before: &NodeUsage) -> NodeUsage {
         let growth = |now: u64, before: u64| now.checked_sub(before).unwrap_or(now);
+        let earlier = |cost| before.costs.get(cost).copied().unwrap_or(0);
         NodeUsage {
+            costs: self.costs.iter().map(|(cost, now)| (*cost, growth(*now, earlier(cost)))).collect(),
             cpu_us: self.cpu_us.saturating_sub(before.cpu_us),
             busy_us: growth(self.busy_us, before.busy_us),
             backfill_bytes: growth(self.backfill_bytes, before.backfill_bytes),
@@ -209,11 +251,21 @@ impl NodeUsage {
 }
 
 impl Wait {
-    pub const ALL: [Wait; 10] = [
+    pub fn key(self) -> String {
+        format!("{}_ms", serde_json::json!(self).as_str().expect("a unit variant is a string"))
+    }
+
+    pub const ALL: [Wait; 16] = [
         Wait::Seen,
         Wait::Saved,
         Wait::SeenExcess,
         Wait::SavedExcess,
+        Wait::SeenFirstExcess,
+        Wait::SeenRestExcess,
+        Wait::SavedFirstExcess,
+        Wait::SavedRestExcess,
+        Wait::CursorAge,
+        Wait::CursorAgeExcess,
         Wait::Commit,
         Wait::Join,
         Wait::FirstEdit,

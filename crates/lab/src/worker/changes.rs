@@ -40,7 +40,9 @@ pub async fn churn(team: Arc<Team>) {
             ChangeKind::Rotate => rng.random_range(0..plan.writers.min(plan.founders)),
             _ => team.admins(group).choose(&mut rng).expect("a group has an admin"),
         };
-        tokio::spawn(ask(&team, group, asker, kind, due));
+        if team.class().habits.is_none() || !team.devices[asker].is_away(team.groups[group].id) {
+            tokio::spawn(ask(&team, group, asker, kind, due));
+        }
     }
 }
 
@@ -152,8 +154,7 @@ fn is_in(team: &Team, group: usize, device: usize) -> Option<bool> {
 async fn burst(team: &Arc<Team>, at: Micros, within: Micros, each: usize, kill_committer: bool) {
     let (clock, plan) = (&team.run.clock, &team.plan);
     clock.sleep_until(at).await;
-    let is_online =
-        |device: usize| !team.devices[device].recorder.with_seat(team.groups[0].id, |seat| seat.is_away);
+    let is_online = |device: usize| !team.devices[device].is_away(team.groups[0].id);
     let writers = plan.writers.min(plan.founders);
     let members =
         || (0..writers).filter(|device| is_online(*device) && is_in(team, 0, *device) == Some(true));

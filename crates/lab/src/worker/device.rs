@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use tessellate_sdk::{Board, Client, Dialer, Enrolment, MemoryStorage, Options, Socket};
 use tessellate_wire::{GroupId, Map};
 
-use super::recorder::Recorder;
+use super::recorder::{Recorder, cursor_state};
 use super::{Run, background, edits, lock};
 use crate::history::Seat;
 use crate::network::access::Access;
@@ -91,7 +91,7 @@ impl Device {
         self.recorder.with_seat(group, |seat| {
             // The SDK has no way to keep a document without following it.
             (seat.is_full, seat.is_writer, seat.is_viewer) = (is_full, is_writer, is_viewer || is_full);
-            seat.arrivals = is_full.then(Vec::new);
+            seat.arrivals = seat.arrivals.take().or(is_full.then(Vec::new));
         });
         let handle = self.client.group(group);
         let board = Arc::new(if is_full { handle.open_board() } else { handle.open_light_board(is_viewer) }?);
@@ -99,6 +99,32 @@ impl Device {
         self.recorder.boards.fetch_add(1, Relaxed);
         self.recorder.full_boards.fetch_add(is_full.into(), Relaxed);
         Ok(board)
+    }
+
+    /// Nothing more is expected of the board, until it is opened again.
+    pub fn close(&self, group: GroupId) {
+        let Some(_board) = lock(&self.boards).remove(&group) else { return };
+        let now = self.recorder.access.clock.now();
+        let was_full = self.recorder.with_seat(group, |seat| {
+            seat.is_viewer = false;
+            seat.stop_watching(now);
+            seat.is_full
+        });
+        self.recorder.boards.fetch_sub(1, Relaxed);
+        self.recorder.full_boards.fetch_sub(was_full.into(), Relaxed);
+    }
+
+    /// On an open board that is complete, since nobody points at one that is loading. `index` is the device's in its team.
+    pub fn move_cursor(&self, index: usize, due: Micros) {
+        let open = lock(&self.boards).iter().next().map(|(group, board)| (*group, board.clone()));
+        let Some((group, board)) = open else { return };
+        let is_watching = self.recorder.with_seat(group, |seat| {
+            seat.cursor_moves.extend((seat.is_full && seat.is_watching()).then_some(due));
+            seat.is_watching()
+        });
+        if is_watching && board.set_presence(cursor_state(index, due)).is_ok() {
+            self.recorder.cursor_moves.fetch_add(1, Relaxed);
+        }
     }
 
     pub fn board(&self, group: GroupId) -> Option<Arc<Board>> {
@@ -133,13 +159,17 @@ impl Device {
         self.mark_away();
     }
 
+    pub fn is_away(&self, group: GroupId) -> bool {
+        self.recorder.with_seat(group, |seat| seat.is_away)
+    }
+
     pub fn is_cut_off(&self) -> bool {
         self.recorder.access.is_cut.load(Relaxed)
     }
 
     /// Ends the record of a group.
     pub fn take_seat(&self, group: GroupId) -> Seat {
-        self.recorder.record().seats.remove(&group).unwrap_or_else(|| Seat::new(self.recorder.access.region))
+        self.recorder.record().seats.remove(&group).unwrap_or_else(|| self.recorder.empty_seat())
     }
 
     pub fn mark_away(&self) {

@@ -26,7 +26,7 @@ const MOVE_BYTES: usize = 57;
 /// Edits that a closed loop makes before it lets other tasks run.
 const EDITS_PER_TURN: i64 = 64;
 
-struct Writer {
+pub struct Writer {
     team: Arc<Team>,
     device: usize,
     rng: SmallRng,
@@ -34,8 +34,8 @@ struct Writer {
     drafts: Map<usize, Doc>,
 }
 
-#[derive(Clone, Copy)]
-enum Gesture {
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum EditKind {
     Type,
     Drag,
     Paste(usize),
@@ -48,8 +48,7 @@ pub async fn write(team: Arc<Team>, device: usize) {
     if let Some(window) = class.window {
         return writer.saturate(window as i64).await;
     }
-    let per_s = class.edits_per_s * team.weights.total() / team.plan.writers.min(team.plan.founders) as f64;
-    let ready = run.clock.now();
+    let (per_s, ready) = (team.edits_per_writer_s(), run.clock.now());
     for due in Arrivals::new(&run.timeline, class, per_s, seed).skip_while(|due| *due < ready) {
         run.clock.sleep_until(due).await;
         writer.edit(due);
@@ -69,7 +68,7 @@ pub async fn write_on_joining(team: Arc<Team>, device: usize, asked: Micros) -> 
         }
     }
     let mut writer = Writer::new(team.clone(), device, derive_seed(team.plan.seed, "first edit", device));
-    let edit = writer.edit_in(0, clock.now())?;
+    let edit = writer.edit_alone(0, clock.now())?;
     newcomer.board(group)?.saved(edit).await.ok()?;
     note(clock.now());
     Some(())
@@ -85,7 +84,7 @@ pub fn digest(transaction: &Transaction) -> Hash {
 }
 
 impl Writer {
-    fn new(team: Arc<Team>, device: usize, seed: u64) -> Writer {
+    pub fn new(team: Arc<Team>, device: usize, seed: u64) -> Writer {
         Writer { team, device, rng: SmallRng::seed_from_u64(seed), drafts: Map::default() }
     }
 
@@ -110,62 +109,79 @@ impl Writer {
 
     fn edit(&mut self, due: Micros) {
         let index = self.team.weights.pick(&mut self.rng);
-        self.edit_in(index, due);
+        self.edit_alone(index, due);
+    }
+
+    fn edit_alone(&mut self, index: usize, due: Micros) -> Option<EditId> {
+        let kind = EditKind::pick(&self.team.class().mix, &mut self.rng);
+        self.edit_in(index, due, kind, false)
     }
 
     /// A guest that is out of the group skips its turn.
-    fn edit_in(&mut self, index: usize, due: Micros) -> Option<EditId> {
+    pub fn edit_in(
+        &mut self,
+        index: usize,
+        due: Micros,
+        kind: EditKind,
+        continues_drag: bool,
+    ) -> Option<EditId> {
         let team = self.team.clone();
         let (device, group) = (&team.devices[self.device], team.groups[index].id);
         let board = device.board(group).filter(|_| !device.is_cut_off())?;
         let made = team.run.clock.now();
-        let Ok((Some(edit @ EditId { stream, sequence, .. }), bytes)) = self.make(&board, index) else {
+        let Ok((Some(edit @ EditId { stream, sequence, .. }), bytes)) = self.make(&board, index, kind) else {
             device.recorder.with_seat(group, |seat| seat.edits_turned_down.push(made));
             return None;
         };
         device.recorder.unsaved.fetch_add(1, Relaxed);
         device.recorder.with_seat(group, |seat| {
             let sent = &mut seat.sent_mut(stream, sequence as u32..sequence as u32 + 1, made)[0];
-            (sent.due, sent.made, sent.bytes) = (due, made, bytes as u32);
+            (sent.due, sent.made, sent.bytes, sent.continues_drag) =
+                (due, made, bytes as u32, continues_drag);
         });
         Some(edit)
     }
 
     /// Also returns the size of the update, which for a real document is only typical.
-    fn make(&mut self, board: &Board, group: usize) -> tessellate_sdk::Result<(Option<EditId>, usize)> {
+    fn make(
+        &mut self,
+        board: &Board,
+        group: usize,
+        kind: EditKind,
+    ) -> tessellate_sdk::Result<(Option<EditId>, usize)> {
         let (plan, rng) = (&self.team.plan, &mut self.rng);
-        let gesture = Gesture::pick(&self.team.class().mix, rng);
         if plan.is_full(group, self.device) {
-            return Ok((board.edit(|transaction| gesture.apply(transaction, rng, None))?, gesture.bytes()));
+            return Ok((board.edit(|transaction| kind.apply(transaction, rng, None))?, kind.bytes()));
         }
-        if !plan.groups[group].is_full {
-            return Ok((Some(board.apply_update(vec![0; gesture.bytes()])?), gesture.bytes()));
+        // Only real updates can be merged.
+        if !plan.groups[group].is_full && !self.team.run.workload.devices.merge_edits {
+            return Ok((Some(board.apply_update(vec![0; kind.bytes()])?), kind.bytes()));
         }
         // A draft must hold nothing that was not sent, or later updates would build on a gap.
         let draft = self.drafts.remove(&group).unwrap_or_default();
         let mut transaction = draft.transact_mut();
-        gesture.apply(&mut transaction, rng, Some(self.device));
+        kind.apply(&mut transaction, rng, Some(self.device));
         let edit = board.apply_update(transaction.encode_update_v1())?;
         drop(transaction);
         self.drafts.insert(group, draft);
-        Ok((Some(edit), gesture.bytes()))
+        Ok((Some(edit), kind.bytes()))
     }
 }
 
-impl Gesture {
-    fn pick(mix: &EditMix, rng: &mut SmallRng) -> Gesture {
-        match rng.random::<f64>() * (mix.typing + mix.dragging + mix.pasting) {
-            draw if draw < mix.typing => Gesture::Type,
-            draw if draw < mix.typing + mix.dragging => Gesture::Drag,
-            _ => Gesture::Paste(mix.paste_bytes.max(1)),
+impl EditKind {
+    pub fn pick(mix: &EditMix, rng: &mut SmallRng) -> EditKind {
+        match rng.random::<f64>() * mix.total() {
+            draw if draw < mix.typing => EditKind::Type,
+            draw if draw < mix.typing + mix.dragging => EditKind::Drag,
+            _ => EditKind::Paste(mix.paste_bytes.max(1)),
         }
     }
 
     fn bytes(self) -> usize {
         match self {
-            Gesture::Type => KEYSTROKE_BYTES,
-            Gesture::Drag => MOVE_BYTES,
-            Gesture::Paste(bytes) => bytes,
+            EditKind::Type => KEYSTROKE_BYTES,
+            EditKind::Drag => MOVE_BYTES,
+            EditKind::Paste(bytes) => bytes,
         }
     }
 
@@ -174,9 +190,9 @@ impl Gesture {
     /// with the last moments', so it keeps to the end of its own text and to its own shapes.
     fn apply(self, transaction: &mut TransactionMut, rng: &mut SmallRng, drafter: Option<usize>) {
         let letters = match self {
-            Gesture::Type => 1,
-            Gesture::Paste(bytes) => bytes,
-            Gesture::Drag => {
+            EditKind::Type => 1,
+            EditKind::Paste(bytes) => bytes,
+            EditKind::Drag => {
                 let (shape, place) = (rng.random_range(0..16), rng.random::<u128>());
                 transaction.get_or_insert_map(SHAPES).insert(
                     transaction,

@@ -5,6 +5,8 @@ mod changes;
 mod device;
 mod edits;
 mod gate;
+mod gestures;
+mod person;
 mod recorder;
 mod team;
 
@@ -136,8 +138,7 @@ pub async fn work(
 
 impl Run {
     fn new(workload: Workload, mut config: Config) -> Run {
-        // Every edit is a record of its own, so that a throttled writer cannot make the load lighter.
-        config.merge_backlog = false;
+        config.merge_backlog = workload.devices.merge_edits;
         config.watch_closed_boards = workload.devices.watch_closed_boards;
         config.takes_snapshots = workload.devices.snapshots;
         let timeline = workload.timeline();
@@ -183,10 +184,11 @@ impl Run {
         }
     }
 
-    fn flows(&self) -> [(Count, u64); 3] {
+    fn flows(&self) -> [(Count, u64); 4] {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         [
             (Count::Deliveries, self.sum(|recorder| recorder.deliveries.load(Relaxed))),
+            (Count::CursorMoves, self.sum(|recorder| recorder.cursor_moves.load(Relaxed))),
             (Count::DeviceBytes, self.sum(|recorder| recorder.access.received_bytes.load(Relaxed))),
             (Count::WorkerCpuUs, cpu.as_micros() as u64),
         ]

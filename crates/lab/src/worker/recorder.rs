@@ -9,14 +9,18 @@ use tessellate_wire::{GroupId, Map, NodeId};
 use tokio::sync::Notify;
 
 use super::lock;
-use crate::history::{Arrival, Entered, Seat};
+use crate::history::{Arrival, CursorShown, Entered, Seat};
 use crate::network::access::Access;
 use crate::time::{Micros, NEVER};
+
+/// A Yjs awareness update with a name, a colour and a place.
+const CURSOR_BYTES: usize = 80;
 
 pub struct Recorder {
     pub access: Arc<Access>,
     pub is_connected: AtomicBool,
     pub deliveries: AtomicU64,
+    pub cursor_moves: AtomicU64,
     pub boards: AtomicU64,
     pub full_boards: AtomicU64,
     /// Edits made and not yet saved.
@@ -39,6 +43,7 @@ impl Recorder {
             access: Arc::new(access),
             is_connected: false.into(),
             deliveries: 0.into(),
+            cursor_moves: 0.into(),
             boards: 0.into(),
             full_boards: 0.into(),
             unsaved: 0.into(),
@@ -52,7 +57,11 @@ impl Recorder {
     }
 
     pub fn with_seat<T>(&self, group: GroupId, change: impl FnOnce(&mut Seat) -> T) -> T {
-        change(self.record().seats.entry(group).or_insert_with(|| Seat::new(self.access.region)))
+        change(self.record().seats.entry(group).or_insert_with(|| self.empty_seat()))
+    }
+
+    pub fn empty_seat(&self) -> Seat {
+        Seat { link_class: self.access.link_class, ..Seat::new(self.access.region) }
     }
 
     pub fn observe(&self, event: &Event) {
@@ -70,6 +79,13 @@ impl Recorder {
                 let refused = seat.sent_mut(edits.first.stream, sequences(edits), now).to_vec();
                 seat.edits_refused.extend(refused.iter().map(|edit| edit.made));
             }),
+            Event::Presence { group, state, .. } => {
+                if let Some((author, moved)) = parse_cursor(state) {
+                    self.with_seat(*group, |seat| {
+                        seat.cursors_shown.push(CursorShown { author, moved, at: now })
+                    });
+                }
+            }
             Event::Rebuilt { group } => self.with_seat(*group, |seat| seat.got.clear()),
             Event::Synced { group } => self.with_seat(*group, |seat| seat.synced(now)),
             Event::Connectivity(connectivity) => self.connectivity(*connectivity, now),
@@ -131,6 +147,18 @@ impl Recorder {
             record.seats.values_mut().for_each(|seat| seat.start_catching_up(now));
         }
     }
+}
+
+/// A presence state that says whose cursor it is, and when that moved.
+pub fn cursor_state(author: usize, moved: Micros) -> Vec<u8> {
+    let mut state = [author as u32, moved].map(u32::to_le_bytes).concat();
+    state.resize(CURSOR_BYTES, 0);
+    state
+}
+
+fn parse_cursor(state: &[u8]) -> Option<(u32, Micros)> {
+    let (author, rest) = state.split_first_chunk()?;
+    Some((u32::from_le_bytes(*author), u32::from_le_bytes(*rest.first_chunk()?)))
 }
 
 fn sequences(edits: &Edits) -> Range<u32> {

@@ -12,7 +12,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use super::device::{Device, Opening, Processors, step};
-use super::{Run, changes, edits, lock};
+use super::{Run, changes, edits, lock, person};
 use crate::check;
 use crate::history::{Change, ChangeKind, GroupHistory, Outcome, Seat};
 use crate::plan::{TeamPlan, Weights, derive_seed, is_chosen};
@@ -61,7 +61,13 @@ pub async fn play(run: Arc<Run>, plan: TeamPlan, in_set_up: mpsc::Sender<()>) ->
     run.started().await;
     let mut tasks = JoinSet::new();
     if !team.plan.groups.is_empty() {
-        (0..team.plan.writers).for_each(|device| drop(tasks.spawn(edits::write(team.clone(), device))));
+        if class.habits.is_some() {
+            (0..team.plan.regions.len())
+                .for_each(|device| drop(tasks.spawn(person::live(team.clone(), device))));
+            tasks.spawn(person::point_together(team.clone()));
+        } else {
+            (0..team.plan.writers).for_each(|device| drop(tasks.spawn(edits::write(team.clone(), device))));
+        }
         tasks.spawn(changes::churn(team.clone()));
         tasks.spawn(changes::stage_events(team.clone()));
     }
@@ -85,6 +91,10 @@ impl Team {
     pub fn admins(&self, group: usize) -> impl Iterator<Item = usize> + use<> {
         let founders = self.plan.founders;
         (group..group + self.class().admins.min(founders)).map(move |device| device % founders)
+    }
+
+    pub fn edits_per_writer_s(&self) -> f64 {
+        self.class().edits_per_s * self.weights.total() / self.plan.writers.min(self.plan.founders) as f64
     }
 
     pub fn opening(&self, group: usize, device: usize) -> Opening {
@@ -152,7 +162,8 @@ impl Team {
 
     async fn join(&self, index: usize, group: GroupId, device: usize) -> Result<()> {
         step("joining a group", self.devices[device].client.group(group).joined()).await?;
-        if index < self.plan.groups.len() {
+        let only_board = self.class().habits.as_ref().map(|habits| person::first_board(self, habits, device));
+        if index < self.plan.groups.len() && only_board.is_none_or(|only| only == index) {
             let opening = self.opening(index, device);
             let board = self.devices[device].open(group, opening)?;
             if opening.is_viewer || opening.is_full {

@@ -1,5 +1,7 @@
 //! The workload file.
 
+mod habits;
+mod links;
 mod teams;
 mod timeline;
 
@@ -12,6 +14,8 @@ use tessellate_relay::Limits;
 
 use crate::processors::Shares;
 
+pub use habits::Habits;
+pub use links::{LinkClass, Links};
 pub use teams::{EditMix, TeamClass};
 pub use timeline::{Action, Fault, FaultKind, Phase, Region, Timeline};
 
@@ -46,26 +50,14 @@ pub struct Workload {
     pub phases: Vec<Phase>,
 }
 
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct Links {
-    /// Whether the relays are in five regions of the world, or side by side.
-    pub regions: bool,
-    /// Each packet between relays is held for up to this much longer.
-    pub relay_jitter_ms: f64,
-    pub relay_loss_percent: f64,
-    /// One way, from a device to the relay in its own region.
-    pub device_delay_ms: f64,
-    pub device_jitter_ms: f64,
-    pub device_loss_percent: f64,
-}
-
 /// Passed on to every device's SDK.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct DeviceSettings {
     pub watch_closed_boards: bool,
     pub snapshots: bool,
+    /// Whether edits may share a record, as they do for users. If not, a throttled writer cannot make the load lighter.
+    pub merge_edits: bool,
 }
 
 #[derive(Debug, Clone, clap::Args)]
@@ -132,9 +124,7 @@ impl Workload {
         ensure!(self.phases.iter().any(|phase| phase.measured), "no phase is measured");
         let seconds: f64 = self.phases.iter().map(|phase| phase.seconds).sum();
         ensure!(self.drain_s >= 0.0 && seconds + 2.0 * self.drain_s <= 3600.0, "a run lasts an hour at most");
-        for percent in [self.links.relay_loss_percent, self.links.device_loss_percent] {
-            ensure!((0.0..100.0).contains(&percent), "a loss of {percent}% is out of range");
-        }
+        self.links.validate()?;
         for class in &self.teams {
             class.validate(&self.phases).with_context(|| format!("in the teams `{}`", class.name))?;
         }
@@ -147,7 +137,7 @@ impl Workload {
 
 impl Default for DeviceSettings {
     fn default() -> DeviceSettings {
-        DeviceSettings { watch_closed_boards: true, snapshots: true }
+        DeviceSettings { watch_closed_boards: true, snapshots: true, merge_edits: false }
     }
 }
 

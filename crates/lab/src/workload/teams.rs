@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::{Phase, Region, one};
+use super::{Habits, Phase, Region, one};
 
 /// Teams that are alike. A team is some devices and the groups that all of them share, so it can run
 /// in one process, on one clock, whatever the other teams do.
@@ -66,6 +66,8 @@ pub struct TeamClass {
     pub flat_top: usize,
     #[serde(default)]
     pub mix: EditMix,
+    /// If not given, edits come one by one, every board stays open and nobody leaves or has a cursor.
+    pub habits: Option<Habits>,
     /// For all these teams together: key updates, and guests added and removed.
     #[serde(default)]
     pub changes_per_min: f64,
@@ -88,6 +90,12 @@ pub struct EditMix {
 impl Default for EditMix {
     fn default() -> EditMix {
         EditMix { typing: 0.5, dragging: 0.49, pasting: 0.01, paste_bytes: 2000 }
+    }
+}
+
+impl EditMix {
+    pub fn total(&self) -> f64 {
+        self.typing + self.dragging + self.pasting
     }
 }
 
@@ -122,10 +130,17 @@ impl TeamClass {
         let EditMix { typing, dragging, pasting, .. } = self.mix;
         let amounts = [self.edits_per_s, self.changes_per_min, self.skew, typing, dragging, pasting];
         ensure!(amounts.iter().all(|amount| amount.is_finite() && *amount >= 0.0), "a rate is negative");
-        ensure!(typing + dragging + pasting > 0.0, "`mix` has no kind of edit");
+        ensure!(self.mix.total() > 0.0, "`mix` has no kind of edit");
         let is_busy = self.edits_per_s > 0.0 || self.changes_per_min > 0.0 || self.window.is_some();
         ensure!(!is_busy || (self.groups > 0 && self.passing_in.is_none()), "no open board takes this load");
         ensure!(self.window.is_none() || self.edits_per_s == 0.0, "give `window` or `edits_per_s`, not both");
+        if let Some(habits) = &self.habits {
+            ensure!(
+                self.window.is_none() && self.writers_watch,
+                "people with habits watch, and have no `window`"
+            );
+            habits.validate()?;
+        }
         for name in self.active_in.iter().flatten().chain(&self.passing_in) {
             ensure!(phases.iter().any(|phase| phase.name == *name), "no phase is named `{name}`");
         }

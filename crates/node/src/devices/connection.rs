@@ -12,6 +12,7 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::Accepted;
 use super::websocket::{self, Kind, Parser};
+use crate::report::SocketCalls;
 
 const READ_BYTES: usize = 128 << 10;
 /// Fits the buffer that rustls always keeps.
@@ -139,7 +140,7 @@ impl Connection {
     }
 
     /// Writes what the socket will take, and says how many bytes of queued frames that was.
-    pub fn flush(&mut self) -> io::Result<usize> {
+    pub fn flush(&mut self, calls: &mut SocketCalls) -> io::Result<usize> {
         let mut written = 0;
         while self.has_unsent() && !self.is_blocked {
             let result = match &mut self.transport {
@@ -148,6 +149,7 @@ impl Connection {
                     self.socket.write(unsent.make_contiguous()).inspect(|count| drop(unsent.drain(..count)))
                 }
             };
+            calls.writes += 1;
             match result {
                 Ok(count) => written += count,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_blocked = true,
@@ -155,6 +157,7 @@ impl Connection {
                 Err(error) => return Err(error),
             }
         }
+        calls.written_bytes += written as u64;
         if !self.has_unsent() {
             if let Transport::Plain { unsent } = &mut self.transport {
                 *unsent = VecDeque::new();

@@ -26,6 +26,8 @@ use connection::{Connection, Ending, Scratch};
 pub use listener::Accepted;
 pub use writers::Writers;
 
+use crate::report::SocketCalls;
+
 /// Keeps a turn short however many devices speak at once.
 const READS_PER_TURN: usize = 2_048;
 /// All the unfinished messages that are large, together.
@@ -35,6 +37,7 @@ const SMALL_MESSAGE_BYTES: usize = 128 << 10;
 const LINGER: Duration = Duration::from_secs(2);
 
 pub struct Devices {
+    pub calls: SocketCalls,
     connections: HashMap<SessionId, Connection, foldhash::fast::RandomState>,
     unread: VecDeque<SessionId>,
     brake: Brake,
@@ -49,13 +52,14 @@ struct Write {
     connection: Connection,
     frames: SmallVec<[Bytes; 1]>,
     written: io::Result<usize>,
+    calls: SocketCalls,
 }
 
 impl Write {
     fn run(&mut self) {
         self.written = self.frames.iter().try_fold(0, |bytes, frame| {
             self.connection.queue(frame);
-            Ok(bytes + self.connection.flush()?)
+            Ok(bytes + self.connection.flush(&mut self.calls)?)
         });
     }
 }
@@ -63,6 +67,7 @@ impl Write {
 impl Devices {
     pub fn new() -> Devices {
         Devices {
+            calls: SocketCalls::default(),
             connections: HashMap::default(),
             unread: VecDeque::new(),
             brake: Brake::default(),
@@ -114,6 +119,8 @@ impl Devices {
             let mut outcome =
                 connection.read(&mut self.scratch, |frame| core.handle_device_frame(session, frame));
             self.unfinished_bytes += connection.unfinished_bytes();
+            self.calls.reads += 1;
+            self.calls.read_bytes += connection.last_read_bytes as u64;
             if self.unfinished_bytes > UNFINISHED_BYTES && connection.unfinished_bytes() > SMALL_MESSAGE_BYTES
             {
                 outcome = Err(Ending::Refused(Refusal::Later { retry_ms: 1_000 }));
@@ -147,9 +154,13 @@ impl Devices {
         let writes = frames.chunk_by_mut(|one, next| one.0 == next.0).filter_map(|frames| {
             let (session, connection) = self.connections.remove_entry(&frames[0].0)?;
             let frames = frames.iter_mut().map(|(_, frame)| std::mem::take(frame)).collect();
-            Some(Write { session, connection, frames, written: Ok(0) })
+            Some(Write { session, connection, frames, written: Ok(0), calls: SocketCalls::default() })
         });
-        for Write { session, connection, written, .. } in writers.write_all(writes.collect(), Write::run) {
+        for Write { session, connection, written, calls, .. } in
+            writers.write_all(writes.collect(), Write::run)
+        {
+            self.calls.writes += calls.writes;
+            self.calls.written_bytes += calls.written_bytes;
             let is_closing = connection.is_closing();
             self.connections.insert(session, connection);
             self.report_written(core, session, is_closing, written);
@@ -179,7 +190,7 @@ impl Devices {
 
     fn flush<S: Store>(&mut self, core: &mut Node<S>, session: SessionId) {
         let Some(connection) = self.connections.get_mut(&session) else { return };
-        let (written, is_closing) = (connection.flush(), connection.is_closing());
+        let (written, is_closing) = (connection.flush(&mut self.calls), connection.is_closing());
         self.report_written(core, session, is_closing, written);
     }
 

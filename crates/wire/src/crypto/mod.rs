@@ -5,6 +5,7 @@ mod ed25519;
 pub(crate) mod side_by_side;
 pub mod signature_memo;
 mod together;
+pub mod usage;
 
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
@@ -65,6 +66,7 @@ impl SecretKey {
 
     pub fn sign(&self, statement: &impl Signable) -> Signature {
         let hash = statement.signed_hash();
+        usage::count_made();
         let signature = Signature(self.pair.sign(&hash.0));
         signature_memo::note(|| (self.public(), hash, signature));
         signature
@@ -93,6 +95,7 @@ impl PublicKey {
     #[must_use]
     pub fn verifies(&self, statement: &impl Signable, signature: &Signature) -> bool {
         let hash = statement.signed_hash();
+        usage::count_checked();
         signature_memo::was_made(&(*self, hash, *signature))
             || batch::defer(*self, &hash.0, *signature)
             || ed25519::verify(&self.0, &hash.0, &signature.0)
