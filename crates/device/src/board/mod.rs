@@ -105,6 +105,9 @@ impl<D: Document> Board<D> {
     pub fn set_presence(&mut self, state: Vec<u8>) {
         if let Some(full) = &mut self.full {
             full.presence.unsent = Some(state);
+        } else {
+            #[cfg(feature = "light")]
+            self.tally.presence.unsent.replace(state);
         }
     }
 
@@ -233,6 +236,10 @@ impl<D: Document> Board<D> {
         #[cfg(feature = "light")]
         if !self.may_skim() {
             self.tally.finish_skimming(&mut self.feed);
+        }
+        #[cfg(feature = "light")]
+        if self.feed.is_subscribed() {
+            self.tally.presence.advance(core, self.group);
         }
         let (feed, witnesses) = (&mut self.feed, &mut self.witnesses);
         let is_loading = self.full.as_mut().is_some_and(|full| full.advance(core, outbox, feed, witnesses));
