@@ -25,3 +25,20 @@ If every restart used it, one crash while another relay is down for a day and a 
 - **Shards can leave and come back** while a node is down, and its range then looks unchanged. Each map entry carries the version in which the node last gained shards.
 
 A snapshot of a running virtual machine restores memory too, and defeats all of this. The operator's guide forbids it.
+
+## After an I/O error
+
+Reading the code showed a hole. When a sync fails, Linux marks the pages clean and reports the error once. The unit restarts the node two seconds later,
+replay reads the failed frame from the cache, its own sync succeeds without writing anything, and the counter says that the disk is current.
+The node then builds on a frame that the disk may lack. The same holds for a flush of the table, after which the log is written over.
+
+| Option | Verdict |
+|---|---|
+| Do not restart after an I/O error | An operator restarts it by hand, to the same effect. |
+| Delete the proof | The next start is *unproven*, which is right. But an operator who sees a disk error may well restore a backup, and only the proof shows that copy to be old. |
+| Count the disk as lost | Five nodes whose disks fill on one night could never recover, since lost nodes do not help each other. |
+| Drop the page cache at every start | Right, and needs no mark. But every restart would serve its storm of readers from a cold table. |
+| **Mark the proof, and drop the cache only then** | Chosen. The start is the same as after a power loss, which the simulator already plays. An old copy is still noticed. |
+
+An error while the store opens sets the mark too, because that sync is the one that learns of a write that failed after its process was killed.
+`failing_disks.rs` makes `fdatasync` fail in all five real nodes. It cannot make the kernel lose a page, so the eviction itself rests on `posix_fadvise`'s documentation.

@@ -3,6 +3,9 @@
 //! Before any sync is reported to the core, its counter is copied to memory-backed storage. That copy
 //! outlives the process and not the machine, and no backup or disk snapshot includes it. So a disk that
 //! is at least as new as the copy is current, and one that is behind it is an old copy.
+//!
+//! An I/O error voids the proof. The kernel may go on showing, from its cache, what it failed to write,
+//! so the next start drops that cache and treats the disk as it would after a reboot.
 
 use std::fs::{File, OpenOptions};
 use std::io;
@@ -14,7 +17,7 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_relay::Boot;
-use tessellate_storage::{DiskStore, Event, Failure, Opened, Options, Store, Ticket};
+use tessellate_storage::{DiskStore, Event, Failure, OpenError, Opened, Options, Store, Ticket};
 use tessellate_wire::federation::NodeInfo;
 use tessellate_wire::{Federation, Hash, NodeId, PublicKey, decode, encode};
 
@@ -34,7 +37,7 @@ struct Proof {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Run {
     id: u64,
-    /// The proof that showed the disk current. It stands until this run has written its own.
+    /// The proof that showed the disk to be no old copy. It stands until this run has written its own.
     continues: Option<Proof>,
     /// The seat's first key, and the node's number.
     owner: (PublicKey, u16),
@@ -45,6 +48,8 @@ struct Run {
 struct Evidence<'a> {
     is_first_boot: bool,
     proof: Option<Proof>,
+    /// The store has failed since that proof.
+    has_failed: bool,
     /// `None` for a store that is empty, or was set aside.
     last_run: Option<&'a Run>,
     disk_counter: u64,
@@ -58,17 +63,34 @@ pub fn open_store(
     let federation = &home.charter.federation;
     let proof_file = open_proof(&proof_path(&home.config, federation, home.id))
         .inspect_err(|error| tracing::warn!("every start will need three peers' help: {error:#}"))
-        .ok()
-        .map(Arc::new);
+        .ok();
     let (marker, id) = (home.dir.join(files::FIRST_BOOT), u64::from_le_bytes(files::random()));
     let is_first_boot = marker.exists();
-    let prover = Prover { run: id, file: proof_file.clone(), first_boot: Mutex::new(Some(marker)) };
+    let (proof, has_failed) =
+        proof_file.as_ref().map_or((None, false), |file| (read_proof(file), has_failure_mark(file)));
+    let prover = Arc::new(Mutex::new(Prover {
+        run: id,
+        file: proof_file,
+        first_boot: Some(marker),
+        has_failed: false,
+    }));
     let data = home.dir.join(&home.config.disk.data);
-    let opened = DiskStore::open(&data, Options::default(), move |event| match event {
-        Event::Synced { ticket, .. } if ticket == Ticket::default() => {}
-        Event::Synced { ticket, counter } => on_sync(prover.prove(counter).map(|()| ticket)),
-        Event::Failed(failure) => on_sync(Err(failure)),
+    let options = Options { distrusts_page_cache: has_failed || proof.is_none(), ..Options::default() };
+    let at_events = prover.clone();
+    let opened = DiskStore::open(&data, options, move |event| {
+        let mut prover = at_events.lock().expect("nothing panics under this lock");
+        match event {
+            Event::Synced { ticket, .. } if ticket == Ticket::default() => {}
+            Event::Synced { ticket, counter } => on_sync(prover.prove(counter).map(|()| ticket)),
+            Event::Failed(failure) => {
+                prover.mark_failure();
+                on_sync(Err(failure));
+            }
+        }
     });
+    if let Err(OpenError::Failed(_)) = opened {
+        prover.lock().expect("nothing panics under this lock").mark_failure();
+    }
     let Opened { mut store, counter, .. } =
         opened.with_context(|| format!("cannot open {}", data.display()))?;
 
@@ -79,11 +101,11 @@ pub fn open_store(
         "{} belongs to another node",
         data.display()
     );
-    let proof = proof_file.and_then(|file| read_proof(&file));
-    let evidence = Evidence { is_first_boot, proof, last_run: last_run.as_ref(), disk_counter: counter };
+    let evidence =
+        Evidence { is_first_boot, proof, has_failed, last_run: last_run.as_ref(), disk_counter: counter };
     let (boot, reason) = decide(&evidence, &home.info);
     tracing::info!(?boot, reason, "opened the store");
-    let continues = proof.filter(|_| boot == Boot::Current);
+    let continues = proof.filter(|_| matches!(boot, Boot::Current | Boot::Unproven));
     let run = Run { id, continues, owner, shards: home.info.shards.clone(), gained_at: home.info.gained_at };
     store.put(RUN_KEY, encode(&run).into());
     Ok((store, boot))
@@ -106,32 +128,50 @@ fn decide(evidence: &Evidence<'_>, info: &NodeInfo) -> (Boot, &'static str) {
     if run.gained_at != info.gained_at || !(held_all || info.shards.is_empty()) {
         return (Boot::Lost, "the node has gained shards");
     }
-    match evidence.proof {
-        None => (Boot::Unproven, "the machine has restarted"),
-        Some(proof) if proof.run == run.id && proof.counter <= evidence.disk_counter => {
-            (Boot::Current, "the store has the last sync")
-        }
-        Some(proof) if run.continues == Some(proof) => (Boot::Current, "the last run reported no sync"),
-        Some(_) => (Boot::Lost, "the store is an old copy"),
+    let Some(proof) = evidence.proof else { return (Boot::Unproven, "the machine has restarted") };
+    let has_last_sync = proof.run == run.id && proof.counter <= evidence.disk_counter;
+    if !has_last_sync && run.continues != Some(proof) {
+        (Boot::Lost, "the store is an old copy")
+    } else if evidence.has_failed {
+        (Boot::Unproven, "the disk has reported an error")
+    } else if has_last_sync {
+        (Boot::Current, "the store has the last sync")
+    } else {
+        (Boot::Current, "the last run reported no sync")
     }
 }
 
+/// Keeps the proof's file: the run, the counter, and a word that is not zero after a failure.
 struct Prover {
     run: u64,
-    file: Option<Arc<File>>,
-    first_boot: Mutex<Option<PathBuf>>,
+    file: Option<File>,
+    first_boot: Option<PathBuf>,
+    has_failed: bool,
 }
 
+const FAILURE_MARK_AT: u64 = 16;
+
 impl Prover {
-    fn prove(&self, counter: u64) -> Result<(), Failure> {
+    fn prove(&mut self, counter: u64) -> Result<(), Failure> {
         if let Some(file) = &self.file {
-            file.write_all_at([self.run, counter].map(u64::to_le_bytes).as_flattened(), 0)?;
+            let words = [self.run, counter, self.has_failed.into()];
+            file.write_all_at(words.map(u64::to_le_bytes).as_flattened(), 0)?;
         }
         // The core has not voted yet, so a crash before this point may boot as the first again.
-        let marker = self.first_boot.lock().expect("nothing panics under this lock").take();
-        marker
-            .map_or(Ok(()), |marker| files::remove(&marker))
-            .map_err(|error| Failure::Io(format!("{error:#}")))
+        let removed = self.first_boot.take().map_or(Ok(()), |marker| files::remove(&marker));
+        removed.map_err(|error| Failure::Io(format!("{error:#}")))
+    }
+
+    fn mark_failure(&mut self) {
+        self.has_failed = true;
+        // A start that finds no proof distrusts the disk anyway.
+        if let Some(file) = self.file.as_ref().filter(|file| read_proof(file).is_some())
+            && let Err(error) = file.write_all_at(&[1], FAILURE_MARK_AT)
+        {
+            tracing::error!(
+                "cannot void the proof, so reboot this machine before the node starts again: {error}"
+            );
+        }
     }
 }
 
@@ -151,6 +191,11 @@ fn read_proof(file: &File) -> Option<Proof> {
     file.read_exact_at(words.as_flattened_mut(), 0).ok()?;
     let [run, counter] = words.map(u64::from_le_bytes);
     Some(Proof { run, counter })
+}
+
+fn has_failure_mark(file: &File) -> bool {
+    let mut mark = [0];
+    file.read_exact_at(&mut mark, FAILURE_MARK_AT).is_ok() && mark != [0]
 }
 
 fn is_in_memory(folder: &Path) -> io::Result<bool> {
@@ -174,7 +219,23 @@ mod tests {
     }
 
     fn boot(is_first_boot: bool, proof: Option<Proof>, last_run: Option<&Run>, disk_counter: u64) -> Boot {
-        decide(&Evidence { is_first_boot, proof, last_run, disk_counter }, &info()).0
+        decide(&Evidence { is_first_boot, proof, has_failed: false, last_run, disk_counter }, &info()).0
+    }
+
+    #[test]
+    fn a_disk_that_failed_is_never_current_and_an_old_copy_of_it_is_still_noticed() {
+        let after_failure = |last_run: &Run, disk_counter| {
+            let (proof, last_run) = (Some(PROOF), Some(last_run));
+            decide(
+                &Evidence { is_first_boot: false, proof, has_failed: true, last_run, disk_counter },
+                &info(),
+            )
+            .0
+        };
+        assert_eq!(after_failure(&run(), 50), Boot::Unproven);
+        assert_eq!(after_failure(&run(), 51), Boot::Unproven);
+        assert_eq!(after_failure(&Run { id: 8, continues: Some(PROOF), ..run() }, 51), Boot::Unproven);
+        assert_eq!(after_failure(&run(), 49), Boot::Lost);
     }
 
     #[test]

@@ -1,8 +1,9 @@
-//! Writing past the system's page cache, which takes whole blocks from aligned memory.
+//! Getting past the system's page cache. Writing past it takes whole blocks from aligned memory.
 
 use std::fs::File;
 use std::io;
 use std::ops::Deref;
+use std::path::Path;
 
 use memmap2::MmapMut;
 
@@ -86,4 +87,21 @@ pub fn bypass_cache(file: &File) -> bool {
 #[cfg(not(target_os = "linux"))]
 pub fn bypass_cache(_: &File) -> bool {
     false
+}
+
+/// Syncs every file under `folder` and drops its cached pages, so that reads show what the disk holds.
+pub fn evict_from_cache(folder: &Path) -> io::Result<()> {
+    for entry in std::fs::read_dir(folder)? {
+        let path = entry?.path();
+        if path.is_dir() {
+            evict_from_cache(&path)?;
+        } else {
+            let file = File::open(path)?;
+            // Dirty pages would stay.
+            file.sync_data()?;
+            #[cfg(target_os = "linux")]
+            rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+        }
+    }
+    Ok(())
 }

@@ -19,6 +19,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use self::direct::evict_from_cache;
 use self::files::Files;
 pub use self::gauge::{WriteGauge, WriteLoad};
 use self::table::DiskTable;
@@ -45,6 +46,9 @@ pub struct Options {
     /// How fast the table is read back to find damage: once at start-up, then every `scrub_interval`.
     pub scrub_bytes_per_s: u64,
     pub scrub_interval: Duration,
+    /// Whether to read the store from the disk itself on opening. After a failed write, the system's page cache
+    /// may hold as clean what the disk lacks, and a later sync succeeds without writing it.
+    pub distrusts_page_cache: bool,
 }
 
 pub struct Opened {
@@ -151,6 +155,7 @@ impl Default for Options {
             max_unsynced_bytes: 16 << 20,
             scrub_bytes_per_s: 16 << 20,
             scrub_interval: Duration::from_secs(6 * 3600),
+            distrusts_page_cache: false,
         }
     }
 }
@@ -163,6 +168,9 @@ fn lock(dir: &Path) -> Result<File, OpenError> {
 }
 
 fn load(home: &Path, options: &Options) -> Result<(DiskTable, Recovered<Files>), OpenError> {
+    if options.distrusts_page_cache {
+        evict_from_cache(home).map_err(Failure::from)?;
+    }
     let format = fs::read_to_string(home.join("format")).map_err(Failure::from)?;
     match format.strip_prefix(FORMAT_NAME).and_then(|version| version.trim().parse().ok()) {
         Some(VERSION) => {}

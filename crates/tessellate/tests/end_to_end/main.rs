@@ -8,6 +8,7 @@ mod boards;
 mod catching_up;
 mod commands;
 mod durability;
+mod failing_disks;
 mod faulty_members;
 mod federation;
 mod harness;

@@ -2,7 +2,7 @@
 
 use std::fs::OpenOptions;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Child;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -77,10 +77,18 @@ impl Relays {
     }
 
     pub fn restart(&mut self, nodes: impl IntoIterator<Item = usize>) {
+        self.restart_with(nodes, &[]);
+    }
+
+    /// With these variables in the nodes' environment.
+    pub fn restart_with(&mut self, nodes: impl IntoIterator<Item = usize>, variables: &[(&str, &Path)]) {
         for node in nodes {
             let log = OpenOptions::new().create(true).append(true).open(self.log(node)).unwrap();
             let mut command = tessellate();
-            command.args(["node", "--config"]).arg(self.node(node).config_path());
+            command
+                .args(["node", "--config"])
+                .arg(self.node(node).config_path())
+                .envs(variables.iter().copied());
             let process = command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap();
             assert!(self.processes[node].replace(process).is_none(), "the node was running");
         }
