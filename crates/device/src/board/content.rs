@@ -189,6 +189,13 @@ impl<D: Document> Content<D> {
             && matches!(core.standing(self.group), Standing::Writer | Standing::Reader)
     }
 
+    /// Whether a merged edit may build on a doubtful record that has yet to be looked for.
+    pub fn may_lack_needed(&self) -> bool {
+        self.may_need_doubtful
+            && !self.replica.pending.waiting.is_empty()
+            && self.document.is_missing_dependencies()
+    }
+
     /// Deals with merged records that the other members may never merge.
     pub fn settle_doubts<S: Store>(
         &mut self,
@@ -300,10 +307,8 @@ impl<D: Document> Content<D> {
     /// It may hold more than was built on, which other members need not merge, so a writer republishes it.
     /// A viewer cannot, so it keeps a record of several edits in doubt.
     fn take_needed<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, cursor: &Cursor) -> bool {
-        if !std::mem::take(&mut self.may_need_doubtful)
-            || self.replica.pending.waiting.is_empty()
-            || !self.document.is_missing_dependencies()
-        {
+        if !self.may_lack_needed() {
+            self.may_need_doubtful = false;
             return false;
         }
         let mut has_taken = false;

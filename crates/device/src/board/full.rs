@@ -167,6 +167,7 @@ impl<D: Document> Full<D> {
         !awaits_snapshot
             && replica.unchecked.is_empty()
             && self.content.is_complete()
+            && !self.content.may_lack_needed()
             && !self.content.awaits_verdict(core)
     }
 

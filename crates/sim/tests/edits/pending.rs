@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use rand::{RngExt, SeedableRng};
 use tessellate_device::membership::{Change, Role};
-use tessellate_sim::{Dev, Fate, World, ms, relay};
-use tessellate_wire::device::Request;
-use tessellate_wire::{GroupId, RelayId, Rng, Topic};
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
+use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::log::{Head, LogId};
+use tessellate_wire::{GroupId, Hash, RelayId, Rng, Topic};
 
 use crate::removal::merge_a_removed_writers_edit;
 use crate::{cut_from_peers, move_to, pin, request_from, team};
@@ -182,4 +183,39 @@ fn a_needed_edit_does_not_hide_the_one_that_it_needs_in_turn() {
 #[test]
 fn a_needed_edit_is_merged_once_its_blob_has_come() {
     (0..6).for_each(|seed| build_on_two_removed_writers(seed, &"x".repeat(100_000)));
+}
+
+/// Bob's saved edit builds on an unsaved one of Eve, who is removed. Neither returns. Ann's relay keeps
+/// naming a record that it does not deliver, so she is behind when the witnesses agree.
+#[test]
+fn a_reader_that_is_behind_its_relay_is_not_synced_without_a_needed_edit() {
+    let mut world = World::new(1);
+    let ([ann, bob, eve], group) = team(&mut world);
+    world.close(ann, group);
+    for device in [bob, eve] {
+        move_to(&mut world, device, relay(4));
+        pin(&mut world, device, relay(4));
+    }
+    cut_from_peers(&mut world, relay(4));
+    world.set(eve, group, "key", "eve");
+    world.run_until("Bob has it", |world| world.board(bob, group).contains_key("key"));
+    world.set(bob, group, "key", "bob");
+    world.run_for(ms(100));
+    [bob, eve].into_iter().for_each(|device| world.destroy(device));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.heal();
+    world.run_for(Duration::from_secs(30));
+
+    world.distrust(relay(0));
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), heads, .. }) = &mut packet.message
+            && packet.from.relay() == Some(relay(0))
+        {
+            heads.push((LogId { relay: relay(0), run: 1 }, Head { position: 1, hash: Hash::ZERO }));
+        }
+        Fate::Deliver
+    });
+    world.open(ann, group);
+    world.run_until("it is synced", |world| world.device(ann).board_status(group).is_synced);
+    assert_eq!(world.board(ann, group).get("key").map(String::as_str), Some("bob"));
 }
