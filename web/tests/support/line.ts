@@ -1,8 +1,12 @@
 import { once } from 'node:events';
 import { type AddressInfo, type Server, type Socket, connect, createServer } from 'node:net';
+import { setTimeout as sleep } from 'node:timers/promises';
 
-/** One person's connection to the local servers, which a test can cut. */
+/** One person's connection to the local servers, which a test can slow down or cut. */
 export class Line {
+  /** Added in each direction. */
+  delayMs = 0;
+  readonly bytes = { sent: 0, received: 0 };
   private readonly servers: Server[] = [];
   private readonly sockets = new Set<Socket>();
   private isCut = false;
@@ -33,17 +37,25 @@ export class Line {
     const server = createServer({ noDelay: true }, (near) => {
       if (this.isCut) return void near.destroy();
       const far = connect({ host: '127.0.0.1', port, noDelay: true });
-      this.pipe(near, far);
-      this.pipe(far, near);
+      this.pipe(near, far, 'sent');
+      this.pipe(far, near, 'received');
     });
     this.servers.push(server);
     await once(server.listen(0, '127.0.0.1'), 'listening');
     return (server.address() as AddressInfo).port;
   }
 
-  private pipe(from: Socket, to: Socket): void {
+  private pipe(from: Socket, to: Socket, direction: 'sent' | 'received'): void {
     this.sockets.add(from);
-    from.pipe(to);
+    let queue: Promise<unknown> = Promise.resolve();
+    const pass = (deliver: () => unknown) => {
+      queue = Promise.all([queue, this.delayMs > 0 && sleep(this.delayMs)]).then(deliver);
+    };
+    from.on('data', (chunk) => {
+      this.bytes[direction] += chunk.length;
+      pass(() => to.writable && to.write(chunk));
+    });
+    from.on('end', () => pass(() => to.end()));
     from.on('error', () => to.destroy());
     from.on('close', () => this.sockets.delete(from));
   }
