@@ -74,12 +74,13 @@ function OpenBoard({
   info: BoardInfo;
   provider: TessellateProvider;
 }) {
-  const { client, name } = session;
+  const { client } = session;
   const writable = useLive(provider, 'writable', () => provider.writable);
   const hasRefused = useLive(provider, 'save-state', () => provider.saveState === 'refused');
   const people = usePeople(provider);
   const [isSharing, setSharing] = useState(false);
   const [showsNotes, setShowsNotes] = useState(innerWidth > 1000);
+  const [isStoring, setStoring] = useState(false);
   const { run, error } = useAction();
   const title = info.title || 'Untitled board';
   const ending = ENDINGS[info.access];
@@ -103,7 +104,7 @@ function OpenBoard({
           onBlur={({ target: { value } }) => value !== info.title && run(() => provider.board.rename(value))}
         />
         {writable || hasRefused ? (
-          <SaveIndicator provider={provider} />
+          <SaveIndicator provider={provider} isStoring={isStoring} />
         ) : (
           <span className="pill">View only</span>
         )}
@@ -132,10 +133,8 @@ function OpenBoard({
         </div>
       )}
       <main>
-        <Whiteboard provider={provider} writable={writable} title={title} />
-        {showsNotes && (
-          <Notes provider={provider} writable={writable} name={name} colour={colourOf(client.user)} />
-        )}
+        <Whiteboard provider={provider} writable={writable} title={title} onStoring={setStoring} />
+        {showsNotes && <Notes provider={provider} writable={writable} />}
       </main>
       {isSharing && !ending && (
         <Share
@@ -150,15 +149,15 @@ function OpenBoard({
   );
 }
 
-function SaveIndicator({ provider }: { provider: TessellateProvider }) {
-  const state = useLive(provider, 'save-state', () => provider.saveState);
+function SaveIndicator({ provider, isStoring }: { provider: TessellateProvider; isStoring: boolean }) {
+  const state = useLive(provider, 'save-state', () => (isStoring ? 'saving' : provider.saveState));
   const isConnected = useLive(provider, 'status', () => provider.status === 'connected');
   const isCutOff = useLive(provider, 'cut-off', () => provider.cutOff);
   useEffect(() => {
-    const warn = (event: Event) => provider.saveState === 'saving' && event.preventDefault();
+    const warn = (event: Event) => state === 'saving' && event.preventDefault();
     addEventListener('beforeunload', warn);
     return () => removeEventListener('beforeunload', warn);
-  }, [provider]);
+  }, [state]);
   // With the relays in reach, `local` lasts a moment and would only flicker.
   const shown = state === 'local' && isConnected && !isCutOff ? 'saving' : state;
   return (

@@ -1,51 +1,54 @@
-import Collaboration from '@tiptap/extension-collaboration';
-import CollaborationCaret from '@tiptap/extension-collaboration-caret';
-import { Placeholder } from '@tiptap/extensions';
-import { EditorContent, useEditor } from '@tiptap/react';
-import StarterKit from '@tiptap/starter-kit';
-import { useEffect } from 'react';
+import '../notes/notes.css';
+
+import { EditorState } from '@codemirror/state';
+import { EditorView, keymap, placeholder } from '@codemirror/view';
+import { useCallback, useEffect, useRef, useSyncExternalStore } from 'react';
 import type { TessellateProvider } from 'tessellate-sync';
+import { yCollab, yUndoManagerKeymap } from 'y-codemirror.next';
+import * as Y from 'yjs';
 
-import { nameIn } from './people';
+import { carets } from '../notes/carets';
+import { markdown } from '../notes/markdown';
+import { oldNotesIn } from '../notes/old-notes';
+import { openNotes } from '../notes/text';
 
-interface Props {
-  provider: TessellateProvider;
-  writable: boolean;
-  name: string;
-  colour: string;
+export function Notes({ provider, writable }: { provider: TessellateProvider; writable: boolean }) {
+  const panel = useRef<HTMLDivElement>(null);
+  const needsCopy = useHasOldNotes(provider.doc) && !writable;
+  useEffect(() => {
+    const { text, close } = openNotes(provider.doc, writable);
+    // The binding adds its own edits to the origins, so Undo takes back nobody else's.
+    const undoManager = new Y.UndoManager(text, { trackedOrigins: new Set() });
+    const view = new EditorView({
+      parent: panel.current ?? undefined,
+      doc: text.toJSON(),
+      extensions: [
+        yCollab(text, null, { undoManager }),
+        keymap.of(writable ? yUndoManagerKeymap : []),
+        carets(text, provider.awareness),
+        markdown,
+        EditorState.readOnly.of(!writable),
+        EditorView.editable.of(writable),
+        EditorView.contentAttributes.of({ 'aria-label': 'Notes', spellcheck: 'true', autocapitalize: 'on' }),
+        writable ? placeholder('Write together. Try # for a heading or - for a list.') : [],
+      ],
+    });
+    return () => {
+      view.destroy();
+      undoManager.destroy();
+      close();
+    };
+  }, [provider, writable, needsCopy]);
+  return <div className="notes" ref={panel} />;
 }
 
-export function Notes({ provider, writable, name, colour }: Props) {
-  const editor = useEditor({
-    editable: writable,
-    editorProps: { attributes: { role: 'textbox', 'aria-label': 'Notes' } },
-    extensions: [
-      // A trailing paragraph would be an edit that the user never made, even a viewer.
-      StarterKit.configure({ undoRedo: false, trailingNode: false }),
-      Placeholder.configure({ placeholder: 'Write together. Try # for a heading or - for a list.' }),
-      Collaboration.configure({ document: provider.doc, field: 'notes' }),
-      CollaborationCaret.configure({
-        provider,
-        user: { name, color: colour },
-        render: caret,
-        selectionRender: (user) => ({ style: `background-color: ${colourIn(user)}33` }),
-      }),
-    ],
-  });
-  useEffect(() => editor.setEditable(writable, false), [editor, writable]);
-  return <EditorContent className="notes" editor={editor} />;
-}
-
-function caret(user: Record<string, unknown>): HTMLElement {
-  const [caret, label] = [document.createElement('span'), document.createElement('span')];
-  caret.className = 'caret';
-  caret.style.color = label.style.background = colourIn(user);
-  label.textContent = nameIn(user);
-  caret.append(label);
-  return caret;
-}
-
-/** Another member wrote this, and it goes into a style. */
-function colourIn({ color }: Record<string, unknown>): string {
-  return typeof color === 'string' && /^#[0-9a-f]{6}$/i.test(color) ? color : '#666666';
+function useHasOldNotes(doc: Y.Doc): boolean {
+  const subscribe = useCallback(
+    (listener: () => void) => {
+      oldNotesIn(doc).observe(listener);
+      return () => oldNotesIn(doc).unobserve(listener);
+    },
+    [doc],
+  );
+  return useSyncExternalStore(subscribe, () => oldNotesIn(doc).length > 0);
 }

@@ -2,12 +2,15 @@ import '@excalidraw/excalidraw/index.css';
 
 import { Excalidraw, MainMenu } from '@excalidraw/excalidraw';
 import type { ExcalidrawImperativeAPI, ExcalidrawProps } from '@excalidraw/excalidraw/types';
-import { useCallback, useEffect, useState } from 'react';
+import { useCallback, useEffect, useMemo, useState } from 'react';
 import type { TessellateProvider } from 'tessellate-sync';
 
 import { bindCursors } from './cursors';
-import { bindImages } from './images';
-import { bindShapes } from './shapes';
+import { handleDrop } from './drop';
+import { admitImage, bindImages } from './images';
+import { ShapeBinding } from './shapes';
+import { bindUndo } from './undo';
+import { bindView } from './view';
 
 const UI_OPTIONS = { canvasActions: { loadScene: false, saveToActiveFile: false } };
 
@@ -15,18 +18,31 @@ export function Whiteboard({
   provider,
   writable,
   title,
+  onStoring,
 }: {
   provider: TessellateProvider;
   writable: boolean;
   title: string;
+  /** Hears whether the canvas holds work that the provider's save state does not cover. */
+  onStoring?: (isStoring: boolean) => void;
 }) {
   const [api, setApi] = useState<ExcalidrawImperativeAPI>();
   // Excalidraw clears its scene once after mounting, so nothing is put there until it has.
   const [isLoaded, setLoaded] = useState(false);
   const noteLoaded = useCallback(() => setLoaded(true), []);
+  const [hasUnwritten, setHasUnwritten] = useState(false);
+  const [isStoringImage, setStoringImage] = useState(false);
+  useEffect(() => onStoring?.(hasUnwritten || isStoringImage), [onStoring, hasUnwritten, isStoringImage]);
   useEffect(() => {
     if (!api || !isLoaded) return;
-    const unbinds = [bindShapes, bindImages, bindCursors].map((bind) => bind(api, provider));
+    const shapes = new ShapeBinding(api, provider, setHasUnwritten);
+    const unbinds = [
+      bindUndo(api, provider.doc, shapes),
+      bindImages(api, provider, setStoringImage),
+      bindCursors(api, provider),
+      bindView(api, provider),
+      () => shapes.destroy(),
+    ];
     return () => unbinds.forEach((unbind) => unbind());
   }, [api, isLoaded, provider]);
 
@@ -35,12 +51,15 @@ export function Whiteboard({
     [provider],
   );
 
+  const generateIdForFile = useMemo(() => api && ((file: File) => admitImage(api, file)), [api]);
+
   return (
-    <div className="whiteboard">
+    <div className="whiteboard" onDropCapture={(event) => api && void handleDrop(api, event)}>
       <Excalidraw
         excalidrawAPI={setApi}
         onChange={noteLoaded}
         onPointerUpdate={showPointer}
+        generateIdForFile={generateIdForFile}
         name={title}
         viewModeEnabled={!writable}
         isCollaborating

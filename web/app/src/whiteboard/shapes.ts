@@ -1,138 +1,214 @@
-// Keeps Excalidraw's scene equal to the map `shapes`. Each entry is a whole element, and the last write wins.
+// Keeps Excalidraw's scene equal to the picture that follows from the document.
 
-import {
-  CaptureUpdateAction,
-  getCommonBounds,
-  getVisibleSceneBounds,
-  restoreElements,
-} from '@excalidraw/excalidraw';
+import { CaptureUpdateAction, bumpVersion, isInvisiblySmallElement } from '@excalidraw/excalidraw';
 import type { ExcalidrawElement } from '@excalidraw/excalidraw/element/types';
-import type { ExcalidrawImperativeAPI } from '@excalidraw/excalidraw/types';
+import type { AppState, ExcalidrawImperativeAPI } from '@excalidraw/excalidraw/types';
+import { simpleDiffString } from 'lib0/diff';
 import type { TessellateProvider } from 'tessellate-sync';
-import type * as Y from 'yjs';
 
-/** A drag changes its element every frame, and a stroke is written whole each time. */
+import { toElements, toShape } from './elements';
+import { hasFile } from './images';
+import { type Placed, byDepth, finish, place } from './picture';
+import { type Properties, ShapeStore, isSame } from './store';
+
+/** While the pointer is down. A stroke is written whole each time, so a long one waits 1 ms for each point. */
 const WRITE_EVERY_MS = 50;
+/** A drag of more shapes than this is written once, when it ends. */
+const MAX_LIVE_SHAPES = 20;
 
-type Check = (value: unknown) => boolean;
-const isText: Check = (value) => typeof value === 'string';
-const isNumber: Check = Number.isFinite;
-const listOf =
-  (check: Check): Check =>
-  (value) =>
-    Array.isArray(value) && value.every(check);
-const all = (fields: string, check: Check) =>
-  Object.fromEntries(fields.split(' ').map((field) => [field, check]));
+/** An element of the scene as it was when it was last written or drawn. */
+interface Agreed {
+  element: ExcalidrawElement;
+  nonce: number;
+  shape: Properties;
+  /** What it was drawn from. Missing if it has been written since. */
+  source?: Placed;
+}
 
-const FIELDS: Record<string, Check> = {
-  ...all('index strokeColor backgroundColor text originalText name link fileId frameId containerId', isText),
-  ...all('angle opacity strokeWidth roughness seed version versionNonce fontSize lineHeight', isNumber),
-  ...all('pressures scale', listOf(isNumber)),
-  groupIds: listOf(isText),
-  points: listOf(listOf(isNumber)),
-  boundElements: listOf((bound) => isText((bound as { id?: unknown } | null)?.id)),
-};
+export class ShapeBinding {
+  readonly store: ShapeStore;
+  private readonly agreed = new Map<string, Agreed>();
+  private stored = new Map<string, ExcalidrawElement>();
+  private readonly unsubscribe: () => void;
+  private writtenAt = 0;
+  private writeTimer: number | undefined;
+  private isDrawDue = false;
+  /** Elements that were not drawn because the user had them in hand. */
+  private skipped: string[] = [];
 
-export function bindShapes(api: ExcalidrawImperativeAPI, provider: TessellateProvider): () => void {
-  const shapes = provider.doc.getMap('shapes');
-  /** The revision of each element that the scene and the map last agreed on. */
-  const agreed = new Map<string, number>();
-  const undrawn = new Set(shapes.keys());
-  let writtenAt = 0;
-  let writeTimer: number | undefined;
-  let drawTimer: number | undefined;
+  constructor(
+    private readonly api: ExcalidrawImperativeAPI,
+    private readonly provider: TessellateProvider,
+    /** Hears whether the scene has changes that the document lacks. */
+    private readonly onUnwritten: (hasUnwritten: boolean) => void,
+  ) {
+    this.store = new ShapeStore(provider.doc, this.drawSoon);
+    this.unsubscribe = api.onChange(this.handleChange);
+    document.fonts.addEventListener('loadingdone', this.measureAgain);
+    this.draw();
+  }
 
-  const write = () => {
-    clearTimeout(writeTimer);
-    const changed = api
-      .getSceneElementsIncludingDeleted()
-      .filter((shape) => agreed.get(shape.id) !== shape.versionNonce);
-    if (changed.length === 0 || !provider.writable) return;
-    writtenAt = performance.now();
-    provider.doc.transact(() => {
-      for (const shape of changed) {
-        agreed.set(shape.id, shape.versionNonce);
-        // Excalidraw changes elements in place.
-        shapes.set(shape.id, structuredClone(shape));
-      }
-    }, api);
-  };
+  destroy(): void {
+    this.write();
+    this.isDrawDue = false;
+    this.unsubscribe();
+    document.fonts.removeEventListener('loadingdone', this.measureAgain);
+    this.store.destroy();
+  }
 
-  const writeSoon = () => {
-    clearTimeout(writeTimer);
-    const waitMs = writtenAt + WRITE_EVERY_MS - performance.now();
-    if (waitMs > 0 && api.getAppState().cursorButton === 'down')
-      writeTimer = window.setTimeout(write, waitMs);
-    else write();
-  };
+  write(): void {
+    clearTimeout(this.writeTimer);
+    this.onUnwritten(false);
+    const scene = this.scene();
+    const changed = new Map(this.changedIn(scene).map((element) => [element.id, element]));
+    if (changed.size === 0) return;
+    for (const { boundElements } of [...changed.values()]) {
+      // An arrow's binding says where on its target it ends, which a resize changes.
+      for (const arrow of (boundElements ?? []).map(({ id }) => scene.get(id)))
+        if (arrow?.type === 'arrow' && this.agreed.has(arrow.id)) changed.set(arrow.id, arrow);
+    }
+    const isRestacked = this.isRestacked(scene);
+    if (isRestacked) for (const [id, element] of scene) if (this.agreed.has(id)) changed.set(id, element);
 
-  const draw = () => {
-    drawTimer = undefined;
-    write();
-    const scene = new Map<string, ExcalidrawElement>(
-      api.getSceneElementsIncludingDeleted().map((shape) => [shape.id, shape]),
+    const edits = [...changed].map(([id, element]) => {
+      const agreed = this.agreed.get(id)?.shape;
+      const after = isGone(element) ? undefined : toShape(element, scene);
+      if (after) this.agreed.set(id, { element, nonce: element.versionNonce, shape: after });
+      else this.agreed.delete(id);
+      // Excalidraw renumbers equal indexes by itself. That is only an edit once the order depends on it.
+      const index = isRestacked ? this.stored.get(id)?.index : element.index;
+      return { id, before: agreed && { ...agreed, index }, after };
+    });
+    if (this.provider.writable) this.store.write(edits);
+    this.writtenAt = performance.now();
+    this.drawSoon();
+  }
+
+  private readonly handleChange = () => {
+    const state = this.api.getAppState();
+    if (this.skipped.some((id) => !isInHand(id, state))) this.drawSoon();
+    const changed =
+      state.cursorButton === 'down' && !state.editingTextElement ? this.changedIn(this.scene()) : [];
+    if (changed.length === 0) return this.write();
+    const points = changed.reduce(
+      (sum, element) => sum + ('points' in element ? element.points.length : 0),
+      0,
     );
-    const isFirst = scene.size === 0;
-    for (const id of undrawn) {
-      // An element that the map has from this scene may be in the user's hand, and must stay the same object.
-      if (scene.has(id) && (shapes.get(id) as ExcalidrawElement | null)?.versionNonce === agreed.get(id))
-        undrawn.delete(id);
-      else scene.delete(id);
+    const waitMs = this.writtenAt + Math.max(WRITE_EVERY_MS, points) - performance.now();
+    clearTimeout(this.writeTimer);
+    if (changed.length > MAX_LIVE_SHAPES) this.onUnwritten(true);
+    else this.writeTimer = window.setTimeout(() => this.write(), waitMs);
+  };
+
+  /** Before the user's next event, which must not act on a scene that is behind the document. */
+  private readonly drawSoon = () => {
+    this.isDrawDue = true;
+    queueMicrotask(() => this.isDrawDue && this.draw());
+  };
+
+  private draw(): void {
+    this.isDrawDue = false;
+    this.stored = toElements(this.store.read());
+    const [scene, state] = [this.scene(), this.api.getAppState()];
+    const unwritten = new Set(this.changedIn(scene).map(({ id }) => id));
+    const drawn = new Map<string, Placed>();
+    this.skipped = [];
+
+    for (const source of place(this.stored)) {
+      const [{ id }] = source;
+      const [shown, last] = [scene.get(id), this.agreed.get(id)?.source];
+      if (unwritten.has(id) || (shown && last?.[0] === source[0] && isSame(last[1], source[1]))) continue;
+      const next = finish(source);
+      if (shown && isInHand(id, state) && !retype(shown, next)) {
+        this.skipped.push(id);
+        continue;
+      }
+      if (!shown || !looksLike(shown, next)) scene.set(id, bumpVersion(next, shown?.version));
+      drawn.set(id, source);
     }
-    for (const shape of readShapes(shapes, undrawn)) scene.set(shape.id, shape);
-    undrawn.clear();
-    const elements = [...scene.values()].sort(byDepth);
-    api.updateScene({ elements, captureUpdate: CaptureUpdateAction.NEVER });
-    // Excalidraw may have mended the order. Every member does that alike, so it is not an edit.
-    for (const shape of api.getSceneElementsIncludingDeleted()) agreed.set(shape.id, shape.versionNonce);
-    if (isFirst) bringIntoView(api);
-  };
-
-  const handleChange = (event: Y.YMapEvent<unknown>) => {
-    if (event.transaction.origin === api) return;
-    for (const id of event.keysChanged as Set<string>) undrawn.add(id);
-    drawTimer ??= window.setTimeout(draw);
-  };
-
-  shapes.observe(handleChange);
-  const unsubscribe = api.onChange(writeSoon);
-  draw();
-  return () => {
-    write();
-    unsubscribe();
-    shapes.unobserve(handleChange);
-    clearTimeout(drawTimer);
-  };
-}
-
-/** Skips whatever is not a usable element, since any editor can put anything in the map. */
-export function readShapes(shapes: Y.Map<unknown>, ids: Iterable<string>): ExcalidrawElement[] {
-  const read = (id: string) => {
-    try {
-      const stored = structuredClone(shapes.get(id)) as ExcalidrawElement;
-      return stored.id === id && isWellFormed(stored) ? restoreElements([stored], null) : [];
-    } catch {
-      return [];
+    for (const [id, element] of scene) {
+      const isLeftOver = element.isDeleted || this.agreed.has(id);
+      if (this.stored.has(id) || unwritten.has(id) || !isLeftOver) continue;
+      if (isInHand(id, state)) this.skipped.push(id);
+      else if (scene.delete(id)) this.agreed.delete(id);
     }
+
+    const elements = this.inStoredOrder(scene);
+    if (!isSameList(elements, this.api.getSceneElementsIncludingDeleted()))
+      this.api.updateScene({ elements, captureUpdate: CaptureUpdateAction.NEVER });
+    for (const [id, element] of scene) {
+      const [source, agreed] = [drawn.get(id), this.agreed.get(id)];
+      if (source)
+        this.agreed.set(id, { element, nonce: element.versionNonce, shape: toShape(element, scene), source });
+      else if (agreed && !unwritten.has(id)) agreed.nonce = element.versionNonce;
+    }
+  }
+
+  private readonly measureAgain = () => {
+    for (const agreed of this.agreed.values()) if (agreed.element.type === 'text') agreed.source = undefined;
+    this.drawSoon();
   };
-  return [...ids].flatMap(read).sort(byDepth);
-}
 
-/** Excalidraw fills in fields that are missing, but trusts the types of those that are there. */
-function isWellFormed(shape: Record<string, unknown>): boolean {
-  const fits = ([field, check]: [string, Check]) => shape[field] == null || check(shape[field]);
-  return [shape.x, shape.y, shape.width, shape.height].every(isNumber) && Object.entries(FIELDS).every(fits);
-}
+  private scene(): Map<string, ExcalidrawElement> {
+    return new Map(this.api.getSceneElementsIncludingDeleted().map((element) => [element.id, element]));
+  }
 
-function bringIntoView(api: ExcalidrawImperativeAPI): void {
-  const [left, top, right, bottom] = getCommonBounds(api.getSceneElements());
-  const view = getVisibleSceneBounds(api.getAppState());
-  if (left < view[0] || top < view[1] || right > view[2] || bottom > view[3]) {
-    api.scrollToContent(undefined, { fitToContent: true });
+  private changedIn(scene: Map<string, ExcalidrawElement>): ExcalidrawElement[] {
+    const changed = [...scene.values()].filter((element) => {
+      const agreed = this.agreed.get(element.id);
+      return agreed ? agreed.nonce !== element.versionNonce : this.isReady(element);
+    });
+    // Excalidraw drops an element that has shrunk to nothing. Any other that it drops was not deleted by the user.
+    for (const [id, { element }] of this.agreed) if (!scene.has(id) && isGone(element)) changed.push(element);
+    return changed;
+  }
+
+  /** Whether a new element has anything to show to others. */
+  private isReady(element: ExcalidrawElement): boolean {
+    if (element.type === 'image' && !hasFile(this.provider.doc, element.fileId)) return false;
+    return !isGone(element) && (element.type !== 'text' || element.originalText !== '');
+  }
+
+  private isRestacked(scene: Map<string, ExcalidrawElement>): boolean {
+    return !isSameList(this.inStoredOrder(scene), [...scene.values()]);
+  }
+
+  private inStoredOrder(scene: Map<string, ExcalidrawElement>): ExcalidrawElement[] {
+    const depthOf = (element: ExcalidrawElement) => this.stored.get(element.id) ?? element;
+    return [...scene.values()].sort((a, b) => byDepth(depthOf(a), depthOf(b)));
   }
 }
 
-function byDepth(a: ExcalidrawElement, b: ExcalidrawElement): number {
-  const [left, right] = a.index === b.index ? [a.id, b.id] : [a.index ?? '', b.index ?? ''];
-  return left < right ? -1 : 1;
+const isGone = (element: ExcalidrawElement) => element.isDeleted || isInvisiblySmallElement(element);
+
+const isSameList = (a: readonly unknown[], b: readonly unknown[]) =>
+  a.length === b.length && a.every((item, at) => item === b[at]);
+
+/** Excalidraw holds on to these objects until the user is done with them. */
+export function inHand({
+  newElement,
+  multiElement,
+  resizingElement,
+  editingTextElement,
+}: AppState): string[] {
+  return [newElement, multiElement, resizingElement, editingTextElement].flatMap(
+    (element) => element?.id ?? [],
+  );
+}
+
+const isInHand = (id: string, state: AppState) => inHand(state).includes(id);
+
+function looksLike(shown: Properties, next: Properties): boolean {
+  const isBookkeeping = (name: string) => ['version', 'versionNonce', 'updated', 'index'].includes(name);
+  return Object.keys(next).every((name) => isBookkeeping(name) || isSame(shown[name], next[name]));
+}
+
+/** Brings someone else's words into the text that the user is typing in, if there are any. */
+function retype(shown: ExcalidrawElement, next: ExcalidrawElement): boolean {
+  const editor = document.querySelector<HTMLTextAreaElement>('textarea.excalidraw-wysiwyg');
+  if (!editor || shown.type !== 'text' || next.type !== 'text' || shown.originalText === next.originalText)
+    return false;
+  const { index, remove, insert } = simpleDiffString(editor.value, next.originalText);
+  editor.setRangeText(insert, index, index + remove, 'preserve');
+  return true;
 }

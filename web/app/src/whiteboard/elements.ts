@@ -1,0 +1,75 @@
+// Turns stored shapes into Excalidraw's elements, and back.
+
+import { restoreElements } from '@excalidraw/excalidraw';
+import type { ExcalidrawElement } from '@excalidraw/excalidraw/element/types';
+
+import { noteArrowEnds } from './picture';
+import type { Properties } from './store';
+
+/** Excalidraw's bookkeeping, and what follows from other properties or other shapes. */
+const NOT_STORED = 'version versionNonce updated isDeleted lastCommittedPoint boundElements text'.split(' ');
+
+type Check = (value: unknown) => boolean;
+const isText: Check = (value) => typeof value === 'string';
+const isNumber: Check = Number.isFinite;
+const listOf =
+  (check: Check): Check =>
+  (value) =>
+    Array.isArray(value) && value.every(check);
+const all = (fields: string, check: Check) =>
+  Object.fromEntries(fields.split(' ').map((field) => [field, check]));
+
+const FIELDS: Record<string, Check> = {
+  ...all('index strokeColor backgroundColor originalText name link fileId frameId containerId', isText),
+  ...all('angle opacity strokeWidth roughness seed fontSize lineHeight', isNumber),
+  ...all('pressures scale', listOf(isNumber)),
+  groupIds: listOf(isText),
+  points: listOf(listOf(isNumber)),
+};
+
+const checked = new WeakMap<Properties, ExcalidrawElement | undefined>();
+
+/** Skips whatever is not a usable element, since any editor can put anything in the document. */
+export function toElements(shapes: Map<string, Properties>): Map<string, ExcalidrawElement> {
+  const elements = new Map<string, ExcalidrawElement>();
+  for (const [id, shape] of shapes) {
+    if (!checked.has(shape)) checked.set(shape, toElement(id, shape));
+    const element = checked.get(shape);
+    if (element) elements.set(id, element);
+  }
+  return elements;
+}
+
+function toElement(id: string, shape: Properties): ExcalidrawElement | undefined {
+  // Excalidraw fills in fields that are missing, but trusts the types of those that are there.
+  const fits = ([field, check]: [string, Check]) => shape[field] == null || check(shape[field]);
+  const isPlaced = [shape.x, shape.y, shape.width, shape.height].every(isNumber);
+  if (shape.id !== id || shape.isDeleted || !isPlaced || !Object.entries(FIELDS).every(fits)) return;
+  try {
+    const text = shape.type === 'text' && { text: shape.originalText };
+    const index = isIndex(shape.index) ? shape.index : null;
+    const copy = { ...structuredClone(omit(shape, NOT_STORED)), ...text, index };
+    return restoreElements([copy as ExcalidrawElement], null).find(({ isDeleted }) => !isDeleted);
+  } catch {
+    return;
+  }
+}
+
+export function toShape(element: ExcalidrawElement, scene: Map<string, ExcalidrawElement>): Properties {
+  // Excalidraw changes elements in place.
+  return structuredClone({ ...omit(element, NOT_STORED), ...noteArrowEnds(element, scene) });
+}
+
+/** Excalidraw throws unless the first letter gives the length of a whole part, and no fraction ends in 0. */
+function isIndex(index: unknown): boolean {
+  if (typeof index !== 'string' || !/^[B-Za-z][0-9A-Za-z]+$/.test(index)) return false;
+  const code = index.charCodeAt(0);
+  const whole = 2 + Math.max(code - 'a'.charCodeAt(0), 'Z'.charCodeAt(0) - code);
+  return index.length === whole || (index.length > whole && !index.endsWith('0'));
+}
+
+function omit(properties: Properties, names: string[]): Properties {
+  return Object.fromEntries(
+    Object.entries(properties).filter(([name, value]) => value !== undefined && !names.includes(name)),
+  );
+}

@@ -1,0 +1,140 @@
+// What every member works out alike from the stored shapes, and so nobody has to write or can disagree on:
+// their order, what is bound to each, where labels sit and where bound arrows end.
+
+import { restoreElements } from '@excalidraw/excalidraw';
+import type {
+  BoundElement,
+  ExcalidrawArrowElement,
+  ExcalidrawElement,
+  ExcalidrawTextElement,
+} from '@excalidraw/excalidraw/element/types';
+
+import type { Properties } from './store';
+
+type Point = [x: number, y: number];
+type Elements = Map<string, ExcalidrawElement>;
+
+/** An element as it is stored, and what its neighbours change about it. */
+export type Placed = [element: ExcalidrawElement, patch: Properties];
+
+const ENDS = [
+  ['startBinding', 0, 1],
+  ['endBinding', -1, -2],
+] as const;
+const LABEL_PADDING = 5;
+/** The share of a container's width and height that its label may use. */
+const LABEL_ROOM: Partial<Record<string, number>> = { rectangle: 1, ellipse: Math.SQRT1_2, diamond: 0.5 };
+const ALIGNMENTS: Partial<Record<string, number>> = { left: 0, top: 0, right: 1, bottom: 1 };
+
+/** Two people who draw at once choose the same index. */
+export function byDepth(a: { id: string; index: unknown }, b: { id: string; index: unknown }): number {
+  const [left, right] = a.index === b.index ? [a.id, b.id] : [String(a.index), String(b.index)];
+  return left < right ? -1 : 1;
+}
+
+export function place(elements: Elements): Placed[] {
+  const bound = new Map<string, BoundElement[]>();
+  const bind = (target: string, element: BoundElement) => {
+    const others = bound.get(target) ?? [];
+    if (others.at(-1)?.id !== element.id) bound.set(target, [...others, element]);
+  };
+  const placed = [...elements.values()].sort(byDepth).map((element): Placed => {
+    const { id, frameId } = element;
+    const patch: Properties = frameId && !elements.has(frameId) ? { frameId: null } : {};
+    if (element.type === 'text' && element.containerId) {
+      const container = elements.get(element.containerId);
+      if (!container || !(LABEL_ROOM[container.type] ?? container.type === 'arrow')) {
+        patch.containerId = null;
+      } else if (bound.get(container.id)?.some(({ type }) => type === 'text')) {
+        // Excalidraw shows one label. If two people made one at once, the other goes under the shape.
+        Object.assign(patch, { containerId: null, x: container.x, y: container.y + container.height + 10 });
+      } else {
+        bind(container.id, { id, type: 'text' });
+        const { type, x, y, width, height } = container;
+        patch.container = { type, x, y, width, height, angle: container.angle as number };
+      }
+    } else if (element.type === 'arrow') {
+      Object.assign(patch, followTargets(element as ExcalidrawArrowElement, elements));
+      for (const [end] of ENDS) {
+        const target = element[end]?.elementId ?? '';
+        if (elements.has(target)) bind(target, { id, type: 'arrow' });
+        else patch[end] = null;
+      }
+    }
+    return [element, patch];
+  });
+  for (const [{ id }, patch] of placed) patch.boundElements = bound.get(id) ?? [];
+  return placed;
+}
+
+/** Measures text, so it is the slow step. */
+export function finish([stored, { container, ...patch }]: Placed): ExcalidrawElement {
+  const element = { ...stored, ...patch };
+  return element.type === 'text' ? layOut(element, container as ExcalidrawElement | undefined) : element;
+}
+
+function layOut(text: ExcalidrawTextElement, container: ExcalidrawElement | undefined): ExcalidrawElement {
+  const around = container
+    ? [
+        {
+          ...container,
+          id: text.containerId,
+          points: [
+            [0, 0],
+            [1, 1],
+          ],
+        },
+      ]
+    : [];
+  const options = { repairBindings: true, refreshDimensions: true };
+  const [measured] = restoreElements([{ ...text }, ...(around as ExcalidrawElement[])], null, options);
+  const { text: wrapped, width, height } = measured as ExcalidrawTextElement;
+  const laidOut = { ...text, text: wrapped, width, height };
+  const room = container && LABEL_ROOM[container.type];
+  if (!room) return laidOut;
+  const offset = (outer: number, inner: number, alignment: string) =>
+    (outer - inner) / 2 + (outer * room - 2 * LABEL_PADDING - inner) * ((ALIGNMENTS[alignment] ?? 0.5) - 0.5);
+  const x = container.x + offset(container.width, width, text.textAlign);
+  const y = container.y + offset(container.height, height, text.verticalAlign);
+  return { ...laidOut, x, y, angle: container.angle };
+}
+
+/** Adds to each binding where the arrow ends, in shares of the target's size. */
+export function noteArrowEnds(arrow: ExcalidrawElement, scene: Elements): Properties {
+  const noted: Properties = {};
+  if (arrow.type !== 'arrow') return noted;
+  for (const [end, at] of ENDS) {
+    const [binding, point] = [arrow[end], (arrow.points as Point[]).at(at)];
+    const target = scene.get(binding?.elementId ?? '');
+    if (!target || !point) continue;
+    const share = (distance: number, size: number) => Math.round((distance / size) * 1e4) / 1e4;
+    const x = share(arrow.x + point[0] - target.x, target.width);
+    noted[end] = { ...binding, at: [x, share(arrow.y + point[1] - target.y, target.height)] };
+  }
+  return noted;
+}
+
+/** Moves an end whose target someone else has moved meanwhile. */
+function followTargets(arrow: ExcalidrawArrowElement, elements: Elements): Properties {
+  const points = (arrow.points as Point[]).map(([x, y]): Point => [arrow.x + x, arrow.y + y]);
+  let hasMoved = false;
+  for (const [end, at, beside] of ENDS) {
+    const { elementId = '', at: shares } = (arrow[end] ?? {}) as { elementId?: string; at?: Point };
+    const [target, point, next] = [elements.get(elementId), points.at(at), points.at(beside)];
+    if (!target || !point || !next || !Array.isArray(shares) || arrow.angle !== 0) continue;
+    const wanted: Point = [target.x + shares[0] * target.width, target.y + shares[1] * target.height];
+    if (!wanted.every(Number.isFinite) || Math.hypot(wanted[0] - point[0], wanted[1] - point[1]) < 1)
+      continue;
+    for (const axis of [0, 1] as const) {
+      const staysSquare = arrow.elbowed && points.length > 2 && Math.abs(next[axis] - point[axis]) < 1;
+      if (staysSquare) next[axis] = wanted[axis];
+      point[axis] = wanted[axis];
+    }
+    hasMoved = true;
+  }
+  if (!hasMoved) return {};
+  const [x, y] = points[0] as Point;
+  const span = (values: number[]) => Math.max(...values) - Math.min(...values);
+  const [width, height] = [span(points.map(([x]) => x)), span(points.map(([, y]) => y))];
+  return { x, y, width, height, points: points.map((point) => [point[0] - x, point[1] - y]) };
+}

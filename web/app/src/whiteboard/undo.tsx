@@ -1,0 +1,92 @@
+// Replaces Excalidraw's Undo and Redo with Yjs's. Excalidraw's own puts back whole values, which takes other
+// people's words out of a text, and it never hears of a pasted image.
+
+import { CaptureUpdateAction } from '@excalidraw/excalidraw';
+import type { ExcalidrawImperativeAPI } from '@excalidraw/excalidraw/types';
+import { useSyncExternalStore } from 'react';
+import type * as Y from 'yjs';
+
+import { hasFile } from './images';
+import { type ShapeBinding, inHand } from './shapes';
+
+/** Whatever follows one of these is a new step, unless the user is in the middle of a text or a line. */
+const STEP_STARTS = ['pointerdown', 'keydown', 'paste', 'drop'];
+const STACK_EVENTS = ['stack-item-added', 'stack-item-popped', 'stack-cleared'] as const;
+
+export function bindUndo(api: ExcalidrawImperativeAPI, doc: Y.Doc, shapes: ShapeBinding): () => void {
+  const { history } = shapes.store;
+  const isBusy = () => inHand(api.getAppState()).length > 0 || api.getAppState().cursorButton === 'down';
+  const startStep = () => {
+    if (isBusy()) return;
+    shapes.write();
+    history.stopCapturing();
+  };
+
+  /** An image that was pasted a moment ago is not in the document yet. */
+  const takeBackImage = () => {
+    const all = api.getSceneElementsIncludingDeleted();
+    const elements = all.filter(
+      (element) =>
+        element.type !== 'image' || hasFile(doc, element.fileId) || doc.getMap('shapes').has(element.id),
+    );
+    if (elements.length < all.length) api.updateScene({ elements, captureUpdate: CaptureUpdateAction.NEVER });
+    return elements.length < all.length;
+  };
+
+  const subscribe = (listener: () => void) => {
+    for (const event of STACK_EVENTS) history.on(event, listener);
+    return () => STACK_EVENTS.forEach((event) => history.off(event, listener));
+  };
+
+  for (const name of ['undo', 'redo'] as const) {
+    const label = name === 'undo' ? 'Undo' : 'Redo';
+    api.registerAction({
+      name,
+      label: `buttons.${name}`,
+      trackEvent: false,
+      keyTest: (event) => actionFor(event) === name,
+      perform: () => {
+        if (!isBusy() && !(name === 'undo' && takeBackImage())) history[name]();
+        return false;
+      },
+      PanelComponent: function StepButton({ updateData }) {
+        const isEmpty = useSyncExternalStore(subscribe, () => history[`${name}Stack`].length === 0);
+        return (
+          <button
+            type="button"
+            className="ToolIcon ToolIcon_type_button ToolIcon_size_medium ToolIcon--plain"
+            aria-label={label}
+            data-testid={`button-${name}`}
+            disabled={isEmpty}
+            onClick={() => updateData(null)}
+          >
+            <div className="ToolIcon__icon" aria-disabled={isEmpty}>
+              <svg
+                viewBox="0 0 20 20"
+                fill="none"
+                stroke="currentColor"
+                strokeWidth="1.25"
+                strokeLinecap="round"
+              >
+                <path
+                  d="M7 4 4 7l3 3M4 7h8a4 4 0 0 1 0 8H9"
+                  transform={name === 'redo' ? 'matrix(-1 0 0 1 20 0)' : undefined}
+                />
+              </svg>
+            </div>
+          </button>
+        );
+      },
+    });
+  }
+
+  for (const event of STEP_STARTS) addEventListener(event, startStep, true);
+  return () => STEP_STARTS.forEach((event) => removeEventListener(event, startStep, true));
+}
+
+function actionFor({ ctrlKey, metaKey, shiftKey, key, code }: KeyboardEvent | React.KeyboardEvent) {
+  // A keyboard without Latin letters has them by position.
+  const letter = /^[a-z]$/i.test(key) ? key.toUpperCase() : code.replace('Key', '');
+  if ((ctrlKey || metaKey) && letter === 'Z') return shiftKey ? 'redo' : 'undo';
+  return ctrlKey && letter === 'Y' ? 'redo' : undefined;
+}
