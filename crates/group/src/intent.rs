@@ -28,7 +28,7 @@ pub enum Action {
     AddDevice(KeyPackage),
     /// Seats the author, and adds its user with the link's role.
     Join { pass: LeafProof, package: KeyPackage },
-    /// Admins.
+    /// Admins. Like every loss of a seat by a device, it also ends the invite links that are open.
     RemoveUser(UserId),
     /// Admins, or the device's user. The device can never return to this group.
     RemoveDevice(DeviceId),
@@ -55,6 +55,8 @@ pub enum Action {
     /// Made by [`crate::Member::update_key`]. Checkpoints seat the author from `standby`, whose keys are as
     /// new as the update's.
     Rotate { update: KeyUpdate, standby: Box<KeyPackage> },
+    /// Admins. Ends only the links that the user made or joined by. If it has seen another, it can derive later keys.
+    RemoveUserKeepingLinks(UserId),
 }
 
 /// A new MLS leaf. Unlike an MLS Update proposal, it is good in any later epoch.
@@ -96,7 +98,7 @@ pub enum Reason {
     UnknownTarget,
     #[error("the group would be left without an admin")]
     LastAdmin,
-    #[error("the user was removed after this was asked")]
+    #[error("the group changed after this was asked, and it would undo that")]
     Superseded,
     #[error("the key package is malformed or wrongly signed")]
     BadKeyPackage,
@@ -122,8 +124,20 @@ impl Intent {
     /// `epoch` is the newest that the author knows. Resend the same record until it has an outcome or
     /// has expired: signing again makes another intent.
     pub fn sign(author: &Identity, group: GroupId, epoch: u64, action: Action, rng: &mut Rng) -> Intent {
-        let stream = StreamId(random_bytes(rng));
-        let header = Header { kind: Kind::Intent, epoch, author: author.device(), stream, sequence: 0 };
+        Intent::sign_as(author, group, epoch, action, StreamId(random_bytes(rng)))
+    }
+
+    /// `request` is a random name for what was asked. Every copy of the author's store signs it under that name,
+    /// and so can tell when another's intent has been decided.
+    pub fn sign_as(
+        author: &Identity,
+        group: GroupId,
+        epoch: u64,
+        action: Action,
+        request: StreamId,
+    ) -> Intent {
+        let header =
+            Header { kind: Kind::Intent, epoch, author: author.device(), stream: request, sequence: 0 };
         let body = encode(&action);
         let record = Record::author(&Topic::Intents(group), header, &body, &author.key).into();
         Intent { id: IntentId::of(&header, &body), group, header, action, record }
@@ -165,6 +179,10 @@ impl Intent {
 
     pub fn epoch(&self) -> u64 {
         self.header.epoch
+    }
+
+    pub fn request(&self) -> StreamId {
+        self.header.stream
     }
 
     pub fn action(&self) -> &Action {

@@ -37,7 +37,10 @@ pub use member::{Member, Status};
 pub use observer::Observer;
 pub use package::{KeyPackage, Keyring, PackageKind};
 pub use revocation::Revocation;
-pub use roster::{Access, AccessChange, Invite, Progress, Roster, Seat, SeatKind, Transition, WriteRight};
+pub use roster::{
+    Access, AccessChange, Effect, Invite, Payer, Progress, Roster, Seat, SeatKind, Subject, Transition,
+    WriteRight,
+};
 pub use value::{EpochHeader, EpochValue};
 
 /// The version of the rules. Every epoch names the one that it was made under.
@@ -50,4 +53,6 @@ pub const MAX_INTENTS_PER_EPOCH: usize = 4096;
 pub const MAX_INTENT_BYTES_PER_EPOCH: usize = 2 * 1024 * 1024;
 /// Devices, recovery keys and invite links in one group.
 pub const MAX_SEATS: usize = 5000;
+/// How many seats a user can take without an admin adding them.
+pub const MAX_SEATS_PER_USER: usize = 128;
 pub const MAX_TITLE_BYTES: usize = 1024;

@@ -1,13 +1,13 @@
 //! The checks on an epoch's value that members and relays share.
 
 use bytes::Bytes;
-use tessellate_wire::{DeviceId, Hash, decode, encode};
+use tessellate_wire::{Hash, decode, encode};
 
 use crate::error::require;
 use crate::mls::{Leaves, ParsedCommit, Public, in_batch_but_for_leaves};
 use crate::roster::{Decision, Draft};
 use crate::value::{Basis, Body, part_hash};
-use crate::{EpochValue, Error, Intent, KeyLink, Roster};
+use crate::{EpochHeader, EpochValue, Error, Intent, KeyLink, Roster};
 
 /// A value that keeps the roster's rules. Its commit has yet to pass MLS's.
 pub struct Step {
@@ -48,7 +48,7 @@ impl Step {
             let fresh_leaves = fresh.as_ref().map(Public::leaves);
             let leaves =
                 fresh_leaves.as_ref().or(leaves).ok_or(Error::Invalid("epoch 0 must found a group"))?;
-            let decision = decide(before, leaves, &body, header.committer, header.unix_s)?;
+            let decision = decide(before, leaves, &body, header)?;
             let commit = leaves.parse_commit(&body.commit, user, header.committer, &decision.changes)?;
             (decision, commit)
         };
@@ -84,14 +84,8 @@ impl Decision {
     }
 }
 
-fn decide(
-    before: &Roster,
-    leaves: &Leaves,
-    body: &Body,
-    committer: DeviceId,
-    unix_s: u64,
-) -> Result<Decision, Error> {
-    let mut draft = Draft::new(before, leaves, &body.basis, committer, unix_s)?;
+fn decide(before: &Roster, leaves: &Leaves, body: &Body, header: &EpochHeader) -> Result<Decision, Error> {
+    let mut draft = Draft::new(before, leaves, &body.basis, header.committer, header.unix_s, header.rules)?;
     for record in &body.intents {
         draft.decide(&Intent::parse(before.group(), record)?)?;
     }

@@ -30,7 +30,8 @@ pub struct EpochHeader {
     /// The hash of the value before.
     pub previous: Hash,
     pub committer: DeviceId,
-    /// The committer's clock, which is the only one that expiry is judged by.
+    /// The date by which expiry and allowances are judged. Relays vote only for one that is near their own,
+    /// except in epoch 0, which may be made offline.
     pub unix_s: u64,
     /// Starts a new MLS group for the same members. Epoch 0 is not a reset.
     pub is_reset: bool,

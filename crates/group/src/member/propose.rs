@@ -129,7 +129,7 @@ impl Member {
     ) -> Result<(EpochValue, Prepared), Error> {
         let committer = self.identity.device();
         let leaves = mls.leaves();
-        let mut draft = Draft::new(&self.roster, &leaves, &basis, committer, unix_s)?;
+        let mut draft = Draft::new(&self.roster, &leaves, &basis, committer, unix_s, RULES_VERSION)?;
         let decided: Vec<_> = intents.iter().filter(|intent| draft.decide(intent).is_ok()).collect();
         let fresh_root = self.fresh_root(decided.iter().copied());
         // Whoever resets may be a copy that was left behind, and the others must be able to follow.

@@ -4,9 +4,9 @@ use tessellate_wire::epoch::LeafProof;
 use tessellate_wire::identity::Credential;
 use tessellate_wire::{DeviceId, UserId};
 
-use super::{Draft, Invite, Seat, SeatKind};
+use super::{Draft, Invite, Seat, SeatKind, Subject};
 use crate::revocation::chain;
-use crate::{KeyPackage, MAX_SEATS, PackageKind, Reason, Revocation, Role};
+use crate::{KeyPackage, MAX_SEATS, MAX_SEATS_PER_USER, PackageKind, Reason, Revocation, Role};
 
 impl Draft<'_> {
     pub(super) fn seat_founder(&mut self, device: DeviceId, credential: &Credential) {
@@ -25,7 +25,7 @@ impl Draft<'_> {
         let is_new = self.roster.role(user).is_none();
         if is_new {
             self.check_newcomer(user, known_epoch)?;
-            self.roster.users.insert(user, role);
+            self.give_role(user, role);
             // Devices lost before the user joined must not be able to seat themselves later.
             let is_sound =
                 |revocation: &&Revocation| revocation.user() == user && self.roster.honours(revocation);
@@ -83,7 +83,7 @@ impl Draft<'_> {
             self.check_newcomer(user, link.joined.saturating_sub(1))?;
         }
         self.seat_member(package)?.invited_by = Some(pass.leaf);
-        self.roster.users.insert(user, self.roster.role(user).unwrap_or(invite.role));
+        self.give_role(user, self.roster.role(user).unwrap_or(invite.role));
         Ok(())
     }
 
@@ -103,7 +103,15 @@ impl Draft<'_> {
             package.device().filter(|_| package.kind == PackageKind::Invite).ok_or(Reason::BadKeyPackage)?;
         self.seat(package, SeatKind::Invite)?;
         self.roster.invites.insert(link, invite);
+        self.note_change(Subject::Link(link));
         Ok(())
+    }
+
+    /// No member can fill the group with devices of its own.
+    pub(super) fn check_room_for_device(&self, package: &KeyPackage) -> Result<(), Reason> {
+        let others =
+            self.roster.seats_of(package.credential.user).filter(|(seat, _)| Some(*seat) != package.device());
+        if self.rules < 3 || others.count() < MAX_SEATS_PER_USER { Ok(()) } else { Err(Reason::TooLarge) }
     }
 
     /// Whoever did not know of a user's removal cannot undo it.

@@ -23,7 +23,10 @@ impl Draft<'_> {
     pub(super) fn seat_all_again(&mut self, brought: &[KeyPackage]) -> Result<(), Error> {
         // The Welcome is of no use to the committer's backups. Its update would leave them behind anyway.
         require(self.is_committer_updating, "a checkpoint's committer updates its own key")?;
-        require(!self.roster.is_deleted && brought.len() <= self.before.seats.len(), "a useless checkpoint")?;
+        require(
+            !self.roster.is_deleted() && brought.len() <= self.before.seats.len(),
+            "a useless checkpoint",
+        )?;
         let brought: Map<_, _> =
             brought.iter().filter_map(|package| Some((package.device()?, package))).collect();
         let is_due =

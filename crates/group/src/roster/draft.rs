@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use tessellate_wire::{DeviceId, Map, UserId, encode};
 
 use super::checkpoint::MAX_STANDBY_BYTES;
-use super::{Access, AccessChange, Progress, Roster, Seat, SeatKind, Transition, WriteSpan};
+use super::{
+    Access, AccessChange, Effect, Payer, Progress, Roster, Seat, SeatKind, Subject, Transition, WriteSpan,
+};
 use crate::error::require;
 use crate::history::MAX_SHARED_LINKS;
 use crate::mls::{Leaves, NewLeaf, TreeChanges};
@@ -21,9 +23,11 @@ pub struct Draft<'a> {
     pub(super) roster: Roster,
     pub(super) leaves: &'a Leaves<'a>,
     pub(super) unix_s: u64,
+    /// The version of the rules that the epoch is made under.
+    pub(super) rules: u16,
     pub(super) committer: DeviceId,
     is_committer_a_device: bool,
-    is_reset: bool,
+    pub(super) is_reset: bool,
     /// For a checkpoint: the packages that it brings.
     checkpoint: Option<&'a [KeyPackage]>,
     /// Seats whose present leaf goes.
@@ -35,6 +39,13 @@ pub struct Draft<'a> {
     pub(super) is_committer_updating: bool,
     links: Vec<KeyLink>,
     outcomes: Vec<(IntentId, Outcome)>,
+    effects: Vec<Effect>,
+    /// By the intent that is being decided.
+    pub(super) changed: Vec<Subject>,
+    pub(super) ended_links: Vec<DeviceId>,
+    pub(super) charged: BTreeSet<Payer>,
+    /// A reset's cost covers one request of its committer's for a new leaf.
+    pub(super) has_rejoined_free: bool,
     intent_bytes: usize,
 }
 
@@ -60,8 +71,10 @@ impl<'a> Draft<'a> {
         basis: &'a Basis,
         committer: DeviceId,
         unix_s: u64,
+        rules: u16,
     ) -> Result<Draft<'a>, Error> {
-        require(!before.is_deleted, "the group is deleted")?;
+        require(rules >= before.oldest_rules(), "the epoch goes back to older rules")?;
+        require(!before.is_deleted(), "the group is deleted")?;
         require(
             matches!(basis, Basis::Founding { .. }) == (before.epochs == 0),
             "only epoch 0 founds a group",
@@ -71,6 +84,7 @@ impl<'a> Draft<'a> {
             roster: before.clone(),
             leaves,
             unix_s,
+            rules,
             committer,
             is_committer_a_device: before.seat(committer).is_none_or(|seat| seat.kind == SeatKind::Device),
             is_reset: matches!(basis, Basis::Reset { .. }),
@@ -83,8 +97,19 @@ impl<'a> Draft<'a> {
             is_committer_updating: false,
             links: Vec::new(),
             outcomes: Vec::new(),
+            effects: Vec::new(),
+            changed: Vec::new(),
+            ended_links: Vec::new(),
+            charged: BTreeSet::new(),
+            has_rejoined_free: false,
             intent_bytes: 0,
         };
+        if rules >= 3 {
+            draft.roster.standing.extension.get_or_insert_default().rules = rules;
+        }
+        if draft.is_reset {
+            draft.charge_reset()?;
+        }
         match basis {
             Basis::Previous => {}
             Basis::Founding { founder, actions, .. } => {
@@ -120,14 +145,20 @@ impl<'a> Draft<'a> {
         let only_seats = matches!(intent.action(), Action::Join { .. } | Action::AddDevice(_));
         require(self.is_committer_a_device || only_seats, "a link or recovery key commits only joins")?;
         require(!self.roster.would_unseat(intent, self.committer), "a device cannot commit its own removal")?;
+        self.charge(intent)?;
 
-        let outcome = match self.apply(intent.author(), intent.epoch(), intent.action()) {
+        let applied = self
+            .check_precedence(intent)
+            .and_then(|()| self.apply(intent.author(), intent.epoch(), intent.action()));
+        let outcome = match applied {
             Ok(left_out) => Outcome::Committed { left_out },
             Err(reason) => Outcome::Refused(reason),
         };
         self.intent_bytes = intent_bytes;
         self.roster.decided.insert(key, outcome.clone());
         self.outcomes.push((intent.id(), outcome));
+        let changed = std::mem::take(&mut self.changed);
+        self.effects.push(Effect { author: intent.author(), request: intent.request(), changed });
         Ok(())
     }
 
@@ -153,11 +184,14 @@ impl<'a> Draft<'a> {
             std::mem::take(&mut self.added).into_values().map(|leaf| (leaf.proposal, committer_index)),
         );
 
+        self.close_settled_accounts();
         let access = self.record_access();
         let mends_keys = self.is_reset || !rekeyed.is_empty() || !self.links.is_empty();
         let transition = Transition {
             epoch: self.before.epochs,
             outcomes: self.outcomes,
+            effects: self.effects,
+            ended_links: self.ended_links,
             access,
             is_checkpoint,
             mends_keys,
@@ -187,7 +221,7 @@ impl<'a> Draft<'a> {
         known_epoch: u64,
         action: &Action,
     ) -> Result<Vec<(DeviceId, Reason)>, Reason> {
-        if self.roster.is_deleted {
+        if self.roster.is_deleted() {
             return Err(Reason::Deleted);
         }
         match action {
@@ -195,12 +229,16 @@ impl<'a> Draft<'a> {
                 self.roster.authorise(author, Role::Admin)?;
                 return self.add_user(*user, *role, packages, revocations, known_epoch);
             }
-            Action::AddDevice(package) => self.add_device(author, package)?,
+            Action::AddDevice(package) => {
+                self.check_room_for_device(package)?;
+                self.add_device(author, package)?
+            }
             Action::Join { pass, package } => self.join(author, pass, package)?,
             Action::CreateInvite { package, role, expires_unix_s } => {
                 self.create_invite(author, package, *role, *expires_unix_s)?
             }
             Action::RemoveUser(_)
+            | Action::RemoveUserKeepingLinks(_)
             | Action::RemoveDevice(_)
             | Action::Revoke(_)
             | Action::Leave
@@ -228,26 +266,31 @@ impl<'a> Draft<'a> {
                     return Err(Reason::TooLarge);
                 }
                 self.roster.title = Some((*epoch, sealed.clone()));
+                self.note_change(Subject::Title);
             }
             Action::Delete => {
                 self.roster.authorise(author, Role::Admin)?;
-                self.roster.is_deleted = true;
+                self.roster.standing.is_deleted = true;
             }
         }
         Ok(Vec::new())
     }
 
     fn set_role(&mut self, author: DeviceId, user: UserId, role: Role) -> Result<(), Reason> {
-        self.roster.authorise(author, Role::Admin)?;
-        self.roster.role(user).ok_or(Reason::UnknownTarget)?;
+        let asker = self.roster.authorise(author, Role::Admin)?;
+        let held = self.roster.role(user).ok_or(Reason::UnknownTarget)?;
         if role < Role::Admin {
             self.roster.keep_an_admin_besides(user)?;
             // Otherwise a demoted admin could go on letting people in.
             let is_theirs = |device| self.roster.seat(device).is_some_and(|seat| seat.user == user);
             let links = self.roster.invites().filter(|(_, invite)| is_theirs(invite.created_by));
-            self.unseat(links.map(|(link, _)| link).collect());
+            self.take_away(links.map(|(link, _)| link).collect());
         }
-        self.roster.users.insert(user, role);
+        // An admin must not fend off its demotion by confirming its own role.
+        if asker != user || role != held {
+            self.note_change(Subject::Role(user));
+        }
+        self.give_role(user, role);
         self.given_roles.insert(user);
         Ok(())
     }
@@ -343,7 +386,7 @@ impl<'a> Draft<'a> {
         let (old, epoch) = (self.before, self.before.epochs);
         let new = &self.roster;
         let is_touched = |(device, seat): &(DeviceId, &Seat)| {
-            new.is_deleted || self.dropped.contains(device) || self.given_roles.contains(&seat.user)
+            new.is_deleted() || self.dropped.contains(device) || self.given_roles.contains(&seat.user)
         };
         let newcomers = new.seats().filter(|(_, seat)| seat.joined == epoch);
         let seats = old.seats().filter(is_touched).chain(newcomers);
@@ -382,5 +425,8 @@ impl Roster {
         let links = self.invites.keys().filter_map(|link| self.seats.get(link));
         let oldest_threat = links.map(|seat| seat.joined).fold(oldest_open, u64::min);
         self.removed_in.retain(|_, removed_in| *removed_in >= oldest_threat);
+        if let Some(extension) = &mut self.standing.extension {
+            extension.changed_in.retain(|_, changed_in| *changed_in >= oldest_open);
+        }
     }
 }

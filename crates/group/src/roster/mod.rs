@@ -1,18 +1,24 @@
 //! Who is in a group, and who was.
 
 mod admission;
+mod allowance;
 mod checkpoint;
 mod draft;
+mod extension;
+mod precedence;
 mod removal;
 mod sorted;
 
 use std::collections::BTreeMap;
 
+pub use allowance::Payer;
 use bytes::Bytes;
 pub(crate) use draft::{Decision, Draft};
+use extension::{Extension, Standing};
+pub use precedence::Subject;
 use serde::{Deserialize, Serialize};
 use sorted::SortedMap;
-use tessellate_wire::{DeviceId, GroupId, Hash, UserId};
+use tessellate_wire::{DeviceId, GroupId, Hash, StreamId, UserId};
 
 use crate::history::HistoryDigest;
 use crate::revocation::{Revoked, chain};
@@ -27,7 +33,7 @@ pub struct Roster {
     fingerprint: Hash,
     last_committer: Option<DeviceId>,
     last_revocation: u64,
-    is_deleted: bool,
+    standing: Standing,
     users: SortedMap<UserId, Role>,
     seats: SortedMap<DeviceId, Seat>,
     invites: BTreeMap<DeviceId, Invite>,
@@ -118,11 +124,23 @@ pub enum Progress {
 pub struct Transition {
     pub epoch: u64,
     pub outcomes: Vec<(IntentId, Outcome)>,
+    /// What each of those intents did, in the same order.
+    pub effects: Vec<Effect>,
+    /// The invite links that intents ended. Those that expired are not among them.
+    pub ended_links: Vec<DeviceId>,
     /// A change from `Access::None` is a newcomer, who needs this epoch's Welcome.
     pub access: Vec<AccessChange>,
     pub is_checkpoint: bool,
     /// It gave a seat a new leaf or shared old keys, as follows when a key update leaves a copy behind.
     pub mends_keys: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Effect {
+    pub author: DeviceId,
+    /// See [`Intent::sign_as`].
+    pub request: StreamId,
+    pub changed: Vec<Subject>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -157,7 +175,12 @@ impl Roster {
     }
 
     pub fn is_deleted(&self) -> bool {
-        self.is_deleted
+        self.standing.is_deleted
+    }
+
+    /// The oldest version of the rules that the next epoch may name.
+    pub fn oldest_rules(&self) -> u16 {
+        self.extension().map_or(1, |extension| extension.rules)
     }
 
     /// The newest epoch that took the right to read or write from any device, or zero.
@@ -191,7 +214,7 @@ impl Roster {
 
     pub fn access(&self, device: DeviceId) -> Access {
         match self.seat(device) {
-            Some(seat) if !self.is_deleted => match (seat.kind, self.role(seat.user)) {
+            Some(seat) if !self.is_deleted() => match (seat.kind, self.role(seat.user)) {
                 (SeatKind::Device, Some(Role::Editor | Role::Admin)) => Access::Write,
                 (SeatKind::Device, _) => Access::Read,
                 _ => Access::Epochs,
@@ -224,7 +247,7 @@ impl Roster {
         match self.decided.get(&(intent.epoch(), intent.id())) {
             Some(outcome) => Progress::Decided(outcome.clone()),
             None if intent.epoch() > self.epoch() => Progress::Early,
-            None if self.is_deleted || intent.epoch() < self.oldest_open_epoch() => Progress::Expired,
+            None if self.is_deleted() || intent.epoch() < self.oldest_open_epoch() => Progress::Expired,
             None => Progress::Waiting,
         }
     }
@@ -245,13 +268,13 @@ impl Roster {
             Action::Revoke(revocation) => self.removal_by_revocation(revocation).is_ok(),
             _ => false,
         };
-        !self.is_deleted && (self.access(author) >= Access::Read || is_entitled())
+        !self.is_deleted() && (self.access(author) >= Access::Read || is_entitled())
     }
 
     /// Whether committing the intent now would remove `device`, which therefore cannot commit it.
     pub fn would_unseat(&self, intent: &Intent, device: DeviceId) -> bool {
         // Working out a removal reads every seat.
-        let is_of_another_user = matches!(intent.action(), Action::RemoveUser(user)
+        let is_of_another_user = matches!(intent.action(), Action::RemoveUser(user) | Action::RemoveUserKeepingLinks(user)
             if self.seat(device).is_none_or(|seat| seat.user != *user));
         !is_of_another_user
             && matches!(self.removal(intent.author(), intent.action()), Some(Ok(removal)) if removal.seats.contains(&device))
@@ -265,7 +288,7 @@ impl Roster {
             fingerprint: Hash::ZERO,
             last_committer: None,
             last_revocation: 0,
-            is_deleted: false,
+            standing: Standing::default(),
             users: SortedMap::new(),
             seats: SortedMap::new(),
             invites: BTreeMap::new(),
@@ -286,6 +309,10 @@ impl Roster {
     pub(crate) fn settle(&mut self, value: &EpochValue) {
         self.group = value.group();
         self.fingerprint = value.hash();
+    }
+
+    fn extension(&self) -> Option<&Extension> {
+        self.standing.extension.as_ref()
     }
 
     fn oldest_open_epoch(&self) -> u64 {

@@ -2,7 +2,7 @@
 
 use tessellate_wire::{DeviceId, UserId};
 
-use super::{Draft, Roster, Seat, SeatKind};
+use super::{Draft, Roster, Seat, SeatKind, Subject};
 use crate::revocation::{Revoked, chain};
 use crate::{Action, Reason, Revocation, Role};
 
@@ -16,6 +16,8 @@ pub(super) struct Removal {
     pub seats: Vec<DeviceId>,
     user: Option<UserId>,
     revoked: Option<(UserId, Revoked)>,
+    /// Whoever goes may have seen any link, whose secret would open later epochs.
+    ends_links: bool,
 }
 
 impl Roster {
@@ -25,6 +27,9 @@ impl Roster {
             Action::RemoveUser(user) => {
                 self.authorise(author, Role::Admin).and_then(|_| self.removal_of_user(*user))
             }
+            Action::RemoveUserKeepingLinks(user) => self
+                .authorise(author, Role::Admin)
+                .and_then(|_| Ok(Removal { ends_links: false, ..self.removal_of_user(*user)? })),
             Action::Leave => self.authorise(author, Role::Viewer).and_then(|user| self.removal_of_user(user)),
             Action::RemoveDevice(device) => self.removal_of_device(author, *device),
             Action::Revoke(revocation) => self.removal_by_revocation(revocation),
@@ -54,7 +59,7 @@ impl Roster {
         self.role(user).ok_or(Reason::UnknownTarget)?;
         self.keep_an_admin_besides(user)?;
         let seats = self.seats_of(user).map(|(device, _)| device).collect();
-        Ok(Removal { seats, user: Some(user), revoked: None })
+        Ok(Removal { seats, user: Some(user), revoked: None, ends_links: true })
     }
 
     fn removal_of_device(&self, author: DeviceId, device: DeviceId) -> Result<Removal, Reason> {
@@ -84,22 +89,35 @@ impl Roster {
         if seats.is_empty() && revoked.len() > MAX_REVOKED_PER_USER {
             return Err(Reason::TooLarge);
         }
-        Ok(Removal { seats, user: None, revoked: Some((user, revoked)) })
+        Ok(Removal { ends_links: !seats.is_empty(), seats, user: None, revoked: Some((user, revoked)) })
     }
 
-    fn seats_of(&self, user: UserId) -> impl Iterator<Item = (DeviceId, &Seat)> {
+    pub(super) fn seats_of(&self, user: UserId) -> impl Iterator<Item = (DeviceId, &Seat)> {
         self.seats().filter(move |(_, seat)| seat.user == user)
     }
 }
 
 impl Draft<'_> {
-    pub(super) fn remove(&mut self, removal: Removal) {
+    pub(super) fn remove(&mut self, mut removal: Removal) {
         if let Some(user) = removal.user {
             self.roster.users.remove(&user);
             self.roster.removed_in.insert(user, self.before.epochs);
+            self.note_change(Subject::Removal(user));
         }
         self.roster.revoked.extend(removal.revoked);
-        self.unseat(removal.seats);
+        if removal.ends_links {
+            self.note_change(Subject::EndOfLinks);
+            let links = self.roster.invites().map(|(link, _)| link);
+            removal.seats.extend(links.filter(|_| self.rules >= 3));
+        }
+        self.take_away(removal.seats);
+    }
+
+    /// Unseats them at an intent's request, and notes the links that end.
+    pub(super) fn take_away(&mut self, seats: Vec<DeviceId>) {
+        let open: Vec<_> = self.roster.invites().map(|(link, _)| link).collect();
+        self.unseat(seats);
+        self.ended_links.extend(open.into_iter().filter(|link| !self.roster.invites.contains_key(link)));
     }
 
     pub(super) fn evict_expired_invites(&mut self) {

@@ -50,7 +50,7 @@ fn a_relay_cannot_reuse_or_forge_a_pass() {
 
 #[test]
 fn a_link_stops_working_when_it_expires_or_is_revoked() {
-    let mut world = World::new(1);
+    let mut world = World { epoch_length_s: 0, ..World::new(1) };
     let expiry = world.unix_s + 60;
     let (expiring, revoked) = (invite(&mut world, FOUNDER, Some(expiry)), invite(&mut world, FOUNDER, None));
     let (guest, holder) = (world.new_user(), world.hold(revoked.seat()));
@@ -70,11 +70,29 @@ fn a_removed_user_keeps_no_link_that_lets_it_back() {
     let guest = world.new_user();
     assert_eq!(world.decide(guest, join(&world, &used, guest)), COMMITTED);
     let demotion = Action::SetRole { user: world.user(2), role: Editor };
-    let intents = [world.remove(FOUNDER, 1), world.remove(FOUNDER, guest), world.ask(FOUNDER, demotion)];
+    let [first, second] = [1, guest].map(|who| Action::RemoveUserKeepingLinks(world.user(who)));
+    let intents = [first, second, demotion].map(|action| world.ask(FOUNDER, action));
     world.commit(FOUNDER, &intents);
 
     for link in [made, of_demoted, used] {
         assert!(world.roster().seat(link.id()).is_none());
     }
     assert_eq!(world.decide(guest, join(&world, &seen, guest)), Refused(Reason::Superseded));
+}
+
+#[test]
+fn whoever_loses_a_seat_derives_no_later_key_from_a_link_that_it_saw() {
+    for way in 0..3 {
+        let mut world = World::with(&[Editor]);
+        let link = invite(&mut world, FOUNDER, None);
+        let seen = world.hold(link.seat());
+        let loss = match way {
+            0 => world.remove(FOUNDER, 1),
+            1 => world.ask(1, Action::Leave),
+            _ => world.ask(FOUNDER, Action::RemoveDevice(world.id(1))),
+        };
+        let value = world.propose(FOUNDER, &[loss]).unwrap();
+        assert_eq!(world.choose(&value).ended_links, [link.id()]);
+        assert_eq!(world.member(seen).key(world.roster().epoch()), None);
+    }
 }

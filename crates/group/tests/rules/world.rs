@@ -21,6 +21,8 @@ pub struct Device {
 pub struct World {
     pub rng: Rng,
     pub unix_s: u64,
+    /// How far the date moves with each epoch. The default keeps every user within its allowance.
+    pub epoch_length_s: u64,
     pub devices: Vec<Device>,
     pub user_keys: BTreeMap<UserId, SecretKey>,
     pub relay: Observer,
@@ -47,7 +49,15 @@ impl World {
         founder.member = Some(member);
         let (relay, _) = Observer::genesis(&value).unwrap();
         let user_keys = [(founder.identity.user(), user_key)].into();
-        World { rng, unix_s, devices: vec![founder], user_keys, relay, chosen: vec![value] }
+        World {
+            rng,
+            unix_s,
+            epoch_length_s: 30,
+            devices: vec![founder],
+            user_keys,
+            relay,
+            chosen: vec![value],
+        }
     }
 
     /// The founder, then a user with one device for each role.
@@ -186,6 +196,7 @@ impl World {
         }
         self.relay = relay;
         self.chosen.push(value);
+        self.unix_s += self.epoch_length_s;
         transition
     }
 

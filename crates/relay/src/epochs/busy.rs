@@ -100,6 +100,7 @@ impl<H: Host> Group<'_, H> {
         self.tend_release();
         self.tend_pages();
         self.tend_welcomes();
+        self.tend_holds();
         self.tend_turns();
     }
 

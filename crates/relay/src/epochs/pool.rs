@@ -1,21 +1,28 @@
 //! Intents that wait for a commit. Every relay has them all, and gives them only to a committer.
+//!
+//! One whose payer has spent its allowance of changes is *held*: no committer hears of it until its time comes.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessellate_group::{INTENT_WINDOW_EPOCHS, Intent, IntentId, Progress};
+use tessellate_group::{INTENT_WINDOW_EPOCHS, Intent, IntentId, Payer, Progress, Roster};
 use tessellate_storage::Store;
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Authored, Record};
-use tessellate_wire::{DeviceId, GroupId, Refusal, Set, Time};
+use tessellate_wire::{GroupId, Refusal, Set, Time};
 
 use super::busy::Group;
 use super::{Caller, Host, rows};
 
 /// What devices may fill. Peers may add as much again, since each admits on its own.
 const MAX_POOL_BYTES: usize = 16 << 20;
-/// A device's share, so that one member cannot keep out the intent that removes it.
-const MAX_AUTHOR_BYTES: usize = MAX_POOL_BYTES / 2;
+/// Each payer has a share, so that no member can keep out the intent that removes it.
+const BULK_SHARE: Size = Size { intents: usize::MAX, bytes: MAX_POOL_BYTES / 2 };
+const MEMBER_SHARE: Size = Size { intents: 64, bytes: 128 << 10 };
+/// What a device may still ask to have removed when its user's share is full.
+const REMOVALS_PAST_SHARE: usize = 4;
+/// A committer's date may be this far behind the relay's.
+const DATE_MARGIN_S: u64 = 2;
 /// Intents that name an epoch unknown here may never become valid, so they get only a little room.
 const MAX_EARLY_BYTES: usize = 1 << 20;
 const PROMPT_BYTES: usize = 512 * 1024;
@@ -30,23 +37,46 @@ pub struct Pool {
     entries: BTreeMap<u64, Entry>,
     ids: Set<IntentId>,
     bytes: usize,
-    author_bytes: BTreeMap<DeviceId, usize>,
+    shares: BTreeMap<Payer, Size>,
+    /// When to look again at what must be held.
+    holds_end: Option<Time>,
     /// Checked on admission and about to be stored, so that its signature is checked only once.
     admitted: Option<Intent>,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Size {
+    intents: usize,
+    bytes: usize,
+}
+
 struct Entry {
     intent: Intent,
+    /// `None` until a roster has been consulted.
+    payer: Option<Payer>,
+    is_held: bool,
     since: Time,
     epochs_missed: u32,
     is_prompted: bool,
+}
+
+impl Entry {
+    fn new(intent: Intent, since: Time) -> Entry {
+        Entry { intent, payer: None, is_held: false, since, epochs_missed: 0, is_prompted: false }
+    }
+
+    fn can_be_in(&self, slot: u64) -> bool {
+        !self.is_held && self.intent.epoch() < slot
+    }
 }
 
 impl Pool {
     pub fn load(store: &dyn Store, group: GroupId, now: Time) -> Pool {
         let mut pool = Pool::default();
         for (place, record) in rows::INTENTS.of_group(store, group) {
-            pool.insert(place, Intent::parse(group, &record).expect("it parsed before it was stored"), now);
+            let intent = Intent::parse(group, &record).expect("it parsed before it was stored");
+            pool.insert(place, Entry::new(intent, now));
+            pool.holds_end = Some(now);
         }
         pool
     }
@@ -57,7 +87,7 @@ impl Pool {
 
     /// The intents that can be committed in `slot`, oldest first, each with when it came.
     pub fn waiting(&self, slot: u64) -> impl Iterator<Item = (&Intent, Time)> {
-        let entries = self.entries.values().filter(move |entry| entry.intent.epoch() < slot);
+        let entries = self.entries.values().filter(move |entry| entry.can_be_in(slot));
         entries.map(|entry| (&entry.intent, entry.since))
     }
 
@@ -66,16 +96,14 @@ impl Pool {
     }
 
     pub fn unprompted(&self, slot: u64) -> impl Iterator<Item = &Intent> {
-        let intents = self.entries.values().filter(|entry| !entry.is_prompted).map(|entry| &entry.intent);
-        intents.filter(move |intent| intent.epoch() < slot)
+        let entries = self.entries.values().filter(move |entry| !entry.is_prompted && entry.can_be_in(slot));
+        entries.map(|entry| &entry.intent)
     }
 
     /// One prompt's worth of the intents that the committer has not been given.
     pub fn take_unprompted(&mut self, slot: u64) -> Records {
         let mut buffer = Vec::new();
-        for entry in
-            self.entries.values_mut().filter(|entry| !entry.is_prompted && entry.intent.epoch() < slot)
-        {
+        for entry in self.entries.values_mut().filter(|entry| !entry.is_prompted && entry.can_be_in(slot)) {
             if buffer.len() >= PROMPT_BYTES {
                 break;
             }
@@ -96,11 +124,23 @@ impl Pool {
         found
     }
 
-    fn insert(&mut self, place: u64, intent: Intent, now: Time) {
-        self.ids.insert(intent.id());
-        self.bytes += intent.record().len();
-        *self.author_bytes.entry(intent.author()).or_default() += intent.record().len();
-        self.entries.insert(place, Entry { intent, since: now, epochs_missed: 0, is_prompted: false });
+    fn insert(&mut self, place: u64, entry: Entry) {
+        let bytes = entry.intent.record().len();
+        self.ids.insert(entry.intent.id());
+        self.bytes += bytes;
+        if let Some(share) = entry.payer.map(|payer| self.shares.entry(payer).or_default()) {
+            *share = Size { intents: share.intents + 1, bytes: share.bytes + bytes };
+        }
+        self.entries.insert(place, entry);
+    }
+
+    fn has_room_for(&self, intent: &Intent, roster: &Roster) -> bool {
+        let payer = roster.payer(intent);
+        let used = self.shares.get(&payer).copied().unwrap_or_default();
+        let share = if payer.asks_in_bulk { BULK_SHARE } else { MEMBER_SHARE };
+        let of_author = self.entries.values().filter(|entry| entry.intent.author() == intent.author());
+        self.bytes < MAX_POOL_BYTES && used.intents < share.intents && used.bytes < share.bytes
+            || roster.frees_a_seat(intent) && of_author.count() < REMOVALS_PAST_SHARE
     }
 }
 
@@ -121,10 +161,7 @@ impl<H: Host> Group<'_, H> {
             self.probe();
             return Err(Refusal::NotMember { epoch: self.newest() });
         }
-        let pool = &self.pool;
-        let is_full = pool.bytes >= MAX_POOL_BYTES
-            || pool.author_bytes.get(&intent.author()) >= Some(&MAX_AUTHOR_BYTES);
-        if is_full && !pool.ids.contains(&intent.id()) {
+        if !self.pool.ids.contains(&intent.id()) && !self.pool.has_room_for(&intent, &roster) {
             return Err(Refusal::TooFast { retry_ms: RETRY_MS });
         }
         self.note_submission(caller);
@@ -146,46 +183,78 @@ impl<H: Host> Group<'_, H> {
         };
         let admitted = self.pool.admitted.take().filter(is_same);
         let Ok(intent) = admitted.map_or_else(|| Intent::from_authored(self.id, record), Ok) else { return };
-        if !self.may_be_decided(&intent) {
+        let mut entry = Entry::new(intent, self.now);
+        if !self.assess(&mut entry) {
             return;
         }
+        let intent = &entry.intent;
         let place = self.pool.entries.last_key_value().map_or(0, |(last, _)| last + 1);
         if self.pool.is_empty() {
             rows::ATTENTION.put(self.host.store(), self.id, &(), &());
         }
         rows::INTENTS.put(self.host.store(), self.id, &intent.id(), &(place, intent.record().clone()));
-        self.busy.pool.insert(place, intent, self.now);
+        self.busy.pool.insert(place, entry);
     }
 
     /// Drops what the newest epoch has decided or let expire.
     pub fn review_pool(&mut self) {
+        let decided_slot = self.slot().saturating_sub(1);
+        let missed = self.pool.entries.values_mut().filter(|entry| entry.can_be_in(decided_slot));
+        missed.for_each(|entry| entry.epochs_missed += 1);
+        self.assess_all();
+    }
+
+    /// Lets go of the held intents whose time has come.
+    pub fn tend_holds(&mut self) {
+        if self.pool.holds_end.is_some_and(|at| at <= self.now) {
+            let waiting = self.pool.waiting(self.slot()).count();
+            self.assess_all();
+            if self.pool.waiting(self.slot()).count() > waiting {
+                self.handle_wanted();
+            }
+        }
+        self.pool.holds_end.into_iter().for_each(|at| self.wake_by(at));
+    }
+
+    fn assess_all(&mut self) {
         let pool = std::mem::take(&mut self.pool);
         let had_intents = !pool.is_empty();
-        for (place, entry) in pool.entries {
-            if !self.may_be_decided(&entry.intent) {
+        for (place, mut entry) in pool.entries {
+            if !self.assess(&mut entry) {
                 rows::INTENTS.delete(self.host.store(), self.id, &entry.intent.id());
                 self.note_decided(entry.intent.author());
                 continue;
             }
-            let was_waiting = entry.intent.epoch().saturating_add(1) < self.slot();
-            self.pool.insert(place, entry.intent, entry.since);
-            let kept = self.pool.entries.get_mut(&place).expect("just inserted");
-            kept.is_prompted = entry.is_prompted;
-            kept.epochs_missed = entry.epochs_missed + u32::from(was_waiting);
+            self.pool.insert(place, entry);
         }
         if had_intents && self.pool.is_empty() && !self.is_forked {
             rows::ATTENTION.delete(self.host.store(), self.id, &());
         }
     }
 
-    fn may_be_decided(&mut self, intent: &Intent) -> bool {
-        self.roster().is_none_or(|roster| {
-            !roster.is_deleted() && matches!(roster.progress(intent), Progress::Waiting | Progress::Early)
-        })
+    /// Finds who pays for the intent and whether it is held. Returns whether it is worth keeping.
+    fn assess(&mut self, entry: &mut Entry) -> bool {
+        let Some(roster) = self.roster() else { return true };
+        match roster.progress(&entry.intent) {
+            Progress::Waiting if !roster.is_deleted() => {}
+            progress => return progress == Progress::Early && !roster.is_deleted(),
+        }
+        let (payer, unix_s) = (roster.payer(&entry.intent), self.host.clock().unix_s);
+        let wait_s = roster.wait_s(payer, &entry.intent, unix_s.saturating_sub(DATE_MARGIN_S));
+        entry.payer = Some(payer);
+        if std::mem::replace(&mut entry.is_held, wait_s > 0) || entry.is_held {
+            (entry.since, entry.epochs_missed, entry.is_prompted) = (self.now, 0, false);
+        }
+        if entry.is_held {
+            let end = self.now + Duration::from_secs(wait_s);
+            self.pool.holds_end = self.pool.holds_end.into_iter().chain([end]).min();
+        }
+        // What a removed member has left behind would otherwise go on making epochs.
+        !entry.is_held || roster.admits(&entry.intent)
     }
 
     fn room_for_early(&self) -> usize {
-        let waiting = self.pool.waiting(self.slot()).map(|(intent, _)| intent.record().len());
-        waiting.sum::<usize>() + MAX_EARLY_BYTES
+        let timely = self.pool.entries.values().filter(|entry| entry.intent.epoch() < self.slot());
+        timely.map(|entry| entry.intent.record().len()).sum::<usize>() + MAX_EARLY_BYTES
     }
 }

@@ -236,8 +236,12 @@ impl Replica {
     pub fn commit(&mut self, host: &mut dyn Host, style: Style) -> Option<Time> {
         let (roster, seat) = (self.member.roster(), self.committer.seat());
         let turn = self.committer.turn.as_mut().filter(|turn| turn.epoch <= roster.epoch())?;
+        let unix_s = host.clock().unix_s;
+        let may_be_held = !matches!(style, Style::Reset(_)) && roster.has_spent_allowances(unix_s);
         turn.intents.retain(|intent| {
-            let is_open = matches!(roster.progress(intent), Progress::Waiting | Progress::Early);
+            // The relay prompts again with one that has to wait.
+            let is_held = may_be_held && roster.wait_s(roster.payer(intent), intent, unix_s) > 0;
+            let is_open = !is_held && matches!(roster.progress(intent), Progress::Waiting | Progress::Early);
             if !is_open {
                 turn.known.remove(&intent.id());
             }

@@ -1,0 +1,139 @@
+//! How fast each user may change a group.
+//!
+//! A change costs seconds, and a user may be ten minutes in debt. An intent beyond that waits: refusing it would
+//! take an epoch too. The accounts are in the roster and run on the epochs' dates, so committers and relays agree
+//! on them, and no committer can exempt itself.
+
+use tessellate_wire::UserId;
+
+use super::{Draft, Roster};
+use crate::error::require;
+use crate::{Action, Error, Intent, Role};
+
+const MOST_DEBT_S: u64 = 600;
+/// Of each intent of a viewer or an editor.
+const INTENT_COST_S: u64 = 10;
+/// Of all that an admin or a link's holders ask in one epoch, so that onboarding is not slowed.
+const EPOCH_COST_S: u64 = 1;
+/// A reset can make every other member ask for a new leaf.
+const RESET_COSTS: u64 = 3;
+/// Pays for the intents whose authors have no right to ask. No key has this id.
+const OUTSIDERS: UserId = UserId([0; 32]);
+
+/// Whose allowance an intent draws on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Payer {
+    user: UserId,
+    /// It is an admin or a link, and pays by the epoch.
+    pub asks_in_bulk: bool,
+}
+
+impl Payer {
+    pub fn is_outsider(&self) -> bool {
+        self.user == OUTSIDERS
+    }
+
+    fn cost_s(&self) -> u64 {
+        if self.asks_in_bulk { EPOCH_COST_S } else { INTENT_COST_S }
+    }
+}
+
+impl Roster {
+    pub fn payer(&self, intent: &Intent) -> Payer {
+        let user = match (self.seat(intent.author()), intent.action()) {
+            (Some(seat), _) => Some(seat.user),
+            // Nobody must be able to spend another's allowance.
+            _ if !self.admits(intent) => None,
+            (_, Action::Join { pass, .. }) => match self.seat(pass.leaf) {
+                Some(link) => return Payer { user: link.user, asks_in_bulk: true },
+                None => None,
+            },
+            (_, Action::AddDevice(package)) => Some(package.credential.user),
+            _ => None,
+        };
+        self.payer_of(user.unwrap_or(OUTSIDERS))
+    }
+
+    /// How many seconds from the date `unix_s` the intent must wait for its payer's allowance.
+    pub fn wait_s(&self, payer: Payer, intent: &Intent, unix_s: u64) -> u64 {
+        let wait_s = self.overdraft_s(payer, unix_s);
+        if wait_s > 0 && self.frees_a_seat(intent) { 0 } else { wait_s }
+    }
+
+    /// If not, no intent must wait.
+    pub fn has_spent_allowances(&self, unix_s: u64) -> bool {
+        let users = self.extension().into_iter().flat_map(|extension| extension.spent_until.keys());
+        users.copied().any(|user| self.overdraft_s(Payer { user, asks_in_bulk: false }, unix_s) > 0)
+    }
+
+    /// Such an intent never waits, or a thief could put off its own revocation by spending its user's allowance.
+    /// There can be no more of them than there were adds.
+    pub fn frees_a_seat(&self, intent: &Intent) -> bool {
+        matches!(self.removal(intent.author(), intent.action()), Some(Ok(removal)) if !removal.seats.is_empty())
+    }
+
+    fn payer_of(&self, user: UserId) -> Payer {
+        Payer { user, asks_in_bulk: self.role(user) == Some(Role::Admin) }
+    }
+
+    fn overdraft_s(&self, payer: Payer, unix_s: u64) -> u64 {
+        (self.debt_s(payer, unix_s) + payer.cost_s()).saturating_sub(MOST_DEBT_S)
+    }
+
+    fn debt_s(&self, payer: Payer, unix_s: u64) -> u64 {
+        let until = self.extension().and_then(|extension| extension.spent_until.get(&payer.user));
+        until.filter(|until| is_near(**until, unix_s)).map_or(0, |until| until.saturating_sub(unix_s))
+    }
+}
+
+impl Draft<'_> {
+    /// After an error the draft is unchanged.
+    pub(super) fn charge(&mut self, intent: &Intent) -> Result<(), Error> {
+        let is_in_own_reset = self.is_reset
+            && intent.author() == self.committer
+            && matches!(intent.action(), Action::Rejoin(_))
+            && !std::mem::replace(&mut self.has_rejoined_free, true);
+        if self.rules < 3 || is_in_own_reset {
+            return Ok(());
+        }
+        let payer = self.before.payer(intent);
+        if !(payer.asks_in_bulk && self.charged.contains(&payer)) {
+            require(
+                self.roster.wait_s(payer, intent, self.unix_s) == 0,
+                "a user changes the group too often",
+            )?;
+            self.spend(payer, payer.cost_s());
+        }
+        Ok(())
+    }
+
+    pub(super) fn charge_reset(&mut self) -> Result<(), Error> {
+        let Some(seat) = self.before.seat(self.committer) else { return Ok(()) };
+        let payer = self.before.payer_of(seat.user);
+        require(self.roster.overdraft_s(payer, self.unix_s) == 0, "a user resets the group too often")?;
+        self.spend(payer, RESET_COSTS * payer.cost_s());
+        Ok(())
+    }
+
+    pub(super) fn close_settled_accounts(&mut self) {
+        if let Some(extension) = &mut self.roster.standing.extension {
+            extension.spent_until.retain(|_, until| is_near(*until, self.unix_s));
+        }
+    }
+
+    fn spend(&mut self, payer: Payer, cost_s: u64) {
+        let debt_s = self.roster.debt_s(payer, self.unix_s);
+        // Removals add nothing to a full debt.
+        let debt_s = if debt_s < MOST_DEBT_S { debt_s + cost_s } else { debt_s };
+        if let Some(extension) = &mut self.roster.standing.extension {
+            extension.spent_until.insert(payer.user, self.unix_s.saturating_add(debt_s));
+        }
+        self.charged.insert(payer);
+    }
+}
+
+/// The margin is wider than committers can move the date. A debt beyond it dates from a time when most relays'
+/// clocks were wrong, and must not last.
+fn is_near(spent_until: u64, unix_s: u64) -> bool {
+    spent_until.abs_diff(unix_s) < 2 * MOST_DEBT_S
+}

@@ -1,0 +1,58 @@
+//! What rosters hold from rules version 3 on.
+//!
+//! Earlier epochs name their rosters by hash, so those must encode as they always did. The extension therefore
+//! shares a place with `is_deleted`, whose byte has values to spare.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::UserId;
+
+use super::Subject;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Encoded", into = "Encoded")]
+pub(crate) struct Standing {
+    pub is_deleted: bool,
+    /// `None` until the group's first epoch under version 3.
+    pub extension: Option<Extension>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Extension {
+    /// Of the newest epoch. No later one may name an older version.
+    pub rules: u16,
+    /// The epoch of each subject's latest change, while an intent from before it could be decided.
+    pub changed_in: BTreeMap<Subject, u64>,
+    /// The date up to which each user has spent its allowance of changes.
+    pub spent_until: BTreeMap<UserId, u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Encoded {
+    Live,
+    Deleted,
+    Extended { is_deleted: bool, extension: Extension },
+}
+
+impl From<Standing> for Encoded {
+    fn from(Standing { is_deleted, extension }: Standing) -> Encoded {
+        match extension {
+            Some(extension) => Encoded::Extended { is_deleted, extension },
+            None if is_deleted => Encoded::Deleted,
+            None => Encoded::Live,
+        }
+    }
+}
+
+impl From<Encoded> for Standing {
+    fn from(encoded: Encoded) -> Standing {
+        match encoded {
+            Encoded::Live => Standing::default(),
+            Encoded::Deleted => Standing { is_deleted: true, extension: None },
+            Encoded::Extended { is_deleted, extension } => {
+                Standing { is_deleted, extension: Some(extension) }
+            }
+        }
+    }
+}

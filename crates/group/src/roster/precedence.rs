@@ -1,0 +1,123 @@
+//! A change is bound to what its author knew, and gives way to any later change that it would undo.
+//!
+//! The roster applies this from the epoch that an intent names. Before that, the author applies it itself, to
+//! each epoch that it enters between asking and signing.
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::{DeviceId, UserId};
+
+use super::{Draft, Roster};
+use crate::{Action, Intent, Reason, Role};
+
+/// Something that an epoch can change, and that a change asked before it must not undo.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Subject {
+    Admission(UserId),
+    Removal(UserId),
+    Role(UserId),
+    /// The user's loss of this role's rights.
+    Demotion(UserId, Role),
+    Title,
+    /// The making of this link.
+    Link(DeviceId),
+    AnyAdmission,
+    /// Any removal that ends the open links.
+    EndOfLinks,
+}
+
+impl Action {
+    /// The subjects whose change supersedes this action. Changes to keys and devices have none: a key update
+    /// names the leaf that it replaces, and a revocation is final.
+    pub fn gives_way_to(&self, asker: UserId) -> Vec<Subject> {
+        let Some(needed) = self.needed_role() else { return Vec::new() };
+        let mut subjects = vec![Subject::Admission(asker), Subject::Demotion(asker, needed)];
+        match self {
+            Action::Add { user, .. } => subjects.push(Subject::Removal(*user)),
+            Action::RemoveUser(user) | Action::RemoveUserKeepingLinks(user) => {
+                subjects.push(Subject::Admission(*user))
+            }
+            Action::SetRole { user, .. } => {
+                subjects.extend([Subject::Admission(*user), Subject::Role(*user)])
+            }
+            Action::SetTitle { .. } => subjects.push(Subject::Title),
+            // Its secret exists from the asking on, so whoever has gone since may have seen it.
+            Action::CreateInvite { package, .. } => {
+                subjects.extend(package.device().map(Subject::Link).into_iter().chain([Subject::EndOfLinks]))
+            }
+            Action::Delete => subjects.push(Subject::AnyAdmission),
+            _ => {}
+        }
+        subjects
+    }
+
+    /// For the actions that can be superseded.
+    fn needed_role(&self) -> Option<Role> {
+        match self {
+            Action::Add { .. }
+            | Action::RemoveUser(_)
+            | Action::RemoveUserKeepingLinks(_)
+            | Action::SetRole { .. }
+            | Action::CreateInvite { .. }
+            | Action::Delete => Some(Role::Admin),
+            Action::SetTitle { .. } => Some(Role::Editor),
+            Action::Leave => Some(Role::Viewer),
+            _ => None,
+        }
+    }
+}
+
+impl Roster {
+    /// Whether an epoch after `known` has changed the subject. Exact only if the roster [`Self::remembers`] that far.
+    pub fn has_changed_since(&self, subject: Subject, known: u64) -> bool {
+        let changed_in = match subject {
+            Subject::Removal(user) => self.removed_in.get(&user),
+            _ => self.extension().and_then(|extension| extension.changed_in.get(&subject)),
+        };
+        changed_in.is_some_and(|epoch| *epoch > known)
+    }
+
+    /// Whether it holds every change after the epoch `known`.
+    pub fn remembers(&self, known: u64) -> bool {
+        known.saturating_add(1) >= self.oldest_open_epoch()
+    }
+}
+
+impl Draft<'_> {
+    /// An author who lacks the right is left to be refused for that.
+    pub(super) fn check_precedence(&self, intent: &Intent) -> Result<(), Reason> {
+        let (roster, action) = (&self.roster, intent.action());
+        let asker = action.needed_role().and_then(|role| roster.authorise(intent.author(), role).ok());
+        let subjects = asker.filter(|_| self.rules >= 3).map(|asker| action.gives_way_to(asker));
+        match subjects.into_iter().flatten().any(|subject| roster.has_changed_since(subject, intent.epoch()))
+        {
+            true => Err(Reason::Superseded),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn note_change(&mut self, subject: Subject) {
+        self.changed.push(subject);
+        let epoch = self.before.epochs;
+        // No intent is older than epoch 0, and removals have a record of their own.
+        if let Some(extension) = &mut self.roster.standing.extension
+            && epoch > 0
+            && !matches!(subject, Subject::Removal(_))
+        {
+            extension.changed_in.insert(subject, epoch);
+        }
+    }
+
+    /// Gives a user, new or not, its role.
+    pub(super) fn give_role(&mut self, user: UserId, role: Role) {
+        match self.roster.role(user) {
+            None => [Subject::Admission(user), Subject::AnyAdmission]
+                .into_iter()
+                .for_each(|subject| self.note_change(subject)),
+            Some(held) => [Role::Editor, Role::Admin]
+                .into_iter()
+                .filter(|lost| role < *lost && *lost <= held)
+                .for_each(|lost| self.note_change(Subject::Demotion(user, lost))),
+        }
+        self.roster.users.insert(user, role);
+    }
+}
