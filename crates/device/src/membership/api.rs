@@ -28,6 +28,7 @@ pub enum Change {
         users: Vec<UserId>,
         role: Role,
     },
+    /// Also ends the invite links that are open, since the user may have seen them.
     Remove {
         user: UserId,
     },
@@ -46,6 +47,10 @@ pub enum Change {
     /// No device can commit its own removal, so this waits until another member is online.
     Leave,
     Delete,
+    /// Ends only the links that the user made or joined by. If it has seen another, it can derive later keys.
+    RemoveKeepingLinks {
+        user: UserId,
+    },
 }
 
 /// Names a change until its [`Event::Outcome`], across restarts.

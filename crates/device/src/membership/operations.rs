@@ -64,7 +64,12 @@ impl Membership {
                 }
                 return self.pursue(host, group, users.into_iter().map(|user| Goal::Add { user, role }));
             }
-            Change::Remove { user } if user == self.identity().user() => Goal::Act(Action::Leave),
+            Change::Remove { user } | Change::RemoveKeepingLinks { user }
+                if user == self.identity().user() =>
+            {
+                Goal::Act(Action::Leave)
+            }
+            Change::RemoveKeepingLinks { user } => Goal::Act(Action::RemoveUserKeepingLinks(user)),
             Change::Remove { user } => Goal::Act(Action::RemoveUser(user)),
             Change::SetRole { user, role } => Goal::Act(Action::SetRole { user, role }),
             Change::SetTitle { title } => check_title(&title).map(|()| Goal::SetTitle(title))?,

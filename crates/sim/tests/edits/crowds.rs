@@ -132,21 +132,25 @@ fn a_device_that_was_offline_dials_its_boards_gateway_first() {
 
 #[test]
 fn a_device_keeps_its_place_in_a_queue_and_then_goes_to_its_boards_gateway() {
-    let mut world = World::with(Setup { owners: [4; 5], ..Setup::new(1) });
-    let ([ann, _], group) = team(&mut world);
-    let gateway = |world: &World| match world.device(ann).connectivity() {
+    let gateway = |world: &World, ann: Dev| match world.device(ann).connectivity() {
         Connectivity::Online { node, .. } => node,
         other => panic!("it is {other:?}"),
     };
-    let (first, best) = (gateway(&world), world.federation().owner(relay(0), group.shard()));
-    assert_ne!(first, best);
+    // One time in four, the device is there from the start.
+    let mut starts = (1..20).map(|seed| {
+        let mut world = World::with(Setup { owners: [4; 5], ..Setup::new(seed) });
+        let ([ann, _], group) = team(&mut world);
+        let (first, best) = (gateway(&world, ann), world.federation().owner(relay(0), group.shard()));
+        (world, ann, first, best)
+    });
+    let (mut world, ann, first, best) = starts.find(|(.., first, best)| first != best).unwrap();
     world.inject(Packet {
         from: first.into(),
         to: ann.into(),
         message: Message::ToDevice(ToDevice::Crowded),
     });
-    assert!(!world.run_within(Duration::from_secs(14), |world| gateway(world) != first));
-    assert!(world.run_within(Duration::from_secs(20), |world| gateway(world) == best));
+    assert!(!world.run_within(Duration::from_secs(14), |world| gateway(world, ann) != first));
+    assert!(world.run_within(Duration::from_secs(20), |world| gateway(world, ann) == best));
 }
 
 #[test]

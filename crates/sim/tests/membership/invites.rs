@@ -97,7 +97,7 @@ fn a_link_does_not_bring_back_a_removed_user() {
         let needless = accept(&mut world, bob, &link);
         world.await_outcome(bob, needless).unwrap();
         world.kill(bob);
-        world.commit(ann, group, world.removing(bob));
+        world.commit(ann, group, Change::RemoveKeepingLinks { user: world.user(bob) });
         world.start(bob);
         if knows_of_removal {
             world.run_until("it hears of its removal", |world| !world.is_member(bob, group));

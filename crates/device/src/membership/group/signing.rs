@@ -118,7 +118,12 @@ impl Group {
 impl Goal {
     fn subject(&self, own_user: UserId) -> Option<Subject> {
         Some(match self {
-            Goal::Add { user, .. } | Goal::Act(Action::RemoveUser(user) | Action::SetRole { user, .. }) => {
+            Goal::Add { user, .. }
+            | Goal::Act(
+                Action::RemoveUser(user)
+                | Action::RemoveUserKeepingLinks(user)
+                | Action::SetRole { user, .. },
+            ) => {
                 if *user == own_user {
                     Subject::Everything
                 } else {
