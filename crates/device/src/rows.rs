@@ -20,11 +20,15 @@ pub(crate) enum Table {
     /// By group: the little that stays in memory.
     Groups = b'G',
     Keyring = b'K',
+    /// By group and invite: the secrets of the links that this device made.
+    Links = b'L',
     /// By group: its MLS state and roster, at most a few stored epochs behind.
     Members = b'M',
     NextId = b'N',
     /// By digest: mail that is not saved yet.
     Posts = b'P',
+    /// By change id: what was asked, and the outcome once there is one.
+    Ledger = b'Q',
     /// By group: its first epoch, until that is certified.
     Genesis = b'V',
     /// By group and id: the intents that this device has made or has yet to make.

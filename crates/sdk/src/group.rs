@@ -135,6 +135,17 @@ impl Group {
         self.change(Change::Delete)
     }
 
+    /// Erases a group that was left or deleted from this device: its board, attachments, refused edits and keys.
+    /// Drop its [`Board`] first.
+    pub fn clear(&self) -> Result<()> {
+        self.client.shared.act(|state| {
+            if state.open_boards.contains_key(&self.id) {
+                return Err(membership::Error::Invalid("the group's board is still open".into()).into());
+            }
+            Ok(state.device.clear_group(self.id)?)
+        })
+    }
+
     /// Whoever holds the link can [join](Client::join), from when the change commits until it expires.
     pub fn create_invite(&self, role: Role, valid_for: Duration) -> Result<(InviteLink, Pending)> {
         // The clock counts whole seconds, and the present one is partly over.
@@ -144,6 +155,11 @@ impl Group {
 
     pub fn invites(&self) -> Result<Vec<InviteInfo>> {
         self.client.with_membership(|membership, host| Ok(membership.invites(host, self.id)))
+    }
+
+    /// The link itself, if this device made it and it is open or waiting to be.
+    pub fn invite_link(&self, invite: DeviceId) -> Result<Option<InviteLink>> {
+        self.client.with_membership(|membership, host| Ok(membership.invite_link(host, self.id, invite)))
     }
 
     /// Those who have joined by the link stay.

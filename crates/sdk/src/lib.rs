@@ -12,6 +12,7 @@
 //! `examples/notes.rs` is a whole program.
 
 mod board;
+mod changes;
 mod client;
 mod driver;
 mod error;
@@ -29,8 +30,8 @@ pub use link::{Dialer, Socket};
 pub use options::Options;
 pub use storage::{MemoryStorage, SqliteStorage, Storage};
 pub use tessellate_device::membership::{
-    Committed, DeviceInfo, Enrolment, Event as MembershipEvent, GroupInfo, InviteInfo, InviteLink, LinkCode,
-    MemberInfo, RecoveryKey, Role, Status,
+    Asked, Change, ChangeId, ChangeInfo, Committed, DeviceInfo, Enrolment, Event as MembershipEvent,
+    GroupInfo, InviteInfo, InviteLink, LinkCode, MemberInfo, RecoveryKey, Refused, Role, Status,
 };
 pub use tessellate_device::{
     Batch, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Event, Store, StoreError,

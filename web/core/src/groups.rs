@@ -24,15 +24,17 @@ enum Request {
 #[wasm_bindgen]
 impl Core {
     pub fn groups(&self) -> Result<JsValue> {
-        to_js(&self.device.membership().groups().map(views::Group::from).collect::<Vec<_>>())
+        to_js(&self.device.membership().confirmed_groups().map(views::Group::from).collect::<Vec<_>>())
     }
 
-    /// Since the last call. Not every change to the list has an event.
+    /// Whether `groups` or `changes` differ since the last call. Not every difference has an event.
     #[wasm_bindgen(js_name = haveGroupsChanged)]
     pub fn have_groups_changed(&mut self) -> bool {
-        let have_changed = !self.device.membership().groups().eq(&self.listed_groups);
+        let (membership, (groups, changes)) = (self.device.membership(), &mut self.listed);
+        let have_changed = !membership.confirmed_groups().eq(&*groups) || !membership.changes().eq(&*changes);
         if have_changed {
-            self.listed_groups = self.device.membership().groups().cloned().collect();
+            *groups = membership.confirmed_groups().cloned().collect();
+            *changes = membership.changes().cloned().collect();
         }
         have_changed
     }
@@ -47,6 +49,19 @@ impl Core {
         let group = group.parse()?;
         let invites = self.device.with_membership(|membership, host| membership.invites(host, group));
         to_js(&invites.into_iter().map(views::Invite::from).collect::<Vec<_>>())
+    }
+
+    #[wasm_bindgen(js_name = inviteSecret)]
+    pub fn invite_secret(&mut self, group: &str, invite: &str) -> Result<Option<String>> {
+        let (group, invite) = (group.parse()?, invite.parse()?);
+        let link =
+            self.device.with_membership(|membership, host| membership.invite_link(host, group, invite));
+        Ok(link.map(|link| link.to_string()))
+    }
+
+    #[wasm_bindgen(js_name = clearGroup)]
+    pub fn clear_group(&mut self, group: &str) -> Result<()> {
+        Ok(self.device.clear_group(group.parse()?)?)
     }
 
     pub fn devices(&self) -> Result<JsValue> {

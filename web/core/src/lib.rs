@@ -1,6 +1,7 @@
 //! The device core, for the worker in `client/src/worker`. Ids cross as hexadecimal text.
 
 mod boards;
+mod changes;
 mod document;
 mod groups;
 mod store;
@@ -10,7 +11,7 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use serde::{Deserialize, Serialize};
-use tessellate_device::membership::{Enrolment, GroupInfo, RecoveryKey};
+use tessellate_device::membership::{ChangeInfo, Enrolment, GroupInfo, RecoveryKey};
 use tessellate_device::{Config, ConnectionId, Device};
 use tessellate_trust::{FederationFile, parse_token};
 use tessellate_wire::{Clock, Rng, Time};
@@ -25,7 +26,8 @@ type Result<T> = std::result::Result<T, JsError>;
 pub struct Core {
     device: Device<MirroredStore, YjsDocument>,
     recovery_key: Option<String>,
-    listed_groups: Vec<GroupInfo>,
+    /// As the tabs were last told.
+    listed: (Vec<GroupInfo>, Vec<ChangeInfo>),
 }
 
 #[derive(Deserialize)]
@@ -68,7 +70,7 @@ impl Core {
         let store = MirroredStore::load(rows)?;
         if !store.is_empty() {
             let device = Device::open(config, store, clock())?;
-            return Ok(Core { device, recovery_key: None, listed_groups: Vec::new() });
+            return Ok(Core { device, recovery_key: None, listed: Default::default() });
         }
         let (enrolment, recovery_key) = match (options.link_code, options.recovery_key) {
             (Some(code), _) => (Enrolment::Link(code.parse()?), None),
@@ -79,7 +81,7 @@ impl Core {
             }
         };
         let device = Device::create(config, store, enrolment, clock())?;
-        Ok(Core { device, recovery_key, listed_groups: Vec::new() })
+        Ok(Core { device, recovery_key, listed: Default::default() })
     }
 
     /// Only for a user who was made just now, and only once.

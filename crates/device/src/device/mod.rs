@@ -2,6 +2,7 @@
 
 mod backstage;
 mod boards;
+mod clearing;
 mod inbound;
 mod turn;
 

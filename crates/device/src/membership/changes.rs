@@ -10,11 +10,13 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Hash, Refusal, Topic, UserId};
 
-use super::{ChangeId, Committed, Event, Host, Refused};
+use super::ledger::Ledger;
+use super::{Asked, ChangeId, Committed, Event, Host, Refused};
 use crate::rows::Table;
 
 #[derive(Default)]
 pub(super) struct Changes {
+    pub ledger: Ledger,
     open: BTreeMap<ChangeId, Progress>,
     posts: BTreeMap<Hash, (Topic, Option<ChangeId>)>,
     next_id: u64,
@@ -52,8 +54,10 @@ struct Progress {
 
 impl Changes {
     pub fn open(host: &dyn Host) -> Changes {
+        let open: BTreeMap<ChangeId, Progress> = host.rows().all(Table::Changes).into_iter().collect();
         Changes {
-            open: host.rows().all(Table::Changes).into_iter().collect(),
+            ledger: Ledger::open(host, open.iter().map(|(change, progress)| (*change, progress.group))),
+            open,
             posts: host.rows().all(Table::Posts).into_iter().collect(),
             next_id: host.rows().get(&Table::NextId.key()).unwrap_or(0),
         }
@@ -66,8 +70,9 @@ impl Changes {
     }
 
     /// The caller adds at least one part in the same turn.
-    pub fn start(&mut self, host: &mut dyn Host, group: Option<GroupId>) -> ChangeId {
+    pub fn start(&mut self, host: &mut dyn Host, group: Option<GroupId>, asked: Asked) -> ChangeId {
         let change = ChangeId(self.next_id(host));
+        self.ledger.start(host, change, group, asked);
         host.sync_rows();
         self.open.insert(change, Progress { group, ..Progress::default() });
         change
@@ -88,9 +93,11 @@ impl Changes {
             return None;
         }
         host.rows_mut().delete(Table::Changes.of(&change));
-        host.sync_rows();
         let progress = self.open.remove(&change)?;
-        Some(Event::Outcome { change, group: progress.group, result: progress.result() })
+        let (group, result) = (progress.group, progress.result());
+        self.ledger.end(host, change, result.clone());
+        host.sync_rows();
+        Some(Event::Outcome { change, group, result })
     }
 
     /// Sends mail, as a part of `change` if there is one.

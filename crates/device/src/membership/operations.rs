@@ -9,7 +9,7 @@ use tessellate_wire::{DeviceId, GroupId, UserId};
 
 use super::account::sign_mail;
 use super::group::{Context, Goal, Group};
-use super::{Change, ChangeId, Error, Host, InviteLink, LinkCode, Lookup, Membership, Role, Status};
+use super::{Asked, Change, ChangeId, Error, Host, InviteLink, LinkCode, Lookup, Membership, Role, Status};
 
 impl Membership {
     /// The board can be edited at once. The change ends when the relays have certified the group.
@@ -38,7 +38,7 @@ impl Membership {
         let context = &mut self.shared.with(host);
         let (mut group, unseated) = Group::create(context, title, members)?;
         let id = group.id();
-        let change = context.changes.start(context.host, Some(id));
+        let change = context.changes.start(context.host, Some(id), Asked::CreateGroup);
         group.wish(context, Goal::Create, Some(change));
         if !title.is_empty() {
             group.wish(context, Goal::SetTitle(title.into()), Some(change));
@@ -56,18 +56,27 @@ impl Membership {
         group: GroupId,
         change: Change,
     ) -> Result<ChangeId, Error> {
+        let change = match change {
+            Change::Remove { user } | Change::RemoveKeepingLinks { user }
+                if user == self.identity().user() =>
+            {
+                Change::Leave
+            }
+            change => change,
+        };
+        let asked = Asked::Change(change.clone());
         let goal = match change {
             Change::Add { users, role } => {
                 let users: BTreeSet<_> = users.into_iter().collect();
                 if !(1..=MAX_SEATS).contains(&users.len()) {
                     return Err(Error::Invalid(format!("an add must name 1 to {MAX_SEATS} users")));
                 }
-                return self.pursue(host, group, users.into_iter().map(|user| Goal::Add { user, role }));
-            }
-            Change::Remove { user } | Change::RemoveKeepingLinks { user }
-                if user == self.identity().user() =>
-            {
-                Goal::Act(Action::Leave)
+                return self.pursue(
+                    host,
+                    group,
+                    asked,
+                    users.into_iter().map(|user| Goal::Add { user, role }),
+                );
             }
             Change::RemoveKeepingLinks { user } => Goal::Act(Action::RemoveUserKeepingLinks(user)),
             Change::Remove { user } => Goal::Act(Action::RemoveUser(user)),
@@ -78,7 +87,7 @@ impl Membership {
             Change::Leave => Goal::Act(Action::Leave),
             Change::Delete => Goal::Act(Action::Delete),
         };
-        self.pursue(host, group, [goal])
+        self.pursue(host, group, asked, [goal])
     }
 
     /// The link works once the change has committed.
@@ -90,7 +99,10 @@ impl Membership {
         expires_unix_s: u64,
     ) -> Result<(InviteLink, ChangeId), Error> {
         let (link, action) = InviteLink::create(group, role, Some(expires_unix_s), host.rng());
-        Ok((link, self.pursue(host, group, [Goal::Act(action)])?))
+        let asked = Asked::CreateInvite { invite: link.id(), role, expires_unix_s };
+        let change = self.pursue(host, group, asked, [Goal::Act(action)])?;
+        self.keep_link(host, &link);
+        Ok((link, change))
     }
 
     /// Needs no member to be online.
@@ -100,7 +112,7 @@ impl Membership {
             return Err(Error::Forked);
         }
         let context = &mut self.shared.with(host);
-        let change = context.changes.start(context.host, Some(link.group));
+        let change = context.changes.start(context.host, Some(link.group), Asked::Join);
         group.wish(context, Goal::Join(link.clone()), Some(change));
         Ok(change)
     }
@@ -129,7 +141,7 @@ impl Membership {
         }
         let context = &mut self.shared.with(host);
         let revocation = context.account.revocation_of(device)?;
-        let change = context.changes.start(context.host, None);
+        let change = context.changes.start(context.host, None, Asked::RevokeDevice { device });
         for group in self.groups.touch_where(Group::is_seated) {
             group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
         }
@@ -147,6 +159,19 @@ impl Membership {
         self.groups.touch_or_add(group).sync();
     }
 
+    /// Forgets a group that the device has left, or that was deleted. The caller erases its rows.
+    pub(crate) fn clear_group(&mut self, host: &mut impl Host, group: GroupId) -> Result<(), Error> {
+        let Some(status) = self.group(group).map(|info| info.status) else { return Ok(()) };
+        if !matches!(status, Status::Removed | Status::Deleted) || self.shared.changes.count_in(group) > 0 {
+            return Err(Error::Invalid("only a group that was left or deleted can be cleared".into()));
+        }
+        self.groups.touch(group).into_iter().for_each(Group::clear);
+        let ended: Vec<_> =
+            self.changes().filter(|info| info.group == Some(group)).map(|info| info.id).collect();
+        ended.into_iter().for_each(|change| self.dismiss_change(host, change));
+        Ok(())
+    }
+
     /// Answered by [`super::Event::Enforced`], if the relay can be reached.
     pub fn ask_enforced(&mut self, host: &mut impl Host, group: GroupId, epoch: u64) {
         host.send(Request::Epoch { group, request: EpochRequest::AskEnforced { epoch } });
@@ -156,6 +181,7 @@ impl Membership {
         &mut self,
         host: &mut dyn Host,
         id: GroupId,
+        asked: Asked,
         goals: impl IntoIterator<Item = Goal>,
     ) -> Result<ChangeId, Error> {
         let group = self.groups.touch(id).ok_or(Error::NotMember)?;
@@ -163,7 +189,7 @@ impl Membership {
             return Err(if group.info().status == Status::Forked { Error::Forked } else { Error::NotMember });
         }
         let context = &mut self.shared.with(host);
-        let change = context.changes.start(context.host, Some(id));
+        let change = context.changes.start(context.host, Some(id), asked);
         goals.into_iter().for_each(|goal| group.wish(context, goal, Some(change)));
         Ok(change)
     }

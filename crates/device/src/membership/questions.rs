@@ -9,8 +9,15 @@ use super::group::Group;
 use super::{Authority, ContentKey, DeviceInfo, GroupInfo, Host, InviteInfo, MemberInfo, Membership};
 
 impl Membership {
+    /// A new device reads the invitations to groups that its user left long ago. Each is listed as
+    /// [`Status::Joining`](super::Status::Joining) only until relays deny it.
     pub fn groups(&self) -> impl Iterator<Item = &GroupInfo> {
-        self.groups.iter().map(Group::info)
+        self.groups.iter().filter(|group| !group.is_cleared() && !group.is_invited_in_vain()).map(Group::info)
+    }
+
+    /// The groups to show a person: without invitations that no relay has borne out yet.
+    pub fn confirmed_groups(&self) -> impl Iterator<Item = &GroupInfo> {
+        self.groups.iter().filter(|group| !group.is_cleared() && !group.is_only_invited()).map(Group::info)
     }
 
     pub fn group(&self, group: GroupId) -> Option<&GroupInfo> {

@@ -9,6 +9,7 @@ mod cuts;
 mod devices;
 mod disputes;
 mod faulty;
+mod former_groups;
 mod founding;
 mod invites;
 mod joining;

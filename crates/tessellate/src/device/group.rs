@@ -46,7 +46,15 @@ pub enum Command {
         format: Format,
     },
     /// Sync, then list this user's groups
-    List(Format),
+    List {
+        /// List the groups that were left or deleted instead
+        #[arg(long)]
+        former: bool,
+        #[command(flatten)]
+        format: Format,
+    },
+    /// Erase this device's copy of a group that was left or deleted
+    Clear { group: GroupId },
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -78,9 +86,11 @@ impl Command {
             Command::Status { group, format } => {
                 session.report(group, |board| print_status(board.group(), format)).await
             }
-            Command::List(format) => {
-                print_unless_failed(session.sync_everything().await, || print_list(session, format))
+            Command::List { former, format } => {
+                let print = if former { print_former } else { print_list };
+                print_unless_failed(session.sync_everything().await, || print(session, format))
             }
+            Command::Clear { group } => clear(session, group).await,
         }
     }
 }
@@ -136,6 +146,17 @@ async fn leave(session: &Session, group: GroupId) -> anyhow::Result<()> {
     tokio::select! { biased; left = session.confirm(left) => left.map(drop), never = reassure => never }
 }
 
+async fn clear(session: &Session, group: GroupId) -> anyhow::Result<()> {
+    let group = session.client.group(group);
+    match group.info()?.map(|info| info.status) {
+        None => bail!("this device holds no such group"),
+        // The device may not have heard of its removal yet.
+        Some(Status::Member) => _ = session.prepare(group.id()).await,
+        Some(_) => {}
+    }
+    Ok(group.clear()?)
+}
+
 /// Prepares the group, and also returns the roles that changed meanwhile, with `None` for a user who went.
 /// A command that is run again after exit 3 commits its first attempt here, and should not then be refused.
 async fn prepare_for_retry(
@@ -182,4 +203,12 @@ fn print_list(session: &Session, format: Format) -> anyhow::Result<()> {
         .filter(|info| matches!(info.status, Status::Creating | Status::Member) && !info.is_leaving)
         .map(|info| json!({ "group": info.group, "role": info.role.map(output::name), "title": info.title }));
     format.table(&["group", "role", "title"], rows)
+}
+
+fn print_former(session: &Session, format: Format) -> anyhow::Result<()> {
+    let groups = session.client.groups()?.into_iter();
+    let rows = groups
+        .filter(|info| matches!(info.status, Status::Removed | Status::Deleted))
+        .map(|info| json!({ "group": info.group, "status": output::name(info.status), "title": info.title }));
+    format.table(&["group", "status", "title"], rows)
 }

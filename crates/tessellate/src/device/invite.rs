@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::Subcommand;
 use serde_json::json;
 use tessellate_sdk::{DeviceId, GroupId, InviteLink};
@@ -27,6 +28,12 @@ pub enum Command {
         group: GroupId,
         #[command(flatten)]
         format: Format,
+    },
+    /// Print a link again, on the device that made it
+    Show {
+        group: GroupId,
+        /// The link's id, from `invite list` or `changes`
+        invite: DeviceId,
     },
     /// Stop a link working. Those who have used it stay
     Revoke {
@@ -54,6 +61,14 @@ impl Command {
                 session
                     .report(group, |board| {
                         format.table(&columns, board.group().invites()?.into_iter().map(row))
+                    })
+                    .await
+            }
+            Command::Show { group, invite } => {
+                session
+                    .report(group, |board| {
+                        let link = board.group().invite_link(invite)?;
+                        output::line(link.context("this link has ended, or another device made it")?)
                     })
                     .await
             }

@@ -3,6 +3,7 @@
 mod account;
 mod attachment;
 mod board;
+mod changes;
 mod group;
 mod invite;
 mod output;
@@ -24,6 +25,8 @@ pub enum Command {
     Whoami(SessionArguments),
     /// Join groups, and send every edit and change that is waiting
     Sync(SessionArguments),
+    /// List the changes that are waiting on this device, without waiting for the relays
+    Changes(WithSession<changes::List>),
     /// Link, list and revoke the user's devices
     Device(Family<account::DeviceCommand>),
     /// Create groups and change their members
@@ -61,6 +64,9 @@ impl Command {
                 Session::resume(&home, session, async |session| output::line(session.client.user())).await
             }
             Command::Sync(session) => Session::resume(&home, session, Session::sync_with_attachments).await,
+            Command::Changes(WithSession { command, session }) => {
+                Session::resume(&home, session, async |session| command.run(session)).await
+            }
             Command::Device(Family { command, session }) => command.run(&home, session).await,
             Command::Group(Family { command, session }) => {
                 Session::resume(&home, session, async |session| command.run(session).await).await

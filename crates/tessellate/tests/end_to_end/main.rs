@@ -23,3 +23,4 @@ mod snapshots;
 mod trimming;
 mod upkeep;
 mod users;
+mod waiting;

@@ -128,7 +128,7 @@ impl Group {
     pub(super) fn compare(&mut self, context: &mut Context, certificate: &Certificate) {
         let (group, number) = (self.id(), certificate.choice.slot);
         let entered: Option<Hash> = match number == self.info().epoch {
-            true => Some(self.info().fingerprint).filter(|_| self.info().status != Status::Joining),
+            true => Some(self.info().fingerprint).filter(|_| self.holds_an_epoch()),
             false => kept_epoch(context.host, group, number).map(|kept| kept.certificate.choice.value),
         };
         if entered.is_some_and(|value| value != certificate.choice.value)

@@ -141,6 +141,18 @@ impl Group {
         }
     }
 
+    /// Whether nothing but an invitation suggests that the user is in the group.
+    pub fn is_only_invited(&self) -> bool {
+        self.info().status == Status::Joining
+            && self.wishes.is_empty()
+            && !self.seeking.as_ref().is_some_and(|seeking| seeking.is_admitted())
+    }
+
+    /// Whether relays have denied that the user is in a group to which it was invited.
+    pub fn is_invited_in_vain(&self) -> bool {
+        self.is_only_invited() && self.seeking.as_ref().is_some_and(|seeking| seeking.is_turned_away())
+    }
+
     pub fn forget_invitation(&mut self) {
         if self.info().status == Status::Joining {
             self.summary_mut().invited_unix_s = None;

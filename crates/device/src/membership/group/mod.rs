@@ -165,6 +165,24 @@ impl Group {
         self.info().status == Status::Joining && self.seeking.is_none()
     }
 
+    /// Keeps only that the group ended for this device, and in which epoch. Otherwise an old invitation and
+    /// the Welcome that relays still hold would bring it back.
+    pub fn clear(&mut self) {
+        let GroupInfo { group, status, epoch, .. } = *self.info();
+        let summary = self.summary_mut();
+        (summary.info, summary.key) =
+            (GroupInfo { status, epoch, ..Group::unknown(group).summary.info }, None);
+        self.replica = None;
+    }
+
+    pub fn is_cleared(&self) -> bool {
+        self.info().status != Status::Joining && !self.holds_an_epoch()
+    }
+
+    fn holds_an_epoch(&self) -> bool {
+        self.info().fingerprint != Hash::ZERO
+    }
+
     /// Roughly the kilobytes that the loaded state takes, or zero.
     pub fn weight(&self) -> usize {
         self.replica.as_ref().map_or(0, |replica| replica.weight())
@@ -305,7 +323,7 @@ impl Group {
     }
 
     fn load(&mut self, host: &dyn Host, account: &Account) -> Option<&mut Replica> {
-        if self.replica.is_none() && self.info().status != Status::Joining {
+        if self.replica.is_none() && self.holds_an_epoch() {
             self.replica = Replica::load(host, account, self.id(), self.info().epoch)
                 .inspect_err(|error| tracing::error!(group = ?self.id(), %error, "cannot load a group"))
                 .ok()

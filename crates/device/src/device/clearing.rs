@@ -1,0 +1,26 @@
+//! Erasing all that the device holds of a former group.
+
+use tessellate_wire::GroupId;
+
+use super::Device;
+use crate::rows::Table;
+use crate::{Document, Error, Store};
+
+impl<S: Store, D: Document> Device<S, D> {
+    /// Erases the board, its attachments, refused edits and keys, and takes the group off the list.
+    /// The user must have left it or been removed, or it must have been deleted.
+    pub fn clear_group(&mut self, group: GroupId) -> Result<(), Error> {
+        self.core.membership.clear_group(&mut self.core.context, group)?;
+        self.close_board(group);
+        self.downloads.retain(|topic, _| topic.group() != Some(group));
+        // The outbox holds only proofs by now, which other members may need to count edits that were saved.
+        let spared = [Table::Outbox as u8, Table::Proof as u8];
+        let rows = &mut self.core.context.rows;
+        // Every table puts the group's id first in its keys, so one that is added later is covered too.
+        for table in (b'A'..=b'z').filter(|table| !spared.contains(table)) {
+            rows.delete_all(&[&[table][..], &group.0].concat());
+        }
+        rows.ticket();
+        Ok(rows.check()?)
+    }
+}

@@ -1,0 +1,60 @@
+//! Groups that the user has left, or that were deleted.
+
+use tessellate_device::membership::{Change, Status};
+use tessellate_sim::{Dev, World};
+use tessellate_wire::GroupId;
+
+use crate::support::{Membership, seconds};
+
+fn listed(world: &World, device: Dev) -> Vec<GroupId> {
+    world.device(device).membership().groups().map(|info| info.group).collect()
+}
+
+#[test]
+fn a_new_device_does_not_list_them() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let [left, deleted, kept] = [(); 3].map(|()| world.group_of(ann, &[bob]));
+    world.commit(bob, left, Change::Leave);
+    world.commit(ann, deleted, Change::Delete);
+    world.run_for(seconds(2));
+
+    let phone = world.link_device(bob);
+    world.run_until("the invitations are all denied", |world| {
+        let membership = world.device(phone).membership();
+        assert!(membership.confirmed_groups().all(|info| info.group == kept));
+        membership.is_account_settled() && world.is_member(phone, kept) && listed(world, phone) == [kept]
+    });
+
+    world.commit(ann, left, world.adding(&[bob]));
+    world.assert_members(left, &[ann, bob, phone]);
+    assert!(listed(&world, phone).contains(&left));
+}
+
+#[test]
+fn a_cleared_one_stays_away_until_the_user_is_added_again() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.save(ann, group, "early");
+    world.await_key(bob, group, "early");
+    world.save(bob, group, "own");
+    assert!(world.act(bob, |core| core.clear_group(group)).is_err());
+    world.commit(ann, group, world.removing(bob));
+    world.run_until("it hears", |world| world.group(bob, group).unwrap().status == Status::Removed);
+
+    world.close(bob, group);
+    world.act(bob, |core| core.clear_group(group)).unwrap();
+    assert_eq!(listed(&world, bob), []);
+    world.run_for(seconds(1));
+    world.power_off(bob);
+    world.start(bob);
+    world.run_for(seconds(60));
+    assert_eq!(listed(&world, bob), []);
+
+    world.commit(ann, group, world.adding(&[bob]));
+    world.await_key(bob, group, "early");
+    world.await_key(bob, group, "own");
+    world.save(bob, group, "back");
+    world.await_key(ann, group, "back");
+}

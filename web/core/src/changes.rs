@@ -1,0 +1,93 @@
+//! The device's own changes, in the shape of `ChangeInfo` in `client/src/types.ts`.
+
+use serde::Serialize;
+use tessellate_device::membership::{self, Change, ChangeId, ChangeInfo};
+use tessellate_wire::{DeviceId, GroupId, UserId};
+use wasm_bindgen::prelude::*;
+
+use crate::views::Role;
+use crate::{Core, Result, to_js};
+
+#[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
+struct View<'a> {
+    id: f64,
+    board: Option<GroupId>,
+    asked: Asked<'a>,
+    asked_at: f64,
+    state: &'static str,
+    refusal: Option<&'a str>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
+enum Asked<'a> {
+    CreateBoard,
+    Join,
+    Add { users: &'a [UserId], role: Role },
+    Remove { user: UserId },
+    SetRole { user: UserId, role: Role },
+    Rename { title: &'a str },
+    RotateKeys,
+    Leave,
+    Delete,
+    CreateInvite { invite: DeviceId, role: Role, expires_at: f64 },
+    RevokeInvite { invite: DeviceId },
+    RevokeDevice { device: DeviceId },
+    Unknown,
+}
+
+#[wasm_bindgen]
+impl Core {
+    pub fn changes(&self) -> Result<JsValue> {
+        to_js(&self.device.membership().changes().map(View::from).collect::<Vec<_>>())
+    }
+
+    #[wasm_bindgen(js_name = dismissChange)]
+    pub fn dismiss_change(&mut self, change: f64) {
+        self.device
+            .with_membership(|membership, host| membership.dismiss_change(host, ChangeId(change as u64)));
+    }
+}
+
+impl<'a> From<&'a ChangeInfo> for View<'a> {
+    fn from(info: &'a ChangeInfo) -> View<'a> {
+        let (state, refusal) = match &info.outcome {
+            None => ("waiting", None),
+            Some(Ok(_)) => ("committed", None),
+            Some(Err(why)) => ("refused", Some(why.0.as_str())),
+        };
+        View {
+            id: info.id.0 as f64,
+            board: info.group,
+            asked: Asked::from(&info.asked),
+            asked_at: info.asked_unix_s as f64 * 1e3,
+            state,
+            refusal,
+        }
+    }
+}
+
+impl<'a> From<&'a membership::Asked> for Asked<'a> {
+    fn from(asked: &'a membership::Asked) -> Asked<'a> {
+        match *asked {
+            membership::Asked::CreateGroup => Asked::CreateBoard,
+            membership::Asked::Join => Asked::Join,
+            membership::Asked::CreateInvite { invite, role, expires_unix_s } => {
+                Asked::CreateInvite { invite, role: role.into(), expires_at: expires_unix_s as f64 * 1e3 }
+            }
+            membership::Asked::RevokeDevice { device, .. } => Asked::RevokeDevice { device },
+            membership::Asked::Change(ref change) => match *change {
+                Change::Add { ref users, role } => Asked::Add { users, role: role.into() },
+                Change::Remove { user } | Change::RemoveKeepingLinks { user } => Asked::Remove { user },
+                Change::SetRole { user, role } => Asked::SetRole { user, role: role.into() },
+                Change::SetTitle { ref title } => Asked::Rename { title },
+                Change::Rotate => Asked::RotateKeys,
+                Change::RevokeInvite { invite } => Asked::RevokeInvite { invite },
+                Change::Leave => Asked::Leave,
+                Change::Delete => Asked::Delete,
+            },
+            _ => Asked::Unknown,
+        }
+    }
+}
