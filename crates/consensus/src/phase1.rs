@@ -72,6 +72,13 @@ pub fn is_justified(
         )
 }
 
+/// Whether a justified proposal's value is its proposer's own choice. Otherwise it may have been chosen already, and
+/// an acceptor must not refuse it for any reason that can come about later.
+#[must_use]
+pub fn is_free_choice(accept: &Accept) -> bool {
+    allowed(&accept.promises.iter().collect::<Vec<_>>(), accept.proposal.choice.slot) == Allowed::Any
+}
+
 #[derive(Serialize)]
 pub(crate) struct Prepares(pub GroupId, pub u64, pub Ballot);
 

@@ -14,6 +14,7 @@ use tessellate_wire::{
 };
 
 use crate::agenda::{Agenda, doubled, jittered};
+use crate::calendar::Calendar;
 use crate::link::Link;
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
 use crate::rows::{Rows, Table, Ticket};
@@ -27,6 +28,7 @@ const LONGEST_RETRY: Duration = Duration::from_secs(10);
 pub struct Context<S> {
     pub(crate) config: Config,
     pub(crate) clock: Clock,
+    pub(crate) calendar: Calendar,
     pub(crate) rng: Rng,
     pub(crate) rows: Rows<S>,
     pub(crate) link: Link,
@@ -129,7 +131,11 @@ impl<S: Store> Context<S> {
 
 impl<S: Store> Host for Context<S> {
     fn clock(&self) -> Clock {
-        self.clock
+        Clock { unix_s: self.calendar.best_guess(), ..self.clock }
+    }
+
+    fn date(&self) -> Option<u64> {
+        self.calendar.date()
     }
 
     fn rng(&mut self) -> &mut Rng {

@@ -8,6 +8,7 @@
 mod agenda;
 mod blob;
 mod board;
+mod calendar;
 mod config;
 mod context;
 mod device;

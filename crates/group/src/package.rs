@@ -70,7 +70,10 @@ impl Keyring {
 
     /// Replaces one-time packages that are used or near expiry. Returns whether any is new.
     pub fn refill(&mut self, identity: &Identity, unix_s: u64) -> bool {
-        self.withdraw(|_, package| package.expires_unix_s < unix_s.saturating_add(REPLACE_BEFORE_EXPIRY_S));
+        // One that lasts longer was made by a wrong date, before the device had reached any relay.
+        let lasting =
+            unix_s.saturating_add(REPLACE_BEFORE_EXPIRY_S)..unix_s.saturating_add(ONE_TIME_LIFE_S + DAY_S);
+        self.withdraw(|_, package| !lasting.contains(&package.expires_unix_s));
         if self.one_time.len() == ONE_TIME_PACKAGES {
             return false;
         }

@@ -187,6 +187,11 @@ impl EpochValue {
         Ok(value)
     }
 
+    /// Unchecked, and without the cost of hashing the body.
+    pub fn header_of(wire: &Value) -> Result<EpochHeader, Error> {
+        Ok(EpochValue::without_body(&wire.header, &Bytes::new())?.header)
+    }
+
     /// Refuses any encoding but the shortest, so that a value has one hash.
     fn without_body(signed_header: &[u8], welcome: &Bytes) -> Result<EpochValue, Error> {
         let (header, signature) = decode(signed_header)?;

@@ -11,6 +11,7 @@ use tessellate_wire::peer::{Lane, Load, PeerMessage};
 use tessellate_wire::{Clock, Federation, NodeId, RelaySigner, Rng, Shard, Time};
 
 use crate::breather::Breather;
+use crate::calendar::Calendar;
 use crate::peers::Peers;
 use crate::{Limits, Output, Status};
 
@@ -26,7 +27,9 @@ pub struct Context {
     pub shards: Range<u16>,
     pub signer: RelaySigner,
     pub limits: Limits,
+    /// The calendar's.
     pub clock: Clock,
+    pub calendar: Calendar,
     pub started: Time,
     /// It holds until the next tick, however late that is.
     pub load: Load,

@@ -8,6 +8,7 @@ mod beats;
 mod blocked;
 mod breather;
 mod budget;
+mod calendar;
 mod config;
 mod context;
 pub mod epochs;

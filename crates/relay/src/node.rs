@@ -13,6 +13,7 @@ use tessellate_wire::{Clock, NodeId, Rng, Time, codec};
 
 use crate::beats::{Beats, Haste, Spacing, Work};
 use crate::breather::Breather;
+use crate::calendar::Calendar;
 use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::job::Outcome;
@@ -68,6 +69,7 @@ impl<S: Store> Node<S> {
             signer: config.signer,
             limits: config.limits,
             clock,
+            calendar: Calendar::new(clock),
             started: clock.now,
             load: if config.boot == Boot::First { Load::Ready } else { Load::Busy },
             breather: Breather::default(),
@@ -90,7 +92,9 @@ impl<S: Store> Node<S> {
     }
 
     pub fn set_clock(&mut self, clock: Clock) {
-        self.owner.cx.clock = clock;
+        let cx = &mut self.owner.cx;
+        cx.calendar.set_own_clock(clock);
+        cx.clock = cx.calendar.clock();
     }
 
     /// A device finished its TLS and WebSocket handshakes.
@@ -146,6 +150,12 @@ impl<S: Store> Node<S> {
                     self.gateway.handle_downs(cx, from, &mut messages);
                 }
                 Ok(PeerMessage::Unlinked { link }) => self.gateway.uplinks.handle_unlinked(cx, from, link),
+                Ok(PeerMessage::AskDate { session, nonce }) => {
+                    self.gateway.tell_date(cx, from, session, nonce)
+                }
+                Ok(PeerMessage::Date { session, dated }) if dated.relay == from.relay => {
+                    self.gateway.pass_on_date(cx, session, dated)
+                }
                 Ok(PeerMessage::Batch(_)) if !takes_batches => {}
                 Ok(message) => self.owner.handle_peer(from, message),
                 Err(error) => tracing::warn!(?from, %error, "dropping the rest of a peer's frame"),

@@ -151,7 +151,7 @@ impl Peers {
 
     /// Whether the peer had been silent.
     pub fn handle_pong(&mut self, from: NodeId, now: Time, pong: Pong) -> bool {
-        let Pong { sent_us, can_vote, is_repaired, load, batch_spacing_ms } = pong;
+        let Pong { sent_us, can_vote, is_repaired, load, batch_spacing_ms, .. } = pong;
         let Some(peer) = self.0.get_mut(&from) else { return false };
         let is_back = !peer.is_up && peer.answered_at != Time::default();
         let took = now - Time(sent_us);

@@ -11,7 +11,8 @@ use crate::identity::{AdmissionToken, Credential};
 use crate::ids::RELAYS;
 use crate::log::{Heads, Records, Run};
 use crate::receipt::{Receipt, SavedProof, Witness};
-use crate::{GroupId, Refusal, RelaySet, Signature, Topic, UserId};
+use crate::time::Dated;
+use crate::{GroupId, Refusal, RelaySet, RelaySigned, Signature, Topic, UserId};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRelay {
@@ -24,6 +25,10 @@ pub enum ToRelay {
     Request(Request),
     /// Follows the greeting of a device that had a session, or used a board, a moment ago. It goes ahead of a crowd.
     Hurry,
+    /// Each relay in reach answers with a [`ToDevice::Date`].
+    AskDates {
+        nonce: u64,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,6 +113,8 @@ pub struct Pong {
     pub swamped: RelaySet,
     /// To each relay, or zero if unknown. A device that must leave tries the nearest first.
     pub round_trips_ms: [u16; RELAYS],
+    /// Its date.
+    pub unix_s: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -181,6 +188,7 @@ pub enum ToDevice {
     },
     /// Many devices are ahead of this one. Its requests are queued, and asking again or elsewhere only adds work.
     Crowded,
+    Date(RelaySigned<Dated>),
     /// Answers a `Fetch` of the inbox by a device whose revocation is in dispute: the groups that may have seated it.
     Invitations(Vec<GroupId>),
 }

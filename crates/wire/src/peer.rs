@@ -12,6 +12,7 @@ use crate::link::{Down, LinkFrame, Pace, Up};
 use crate::log::{LogId, Run};
 use crate::receipt::{Receipt, Taken, Witness};
 use crate::repair::RepairMessage;
+use crate::time::Dated;
 use crate::{GroupId, Hash, RelaySet, RelaySigned, Topic};
 
 /// How a frame travels between two nodes. Any frame may be lost when a connection breaks.
@@ -64,6 +65,15 @@ pub enum PeerMessage {
     Unlinked {
         link: u64,
     },
+    /// For a device at the sender, which passes the answer on.
+    AskDate {
+        session: u64,
+        nonce: u64,
+    },
+    Date {
+        session: u64,
+        dated: RelaySigned<Dated>,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,6 +84,8 @@ pub struct Pong {
     pub load: Load,
     /// It would like each origin's batches at least this far apart. Zero while it has time to spare.
     pub batch_spacing_ms: u8,
+    /// To another relay, the date by its own clock. To a gateway of its own, the agreed date if it knows that.
+    pub unix_s: Option<u64>,
 }
 
 /// How a node is coping. Each level includes the one before.

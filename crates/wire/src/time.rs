@@ -1,7 +1,20 @@
 //! Time as the cores see it: always passed in.
+//!
+//! Timeouts run on a monotonic clock. Expiry and schedules run on the *agreed date*, the median of the relays'
+//! wall clocks, so that no one machine's mistake decides anything.
 
 use std::ops::{Add, Sub};
 use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Signable;
+use crate::ids::MAJORITY;
+
+/// A clock this near the agreed date is used as it is, since the dates of others arrive rounded and late.
+pub const CLOCKS_AGREE_S: u64 = 5;
+/// How far a new epoch's date may be from a relay's that votes for it.
+pub const EPOCH_DATE_TOLERANCE_S: u64 = 120;
 
 /// Microseconds on a monotonic clock with an arbitrary start.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -10,8 +23,39 @@ pub struct Time(pub u64);
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Clock {
     pub now: Time,
-    /// Wall-clock seconds. It may jump, so it decides expiry and never order or validity of an epoch.
+    /// Wall-clock seconds, which may be wrong and may jump. A driver gives its machine's, and the core
+    /// replaces that with the agreed date whenever it knows it.
     pub unix_s: u64,
+}
+
+impl Clock {
+    /// This reading's date at a later time, by the monotonic clock.
+    pub fn date_at(&self, now: Time) -> u64 {
+        self.unix_s.saturating_add((now - self.now).as_secs())
+    }
+
+    /// Whether the wall clock has been set since the `earlier` reading, or the machine has slept.
+    pub fn has_jumped_since(&self, earlier: Clock) -> bool {
+        self.unix_s.abs_diff(earlier.date_at(self.now)) > CLOCKS_AGREE_S
+    }
+}
+
+/// A relay's date, in answer to a device that has just drawn this nonce.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dated {
+    pub nonce: u64,
+    pub unix_s: u64,
+}
+
+impl Signable for Dated {
+    const PURPOSE: &'static str = "tessellate date";
+}
+
+/// Of one date from each relay. `None` for less than a majority, whose median could be the one wrong date.
+pub fn median_date(dates: impl Iterator<Item = u64>) -> Option<u64> {
+    let mut dates: Vec<u64> = dates.collect();
+    dates.sort_unstable();
+    (dates.len() >= MAJORITY).then(|| dates[(dates.len() - 1) / 2])
 }
 
 impl Add<Duration> for Time {

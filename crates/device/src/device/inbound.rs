@@ -2,6 +2,7 @@
 
 use tessellate_wire::codec::messages;
 use tessellate_wire::device::{Hello, Operation, ToDevice, ToRelay};
+use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::identity::SessionProof;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
@@ -33,6 +34,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 ToDevice::Challenge { challenge, .. } => self.handle_challenge(connection, node, challenge),
                 ToDevice::Pong(pong) => {
                     let (link, now) = (&mut context.link, context.clock.now);
+                    context.calendar.hear(pong.unix_s, now);
                     let was_short = link.is_short_of_signers(SAVED_RELAYS, now);
                     let has_moved = link.handle_pong(connection, pong, now);
                     if was_short && !link.is_short_of_signers(SAVED_RELAYS, now) {
@@ -120,6 +122,10 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Page { runs, more: true, .. } if runs.is_empty() => core.context.leave_relay(),
             ToDevice::Page { topic, runs, .. } => self.handle_page(topic, &runs),
             ToDevice::Crowded => core.context.link.handle_crowded(core.context.clock.now),
+            ToDevice::Date(dated) => {
+                let context = &mut core.context;
+                context.calendar.handle_answer(&context.config.federation, &dated, context.clock.now);
+            }
             ToDevice::Changed { topic } => self.handle_changed(topic),
             ToDevice::Saved(proof) => self.outbox.handle_saved(core, proof),
             ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),
@@ -153,6 +159,9 @@ impl<S: Store, D: Document> Device<S, D> {
                 inbox.into_iter().for_each(|inbox| inbox.handle_no_page(core, None));
             }
             ToDevice::Epoch { group, reply } => {
+                if let EpochReply::Prompt { unix_s, .. } = reply {
+                    core.context.calendar.hear(unix_s, core.context.clock.now);
+                }
                 core.membership.handle_reply(&mut core.context, group, reply);
                 core.context.agenda.touch(Topic::Board(group));
                 self.rebuild_if_tainted(group);

@@ -17,6 +17,7 @@ use tessellate_wire::{
 
 use crate::blob::Download;
 use crate::board::Board;
+use crate::calendar::Calendar;
 use crate::context::{Context, Core};
 use crate::link::Link;
 use crate::membership::{Enrolment, Membership};
@@ -123,6 +124,7 @@ impl<S: Store, D: Document> Device<S, D> {
         rows.check()?;
         let mut rng = Rng::from_seed(config.seed);
         let context = Context {
+            calendar: Calendar::new(clock),
             link: Link::new(config.preferred_relay),
             stream: StreamId(random_bytes(&mut rng)),
             agenda: Default::default(),

@@ -24,6 +24,9 @@ impl<S: Store, D: Document> Device<S, D> {
         self.stalled += late.saturating_sub(USUAL_LATENESS);
         let now = Time((clock.now - (Time(0) + self.stalled)).as_micros() as u64).max(context.clock.now);
         context.clock = Clock { now, ..clock };
+        if context.calendar.set_own_clock(clock) {
+            context.link.probe();
+        }
         if late > STRAINED_LATENESS {
             context.link.strain.raise(now);
         }
@@ -45,6 +48,7 @@ impl<S: Store, D: Document> Device<S, D> {
         while self.work(now) {}
 
         let context = &mut self.core.context;
+        let poll_at = context.calendar.advance(&mut context.link, &mut context.rng, now);
         context.link.advance(&context.config.federation, now, &mut context.rng);
         context.link.flush(now);
         if context.rows.flush() {
@@ -55,7 +59,7 @@ impl<S: Store, D: Document> Device<S, D> {
             context.emit(Event::Connectivity(connectivity));
         }
         let deadlines =
-            [context.link.deadline(now), context.agenda.deadline(), self.core.membership.deadline()];
+            [context.link.deadline(now), context.agenda.deadline(), self.core.membership.deadline(), poll_at];
         self.deadline = deadlines.into_iter().flatten().min().map(|deadline| deadline.max(now));
         if let Err(error) = context.rows.check() {
             // What this turn did may rest on rows that could not be read or written.

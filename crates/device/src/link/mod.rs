@@ -190,6 +190,11 @@ impl Link {
         }
     }
 
+    /// For a question to the gateway itself. Dropped if there is no session.
+    pub fn send_message(&mut self, message: &ToRelay, now: Time) {
+        self.session.iter_mut().for_each(|session| session.send(message, now, &mut self.outputs));
+    }
+
     /// A board is being watched.
     pub fn note_delivery(&mut self, now: Time) {
         self.delivered_at = Some(now);

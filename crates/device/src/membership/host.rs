@@ -11,7 +11,11 @@ use crate::rows::Rows;
 
 /// No method calls back into [`super::Membership`].
 pub trait Host {
+    /// With [`Self::date`] if there is one, and otherwise the device's own.
     fn clock(&self) -> Clock;
+    /// The agreed date in Unix seconds, for every expiry and schedule. `None` until a relay has confirmed the device's
+    /// clock or a majority has corrected it.
+    fn date(&self) -> Option<u64>;
     fn rng(&mut self) -> &mut Rng;
     fn federation(&self) -> &Arc<Federation>;
 

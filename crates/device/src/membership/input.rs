@@ -49,7 +49,7 @@ impl Membership {
 
     /// An invitation only says where to look, so it does not matter who wrote it.
     pub fn handle_invitation(&mut self, host: &mut impl Host, group: GroupId) {
-        self.groups.invite(group, host.clock().unix_s);
+        self.groups.invite(group, host.date().unwrap_or(u64::MAX));
     }
 
     /// The device has all that a majority of relays held of a followed topic.

@@ -25,7 +25,7 @@ use account::Account;
 pub use api::*;
 use changes::Changes;
 pub use enrolment::{Enrolment, LinkCode, RecoveryKey};
-use group::Context;
+use group::{Context, Group};
 use groups::Groups;
 pub use host::Host;
 pub use ledger::{Asked, ChangeInfo};
@@ -40,6 +40,7 @@ pub struct Membership {
 
     upkeep_at: Time,
     is_connected: bool,
+    is_dated: bool,
 }
 
 /// What all groups use.
@@ -75,7 +76,10 @@ impl Membership {
     /// Call after each round of input and at [`Self::deadline`], before writing rows and sending.
     pub fn end_turn(&mut self, host: &mut impl Host) {
         self.is_connected = host.relay().is_some();
-        if self.is_connected && host.clock().now >= self.next_upkeep() {
+        if !std::mem::replace(&mut self.is_dated, host.date().is_some()) && self.is_dated {
+            self.groups.touch_where(Group::needs_date).for_each(drop);
+        }
+        if self.is_connected && self.is_dated && host.clock().now >= self.next_upkeep() {
             self.upkeep(host);
         }
         self.groups.advance(&mut self.shared.with(host));
@@ -83,7 +87,8 @@ impl Membership {
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let deadlines = [self.groups.deadline(), self.shared.lookups.deadline(), Some(self.next_upkeep())];
+        let upkeep_at = self.is_dated.then(|| self.next_upkeep());
+        let deadlines = [self.groups.deadline(), self.shared.lookups.deadline(), upkeep_at];
         deadlines.into_iter().flatten().min().filter(|_| self.is_connected)
     }
 
@@ -109,7 +114,7 @@ impl Membership {
             events: VecDeque::new(),
             next_move_for_welcome: Time::default(),
         };
-        Membership { shared, groups, upkeep_at: Time::default(), is_connected: false }
+        Membership { shared, groups, upkeep_at: Time::default(), is_connected: false, is_dated: false }
     }
 
     fn next_upkeep(&self) -> Time {
@@ -124,8 +129,8 @@ impl Membership {
         self.upkeep_at = clock.now + PERIOD;
         self.shared.account.upkeep(host, &mut self.shared.changes);
         let Some(age) = self.shared.settings.rotate_after else { return };
-        let cutoff_unix_s = clock.unix_s.saturating_sub(age.as_secs());
-        for group in self.groups.touch_where(|group| group.was_keyed_before(cutoff_unix_s)).take(ROTATIONS) {
+        for group in self.groups.touch_where(|group| group.is_rotation_due(clock.unix_s, age)).take(ROTATIONS)
+        {
             group.rotate_on_schedule(&mut self.shared.with(host));
         }
     }

@@ -19,8 +19,8 @@ pub struct Horizon {
     pub first: u64,
     /// The rows of the epochs below this one have been deleted.
     cleared: u64,
-    /// The checkpoint that is to be first next, and when this node learned it. Each Welcome holds all key links,
-    /// so those of later ones are not kept.
+    /// The checkpoint that is to be first next, and the agreed date when this node learned it. A date in the future
+    /// stands for one that was not known. Each Welcome holds all key links, so those of later ones are not kept.
     next: Option<(u64, u64)>,
 }
 
@@ -71,17 +71,18 @@ impl<H: Host> Group<'_, H> {
 
     /// `checkpoint` has just been stored, with its Welcome.
     pub fn review_horizon(&mut self, checkpoint: Option<u64>) {
-        let (before, unix_s, keep_s) =
-            (self.horizon(), self.host.clock().unix_s, self.host.limits().keep_epochs_s);
+        let (before, date, keep_s) =
+            (self.horizon(), self.host.agreed_unix_s(), self.host.limits().keep_epochs_s);
         let mut horizon = before.clone();
-        // Whoever is still to be told of an epoch is sent the epoch itself.
-        if let Some((epoch, since)) = before.next
-            && unix_s >= since.saturating_add(keep_s)
-            && self.audience.has_released(epoch)
-        {
-            horizon.move_to(epoch);
+        if let (Some((epoch, since)), Some(unix_s)) = (before.next, date) {
+            let since = since.min(unix_s);
+            horizon.next = Some((epoch, since));
+            // Whoever is still to be told of an epoch is sent the epoch itself.
+            if unix_s >= since.saturating_add(keep_s) && self.audience.has_released(epoch) {
+                horizon.move_to(epoch);
+            }
         }
-        horizon.next = horizon.next.or(checkpoint.map(|epoch| (epoch, unix_s)));
+        horizon.next = horizon.next.or(checkpoint.map(|epoch| (epoch, date.unwrap_or(u64::MAX))));
         let store = self.host.store();
         horizon.cleared = horizon.first.min(before.cleared + DELETIONS_PER_EPOCH);
         for epoch in before.cleared..horizon.cleared {

@@ -23,6 +23,8 @@ pub struct Caller {
 pub trait Host {
     fn id(&self) -> NodeId;
     fn clock(&self) -> Clock;
+    /// For what cannot be undone. `None` until the node has heard a majority's clocks.
+    fn agreed_unix_s(&self) -> Option<u64>;
     fn rng(&mut self) -> &mut Rng;
     fn federation(&self) -> &Arc<Federation>;
     fn limits(&self) -> &Limits;

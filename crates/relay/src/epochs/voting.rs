@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessellate_consensus::{Acceptor, Rejection, Verifier, is_justified, is_signed_prepare, is_valid_claim};
-use tessellate_group::EpochValue;
+use tessellate_consensus::{
+    Acceptor, Rejection, Verifier, is_free_choice, is_justified, is_signed_prepare, is_valid_claim,
+};
+use tessellate_group::{EpochValue, RULES_VERSION};
 use tessellate_wire::epoch::{
     Accept, Ballot, Choice, Claim, Denial, EpochPeerMessage, EpochReply, EpochRequest, Prepare, Promise,
     Reached, RoundMark, Value, Voted,
 };
 use tessellate_wire::limits::MAX_FRAME_BYTES;
+use tessellate_wire::time::EPOCH_DATE_TOLERANCE_S;
 use tessellate_wire::{DeviceId, Hash, NodeId, RelayId, Time};
 
 use super::busy::Group;
@@ -329,6 +332,13 @@ impl<H: Host> Group<'_, H> {
             if !pending.is_checked {
                 return true;
             }
+            if let Some(reason) = self.objection(value).filter(|_| is_free_choice(accept)) {
+                if let Some(session) = self.turns.session().filter(|_| pending.from == self.host.id()) {
+                    self.deny_value(session, choice.slot, reason);
+                    self.fail_turn();
+                }
+                return true;
+            }
             let claim = Claim { ballot: choice.ballot, backing: accept.backing.clone() };
             self.note_ballot(pending.from, &claim, Phase::Two);
             self.inquiry.note_proposal(&accept.proposal);
@@ -346,6 +356,16 @@ impl<H: Host> Group<'_, H> {
         self.set_acceptor(acceptor);
         self.cast(choice);
         true
+    }
+
+    /// Why no new epoch may have this value, though it could have been valid once.
+    fn objection(&self, value: &Value) -> Option<&'static str> {
+        let header = EpochValue::header_of(value).ok()?;
+        if header.rules < RULES_VERSION {
+            return Some("it is made under outdated rules");
+        }
+        let is_misdated = header.unix_s.abs_diff(self.host.clock().unix_s) > EPOCH_DATE_TOLERANCE_S;
+        is_misdated.then_some("its date is not the relays'")
     }
 
     /// Whether exactly this copy of the value has been validated. If not, validation starts when it can.

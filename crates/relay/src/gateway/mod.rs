@@ -1,6 +1,7 @@
 //! The side of a node that faces devices: it admits them, routes their requests to owners, and fans out.
 
 mod admission;
+mod dates;
 mod fan_out;
 mod lobby;
 mod outlook;
@@ -35,6 +36,8 @@ const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
 /// A ping is one byte, so a single frame could otherwise ask for millions of answers.
 const MAX_PINGS_PER_S: u64 = 1000;
+/// Asking for dates costs five signatures, and counts as this many pings.
+const PINGS_PER_POLL: u64 = 100;
 /// Sent away at each tick while draining, so that they do not all reach the next node at once.
 const DRAINED_PER_TICK: usize = 1000;
 
@@ -217,6 +220,10 @@ impl Gateway {
             (Stage::Ready { .. }, ToRelay::Ping) => {
                 session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
                 self.answer(cx, id, &outlook::pong(cx));
+            }
+            (Stage::Ready { .. }, ToRelay::AskDates { nonce }) => {
+                session.pings.try_spend(cx.now(), PINGS_PER_POLL, MAX_PINGS_PER_S, Duration::from_secs(1))?;
+                self.ask_dates(cx, id, nonce);
             }
             (Stage::Ready { .. }, ToRelay::Hurry) => {}
             (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => *is_restarting = false,

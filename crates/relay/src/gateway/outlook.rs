@@ -66,6 +66,7 @@ pub fn pong(cx: &Context) -> ToDevice {
         busy: RelayId::ALL.into_iter().filter(is_busy).collect(),
         swamped: cx.id.relay.others().filter(|relay| cx.peers.is_swamped(*relay)).collect(),
         round_trips_ms: RelayId::ALL.map(round_trip_ms),
+        unix_s: cx.clock.unix_s,
     })
 }
 

@@ -13,7 +13,7 @@ use tessellate_wire::charter::Edition;
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::link::Pace;
 use tessellate_wire::prefetch::prefetch_room;
-use tessellate_wire::{DeviceId, Map, NodeId, Set, Time, Topic, UserId, encode};
+use tessellate_wire::{DeviceId, Map, NodeId, RelaySet, Set, Time, Topic, UserId, encode};
 
 use crate::blocked::Blocked;
 use crate::budget::Budget;
@@ -51,6 +51,8 @@ pub struct Session {
     pub requests: Budget,
     pub bytes: Budget,
     pub pings: Budget,
+    /// The relays whose signed dates it has asked for and not had.
+    pub awaited_dates: RelaySet,
     /// Handed to the driver but not yet taken by the socket.
     unwritten: usize,
     /// Bytes that the socket has taken. They count half as much after each `READING_MEMORY`.
@@ -126,6 +128,7 @@ impl Sessions {
             requests: Budget::default(),
             bytes: Budget::default(),
             pings: Budget::default(),
+            awaited_dates: RelaySet::default(),
             unwritten: 0,
             lately_read: 0,
             halved_at: now,

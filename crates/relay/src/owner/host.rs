@@ -99,6 +99,10 @@ impl<S: Store> Host for OwnerHost<'_, S> {
         self.cx.clock
     }
 
+    fn agreed_unix_s(&self) -> Option<u64> {
+        self.cx.calendar.agreed_unix_s()
+    }
+
     fn rng(&mut self) -> &mut Rng {
         &mut self.cx.rng
     }

@@ -33,7 +33,9 @@ use space::reserve::Reserve;
 use space::snapshot_questions::SnapshotQuestions;
 use space::trims::Trims;
 use tessellate_storage::{Store, Ticket};
+use tessellate_wire::Shard;
 use tessellate_wire::hashing::MapHasher;
+use tessellate_wire::ids::SHARDS;
 use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage, Pong};
 use tessellate_wire::repair::RepairMessage;
@@ -139,6 +141,10 @@ impl<S: Store> Owner<S> {
                     is_repaired: self.is_repaired(),
                     load: self.cx.load,
                     batch_spacing_ms: self.cx.breather.spacing().as_millis() as u8,
+                    unix_s: match from.relay == self.cx.id.relay {
+                        true => self.cx.calendar.agreed_unix_s(),
+                        false => Some(self.cx.calendar.own_unix_s()),
+                    },
                 };
                 self.cx.send(from, Lane::Control, &PeerMessage::Pong(pong));
             }
@@ -149,8 +155,12 @@ impl<S: Store> Owner<S> {
                     self.handle_ups(link, &mut frame.messages);
                 }
             }
+            PeerMessage::Pong(pong) if from.relay == self.cx.id.relay => {
+                self.cx.calendar.handle_pong(from.relay, true, &pong)
+            }
             _ if !shares_shards => tracing::debug!(?from, "ignoring a node that shares no shard"),
             PeerMessage::Pong(pong) => {
+                self.cx.calendar.handle_pong(from.relay, false, &pong);
                 if self.cx.peers.handle_pong(from, self.cx.clock.now, pong) {
                     self.note_outage();
                 }
@@ -169,7 +179,10 @@ impl<S: Store> Owner<S> {
                 }
             }
             PeerMessage::Repair(message) => self.handle_repair(from, message),
-            PeerMessage::Down(_) | PeerMessage::Unlinked { .. } => {}
+            PeerMessage::Down(_)
+            | PeerMessage::Unlinked { .. }
+            | PeerMessage::AskDate { .. }
+            | PeerMessage::Date { .. } => {}
         }
     }
 
@@ -217,7 +230,12 @@ impl<S: Store> Owner<S> {
 
     pub fn tick(&mut self) {
         let now = self.cx.now();
-        let peers: Vec<NodeId> = self.cx.peers.iter().map(|(node, _)| node).collect();
+        let mut peers: Vec<NodeId> = self.cx.peers.iter().map(|(node, _)| node).collect();
+        if peers.is_empty() && self.cx.calendar.is_stale() {
+            // A node that is only a gateway has no heartbeats to take the date from, and asks an owner.
+            let shard = Shard(self.cx.random() as u16 % SHARDS);
+            peers.push(self.cx.federation.owner(self.cx.id.relay, shard));
+        }
         let map_version = self.cx.federation.operator(self.cx.id.relay).map_version;
         let ping = PeerMessage::Ping { sent_us: now.0, shards: self.cx.shards.clone(), map_version };
         peers.into_iter().for_each(|peer| self.cx.send(peer, Lane::Control, &ping));

@@ -85,7 +85,7 @@ impl Device {
                 self.member = Some(Member::join(&self.identity, &mut self.keyring, &value).unwrap());
                 return self.fetch_up_to(newest);
             }
-            EpochReply::Prompt { epoch, claim, intents } => {
+            EpochReply::Prompt { epoch, claim, intents, .. } => {
                 if let Some(claim) = claim {
                     let fresh =
                         || Proposer::new(group, self.identity.key.clone(), StreamId(random_bytes(rng)));

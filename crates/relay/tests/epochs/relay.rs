@@ -44,6 +44,10 @@ impl Host for Surroundings {
         self.clock
     }
 
+    fn agreed_unix_s(&self) -> Option<u64> {
+        Some(self.clock.unix_s)
+    }
+
     fn rng(&mut self) -> &mut Rng {
         &mut self.rng
     }

@@ -122,6 +122,8 @@ pub enum EpochReply {
         epoch: u64,
         claim: Option<Claim>,
         intents: Records,
+        /// The relay's date, so that a committer notices if its own is out.
+        unix_s: u64,
     },
     /// The turn is over or was not given: stop proposing and forget the prompted intents.
     Dismissed {

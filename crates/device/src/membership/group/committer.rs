@@ -236,7 +236,7 @@ impl Replica {
     pub fn commit(&mut self, host: &mut dyn Host, style: Style) -> Option<Time> {
         let (roster, seat) = (self.member.roster(), self.committer.seat());
         let turn = self.committer.turn.as_mut().filter(|turn| turn.epoch <= roster.epoch())?;
-        let unix_s = host.clock().unix_s;
+        let unix_s = host.date()?;
         let may_be_held = !matches!(style, Style::Reset(_)) && roster.has_spent_allowances(unix_s);
         turn.intents.retain(|intent| {
             // The relay prompts again with one that has to wait.

@@ -114,7 +114,7 @@ impl Group {
     }
 
     pub(super) fn handle_unseated(&mut self, context: &mut Context, epoch: u64) {
-        self.summary_mut().removed_unix_s = Some(context.host.clock().unix_s);
+        self.summary_mut().removed_unix_s = Some(context.host.date().unwrap_or(u64::MAX));
         self.abandon_wishes(context);
         context.events.push_back(Event::Removed { group: self.id(), epoch });
     }

@@ -245,9 +245,11 @@ impl Group {
     }
 
     pub(super) fn advance_joining(&mut self, context: &mut Context) -> Option<Time> {
-        let (group, link, unix_s) = (self.id(), self.invite_link(), context.host.clock().unix_s);
-        let is_within =
-            |since: Option<u64>, limit| since.is_some_and(|since| unix_s.saturating_sub(since) < limit);
+        let (group, link, date) = (self.id(), self.invite_link(), context.host.date());
+        date.into_iter().for_each(|unix_s| self.fill_in_dates(unix_s));
+        let is_within = |since: Option<u64>, limit| {
+            since.is_some_and(|since| date.is_none_or(|unix_s| unix_s.saturating_sub(since) < limit))
+        };
         let seeking = self.seeking.get_or_insert_default();
         let is_invited = is_within(
             self.summary.invited_unix_s,
@@ -294,6 +296,13 @@ impl Group {
             self.end_wish(context, *id, Part::Refused(reason.into()));
         }
         self.advance_joining(context)
+    }
+
+    fn fill_in_dates(&mut self, unix_s: u64) {
+        let dates = [&mut self.summary.invited_unix_s, &mut self.summary.removed_unix_s];
+        for date in dates.into_iter().flatten().filter(|date| **date > unix_s) {
+            (*date, self.is_summary_stored) = (unix_s, false);
+        }
     }
 
     fn invite_link(&self) -> Option<InviteLink> {

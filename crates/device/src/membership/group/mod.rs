@@ -66,7 +66,8 @@ pub(super) struct Summary {
     key: Option<ContentKey>,
     /// What the next scheduled rotation is counted from.
     keyed_unix_s: u64,
-    /// When an invitation last came that has not led to a seat.
+    /// When an invitation last came that has not led to a seat. Here and below, a date in the future stands for
+    /// one that was not known.
     invited_unix_s: Option<u64>,
     removed_unix_s: Option<u64>,
 }
@@ -188,6 +189,13 @@ impl Group {
         self.replica.as_ref().map_or(0, |replica| replica.weight())
     }
 
+    /// Whether something may have been put off for want of the agreed date.
+    pub fn needs_date(&self) -> bool {
+        !self.wishes.is_empty()
+            || self.seeking.is_some()
+            || self.replica.as_ref().is_some_and(|replica| replica.committer.has_turn())
+    }
+
     pub fn can_unload(&self) -> bool {
         self.replica.as_ref().is_some_and(|replica| !replica.committer.has_turn()) && self.wishes.is_empty()
     }
@@ -229,7 +237,7 @@ impl Group {
             EpochReply::Epochs { epochs, newest } => self.handle_epochs(context, &epochs, newest),
             EpochReply::Newest(epoch) => self.handle_relay_epoch(context, Some(epoch)),
             EpochReply::Welcome { seating, newest } => self.handle_welcome(context, &seating, newest),
-            EpochReply::Prompt { epoch, claim, intents } => {
+            EpochReply::Prompt { epoch, claim, intents, .. } => {
                 self.handle_prompt(context, epoch, claim, &intents)
             }
             EpochReply::Dismissed { intents_waiting } => self.handle_dismissed(context.host, intents_waiting),

@@ -81,12 +81,13 @@ impl Group {
             }
             Wish { goal: Goal::Act(action), .. } => return Ok(Some(action.clone())),
             Wish { goal: Goal::Add { user, role }, change, .. } => {
+                let Some(unix_s) = context.host.date() else { return Ok(None) };
                 let Some(directory) = self.directories.remove(user) else { return Ok(None) };
                 if directory.records().is_empty() {
                     return Err(Refused(format!("no user {user} has published keys")));
                 }
                 context.invite(*user, directory.revoked_devices(), group, *change);
-                return Ok(Some(directory.add(*role, context.host.clock().unix_s, context.host.rng())));
+                return Ok(Some(directory.add(*role, unix_s, context.host.rng())));
             }
             _ if self.summary.key.is_none() => return Ok(None),
             Wish { goal: Goal::SetTitle(title), .. } => Some(title.clone()),

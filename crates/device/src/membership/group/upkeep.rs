@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tessellate_group::{Action, KeyPackage, Member, Role, Roster, SeatKind};
 use tessellate_wire::Time;
+use tessellate_wire::time::EPOCH_DATE_TOLERANCE_S;
 
 use super::{Context, Goal, Group};
 use crate::membership::Status;
@@ -33,8 +34,14 @@ impl Group {
         self.upkeep.needs_review = true;
     }
 
-    pub fn was_keyed_before(&self, unix_s: u64) -> bool {
-        self.info().status == Status::Member && self.summary.keyed_unix_s < unix_s && self.wishes.is_empty()
+    /// A key dated in the future is of unknown age: a founder works offline, and its clock may be wrong.
+    pub fn is_rotation_due(&self, unix_s: u64, age: Duration) -> bool {
+        let fresh = unix_s.saturating_sub(age.as_secs())..unix_s.saturating_add(2 * EPOCH_DATE_TOLERANCE_S);
+        let keyed = self.summary.keyed_unix_s;
+        self.info().status == Status::Member
+            && keyed != u64::MAX
+            && !fresh.contains(&keyed)
+            && self.wishes.is_empty()
     }
 
     pub fn rotate_on_schedule(&mut self, context: &mut Context) {

@@ -173,10 +173,10 @@ impl<H: Host> Group<'_, H> {
     }
 
     fn prompt(&mut self, session: u64, mut claim: Option<Claim>) {
-        let slot = self.slot();
+        let (slot, unix_s) = (self.slot(), self.host.clock().unix_s);
         while claim.is_some() || self.pool.unprompted(slot).next().is_some() {
             let intents = self.pool.take_unprompted(slot);
-            self.reply(session, EpochReply::Prompt { epoch: slot - 1, claim: claim.take(), intents });
+            self.reply(session, EpochReply::Prompt { epoch: slot - 1, claim: claim.take(), intents, unix_s });
         }
     }
 

@@ -14,6 +14,8 @@ use crate::owner::Owner;
 use crate::rows::Table;
 
 const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
+/// Nobody can overdraw this far, so such a debt was counted by a wrong date.
+const LONGEST_DEBT: Duration = MONTH.saturating_mul(6);
 /// In an inbox with fewer records, senders are not told apart.
 const SMALL_INBOX_RECORDS: u64 = 1_000;
 /// An inbox with more is being flooded, and each record counts this many times.
@@ -106,17 +108,17 @@ impl<S: Store> Owner<S> {
     }
 
     fn is_spent(&self, user: UserId, account: Account) -> bool {
-        let budget: Budget = Table::Allowances.get(&self.store, &account.key(user)).unwrap_or_default();
+        let Some((budget, now)) = self.budget(&account.key(user)) else { return false };
         // The allowance has refilled a little since it ran out, but that must be enough for one more.
         let one = MONTH.div_f64(self.limit(account) as f64);
-        !budget.wait(self.calendar_time(), MONTH.saturating_sub(one)).is_zero()
+        !budget.wait(now, MONTH.saturating_sub(one)).is_zero()
     }
 
     fn spend(&mut self, user: UserId, account: Account, amount: u64) {
         let key = account.key(user);
-        let mut budget: Budget = Table::Allowances.get(&self.store, &key).unwrap_or_default();
+        let Some((mut budget, now)) = self.budget(&key) else { return };
         let share = (amount as f64 / self.limit(account) as f64).min(2.0);
-        budget.spend_time(self.calendar_time(), MONTH.mul_f64(share).as_nanos() as u64);
+        budget.spend_time(now, MONTH.mul_f64(share).as_nanos() as u64);
         Table::Allowances.put(&mut self.store, &key, &budget);
     }
 
@@ -130,9 +132,11 @@ impl<S: Store> Owner<S> {
         limit.max(1)
     }
 
-    /// Unlike the core's own clock, it goes on across restarts.
-    fn calendar_time(&self) -> Time {
-        Time(self.cx.clock.unix_s * 1_000_000)
+    /// With the agreed date as its time, which goes on across restarts. Nothing is counted until that is known.
+    fn budget(&self, key: &[u8]) -> Option<(Budget, Time)> {
+        let now = Time(self.cx.calendar.agreed_unix_s()?.saturating_mul(1_000_000));
+        let stored: Option<Budget> = Table::Allowances.get(&self.store, key);
+        Some((stored.filter(|budget| budget.wait(now, LONGEST_DEBT).is_zero()).unwrap_or_default(), now))
     }
 }
 

@@ -1,0 +1,122 @@
+//! The date on this device, which never rests on one clock.
+//!
+//! Its relay names the date in every pong and prompt. If the device's own clock agrees, that settles it at no cost.
+//! If not, the device has every relay sign its date, and takes the median of the first three.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rand::RngExt;
+use tessellate_wire::device::ToRelay;
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::time::{CLOCKS_AGREE_S, Dated, EPOCH_DATE_TOLERANCE_S, median_date};
+use tessellate_wire::{Clock, Federation, RelayId, RelaySigned, Rng, Time};
+
+use crate::link::Link;
+
+/// As far as one relay can move the date. Well within what the others accept in an epoch.
+const TOLERANCE_S: u64 = EPOCH_DATE_TOLERANCE_S / 4;
+/// Each poll has a new nonce, so this is also about as long as a relay can hold back the answers that count.
+const FIRST_RETRY: Duration = Duration::from_secs(1);
+const MOST_DOUBLINGS: u32 = 3;
+const POLLS_PER_RELAY: u32 = 4;
+/// A relay that goes on contradicting the others must not keep the device without a date.
+const VERDICT_STANDS: Duration = Duration::from_secs(2);
+
+pub(crate) struct Calendar {
+    /// As the driver last gave it.
+    own: Clock,
+    /// Its first reading since it last jumped.
+    steady_since: Clock,
+    state: State,
+}
+
+enum State {
+    Unknown,
+    Polling(Poll),
+    /// What to add to the device's own date.
+    Known {
+        correction_s: i64,
+        stands_until: Time,
+    },
+}
+
+#[derive(Default)]
+struct Poll {
+    nonce: u64,
+    dates: BTreeMap<RelayId, u64>,
+    attempts: u32,
+    retry_at: Time,
+}
+
+impl Calendar {
+    pub fn new(own: Clock) -> Calendar {
+        Calendar { own, steady_since: own, state: State::Unknown }
+    }
+
+    /// Returns whether the clock has jumped, so that the relay should be asked for the date again.
+    pub fn set_own_clock(&mut self, own: Clock) -> bool {
+        let has_jumped = own.has_jumped_since(self.steady_since);
+        self.own = own;
+        if has_jumped {
+            *self = Calendar::new(own);
+        }
+        has_jumped
+    }
+
+    pub fn date(&self) -> Option<u64> {
+        let State::Known { correction_s, .. } = self.state else { return None };
+        Some(self.own.unix_s.saturating_add_signed(correction_s))
+    }
+
+    /// The date, or failing that the device's own.
+    pub fn best_guess(&self) -> u64 {
+        self.date().unwrap_or(self.own.unix_s)
+    }
+
+    /// The word of one relay.
+    pub fn hear(&mut self, unix_s: u64, now: Time) {
+        let agrees = unix_s.abs_diff(self.best_guess()) <= TOLERANCE_S;
+        match self.state {
+            State::Unknown if agrees => self.settle(unix_s, now),
+            State::Known { stands_until, .. } if agrees || now < stands_until => {}
+            State::Unknown | State::Known { .. } => self.state = State::Polling(Poll::default()),
+            State::Polling(_) => {}
+        }
+    }
+
+    pub fn handle_answer(&mut self, federation: &Federation, dated: &RelaySigned<Dated>, now: Time) {
+        if let State::Polling(poll) = &mut self.state
+            && poll.attempts > 0
+            && dated.statement.nonce == poll.nonce
+            && dated.is_current(federation)
+        {
+            poll.dates.insert(dated.relay, dated.statement.unix_s);
+            if let Some(agreed) = median_date(poll.dates.values().copied()) {
+                self.settle(agreed, now + VERDICT_STANDS);
+            }
+        }
+    }
+
+    /// Polls the relays if that is due. Returns when to be called again.
+    pub fn advance(&mut self, link: &mut Link, rng: &mut Rng, now: Time) -> Option<Time> {
+        let State::Polling(poll) = &mut self.state else { return None };
+        link.relay()?;
+        if poll.retry_at <= now {
+            let retry_at = now + FIRST_RETRY * (1 << poll.attempts.min(MOST_DOUBLINGS));
+            let attempts = poll.attempts + 1;
+            *poll = Poll { nonce: rng.random(), dates: BTreeMap::new(), attempts, retry_at };
+            link.send_message(&ToRelay::AskDates { nonce: poll.nonce }, now);
+            if attempts.is_multiple_of(POLLS_PER_RELAY) && link.reachable().len() >= MAJORITY {
+                link.change_relay_in_time(now);
+            }
+        }
+        Some(poll.retry_at)
+    }
+
+    fn settle(&mut self, unix_s: u64, stands_until: Time) {
+        let correction_s = unix_s.wrapping_sub(self.own.unix_s) as i64;
+        let correction_s = if correction_s.unsigned_abs() <= CLOCKS_AGREE_S { 0 } else { correction_s };
+        self.state = State::Known { correction_s, stands_until };
+    }
+}
