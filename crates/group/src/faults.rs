@@ -2,6 +2,7 @@
 
 use tessellate_wire::{decode, encode};
 
+pub use crate::mls::{agrees_with, mls_verifies};
 use crate::value::{Body, part_hash};
 use crate::{EpochValue, Error, Identity};
 
@@ -18,6 +19,15 @@ impl EpochValue {
         let (mut welcome, _) = self.open_welcome()?;
         welcome.secrets = with_last_bit_flipped(&welcome.secrets).into();
         Ok(EpochValue { welcome: Some(encode(&welcome).into()), ..self.clone() }.signed_again(committer))
+    }
+
+    /// This epoch's key and Welcome secrets with the commit of `other`, which decides the same adds. Relays accept
+    /// it, and the secrets open, but to another MLS state than the commit leads to.
+    pub fn with_commit_of(&self, other: &EpochValue, committer: &Identity) -> Result<EpochValue, Error> {
+        let ((mut welcome, _), (described, _)) = (self.open_welcome()?, other.open_welcome()?);
+        welcome.group_info = described.group_info;
+        let welcome = Some(encode(&welcome).into());
+        Ok(EpochValue { body: other.body.clone(), welcome, ..self.clone() }.signed_again(committer))
     }
 
     /// Signs whatever parts the value has now.
@@ -38,6 +48,8 @@ fn with_last_bit_flipped(message: &[u8]) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
+    use ed25519_dalek::{Signer, SigningKey};
+    use mls_rs::mls_rs_codec::MlsEncode;
     use rand::SeedableRng;
     use tessellate_wire::{Rng, SecretKey};
 
@@ -84,6 +96,10 @@ mod tests {
                 "a commit has a path exactly when it removes or updates",
             ),
             (
+                Body { commit: [&honest().commit[..], &[0; 66]].concat().into(), ..honest() },
+                "the commit does not end with its tags",
+            ),
+            (
                 Body { intents: [honest().intents, honest().intents].concat(), ..honest() },
                 "the intent is not waiting",
             ),
@@ -98,7 +114,12 @@ mod tests {
         let (committer, relay, value) = proposal();
         let honest = || value.open_welcome().unwrap().0;
         let flipped = |part: &[u8]| with_last_bit_flipped(part).into();
+        // A wrong signature where mls-rs looks for it, and a right one at the end.
+        let wrong = with_last_bit_flipped(&honest().group_info);
+        let signed = (b"MLS 1.0 GroupInfoTBS".to_vec(), wrong[4..].to_vec()).mls_encode_to_vec().unwrap();
+        let right = SigningKey::from_bytes(&committer.key.seed().0).sign(&signed).to_bytes();
         for welcome in [
+            Welcome { group_info: [&wrong[..], &[0x40, 64], &right].concat().into(), ..honest() },
             Welcome { tree: flipped(&honest().tree), ..honest() },
             Welcome { roster: flipped(&honest().roster), ..honest() },
             Welcome { group_info: flipped(&honest().group_info), ..honest() },

@@ -11,7 +11,7 @@
 mod content;
 mod error;
 #[cfg(feature = "faults")]
-mod faults;
+pub mod faults;
 mod history;
 mod identity;
 mod intent;
@@ -44,7 +44,6 @@ pub use roster::{
 pub use value::{EpochHeader, EpochValue};
 
 /// The version of the rules. Every epoch names the one that it was made under.
-/// Version 2 seals a path's secrets more compactly.
 pub const RULES_VERSION: u16 = 3;
 /// An intent can be decided until the group is this many epochs past the one that it names.
 pub const INTENT_WINDOW_EPOCHS: u64 = 256;

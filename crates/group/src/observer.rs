@@ -4,8 +4,8 @@ use bytes::Bytes;
 use tessellate_wire::{decode, encode};
 
 use crate::error::require;
-use crate::mls::Public;
-use crate::step::{Step, as_certified};
+use crate::mls::{Public, quickly};
+use crate::step::Step;
 use crate::value::Welcome;
 use crate::{EpochValue, Error, Roster, Transition, stored};
 
@@ -21,23 +21,23 @@ impl Observer {
     /// Validates epoch 0, Welcome included.
     pub fn genesis(value: &EpochValue) -> Result<(Observer, Transition), Error> {
         require_welcome(value)?;
-        advance(&Roster::empty(), None, value)
+        Observer::start(value)
     }
 
     /// Validates a value for the next epoch, Welcome included, and returns the state after it.
     pub fn validate(&self, value: &EpochValue) -> Result<(Observer, Transition), Error> {
         require_welcome(value)?;
-        advance(&self.roster, Some(&self.mls), value)
+        self.apply(value)
     }
 
     /// Like [`Observer::genesis`], for a certified value that may have come without its Welcome.
     pub fn start(value: &EpochValue) -> Result<(Observer, Transition), Error> {
-        as_certified(value, || advance(&Roster::empty(), None, value))
+        quickly(|| advance(&Roster::empty(), None, value))
     }
 
     /// Like [`Observer::validate`], for a certified value that may have come without its Welcome.
     pub fn apply(&self, value: &EpochValue) -> Result<(Observer, Transition), Error> {
-        as_certified(value, || advance(&self.roster, Some(&self.mls), value))
+        quickly(|| advance(&self.roster, Some(&self.mls), value))
     }
 
     /// The state after a certified checkpoint, from its Welcome alone. `known` is any earlier state held.
@@ -97,7 +97,8 @@ fn advance(
         let is_true = welcome.tree == tree
             && welcome.roster == encoded_roster
             && welcome.history.digest() == decision.roster.history
-            && mls.is_described_by(&welcome.group_info, &body.commit, value.header.committer);
+            && mls.is_described_by(&welcome.group_info, &body.commit, value.header.committer)
+            && (Public::is_exact(&welcome.group_info) || value.header.rules < 3);
         require(is_true, "the Welcome describes another group").map(|()| whole)
     };
     let welcome = value.welcome.as_ref().map(complete).transpose()?;

@@ -1,10 +1,11 @@
 //! The checks on an epoch's value that members and relays share.
 
 use bytes::Bytes;
+use tessellate_wire::crypto::earlier_rule;
 use tessellate_wire::{Hash, decode, encode};
 
 use crate::error::require;
-use crate::mls::{Leaves, ParsedCommit, Public, in_batch_but_for_leaves};
+use crate::mls::{Leaves, ParsedCommit, Public};
 use crate::roster::{Decision, Draft};
 use crate::value::{Basis, Body, part_hash};
 use crate::{EpochHeader, EpochValue, Error, Intent, KeyLink, Roster};
@@ -23,6 +24,11 @@ pub struct Step {
 impl Step {
     /// `leaves` are those of the previous epoch, if there is one.
     pub fn check(before: &Roster, leaves: Option<&Leaves>, value: &EpochValue) -> Result<Step, Error> {
+        let check = || Step::check_rules(before, leaves, value);
+        if value.header.rules < 3 { earlier_rule::within(check) } else { check() }
+    }
+
+    fn check_rules(before: &Roster, leaves: Option<&Leaves>, value: &EpochValue) -> Result<Step, Error> {
         let header = &value.header;
         if header.epoch != before.next_epoch() {
             return Err(Error::WrongEpoch { expected: before.next_epoch(), got: header.epoch });
@@ -44,7 +50,7 @@ impl Step {
             }
         };
         require(fresh.is_some() || !body.intents.is_empty(), "the epoch decides nothing")?;
-        let (mut decision, commit) = {
+        let (mut decision, mut commit) = {
             let fresh_leaves = fresh.as_ref().map(Public::leaves);
             let leaves =
                 fresh_leaves.as_ref().or(leaves).ok_or(Error::Invalid("epoch 0 must found a group"))?;
@@ -52,7 +58,8 @@ impl Step {
             let commit = leaves.parse_commit(&body.commit, user, header.committer, &decision.changes)?;
             (decision, commit)
         };
-        decision.changes.has_plain_path = header.rules == 1;
+        commit.may_be_masked = header.rules < 3;
+        require(commit.is_exact || header.rules < 3, "the commit does not end with its tags")?;
         require(
             header.welcome.is_some() == decision.has_welcome,
             "a Welcome goes with newcomers and checkpoints",
@@ -63,16 +70,6 @@ impl Step {
         decision.roster.settle(value);
         Ok(Step { decision, body, commit, fresh, encoded_roster })
     }
-}
-
-/// Makes a `check` that includes [`Step::check`] several times as fast, for a value that relays have certified.
-pub fn as_certified<T>(value: &EpochValue, check: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
-    // A reset leaves out a bad package without a word, so its roster would not show a wrong guess.
-    if value.header.is_reset {
-        return check();
-    }
-    // The batch fails for a sound epoch too, if that refuses an intent for a bad signature in it.
-    in_batch_but_for_leaves(&check).or_else(|_| check())
 }
 
 impl Decision {

@@ -57,7 +57,11 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
 
 #[inline]
 pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
-    postcard::take_from_bytes(bytes).map_err(|error| Malformed(error.to_string()))
+    #[cfg(not(target_pointer_width = "64"))]
+    use crate::wide_lengths::take_from_bytes;
+    #[cfg(target_pointer_width = "64")]
+    use postcard::take_from_bytes;
+    take_from_bytes(bytes).map_err(|error| Malformed(error.to_string()))
 }
 
 /// The messages of a frame. Ends after the first error.

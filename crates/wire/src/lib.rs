@@ -23,6 +23,8 @@ pub mod record;
 pub mod refusal;
 pub mod repair;
 pub mod time;
+#[cfg(any(test, not(target_pointer_width = "64")))]
+mod wide_lengths;
 
 pub use charter::Charter;
 pub use codec::{Malformed, decode, encode};

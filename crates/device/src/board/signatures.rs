@@ -4,11 +4,10 @@ use std::sync::LazyLock;
 use std::thread;
 
 use tessellate_wire::Topic;
+use tessellate_wire::crypto::batch::LEAST_BATCH;
 use tessellate_wire::crypto::hold_together;
 use tessellate_wire::record::Authored;
 
-/// Fewer are quicker one by one.
-const LEAST_BATCH: usize = 4;
 /// Fewer are not worth a thread.
 const LEAST_SHARE: usize = 256;
 

@@ -6,9 +6,9 @@ use super::seeds::standby;
 use super::{Member, Mls, Root};
 use crate::error::require;
 use crate::history::Keys;
-use crate::mls::{Keyed, Public, in_batch};
+use crate::mls::{Keyed, Position, Public, in_batch, quickly};
 use crate::roster::Decision;
-use crate::step::{Step, as_certified};
+use crate::step::Step;
 use crate::value::Welcome;
 use crate::{Access, EpochValue, Error, Identity, Keyring, Roster, Transition};
 
@@ -20,8 +20,9 @@ impl Member {
         let open = |keyring: &Keyring| {
             Keyed::join(identity, keyring.secrets(), &welcome.secrets, &welcome.tree).ok()
         };
+        let position = Position::of(&welcome.group_info);
         let joined = open(keyring).or_else(|| open(&standby(identity, roster.group(), None)));
-        let (keyed, used) = joined.filter(|(keyed, _)| has_key_of(keyed, value)).unzip();
+        let (keyed, used) = joined.filter(|(keyed, _)| is_in_step(keyed, &position, value)).unzip();
         let member = Member::seated(identity, welcome, roster, keyed)?;
         used.iter().for_each(|used| keyring.mark_used(used));
         Ok(member)
@@ -31,7 +32,9 @@ impl Member {
     /// locked out. After an error nothing has changed.
     pub fn resume(&mut self, keyring: &Keyring, checkpoint: &EpochValue) -> Result<(), Error> {
         let (welcome, roster) = checkpoint.open_welcome_after(&self.roster)?;
-        let (keyed, root) = self.take_new_leaf(keyring, &welcome.secrets, &welcome.tree, checkpoint).unzip();
+        let position = Position::of(&welcome.group_info);
+        let leaf = self.take_new_leaf(keyring, &welcome.secrets, &welcome.tree);
+        let (keyed, root) = leaf.filter(|(keyed, _)| is_in_step(keyed, &position, checkpoint)).unzip();
         let mut resumed = Member::seated(&self.identity, welcome, roster, keyed)?;
         resumed.keys.absorb(&self.keys);
         (resumed.root, resumed.pending) = (root.flatten(), std::mem::take(&mut self.pending));
@@ -88,7 +91,7 @@ impl Member {
             Mls::Public(public) => public.leaves(),
             Mls::Gone => return Err(Error::NotMember),
         };
-        let step = as_certified(value, || Step::check(&self.roster, Some(&leaves), value))?;
+        let step = quickly(|| Step::check(&self.roster, Some(&leaves), value))?;
         self.take_step(keyring, step, value)
     }
 
@@ -133,8 +136,10 @@ impl Member {
         } else {
             self.keyed()?.to_public()?
         };
-        let new_leaf = |secrets: &Bytes| self.take_new_leaf(keyring, secrets, &public.tree().ok()?, value);
-        Ok(match step.body.secrets.as_ref().and_then(new_leaf) {
+        let new_leaf = |secrets: &Bytes| self.take_new_leaf(keyring, secrets, &public.tree().ok()?);
+        let leaf = step.body.secrets.as_ref().and_then(new_leaf);
+        let position = Some(public.position(&step.commit));
+        Ok(match leaf.filter(|(keyed, _)| is_in_step(keyed, &position, value)) {
             Some((keyed, root)) => (Mls::Keyed(Box::new(keyed)), root),
             None => (Mls::Public(Box::new(public)), None),
         })
@@ -146,13 +151,15 @@ impl Member {
         let kept = self.root.filter(|_| step.fresh.is_none());
         std::iter::once(kept).chain(self.pending.roots()).find_map(|root| {
             let seeds = self.pending.commit(value.hash()).unwrap_or_else(|| self.commit_seeds(root, nonce));
-            let commit = match step.fresh {
-                Some(_) => {
-                    Keyed::start(&self.identity, seeds.basis).ok()?.commit(changes, nonce, seeds.commit)
-                }
-                None => self.keyed().ok()?.commit(changes, nonce, seeds.commit),
+            let keyed = match step.fresh {
+                Some(_) => Keyed::start(&self.identity, seeds.basis).ok()?.remake(
+                    &step.commit,
+                    changes,
+                    seeds.commit,
+                ),
+                None => self.keyed().ok()?.remake(&step.commit, changes, seeds.commit),
             };
-            Some((commit.ok()?.next, root)).filter(|(keyed, _)| has_key_of(keyed, value))
+            Some((keyed?, root)).filter(|(keyed, _)| has_key_of(keyed, value))
         })
     }
 
@@ -177,23 +184,19 @@ impl Member {
     }
 
     /// A leaf from a published key package comes with no root. One from a standby keeps the standby's.
-    fn take_new_leaf(
-        &self,
-        keyring: &Keyring,
-        secrets: &[u8],
-        tree: &[u8],
-        value: &EpochValue,
-    ) -> Option<(Keyed, Root)> {
+    fn take_new_leaf(&self, keyring: &Keyring, secrets: &[u8], tree: &[u8]) -> Option<(Keyed, Root)> {
         let open =
             |keyring: &Keyring| Some(Keyed::join(&self.identity, keyring.secrets(), secrets, tree).ok()?.0);
         let by_standby = || self.standbys().find_map(|(root, standby)| Some((open(&standby)?, root)));
-        open(keyring)
-            .map(|keyed| (keyed, None))
-            .or_else(by_standby)
-            .filter(|(keyed, _)| has_key_of(keyed, value))
+        open(keyring).map(|keyed| (keyed, None)).or_else(by_standby)
     }
 }
 
 fn has_key_of(keyed: &Keyed, value: &EpochValue) -> bool {
     keyed.content_key().is_ok_and(|key| key.hash() == value.header.key)
+}
+
+/// For the state that a Welcome's secrets gave.
+fn is_in_step(keyed: &Keyed, position: &Option<Position>, value: &EpochValue) -> bool {
+    has_key_of(keyed, value) && keyed.position() == *position
 }

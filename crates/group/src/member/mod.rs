@@ -58,7 +58,7 @@ struct Prepared {
 }
 
 impl Member {
-    /// How many ciphertexts, of 34 bytes each, this device's next commit with a path would carry.
+    /// How many ciphertexts, of 82 bytes each, this device's next commit with a path would carry.
     /// A device with many shrinks everyone's commits by committing a key update of its own.
     pub fn path_recipients(&self) -> usize {
         let Ok(leaves) = self.keyed().map(Keyed::leaves) else { return 0 };

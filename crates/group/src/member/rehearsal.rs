@@ -1,6 +1,6 @@
 //! Doing most of a large commit's work while the committer waits for the relays.
 //!
-//! A commit's ephemeral key follows from its nonce and not from its intents. So a commit that is made with the same
+//! A commit's ephemeral keys follow from its nonce and their recipients, and not from its intents. So a commit that is made with the same
 //! nonce and thrown away agrees the keys that the real one needs.
 
 use tessellate_wire::crypto::random_bytes;

@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use tessellate_wire::{Hash, Map};
 use zeroize::Zeroizing;
 
-/// Shared secrets, by the hash of the two keys.
+/// Shared secrets, by the hash of the two keys, and public keys, by the hash of their secret one.
 #[derive(Clone, Default)]
 pub struct Agreements(Map<Hash, Zeroizing<Vec<u8>>>);
 

@@ -9,14 +9,18 @@ use tessellate_wire::{DeviceId, UserId};
 
 use super::leaf::is_plain;
 use super::sealing::MASKED_BYTES;
-use super::{Leaves, MESSAGE_PREFIX_BYTES, TreeChanges};
+use super::{Leaves, MESSAGE_PREFIX_BYTES, TAG_BYTES, TreeChanges};
 use crate::Error;
 use crate::error::require;
 
 pub struct ParsedCommit {
     pub message: MlsMessage,
-    /// What the path's compact ciphertexts are sealed under. Empty if there are none.
-    pub(super) ephemeral_key: Vec<u8>,
+    pub(super) confirmation_tag: Vec<u8>,
+    /// Whether the encoding ends with two tags of the right length, and nothing after them.
+    pub is_exact: bool,
+    /// Whether the epoch's rules let a path's secrets be masked.
+    pub may_be_masked: bool,
+    path: Vec<PathNode>,
 }
 
 #[derive(MlsDecode)]
@@ -50,16 +54,16 @@ impl Leaves<'_> {
             path.is_some() == changes.needs_path,
             "a commit has a path exactly when it removes or updates",
         )?;
-        let mut nodes = Vec::new();
+        let (nodes, [confirmation_tag, membership_tag], rest) = path_and_tags(commit)?;
         if let Some(leaf) = path {
             require(is_plain(leaf, user, device), "the committer's new leaf is odd")?;
             // mls-rs lets a short path through, and then indexes past its end when decrypting.
-            nodes = path_nodes(commit)?;
             let is_whole = nodes.len() == self.path_length(index, changes)
                 && nodes.iter().all(|node| node.key.len() == 32);
             require(is_whole, "the commit's path does not fit the tree")?;
         }
-        Ok(ParsedCommit { message, ephemeral_key: ephemeral_key(&nodes).unwrap_or_default() })
+        let is_exact = [confirmation_tag.len(), membership_tag.len(), rest] == [TAG_BYTES, TAG_BYTES, 0];
+        Ok(ParsedCommit { message, confirmation_tag, is_exact, may_be_masked: false, path: nodes })
     }
 
     /// A path has a node at each level where the other subtree has a leaf, once the changes are made.
@@ -93,25 +97,34 @@ impl ParsedCommit {
             _ => &[],
         }
     }
+
+    pub(super) fn ciphertexts(&self) -> impl Iterator<Item = HpkeCiphertext> {
+        self.path.iter().flat_map(|node| {
+            let mut unread = &node.ciphertexts[..];
+            std::iter::from_fn(move || HpkeCiphertext::mls_decode(&mut unread).ok())
+        })
+    }
+
+    /// What the path's masked secrets are sealed under, if it has any.
+    pub(super) fn shared_ephemeral_key(&self) -> Option<Vec<u8>> {
+        let mut all = self.may_be_masked.then(|| self.ciphertexts())?;
+        all.find(|sealed| sealed.ciphertext.len() == MASKED_BYTES).map(|first| first.kem_output)
+    }
 }
 
-/// Reads the path out of a PublicMessage (RFC 9420, sections 6 and 7.6).
-fn path_nodes(commit: &[u8]) -> Result<Vec<PathNode>, CodecError> {
-    let skip_vector = |reader: &mut &[u8]| byte_vec::mls_decode::<Vec<u8>>(reader).map(drop);
+type Tags = [Vec<u8>; 2];
+
+/// Reads a member's PublicMessage (RFC 9420, sections 6 and 7.6). Also counts the bytes after its end.
+fn path_and_tags(commit: &[u8]) -> Result<(Vec<PathNode>, Tags, usize), CodecError> {
+    let vector = byte_vec::mls_decode::<Vec<u8>>;
     let reader = &mut &commit[MESSAGE_PREFIX_BYTES..];
-    skip_vector(reader)?; // Group id.
+    vector(reader)?; // Group id.
     <(u64, Sender)>::mls_decode(reader)?;
-    skip_vector(reader)?; // Authenticated data.
+    vector(reader)?; // Authenticated data.
     ContentType::mls_decode(reader)?;
-    skip_vector(reader)?; // Proposals.
-    Option::<LeafNode>::mls_decode(reader)?;
-    Vec::mls_decode(reader)
-}
-
-fn ephemeral_key(nodes: &[PathNode]) -> Option<Vec<u8>> {
-    let mut all = nodes.iter().flat_map(|node| {
-        let mut unread = &node.ciphertexts[..];
-        std::iter::from_fn(move || HpkeCiphertext::mls_decode(&mut unread).ok())
-    });
-    all.find(|sealed| sealed.ciphertext.len() == MASKED_BYTES).map(|first| first.kem_output)
+    vector(reader)?; // Proposals.
+    let path = Option::<(LeafNode, Vec<PathNode>)>::mls_decode(reader)?;
+    vector(reader)?; // Signature.
+    let tags = [vector(reader)?, vector(reader)?];
+    Ok((path.map(|(_, nodes)| nodes).unwrap_or_default(), tags, reader.len()))
 }

@@ -5,7 +5,6 @@
 //! which lets a simulation replay, and lets a device make again what it or a copy of it has offered.
 
 use std::cell::RefCell;
-use std::sync::{Arc, OnceLock};
 
 use mls_rs::{CipherSuite, CipherSuiteProvider, CryptoProvider};
 use mls_rs_core::crypto::{HpkeCiphertext, HpkePsk, HpkePublicKey, HpkeSecretKey};
@@ -18,8 +17,8 @@ use mls_rs_crypto_hpke::{dhkem::DhKem, hpke::Hpke};
 use mls_rs_crypto_rustcrypto::{RustCryptoProvider as Backend, aead::Aead, ecdh::Ecdh, kdf::Kdf};
 use mls_rs_crypto_traits::{DhType, KemId, SamplingMethod};
 use rand::{Rng as _, SeedableRng};
-use tessellate_wire::Rng;
 use tessellate_wire::crypto::Seed;
+use tessellate_wire::{Hash, Map, Rng};
 use zeroize::Zeroizing;
 
 use super::signatures::verifies;
@@ -31,15 +30,28 @@ type BackendSuite = <Backend as CryptoProvider>::CipherSuiteProvider;
 type KeyPair = (HpkeSecretKey, HpkePublicKey);
 type Result<T> = std::result::Result<T, CryptoError>;
 
+struct Randomness {
+    seed: Seed,
+    rng: Rng,
+    /// How often something has been sealed to each key. A member can put another's key in a parent node.
+    recipients: Map<HpkePublicKey, u64>,
+}
+
+impl Randomness {
+    fn new(seed: Seed) -> Randomness {
+        Randomness { seed, rng: Rng::from_seed(seed.0), recipients: Map::default() }
+    }
+}
+
 thread_local! {
-    static RANDOMNESS: RefCell<Option<Rng>> = const { RefCell::new(None) };
+    static RANDOMNESS: RefCell<Option<Randomness>> = const { RefCell::new(None) };
 }
 
 /// Every MLS call that makes a key must run inside this.
 pub fn with_seed<T>(seed: Seed, call: impl FnOnce() -> T) -> T {
-    RANDOMNESS.set(Some(Rng::from_seed(seed.0)));
+    let outer = RANDOMNESS.replace(Some(Randomness::new(seed)));
     let result = call();
-    RANDOMNESS.set(None);
+    RANDOMNESS.set(outer);
     result
 }
 
@@ -68,18 +80,36 @@ fn unused<T>() -> Result<T> {
     Err(CryptoError("groups do not use this operation".into()))
 }
 
+fn with_randomness<T>(call: impl FnOnce(&mut Randomness) -> T) -> T {
+    RANDOMNESS.with_borrow_mut(|randomness| call(randomness.as_mut().expect("called inside with_seed")))
+}
+
 fn fill(bytes: &mut [u8]) {
-    RANDOMNESS.with_borrow_mut(|rng| rng.as_mut().expect("called inside with_seed").fill_bytes(bytes));
+    with_randomness(|randomness| randomness.rng.fill_bytes(bytes));
 }
 
-/// HPKE that only exports secrets, and sends to everyone under the one ephemeral key that it first draws.
+/// Every ciphertext has an ephemeral key of its own. It does not depend on who else gets one, so that a rehearsal
+/// finds the keys of the real commit.
+fn ephemeral_seed(to: &HpkePublicKey) -> Seed {
+    with_randomness(|Randomness { seed, recipients, .. }| {
+        let uses = recipients.entry(to.clone()).or_default();
+        *uses += 1;
+        Seed(Hash::of_parts(&[b"tessellate ephemeral key", &seed.0, &uses.to_be_bytes(), to]).0)
+    })
+}
+
+pub fn suite() -> Suite {
+    Crypto.cipher_suite_provider(CIPHER_SUITE).expect("the suite is built in")
+}
+
+/// HPKE that only exports secrets.
 pub fn exporting_hpke() -> SeededHpke {
-    hpke(Some(Arc::default()), None).expect("the suite is built in")
+    hpke(None).expect("the suite is built in")
 }
 
-fn hpke(only_pair: Option<Arc<OnceLock<KeyPair>>>, aead: Option<Aead>) -> Option<SeededHpke> {
+fn hpke(aead: Option<Aead>) -> Option<SeededHpke> {
     let (kem_id, kdf) = (KemId::new(CIPHER_SUITE)?, || Kdf::new(CIPHER_SUITE));
-    let dh = SeededDh { ecdh: Ecdh::new(CIPHER_SUITE)?, only_pair };
+    let dh = SeededDh { ecdh: Ecdh::new(CIPHER_SUITE)? };
     Some(Hpke::new(DhKem::new(dh, kdf()?, kem_id as u16, kem_id.n_secret()), kdf()?, aead))
 }
 
@@ -94,7 +124,7 @@ impl CryptoProvider for Crypto {
         if suite != CIPHER_SUITE {
             return None;
         }
-        let hpke = hpke(None, Some(Aead::new(suite)?))?;
+        let hpke = hpke(Some(Aead::new(suite)?))?;
         Some(Suite { backend: Backend::new().cipher_suite_provider(suite)?, hpke })
     }
 }
@@ -156,7 +186,8 @@ impl CipherSuiteProvider for Suite {
         data: &[u8],
     ) -> Result<HpkeCiphertext> {
         let seal = |to: &HpkePublicKey| self.hpke.seal(to, info, None, aad, data).map_err(failed);
-        sealing::seal(to, info, data).map_or_else(|| seal(to).or_else(|_| seal(&self.kem_generate()?.1)), Ok)
+        let anew = || seal(to).or_else(|_| seal(&self.kem_generate()?.1));
+        sealing::repeat(info).map_or_else(|| with_seed(ephemeral_seed(to), anew), Ok)
     }
 
     fn hpke_open(
@@ -167,8 +198,8 @@ impl CipherSuiteProvider for Suite {
         info: &[u8],
         aad: Option<&[u8]>,
     ) -> Result<Zeroizing<Vec<u8>>> {
-        let plain = || self.backend.hpke_open(sealed, secret, public, info, aad).map_err(failed);
-        sealing::open(sealed, secret, public, info).map_or_else(plain, Ok)
+        let plain = || self.hpke.open(sealed, secret, public, info, None, aad).map_err(failed);
+        sealing::unmask(sealed, secret, public, info).map_or_else(plain, Ok)
     }
 
     fn kem_generate(&self) -> Result<(HpkeSecretKey, HpkePublicKey)> {
@@ -212,25 +243,24 @@ impl CipherSuiteProvider for Suite {
 #[derive(Clone)]
 pub struct SeededDh {
     ecdh: Ecdh,
-    only_pair: Option<Arc<OnceLock<KeyPair>>>,
 }
 
 impl DhType for SeededDh {
     type Error = CryptoError;
 
     fn generate(&self) -> Result<KeyPair> {
-        if let Some(pair) = self.only_pair.as_ref().and_then(|pair| pair.get()) {
-            return Ok(pair.clone());
-        }
         let mut secret = vec![0; self.secret_key_size()];
         fill(&mut secret);
         let secret = HpkeSecretKey::from(secret);
-        let pair = self.to_public(&secret).map(|public| (secret, public))?;
-        Ok(self.only_pair.as_ref().map_or(&pair, |only| only.get_or_init(|| pair.clone())).clone())
+        let public = agreements::recall_or(&secret, &[], || self.to_public(&secret).map(|key| key.to_vec()))?;
+        Ok((secret, public.into()))
     }
 
+    /// RFC 9180 forbids the secret of all zeros that a key of small order gives. Only aws-lc refuses it by itself.
     fn dh(&self, secret: &HpkeSecretKey, public: &HpkePublicKey) -> Result<Vec<u8>> {
-        agreements::recall_or(secret, public, || self.ecdh.dh(secret, public).map_err(failed))
+        let shared = agreements::recall_or(secret, public, || self.ecdh.dh(secret, public).map_err(failed))?;
+        let is_zero = shared.iter().fold(0, |bits, byte| bits | byte) == 0;
+        if is_zero { Err(CryptoError("the key is of small order".into())) } else { Ok(shared) }
     }
 
     fn to_public(&self, secret: &HpkeSecretKey) -> Result<HpkePublicKey> {
@@ -254,6 +284,24 @@ impl DhType for SeededDh {
     }
 }
 
+/// The suite's verdicts, for tests on every platform.
+#[cfg(feature = "faults")]
+pub mod probes {
+    use super::*;
+
+    pub fn mls_verifies(key: &[u8], message: &[u8], signature: &[u8]) -> bool {
+        suite().verify(&key.to_vec().into(), signature, message).is_ok()
+    }
+
+    /// Whether HPKE takes the X25519 key as a recipient's, and as a sender's ephemeral one.
+    pub fn agrees_with(key: &[u8]) -> [bool; 2] {
+        let (suite, public) = (suite(), key.to_vec().into());
+        let (secret, own) = suite.kem_derive(&[1; 32]).expect("any bytes give a key");
+        let is_sealed = with_seed(Seed([1; 32]), || suite.hpke.setup_sender(&public, b"", None).is_ok());
+        [is_sealed, suite.hpke.setup_receiver(key, &secret, &own, b"", None).is_ok()]
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -264,5 +312,18 @@ mod tests {
         let planted = HpkePublicKey::from(vec![0; 32]);
         assert!(suite.backend.hpke_seal(&planted, b"", None, b"path secret").is_err());
         assert!(with_seed(Seed([1; 32]), || suite.hpke_seal(&planted, b"", None, b"path secret")).is_ok());
+    }
+
+    #[test]
+    fn no_two_ciphertexts_share_an_ephemeral_key_and_the_library_opens_each() {
+        let (suite, info) = (suite(), b"\x16MLS 1.0 UpdatePathNode");
+        let pairs = [1, 2, 1].map(|seed| suite.kem_derive(&[seed; 32]).unwrap());
+        let seal = |(_, public): &KeyPair| suite.hpke_seal(public, info, None, &[7; 32]).unwrap();
+        let sealed = [1, 2].map(|seed| with_seed(Seed([seed; 32]), || pairs.each_ref().map(seal)));
+        let keys: tessellate_wire::Set<_> = sealed.iter().flatten().map(|each| &each.kem_output).collect();
+        assert_eq!(keys.len(), 6);
+        for (sealed, (secret, public)) in sealed[0].iter().zip(&pairs) {
+            assert_eq!(*suite.backend.hpke_open(sealed, secret, public, info, None).unwrap(), [7; 32]);
+        }
     }
 }

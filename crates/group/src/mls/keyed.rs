@@ -8,18 +8,18 @@ use mls_rs::group::ExportedTree;
 use mls_rs::group::proposal::Proposal;
 use mls_rs::mls_rs_codec::MlsEncode;
 use mls_rs::storage_provider::in_memory::InMemoryGroupStateStorage;
-use mls_rs::{Client, CryptoProvider, ExtensionList, Group, GroupStateStorage, MlsMessage};
+use mls_rs::{Client, ExtensionList, Group, GroupStateStorage, MlsMessage};
 use mls_rs_core::group::GroupState;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::Seed;
 use tessellate_wire::{Hash, decode, encode};
 
-use super::crypto::{CIPHER_SUITE, Crypto, with_seed};
+use super::crypto::{CIPHER_SUITE, Crypto, suite, with_seed};
 use super::leaf::{Leaves, kind_extension, package_expiry};
 use super::policy::{Policy, TreeChanges, with_changes};
-use super::sealing::{opening, sealing};
+use super::sealing::{repeating, unmasking};
 use super::signatures::{in_batch, without_checks};
-use super::{ParsedCommit, Public, no_time, signing_identity};
+use super::{ParsedCommit, Position, Public, TAG_BYTES, no_time, signing_identity};
 use crate::{ContentKey, Error, Identity, KeyPackage, PackageKind};
 
 type Config = WithMlsRules<Policy, WithIdentityProvider<Policy, WithCryptoProvider<Crypto, BaseConfig>>>;
@@ -68,8 +68,7 @@ impl PackageSecret {
     ) -> (PackageSecret, KeyPackage) {
         let mut secret = PackageSecret { seed, kind, expires_unix_s, reference: Hash::ZERO };
         let (_, message) = secret.expand(identity);
-        let suite = Crypto.cipher_suite_provider(CIPHER_SUITE).expect("the suite is built in");
-        let reference = message.key_package_reference(&suite).ok().flatten().expect("it is a key package");
+        let reference = message.key_package_reference(&suite()).ok().flatten().expect("it is a key package");
         secret.reference.0.copy_from_slice(&reference);
         let mls = message.to_bytes().expect("a key package is small").into();
         (secret, KeyPackage { credential: identity.credential.clone(), kind, expires_unix_s, mls })
@@ -135,10 +134,9 @@ impl Keyed {
     /// The commit shows `nonce` as its authenticated data.
     pub fn commit(&self, changes: &TreeChanges, nonce: &[u8], seed: Seed) -> Result<Commit, Error> {
         let mut next = self.clone();
-        let mut build =
+        let build =
             || next.group.commit_builder().authenticated_data(nonce.to_vec()).commit_time(no_time()).build();
-        let seal = || if changes.has_plain_path { build() } else { sealing(build) };
-        let output = with_seed(seed, || with_changes(changes, seal))?;
+        let output = with_seed(seed, || with_changes(changes, build))?;
         next.group.apply_pending_commit()?;
         let secrets = output.welcome_messages.first().map(MlsMessage::to_bytes).transpose()?;
         Ok(Commit {
@@ -146,6 +144,19 @@ impl Keyed {
             secrets: secrets.map(Bytes::from),
             next,
         })
+    }
+
+    /// The state after a commit of this leaf's own, which MLS cannot process, if `seed` is the one behind it.
+    pub fn remake(&self, commit: &ParsedCommit, changes: &TreeChanges, seed: Seed) -> Option<Keyed> {
+        let build = || self.commit(changes, commit.nonce(), seed);
+        let made = repeating(commit.ciphertexts().collect(), build).ok()?;
+        // The last tag is no part of the transcript.
+        let chosen = commit.message.to_bytes().ok()?;
+        made.message.starts_with(&chosen[..chosen.len() - TAG_BYTES]).then_some(made.next)
+    }
+
+    pub fn position(&self) -> Option<Position> {
+        Position::of(&self.group_info(false).ok()?)
     }
 
     /// `own_update` is the seed of this leaf's update, if the commit applies one. After an error the tree is
@@ -160,7 +171,7 @@ impl Keyed {
             self.propose_update(seed)?;
         }
         let process = || self.group.process_incoming_message_with_time(commit.message.clone(), no_time());
-        with_changes(changes, || opening(&commit.ephemeral_key, || without_checks(process)))?;
+        with_changes(changes, || unmasking(commit.shared_ephemeral_key(), || without_checks(process)))?;
         Ok(())
     }
 

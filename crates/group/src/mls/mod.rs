@@ -12,18 +12,22 @@ mod signatures;
 
 pub use agreements::Agreements;
 pub use commit::ParsedCommit;
+#[cfg(feature = "faults")]
+pub use crypto::probes::{agrees_with, mls_verifies};
 pub use keyed::{Keyed, PackageSecret};
 pub use leaf::{Leaves, NewLeaf};
 use mls_rs::identity::SigningIdentity;
 use mls_rs::identity::basic::BasicCredential;
 use mls_rs::time::MlsTime;
 pub use policy::TreeChanges;
-pub use public::Public;
-pub use signatures::{in_batch, in_batch_but_for_leaves};
+pub use public::{Position, Public};
+pub use signatures::{in_batch, quickly};
 use tessellate_wire::{DeviceId, UserId};
 
 /// The version and wire format in front of every MLS message.
 const MESSAGE_PREFIX_BYTES: usize = 4;
+/// A SHA-256 MAC.
+const TAG_BYTES: usize = 32;
 
 /// The only time that mls-rs is given. Expiry is the roster's rule.
 fn no_time() -> MlsTime {

@@ -25,8 +25,6 @@ pub struct TreeChanges {
     pub proposals: Vec<(Proposal, u32)>,
     /// Only a commit with a path brings in a secret that the old keys do not reveal.
     pub needs_path: bool,
-    /// Under the first rules, a path's secrets were sealed with plain HPKE.
-    pub has_plain_path: bool,
 }
 
 thread_local! {

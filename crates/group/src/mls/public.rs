@@ -4,15 +4,15 @@ use mls_rs::external_client::builder::{
     ExternalBaseConfig, WithCryptoProvider, WithIdentityProvider, WithMlsRules,
 };
 use mls_rs::external_client::{ExternalClient, ExternalGroup, ExternalSnapshot};
-use mls_rs::group::ExportedTree;
-use mls_rs::mls_rs_codec::MlsEncode;
-use mls_rs::{MlsMessage, ProtocolVersion};
+use mls_rs::group::{ExportedTree, GroupContext};
+use mls_rs::mls_rs_codec::{MlsDecode, MlsEncode, byte_vec};
+use mls_rs::{ExtensionList, MlsMessage, ProtocolVersion};
 use tessellate_wire::{DeviceId, UserId};
 
 use super::crypto::Crypto;
 use super::leaf::{self, Leaves};
 use super::policy::{Policy, TreeChanges, with_changes};
-use super::{MESSAGE_PREFIX_BYTES, ParsedCommit, no_time};
+use super::{MESSAGE_PREFIX_BYTES, ParsedCommit, TAG_BYTES, no_time};
 use crate::Error;
 use crate::error::require;
 
@@ -20,10 +20,26 @@ type Config =
     WithMlsRules<Policy, WithIdentityProvider<Policy, WithCryptoProvider<Crypto, ExternalBaseConfig>>>;
 
 /// A SHA-256 MAC with its length. A commit ends with its confirmation tag and its membership tag.
-const TAG_FIELD_BYTES: usize = 33;
+const TAG_FIELD_BYTES: usize = 1 + TAG_BYTES;
 
 #[derive(Clone)]
 pub struct Public(ExternalGroup<Config>);
+
+/// What decides whether two parties can process the same next commit. A committer can seal a Welcome's secrets
+/// for another position than the one that relays reach, and only the recipient can tell.
+#[derive(PartialEq)]
+pub struct Position {
+    context: GroupContext,
+    confirmation_tag: Vec<u8>,
+}
+
+impl Position {
+    pub fn of(group_info: &[u8]) -> Option<Position> {
+        let reader = &mut group_info.get(MESSAGE_PREFIX_BYTES..)?;
+        let (context, _) = <(GroupContext, ExtensionList)>::mls_decode(reader).ok()?;
+        Some(Position { context, confirmation_tag: byte_vec::mls_decode(reader).ok()? })
+    }
+}
 
 pub(super) fn client() -> ExternalClient<Config> {
     ExternalClient::builder().crypto_provider(Crypto).identity_provider(Policy).mls_rules(Policy).build()
@@ -51,6 +67,14 @@ impl Public {
         Ok(Public(next))
     }
 
+    /// `commit` is the one that led here.
+    pub fn position(&self, commit: &ParsedCommit) -> Position {
+        Position {
+            context: self.0.group_context().clone(),
+            confirmation_tag: commit.confirmation_tag.clone(),
+        }
+    }
+
     pub fn leaves(&self) -> Leaves<'_> {
         Leaves::new(self.0.exported_tree(), self.0.group_context())
     }
@@ -72,6 +96,14 @@ impl Public {
             && group_info.starts_with(&ProtocolVersion::MLS_10.raw_value().to_be_bytes())
             && expected().is_some_and(|fields| group_info[MESSAGE_PREFIX_BYTES..].starts_with(&fields))
             && leaf::is_signed("GroupInfoTBS", &group_info[MESSAGE_PREFIX_BYTES..], &[], signer)
+    }
+
+    /// Whether nothing follows the GroupInfo. Otherwise [`Public::is_described_by`] may have checked another
+    /// signature than mls-rs will.
+    pub fn is_exact(group_info: &[u8]) -> bool {
+        MlsMessage::from_bytes(group_info)
+            .and_then(|message| message.to_bytes())
+            .is_ok_and(|own| own == group_info)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

@@ -1,115 +1,70 @@
-//! Sealing a path's secrets compactly. In a tree with many blanks, a commit has one for nearly every member.
+//! The ciphertexts of a commit that has been chosen. New ones are plain HPKE, and need nothing from here.
 //!
-//! Plain HPKE spends 82 bytes and a key pair on each. Here a commit has one ephemeral key, which only its
-//! first ciphertext shows, and each secret is masked with 32 bytes exported from that recipient's HPKE context
-//! (RFC 9180, section 5.3), which makes 34 bytes. Contexts differ by the recipient's key and by the new tree's
-//! hash. No tag is needed: the commit is signed, and MLS checks a path secret against its node's public key.
+//! Under rules version 2 a commit had one ephemeral key, which only its first ciphertext shows, and each secret was
+//! masked with 32 bytes exported from that recipient's HPKE context. Stored epochs of that kind still open.
 
 use std::cell::RefCell;
+use std::vec;
 
-use mls_rs_core::crypto::{HpkeCiphertext, HpkeContextR, HpkeContextS, HpkePublicKey, HpkeSecretKey};
-use tessellate_wire::Set;
+use mls_rs_core::crypto::{HpkeCiphertext, HpkeContextR, HpkePublicKey, HpkeSecretKey};
 use zeroize::Zeroizing;
 
-use super::crypto::{SeededHpke, exporting_hpke};
+use super::crypto::exporting_hpke;
 use super::has_label;
 
-/// What a path secret takes, masked or not. A plain ciphertext is longer by its tag.
+/// A plain ciphertext is longer by its tag.
 pub const MASKED_BYTES: usize = 32;
 const MASK_CONTEXT: &[u8] = b"tessellate path secret";
 
 enum Scope {
-    Sealing { sender: SeededHpke, recipients: Set<HpkePublicKey>, has_shown_key: bool },
-    Opening { ephemeral_key: Vec<u8> },
+    Repeating(vec::IntoIter<HpkeCiphertext>),
+    Unmasking { ephemeral_key: Vec<u8> },
 }
 
 thread_local! {
     static SCOPE: RefCell<Option<Scope>> = const { RefCell::new(None) };
 }
 
-/// The commit that `build` makes is sealed compactly.
-pub fn sealing<T>(build: impl FnOnce() -> T) -> T {
-    within(
-        Scope::Sealing { sender: exporting_hpke(), recipients: Set::default(), has_shown_key: false },
-        build,
-    )
+/// The commit that `build` makes has these ciphertexts in its path, however they were sealed.
+pub fn repeating<T>(path: Vec<HpkeCiphertext>, build: impl FnOnce() -> T) -> T {
+    within(Some(Scope::Repeating(path.into_iter())), build)
 }
 
-pub fn opening<T>(ephemeral_key: &[u8], process: impl FnOnce() -> T) -> T {
-    within(Scope::Opening { ephemeral_key: ephemeral_key.to_vec() }, process)
+pub fn unmasking<T>(ephemeral_key: Option<Vec<u8>>, process: impl FnOnce() -> T) -> T {
+    within(ephemeral_key.map(|ephemeral_key| Scope::Unmasking { ephemeral_key }), process)
 }
 
-/// `None` where plain HPKE must be used.
-pub fn seal(to: &HpkePublicKey, info: &[u8], secret: &[u8]) -> Option<HpkeCiphertext> {
-    SCOPE.with_borrow_mut(|scope| {
-        let Some(Scope::Sealing { sender, recipients, has_shown_key }) = scope else { return None };
-        // A member can put another's key in a parent node. The same mask must not cover two secrets.
-        if !has_label(info, "UpdatePathNode")
-            || secret.len() != MASKED_BYTES
-            || !recipients.insert(to.clone())
-        {
-            return None;
-        }
-        let (ephemeral_key, context) = sender.setup_sender(to, info, None).ok()?;
-        let ciphertext = masked(secret, &context.export(MASK_CONTEXT, MASKED_BYTES).ok()?);
-        let kem_output = if std::mem::replace(has_shown_key, true) { Vec::new() } else { ephemeral_key };
-        Some(HpkeCiphertext { kem_output, ciphertext })
+/// `None` for a secret that must be sealed anew.
+pub fn repeat(info: &[u8]) -> Option<HpkeCiphertext> {
+    SCOPE.with_borrow_mut(|scope| match scope {
+        Some(Scope::Repeating(path)) if has_label(info, "UpdatePathNode") => path.next(),
+        _ => None,
     })
 }
 
-/// `None` if the ciphertext is not a compact one.
-pub fn open(
+/// `None` if the ciphertext is not a masked one.
+pub fn unmask(
     sealed: &HpkeCiphertext,
     secret: &HpkeSecretKey,
     public: &HpkePublicKey,
     info: &[u8],
 ) -> Option<Zeroizing<Vec<u8>>> {
     SCOPE.with_borrow(|scope| {
-        let Some(Scope::Opening { ephemeral_key }) = scope else { return None };
+        let Some(Scope::Unmasking { ephemeral_key }) = scope else { return None };
         if sealed.ciphertext.len() != MASKED_BYTES {
             return None;
         }
         let context = exporting_hpke().setup_receiver(ephemeral_key, secret, public, info, None).ok()?;
-        Some(masked(&sealed.ciphertext, &context.export(MASK_CONTEXT, MASKED_BYTES).ok()?).into())
+        let mask = context.export(MASK_CONTEXT, MASKED_BYTES).ok()?;
+        Some(Zeroizing::new(
+            sealed.ciphertext.iter().zip(mask.iter()).map(|(byte, mask)| byte ^ mask).collect(),
+        ))
     })
 }
 
-fn within<T>(scope: Scope, call: impl FnOnce() -> T) -> T {
-    SCOPE.set(Some(scope));
+fn within<T>(scope: Option<Scope>, call: impl FnOnce() -> T) -> T {
+    SCOPE.set(scope);
     let result = call();
     SCOPE.set(None);
     result
-}
-
-fn masked(bytes: &[u8], mask: &[u8]) -> Vec<u8> {
-    bytes.iter().zip(mask).map(|(byte, mask)| byte ^ mask).collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use mls_rs::{CipherSuiteProvider, CryptoProvider};
-    use tessellate_wire::crypto::Seed;
-
-    use super::super::crypto::{CIPHER_SUITE, Crypto, with_seed};
-    use super::*;
-
-    #[test]
-    fn each_recipient_opens_only_its_own_and_a_repeated_key_gets_plain_hpke() {
-        let (suite, info) =
-            (Crypto.cipher_suite_provider(CIPHER_SUITE).unwrap(), b"\x16MLS 1.0 UpdatePathNode");
-        let pairs = [1, 2, 1].map(|seed| suite.kem_derive(&[seed; 32]).unwrap());
-        let unusable = HpkePublicKey::from(vec![0; 32]);
-        let seal = |to, secret| suite.hpke_seal(to, info, None, &[secret; 32]).unwrap();
-        let seal_all = || (seal(&unusable, 9), [0, 1, 2].map(|nth| seal(&pairs[nth].1, nth as u8))).1;
-        let sealed = with_seed(Seed([1; 32]), || sealing(seal_all));
-        let sizes = sealed.each_ref().map(|sealed| (sealed.kem_output.len(), sealed.ciphertext.len()));
-        assert_eq!(sizes, [(32, 32), (0, 32), (32, 48)]);
-
-        let open = |nth: usize, (secret, public): &(HpkeSecretKey, HpkePublicKey)| {
-            opening(&sealed[0].kem_output, || suite.hpke_open(&sealed[nth], secret, public, info, None))
-                .unwrap()
-        };
-        (0..3).for_each(|nth| assert_eq!(*open(nth, &pairs[nth]), [nth as u8; 32]));
-        assert_ne!(*open(1, &pairs[0]), [1; 32]);
-    }
 }

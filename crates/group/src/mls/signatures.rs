@@ -1,47 +1,36 @@
 //! Checking signatures, which is most of the cost of joining a group or following a burst.
-//!
-//! Whether a value is valid is decided one signature at a time, and MLS's by one verifier on every platform,
-//! since Ed25519 libraries disagree about crafted signatures.
 
 use std::cell::{Cell, RefCell};
 
-use tessellate_wire::crypto::batch;
+use tessellate_wire::crypto::{batch, earlier_rule};
 use tessellate_wire::{Hash, PublicKey, Set, Signature};
 
-use super::has_label;
 use crate::{Error, MAX_SEATS};
 
 const MAX_REMEMBERED: usize = 4 * MAX_SEATS;
 
-/// Those of MLS's signatures that another signature by the same key covers.
-#[derive(Clone, Copy)]
-enum Covered {
-    None,
-    Leaves,
-    All,
-}
-
 thread_local! {
     /// New leaves are checked one by one so that a bad one fails alone, then again by mls-rs.
     static VERIFIED: RefCell<Set<Hash>> = RefCell::default();
-    static COVERED: Cell<Covered> = const { Cell::new(Covered::None) };
+    static ARE_SKIPPED: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Only for what relays have certified.
+/// Fails if any signature is wrong.
 pub fn in_batch<T>(call: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
     batch::checked(call, Error::Invalid("a signature is wrong"))
 }
 
-/// Like [`in_batch`], but leaves out the signature inside each new leaf. The same key signed the key package,
-/// intent or header that the leaf came in.
-pub fn in_batch_but_for_leaves<T>(call: impl FnOnce() -> Result<T, Error>) -> Result<T, Error> {
-    skipping(Covered::Leaves, || in_batch(call))
+/// The result of `call`, in about half the time if no signature is wrong. One may be in a sound epoch too, which
+/// refuses the intent that holds it.
+pub fn quickly<T>(call: impl Fn() -> Result<T, Error>) -> Result<T, Error> {
+    in_batch(&call).or_else(|_| call())
 }
 
 /// For a member's own tree, or a commit whose value has been checked. Its committer signed all of that in the
-/// header, and each new leaf's key signed that leaf, so MLS's own checks would prove nothing more.
+/// header. Here a wrong signature could only fail the whole, so no result depends on one.
 pub(super) fn without_checks<T>(call: impl FnOnce() -> T) -> T {
-    skipping(Covered::All, call)
+    let _ends = Skipping(ARE_SKIPPED.replace(true));
+    call()
 }
 
 #[must_use]
@@ -50,12 +39,8 @@ pub fn verifies(key: &[u8], signature: &[u8], message: &[u8]) -> bool {
     else {
         return false;
     };
-    let is_covered = match COVERED.get() {
-        Covered::None => false,
-        Covered::Leaves => has_label(message, "LeafNodeTBS"),
-        Covered::All => true,
-    };
-    is_covered || batch::defer(key, message, signature) || verifies_now(key, message, signature)
+    let by_rule = || batch::defer(key, message, signature) || verifies_now(key, message, signature);
+    ARE_SKIPPED.get() || earlier_rule::mls_verdict(key, message, signature).unwrap_or_else(by_rule)
 }
 
 /// Called when a commit has been built or processed.
@@ -69,7 +54,7 @@ fn verifies_now(key: PublicKey, message: &[u8], signature: Signature) -> bool {
         if verified.len() >= MAX_REMEMBERED {
             verified.clear();
         }
-        let holds = verified.contains(&claim) || batch::holds_alone(key, message, signature);
+        let holds = verified.contains(&claim) || key.verifies_bytes(message, signature);
         if holds {
             verified.insert(claim);
         }
@@ -77,17 +62,12 @@ fn verifies_now(key: PublicKey, message: &[u8], signature: Signature) -> bool {
     })
 }
 
-fn skipping<T>(covered: Covered, call: impl FnOnce() -> T) -> T {
-    let _ends = Skipping(COVERED.replace(covered));
-    call()
-}
-
 /// Restores the earlier setting after a panic too.
-struct Skipping(Covered);
+struct Skipping(bool);
 
 impl Drop for Skipping {
     fn drop(&mut self) {
-        COVERED.set(self.0);
+        ARE_SKIPPED.set(self.0);
     }
 }
 
@@ -100,7 +80,7 @@ mod tests {
 
     use super::*;
 
-    /// Such a key passes the strict check, so its device could otherwise stop anyone from joining.
+    /// Such a key is valid, so its device could otherwise stop anyone from joining.
     #[test]
     fn a_key_with_a_part_of_small_order_does_not_fail_a_batch() {
         let secret = Scalar::from(7u8);

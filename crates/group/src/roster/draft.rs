@@ -206,7 +206,7 @@ impl<'a> Draft<'a> {
         Ok(Decision {
             roster,
             transition,
-            changes: TreeChanges { proposals, needs_path, has_plain_path: false },
+            changes: TreeChanges { proposals, needs_path },
             links: self.links,
             updates,
             rekeyed,

@@ -102,3 +102,15 @@ fn a_newcomer_with_an_unusable_welcome_rejoins() {
     assert_eq!(world.commit(FOUNDER, &rejoins), [COMMITTED; 2]);
     assert_eq!(world.member(newcomer).key(0), world.member(FOUNDER).key(0));
 }
+
+#[test]
+fn a_newcomer_whose_welcome_opens_to_another_state_still_follows_the_group() {
+    let mut world = World::with(&[Editor]);
+    let newcomer = world.new_user();
+    let add = [world.add(newcomer, Editor)];
+    let [value, other] = [(); 2].map(|()| world.propose(1, &add).unwrap());
+    world.choose(&value.with_commit_of(&other, &world.devices[1].identity).unwrap());
+    assert_eq!(world.member(newcomer).status(), Status::LockedOut);
+    reset(&mut world, FOUNDER, &[1, newcomer], &[]);
+    world.assert_keys_follow_seats();
+}

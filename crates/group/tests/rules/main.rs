@@ -8,6 +8,7 @@ mod epochs;
 mod faulty;
 mod invites;
 mod mailbox;
+mod platforms;
 mod random;
 mod signatures;
 mod world;

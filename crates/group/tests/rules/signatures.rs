@@ -1,4 +1,4 @@
-//! Members check a certified epoch's signatures in a batch, and must still reach the relays' verdicts.
+//! Signatures are checked in batches, and must get the verdicts that they get alone.
 
 use ed25519_dalek::{Signer, SigningKey};
 use mls_rs::mls_rs_codec::MlsEncode;

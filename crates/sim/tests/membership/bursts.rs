@@ -4,12 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tessellate_device::membership::{Change, ChangeId, Role};
-use tessellate_group::{Action, Intent};
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::device::{Request, ToRelay};
-use tessellate_wire::encode;
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
 
 use crate::support::{Membership, epoch_request, seconds};
@@ -96,42 +93,29 @@ fn another_member_takes_over_from_a_committer_that_dies_mid_burst() {
 }
 
 #[test]
-fn a_large_group_refills_its_tree_after_a_removal_and_then_rests() {
+fn a_large_group_fills_its_tree_once_it_is_onboarded_and_then_rests() {
     let mut world = World::new(3);
     let [owner] = world.add_users();
-    let (group, members) = (world.group_of(owner, &[]), world.add_many(150));
-    let onboarded = world.commit(owner, group, world.adding(&members)).epoch;
-    world.run_for(seconds(60));
-    assert_eq!(world.epoch(owner, group), onboarded);
-
-    let [commit_bytes, standby_bytes] = [(); 2].map(|()| Rc::new(Cell::new(0)));
-    let (latest, latest_standby) = (commit_bytes.clone(), standby_bytes.clone());
+    let (group, members) = (world.group_of(owner, &[]), world.add_many(300));
+    let commit_bytes = Rc::new(Cell::new(0));
+    let latest = commit_bytes.clone();
     world.tamper(move |packet| {
         if let Some(EpochRequest::Accept { value: Some(value), .. }) = epoch_request(packet) {
             latest.set(value.body.len());
         }
-        if let Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) = &packet.message
-            && let Some(Ok(intent)) = records.iter().next().map(|record| Intent::parse(group, record))
-            && let Action::Rotate { standby, .. } = intent.action()
-        {
-            latest_standby.set(encode(standby).len());
-        }
         Fate::Deliver
     });
-    let removed = world.commit(owner, group, world.removing(members[0])).epoch;
-    let blank_bytes = commit_bytes.get();
-    // Each device waits up to ten seconds a seat, and rotates only if its path is still wide.
-    world.run_for(seconds(10 * 152));
+    let onboarded = world.commit(owner, group, world.adding(&members)).epoch;
+    // Each device waits up to three seconds a seat, and rotates only if its path is still wide.
+    world.run_for(seconds(10 + 3 * 302));
     let filled = world.epoch(owner, group);
-    assert!((1..20).contains(&(filled - removed)), "{} rotations", filled - removed);
+    assert!((1..20).contains(&(filled - onboarded)), "{} rotations", filled - onboarded);
     world.run_for(seconds(120));
     assert_eq!(world.epoch(owner, group), filled);
-    world.commit(owner, group, Change::Rotate);
-    // A removal carries no standby package.
-    assert!(
-        commit_bytes.get() - standby_bytes.get() + 12 * 34 < blank_bytes,
-        "commits have not shrunk by a dozen keys"
-    );
+    world.commit(owner, group, world.removing(members[299]));
+    // What 300 masked secrets took in a blank tree. As plain HPKE they would take 24,600 bytes.
+    assert!(commit_bytes.get() < 300 * 34, "the first removal took {} bytes", commit_bytes.get());
+    println!("{} rotations, {} bytes", filled - onboarded, commit_bytes.get());
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod ageing;
 mod bursts;
 mod conflicts;
 mod copies;
+mod crafted;
 mod crashes;
 mod cuts;
 mod devices;

@@ -1,16 +1,18 @@
 //! Ed25519 from aws-lc, which is two to three times as fast, or from dalek where there is no C compiler.
-//! Both check the cofactorless equation and a canonical scalar.
+//! What is valid is for [`super::rule`] to say.
 
-#[cfg(target_arch = "wasm32")]
-pub use browser::{KeyPair, verify};
 #[cfg(not(target_arch = "wasm32"))]
 pub use native::{KeyPair, verify};
+#[cfg(target_arch = "wasm32")]
+pub use {super::rule::holds as verify, browser::KeyPair};
 
 #[cfg(not(target_arch = "wasm32"))]
 mod native {
     use std::sync::Arc;
 
     use aws_lc_rs::signature::{ED25519, Ed25519KeyPair, KeyPair as _, UnparsedPublicKey};
+
+    use crate::crypto::{PublicKey, Signature, rule};
 
     #[derive(Clone)]
     pub struct KeyPair(Arc<Ed25519KeyPair>);
@@ -29,14 +31,17 @@ mod native {
         }
     }
 
-    pub fn verify(key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> bool {
-        UnparsedPublicKey::new(&ED25519, key).verify(message, signature).is_ok()
+    /// aws-lc checks the equation without the cofactor, and the point and scalar as the rule does. So under an
+    /// allowed key the rule takes all that it takes, and only a wrong or crafted signature is checked twice.
+    pub fn verify(key: PublicKey, message: &[u8], signature: Signature) -> bool {
+        rule::is_allowed(key) && UnparsedPublicKey::new(&ED25519, key.0).verify(message, &signature.0).is_ok()
+            || rule::holds(key, message, signature)
     }
 }
 
 #[cfg(target_arch = "wasm32")]
 mod browser {
-    use ed25519_dalek::{Signature, Signer, SigningKey, Verifier, VerifyingKey};
+    use ed25519_dalek::{Signer, SigningKey};
 
     #[derive(Clone)]
     pub struct KeyPair(SigningKey);
@@ -53,10 +58,5 @@ mod browser {
         pub fn sign(&self, message: &[u8]) -> [u8; 64] {
             self.0.sign(message).to_bytes()
         }
-    }
-
-    pub fn verify(key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> bool {
-        VerifyingKey::from_bytes(key)
-            .is_ok_and(|key| key.verify(message, &Signature::from_bytes(signature)).is_ok())
     }
 }

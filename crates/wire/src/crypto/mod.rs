@@ -1,8 +1,11 @@
 //! Hashes (SHA-256) and signatures (Ed25519), each bound to a named purpose.
 
 pub mod batch;
+pub mod earlier_rule;
 mod ed25519;
+mod rule;
 pub(crate) mod side_by_side;
+#[cfg(feature = "signature-memo")]
 pub mod signature_memo;
 mod together;
 pub mod usage;
@@ -68,6 +71,7 @@ impl SecretKey {
         let hash = statement.signed_hash();
         usage::count_made();
         let signature = Signature(self.pair.sign(&hash.0));
+        #[cfg(feature = "signature-memo")]
         signature_memo::note(|| (self.public(), hash, signature));
         signature
     }
@@ -96,9 +100,19 @@ impl PublicKey {
     pub fn verifies(&self, statement: &impl Signable, signature: &Signature) -> bool {
         let hash = statement.signed_hash();
         usage::count_checked();
-        signature_memo::was_made(&(*self, hash, *signature))
-            || batch::defer(*self, &hash.0, *signature)
-            || ed25519::verify(&self.0, &hash.0, &signature.0)
+        #[cfg(feature = "signature-memo")]
+        if signature_memo::was_made(&(*self, hash, *signature)) {
+            return true;
+        }
+        earlier_rule::verdict(*self, &hash.0, *signature).unwrap_or_else(|| {
+            batch::defer(*self, &hash.0, *signature) || self.verifies_bytes(&hash.0, *signature)
+        })
+    }
+
+    /// At once, even inside a batch. For messages that name their own purpose, as MLS's do.
+    #[must_use]
+    pub fn verifies_bytes(&self, message: &[u8], signature: Signature) -> bool {
+        ed25519::verify(*self, message, signature)
     }
 }
 

@@ -1,5 +1,5 @@
 //! For the simulator only, where one thread plays every party and most of its time would go on checking
-//! signatures that it has just made. No product binary turns this on.
+//! signatures that it has just made. Releases are built without it.
 
 use std::cell::RefCell;
 

@@ -4,19 +4,19 @@
 //! and their terms would be two thirds of the additions.
 
 use curve25519_dalek::constants::ED25519_BASEPOINT_POINT;
-use curve25519_dalek::edwards::CompressedEdwardsY;
-use curve25519_dalek::traits::{IsIdentity, VartimeMultiscalarMul};
+use curve25519_dalek::traits::VartimeMultiscalarMul;
 use curve25519_dalek::{EdwardsPoint, Scalar};
 use rand::{RngExt, SeedableRng};
-use sha2::{Digest, Sha256, Sha512};
+use sha2::{Digest, Sha256};
 
+use super::rule::{Equation, point_of};
 use super::{PublicKey, Signature};
 use crate::{Map, Rng};
 
-/// Signatures that a key's holder has crafted may get another verdict than they do alone.
+/// Whether each would pass alone.
 #[must_use]
 pub fn hold_together(signed: impl Iterator<Item = (PublicKey, impl AsRef<[u8]>, Signature)>) -> bool {
-    combination(signed).is_some_and(|sum| sum.is_identity())
+    combination(signed).is_some_and(|sum| sum.is_small_order())
 }
 
 /// The sum of z(R + hA - sB), with a weight z for each signature. `None` if some part is malformed.
@@ -26,26 +26,23 @@ fn combination(
     // The weights follow from all the input, so no signature can be made to cancel another's error.
     let (mut everything, mut equations) = (Sha256::new_with_prefix("tessellate batch weights"), Vec::new());
     for (key, message, signature) in signed {
-        let (r, s) = (*signature.0.first_chunk::<32>()?, *signature.0.last_chunk::<32>()?);
-        let h = Sha512::new().chain_update(r).chain_update(key.0).chain_update(message).finalize();
-        everything.update(h);
-        everything.update(s);
-        let s = Scalar::from_canonical_bytes(s).into_option()?;
-        equations.push((key, r, Scalar::from_bytes_mod_order_wide(&h.into()), s));
+        let equation = Equation::new(key, message.as_ref(), signature)?;
+        everything.update(equation.h.as_bytes());
+        everything.update(equation.s.as_bytes());
+        equations.push((key, equation));
     }
 
     let mut weights = Rng::from_seed(everything.finalize().into());
-    let (mut of_base, mut of_keys) = (Scalar::ZERO, Map::<[u8; 32], Scalar>::default());
+    let (mut of_base, mut of_keys) = (Scalar::ZERO, Map::<PublicKey, Scalar>::default());
     let mut terms = Vec::with_capacity(equations.len() + 2);
-    for (key, r, h, s) in equations {
+    for (key, Equation { r, h, s }) in equations {
         let z = Scalar::from(weights.random::<u128>());
         of_base -= z * s;
-        *of_keys.entry(key.0).or_default() += z * h;
-        terms.push((z, CompressedEdwardsY(r).decompress()?));
+        *of_keys.entry(key).or_default() += z * h;
+        terms.push((z, r));
     }
     for (key, factor) in of_keys {
-        // Anyone can sign for a key of small order.
-        terms.push((factor, CompressedEdwardsY(key).decompress().filter(|key| !key.is_small_order())?));
+        terms.push((factor, point_of(key)?));
     }
     terms.push((of_base, ED25519_BASEPOINT_POINT));
     let (factors, points) = (terms.iter().map(|term| term.0), terms.iter().map(|term| term.1));

@@ -74,6 +74,7 @@ impl Group {
         context.events.push_back(Event::Joined { group });
         self.announce(context, false);
         self.handle_seated(context);
+        self.plan_filling(context);
         self.review();
     }
 
@@ -105,7 +106,7 @@ impl Group {
         self.announce(context, transition.revokes());
         self.settle_wishes(context);
         self.review();
-        if transition.revokes() {
+        if !transition.access.is_empty() || transition.mends_keys {
             self.plan_filling(context);
         }
         if status != Status::Member {

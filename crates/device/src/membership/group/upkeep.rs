@@ -13,11 +13,13 @@ use crate::membership::account::Account;
 use crate::membership::retry::up_to;
 
 /// A tree with many blank nodes makes commits large, and only a device that commits its own key update
-/// fills the nodes above it. So after a removal, devices whose commits would be this wide take turns to
-/// rotate early. Those commits are large too, which a group that removes nobody is spared.
+/// fills the nodes above it. So once seats have come or gone, devices whose commits would be this wide take turns
+/// to rotate early.
 const WIDE_PATH_RECIPIENTS: usize = 128;
-/// Each waits at random up to this long for every seat, which makes about one rotation in this time.
-const FILL_INTERVAL: Duration = Duration::from_secs(10);
+/// Newcomers get this long to join first.
+const FILL_DELAY: Duration = Duration::from_secs(10);
+/// Each then waits at random up to this long for every seat, which makes about one rotation in this time.
+const FILL_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Upkeep {
@@ -55,7 +57,7 @@ impl Group {
                 self.member(context.host, context.account).filter(|member| has_wide_path(member))
         {
             let wait = up_to(context.host, FILL_INTERVAL * member.roster().seats().count() as u32);
-            self.upkeep.fill_at = Some(context.host.clock().now + wait);
+            self.upkeep.fill_at = Some(context.host.clock().now + FILL_DELAY + wait);
         }
     }
 
