@@ -96,8 +96,11 @@ mod tests {
                 "a commit has a path exactly when it removes or updates",
             ),
             (
-                Body { commit: [&honest().commit[..], &[0; 66]].concat().into(), ..honest() },
-                "the commit does not end with its tags",
+                Body {
+                    commit: [&honest().commit[..honest().commit.len() - 33], &[1, 0]].concat().into(),
+                    ..honest()
+                },
+                "the commit's tags have another length",
             ),
             (
                 Body { intents: [honest().intents, honest().intents].concat(), ..honest() },
@@ -114,8 +117,8 @@ mod tests {
         let (committer, relay, value) = proposal();
         let honest = || value.open_welcome().unwrap().0;
         let flipped = |part: &[u8]| with_last_bit_flipped(part).into();
-        // A wrong signature where mls-rs looks for it, and a right one at the end.
-        let wrong = with_last_bit_flipped(&honest().group_info);
+        // A signature field that is too long, and ends in a right signature.
+        let wrong = [&honest().group_info[..honest().group_info.len() - 66], &[0x40, 66]].concat();
         let signed = (b"MLS 1.0 GroupInfoTBS".to_vec(), wrong[4..].to_vec()).mls_encode_to_vec().unwrap();
         let right = SigningKey::from_bytes(&committer.key.seed().0).sign(&signed).to_bytes();
         for welcome in [

@@ -9,7 +9,8 @@ use tessellate_wire::record::{Authored, Header, Kind, Record};
 use tessellate_wire::{DeviceId, GroupId, Hash, Rng, StreamId, Topic, UserId, byte_string, decode, encode};
 
 use crate::error::require;
-use crate::{Error, Identity, KeyLink, KeyPackage, Revocation};
+use crate::mls::{Handover, InitKey};
+use crate::{Error, Identity, KeyLink, KeyPackage, Revocation, Standby};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
@@ -40,7 +41,8 @@ pub enum Action {
     SetRole { user: UserId, role: Role },
     /// What releases before 0.3.0 made in place of `Rotate`.
     UpdateKey(KeyUpdate),
-    /// Gives a locked-out author a new leaf. Use the last-resort package.
+    /// Gives a locked-out author a new leaf from its standby, or from this last-resort package if it has never
+    /// rotated its keys. Made by [`crate::Member::rejoin`].
     Rejoin(KeyPackage),
     /// Made by [`crate::Member::missing_links`].
     ShareKeys(Vec<KeyLink>),
@@ -52,11 +54,34 @@ pub enum Action {
     SetTitle { epoch: u64, sealed: Bytes },
     /// Admins. No epoch follows.
     Delete,
-    /// Made by [`crate::Member::update_key`]. Checkpoints seat the author from `standby`, whose keys are as
-    /// new as the update's.
-    Rotate { update: KeyUpdate, standby: Box<KeyPackage> },
+    /// What release 0.3.0 made in place of `Rotate`.
+    RotateWithPackage { update: KeyUpdate, standby: Box<KeyPackage> },
     /// Admins. Ends only the links that the user made or joined by. If it has seen another, it can derive later keys.
     RemoveUserKeepingLinks(UserId),
+    /// Made by [`crate::Member::update_key`]. The standby's keys are as new as the update's.
+    Rotate { update: KeyUpdate, standby: Box<Standby> },
+    /// Made by [`crate::Member::rejoin`].
+    RejoinAfresh(Box<FreshRejoin>),
+}
+
+/// Asks for a leaf from a new standby, since the author lacks the keys of its seat's.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FreshRejoin {
+    pub(crate) standby: Standby,
+    /// The standby that it replaces, if there is one, and the new root for the copies that hold that.
+    pub(crate) handover: Option<(InitKey, Handover)>,
+}
+
+impl FreshRejoin {
+    pub(crate) fn replaces(&self) -> Option<InitKey> {
+        self.handover.map(|(key, _)| key)
+    }
+}
+
+impl Action {
+    pub fn is_rejoin(&self) -> bool {
+        matches!(self, Action::Rejoin(_) | Action::RejoinAfresh(_))
+    }
 }
 
 /// A new MLS leaf. Unlike an MLS Update proposal, it is good in any later epoch.

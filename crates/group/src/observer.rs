@@ -97,8 +97,12 @@ fn advance(
         let is_true = welcome.tree == tree
             && welcome.roster == encoded_roster
             && welcome.history.digest() == decision.roster.history
-            && mls.is_described_by(&welcome.group_info, &body.commit, value.header.committer)
-            && (Public::is_exact(&welcome.group_info) || value.header.rules < 3);
+            && mls.is_described_by(
+                &welcome.group_info,
+                &body.commit,
+                value.header.committer,
+                value.header.rules,
+            );
         require(is_true, "the Welcome describes another group").map(|()| whole)
     };
     let welcome = value.welcome.as_ref().map(complete).transpose()?;

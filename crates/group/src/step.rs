@@ -52,14 +52,15 @@ impl Step {
         require(fresh.is_some() || !body.intents.is_empty(), "the epoch decides nothing")?;
         let (mut decision, mut commit) = {
             let fresh_leaves = fresh.as_ref().map(Public::leaves);
+            let previous = leaves;
             let leaves =
                 fresh_leaves.as_ref().or(leaves).ok_or(Error::Invalid("epoch 0 must found a group"))?;
-            let decision = decide(before, leaves, &body, header)?;
+            let decision = decide(before, [previous.unwrap_or(leaves), leaves], &body, header)?;
             let commit = leaves.parse_commit(&body.commit, user, header.committer, &decision.changes)?;
             (decision, commit)
         };
         commit.may_be_masked = header.rules < 3;
-        require(commit.is_exact || header.rules < 3, "the commit does not end with its tags")?;
+        require(commit.has_whole_tags || header.rules < 3, "the commit's tags have another length")?;
         require(
             header.welcome.is_some() == decision.has_welcome,
             "a Welcome goes with newcomers and checkpoints",
@@ -81,7 +82,12 @@ impl Decision {
     }
 }
 
-fn decide(before: &Roster, leaves: &Leaves, body: &Body, header: &EpochHeader) -> Result<Decision, Error> {
+fn decide(
+    before: &Roster,
+    leaves: [&Leaves; 2],
+    body: &Body,
+    header: &EpochHeader,
+) -> Result<Decision, Error> {
     let mut draft = Draft::new(before, leaves, &body.basis, header.committer, header.unix_s, header.rules)?;
     for record in &body.intents {
         draft.decide(&Intent::parse(before.group(), record)?)?;

@@ -37,7 +37,7 @@ impl Member {
         let (keyed, root) = leaf.filter(|(keyed, _)| is_in_step(keyed, &position, checkpoint)).unzip();
         let mut resumed = Member::seated(&self.identity, welcome, roster, keyed)?;
         resumed.keys.absorb(&self.keys);
-        (resumed.root, resumed.pending) = (root.flatten(), std::mem::take(&mut self.pending));
+        (resumed.root, resumed.pending) = (root.unwrap_or(self.root), std::mem::take(&mut self.pending));
         resumed.pending.handle_epoch(resumed.root);
         *self = resumed;
         Ok(())
@@ -86,11 +86,7 @@ impl Member {
         if let Some(prepared) = self.prepared.take_if(|prepared| prepared.value == hash) {
             return self.enter(value, prepared.decision, Mls::Keyed(Box::new(prepared.mls)), prepared.root);
         }
-        let leaves = match &self.mls {
-            Mls::Keyed(keyed) => keyed.leaves(),
-            Mls::Public(public) => public.leaves(),
-            Mls::Gone => return Err(Error::NotMember),
-        };
+        let leaves = self.leaves()?;
         let step = quickly(|| Step::check(&self.roster, Some(&leaves), value))?;
         self.take_step(keyring, step, value)
     }
@@ -123,7 +119,10 @@ impl Member {
     }
 
     fn follow(&mut self, keyring: &Keyring, step: &Step, value: &EpochValue) -> Result<(Mls, Root), Error> {
-        let is_own = value.header.committer == self.identity.device();
+        let device = self.identity.device();
+        let handovers = step.decision.handovers.iter().filter(|(author, _)| *author == device);
+        handovers.for_each(|(_, sealed)| self.receive_root(sealed));
+        let is_own = value.header.committer == device;
         if is_own && let Some((keyed, root)) = self.remake_commit(step, value) {
             return Ok((Mls::Keyed(Box::new(keyed)), root));
         }
@@ -141,7 +140,7 @@ impl Member {
         let position = Some(public.position(&step.commit));
         Ok(match leaf.filter(|(keyed, _)| is_in_step(keyed, &position, value)) {
             Some((keyed, root)) => (Mls::Keyed(Box::new(keyed)), root),
-            None => (Mls::Public(Box::new(public)), None),
+            None => (Mls::Public(Box::new(public)), self.root),
         })
     }
 
@@ -149,7 +148,8 @@ impl Member {
     fn remake_commit(&self, step: &Step, value: &EpochValue) -> Option<(Keyed, Root)> {
         let (nonce, changes) = (step.commit.nonce(), &step.decision.changes);
         let kept = self.root.filter(|_| step.fresh.is_none());
-        std::iter::once(kept).chain(self.pending.roots()).find_map(|root| {
+        let in_reset = self.root.filter(|_| step.fresh.is_some()).map(Some);
+        std::iter::once(kept).chain(in_reset).chain(self.pending.roots()).find_map(|root| {
             let seeds = self.pending.commit(value.hash()).unwrap_or_else(|| self.commit_seeds(root, nonce));
             let keyed = match step.fresh {
                 Some(_) => Keyed::start(&self.identity, seeds.basis).ok()?.remake(

@@ -3,6 +3,7 @@
 mod follow;
 mod propose;
 mod rehearsal;
+mod rejoining;
 mod seeds;
 
 use bytes::Bytes;
@@ -13,7 +14,7 @@ use tessellate_wire::{Hash, Rng};
 
 use crate::error::require;
 use crate::history::Keys;
-use crate::mls::{Keyed, Public};
+use crate::mls::{Keyed, Leaves, Public};
 use crate::roster::Decision;
 use crate::{Action, ContentKey, Error, Identity, MAX_TITLE_BYTES, Roster, stored};
 
@@ -36,7 +37,7 @@ pub struct Member {
 pub enum Status {
     Active,
     /// Still a member, and still following the roster, but a chosen commit gave it no usable key.
-    /// It asks to `Rejoin`, and proposes a reset if nobody commits that.
+    /// It asks to [`Member::rejoin`], and proposes a reset if nobody commits that.
     LockedOut,
     /// Removed, or the group is deleted. Earlier keys remain. If added again, it joins afresh.
     Removed,
@@ -59,10 +60,15 @@ struct Prepared {
 
 impl Member {
     /// How many ciphertexts, of 82 bytes each, this device's next commit with a path would carry.
-    /// A device with many shrinks everyone's commits by committing a key update of its own.
     pub fn path_recipients(&self) -> usize {
         let Ok(leaves) = self.keyed().map(Keyed::leaves) else { return 0 };
         leaves.index(self.identity.device()).map_or(0, |leaf| leaves.path_recipients(leaf))
+    }
+
+    /// How many ciphertexts of others' commits would become one, at best, if this device committed a key update.
+    pub fn widest_gap(&self) -> usize {
+        let Ok(leaves) = self.keyed().map(Keyed::leaves) else { return 0 };
+        leaves.index(self.identity.device()).map_or(0, |leaf| leaves.widest_gap(leaf))
     }
 
     pub fn set_title(&self, title: &str, rng: &mut Rng) -> Result<Action, Error> {
@@ -134,6 +140,14 @@ impl Member {
             pending: Pending::default(),
             prepared: None,
             rehearsal: None,
+        }
+    }
+
+    fn leaves(&self) -> Result<Leaves<'_>, Error> {
+        match &self.mls {
+            Mls::Keyed(keyed) => Ok(keyed.leaves()),
+            Mls::Public(public) => Ok(public.leaves()),
+            Mls::Gone => Err(Error::NotMember),
         }
     }
 

@@ -7,8 +7,8 @@ use tessellate_wire::{DeviceId, Rng, encode};
 use super::{Member, Mls, Nonce, Prepared, Root, Status};
 use crate::error::require;
 use crate::history::Keys;
-use crate::mls::Keyed;
-use crate::roster::Draft;
+use crate::mls::{Keyed, quickly};
+use crate::roster::{Decision, Draft, Spare};
 use crate::value::{Basis, Body, Welcome, part_hash};
 use crate::{Action, EpochHeader, EpochValue, Error, Identity, Intent, KeyPackage, RULES_VERSION, Roster};
 
@@ -49,8 +49,9 @@ impl Member {
         Ok(self.offer(built))
     }
 
-    /// Like [`Member::propose`], but keys the group afresh from the other seats' last-resort packages.
-    /// Works while locked out. A seat without a package stays a member, locked out until it rejoins.
+    /// Like [`Member::propose`], but keys the group afresh: each other seat from its standby, or from its
+    /// last-resort package if it has never rotated. A seat with neither stays a member, locked out until it rejoins.
+    /// It works while locked out, and `intents` must then hold what [`Member::rejoin`] gave.
     pub fn propose_reset(
         &mut self,
         packages: &[KeyPackage],
@@ -66,7 +67,7 @@ impl Member {
         let seated = packages.iter().filter_map(|package| {
             package
                 .device()
-                .filter(|device| self.roster.seat(*device).is_some())
+                .filter(|device| self.roster.seat(*device).is_some_and(|seat| seat.spare == Spare::Published))
                 .map(|device| (device, package.clone()))
         });
         let packages = seated.collect::<std::collections::BTreeMap<_, _>>().into_values().collect();
@@ -108,10 +109,27 @@ impl Member {
     fn fresh_root<'a>(&self, intents: impl DoubleEndedIterator<Item = &'a Intent>) -> Root {
         intents.rev().filter(|intent| intent.author() == self.identity.device()).find_map(|intent| {
             match intent.action() {
-                Action::UpdateKey(update) | Action::Rotate { update, .. } => self.pending.update(update),
+                Action::UpdateKey(update)
+                | Action::RotateWithPackage { update, .. }
+                | Action::Rotate { update, .. } => self.pending.update(update),
                 _ => None,
             }
         })
+    }
+
+    /// The root that a commit is made with, and that the member has once it is chosen.
+    fn root_after(&self, decision: &Decision, decided: &[&Intent], is_reset: bool) -> Result<Root, Error> {
+        let own_spare = |roster: &Roster| roster.seat(self.identity.device()).map(|seat| seat.spare.clone());
+        let spare = own_spare(&decision.roster).ok_or(Error::NotMember)?;
+        if is_reset {
+            return self.root_of(&spare);
+        }
+        let is_new = own_spare(&self.roster).as_ref() != Some(&spare);
+        let fresh = match spare {
+            Spare::Lacking => self.fresh_root(decided.iter().copied()),
+            _ => is_new.then(|| self.root_of(&spare).ok()).flatten().flatten(),
+        };
+        Ok(fresh.or(self.root))
     }
 
     fn offer(&mut self, (value, prepared): (EpochValue, Prepared)) -> EpochValue {
@@ -128,17 +146,19 @@ impl Member {
         nonce: Nonce,
     ) -> Result<(EpochValue, Prepared), Error> {
         let committer = self.identity.device();
-        let leaves = mls.leaves();
-        let mut draft = Draft::new(&self.roster, &leaves, &basis, committer, unix_s, RULES_VERSION)?;
-        let decided: Vec<_> = intents.iter().filter(|intent| draft.decide(intent).is_ok()).collect();
-        let fresh_root = self.fresh_root(decided.iter().copied());
-        // Whoever resets may be a copy that was left behind, and the others must be able to follow.
-        let root = fresh_root.or(self.root.filter(|_| matches!(basis, Basis::Previous)));
+        let is_reset = matches!(basis, Basis::Reset { .. });
+        let (leaves, previous) = (mls.leaves(), self.leaves().ok());
+        let trees = [previous.as_ref().unwrap_or(&leaves), &leaves];
+        let (decided, mut decision) = quickly(|| {
+            let mut draft = Draft::new(&self.roster, trees, &basis, committer, unix_s, RULES_VERSION)?;
+            let decided: Vec<_> = intents.iter().filter(|intent| draft.decide(intent).is_ok()).collect();
+            if decided.is_empty() && matches!(basis, Basis::Previous) {
+                return Err(Error::NothingToCommit);
+            }
+            Ok((decided, draft.finish()?))
+        })?;
+        let root = self.root_after(&decision, &decided, is_reset)?;
         let intents: Vec<_> = decided.iter().map(|intent| intent.record().clone()).collect();
-        if intents.is_empty() && matches!(basis, Basis::Previous) {
-            return Err(Error::NothingToCommit);
-        }
-        let mut decision = draft.finish()?;
 
         let commit = mls.commit(&decision.changes, &nonce, self.commit_seeds(root, &nonce).commit)?;
         let key = commit.next.content_key()?;
@@ -155,7 +175,6 @@ impl Member {
             }
             _ => None,
         };
-        let is_reset = matches!(basis, Basis::Reset { .. });
         let secrets = commit.secrets.filter(|_| !decision.rekeyed.is_empty());
         let body = Bytes::from(encode(&Body { basis, intents, commit: commit.message, secrets }));
         let header = EpochHeader {

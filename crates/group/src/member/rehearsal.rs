@@ -53,6 +53,6 @@ impl Member {
 }
 
 fn needs_path(action: &Action) -> bool {
-    use Action::{Leave, RemoveDevice, RemoveUser, Revoke, Rotate, UpdateKey};
-    matches!(action, RemoveUser(_) | RemoveDevice(_) | Revoke(_) | Leave | UpdateKey(_) | Rotate { .. })
+    use Action::{Leave, RemoveDevice, RemoveUser, Revoke, Rotate};
+    matches!(action, RemoveUser(_) | RemoveDevice(_) | Revoke(_) | Leave | Rotate { .. })
 }

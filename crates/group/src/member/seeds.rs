@@ -2,20 +2,20 @@
 //!
 //! They derive from the device's key, its *root* in the group, and a random nonce that travels with them.
 //! So copies of a store follow each other. Only a key update draws a new root, which leaves every older
-//! copy behind, a stolen one included. That copy has to ask for a new leaf, and then no copy has a root.
+//! copy behind, a stolen one included. That copy has to [rejoin](super::rejoining).
 
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::{Seed, random_bytes};
 use tessellate_wire::{GroupId, Hash, Rng};
 
 use super::Member;
-use crate::{Action, Error, Identity, KeyUpdate, Keyring, PackageKind, SeatKind};
+use crate::{Action, Error, Identity, KeyUpdate, Keyring, PackageKind, SeatKind, Standby};
 
 /// If a forgotten one is committed after all, the device is locked out and rejoins.
 const MAX_PENDING_UPDATES: usize = 64;
 
 pub type Nonce = [u8; 16];
-/// The seed of the last fresh key update since the device got its leaf from a key package.
+/// The seed of the seat's last fresh key update or fresh rejoin, if it has made one.
 pub type Root = Option<Seed>;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -30,6 +30,7 @@ pub struct CommitSeeds {
 pub struct Pending {
     /// Only in a store from release 0.1.0. By the hash of the value, and all for the next epoch.
     commits: Vec<(Hash, CommitSeeds)>,
+    /// The root of a rejoin has an empty update.
     updates: Vec<(KeyUpdate, Seed)>,
 }
 
@@ -39,7 +40,19 @@ impl Pending {
     }
 
     pub fn update(&self, update: &KeyUpdate) -> Option<Seed> {
-        self.updates.iter().find(|(offered, _)| offered == update).map(|(_, seed)| *seed)
+        self.updates
+            .iter()
+            .find(|(offered, _)| offered == update && !update.0.is_empty())
+            .map(|(_, seed)| *seed)
+    }
+
+    pub fn add_root(&mut self, root: Seed) {
+        self.add_update(KeyUpdate(Default::default()), root);
+    }
+
+    fn add_update(&mut self, update: KeyUpdate, seed: Seed) {
+        self.updates.push((update, seed));
+        self.updates.drain(..self.updates.len().saturating_sub(MAX_PENDING_UPDATES));
     }
 
     /// Newest first.
@@ -63,12 +76,11 @@ impl Member {
         let replaced = keyed.leaves().key(self.identity.device()).ok_or(Error::LockedOut)?;
         let seed = if is_fresh { Seed(random_bytes(rng)) } else { self.derived_update_seed(&replaced) };
         let update = KeyUpdate([&keyed.update(seed)?[..], &replaced].concat().into());
-        let updates = &mut self.pending.updates;
-        updates.extend(is_fresh.then(|| (update.clone(), seed)));
-        updates.drain(..updates.len().saturating_sub(MAX_PENDING_UPDATES));
-        let standby =
-            self.standby(if is_fresh { Some(seed) } else { self.root }).last_resort().clone().into();
-        Ok(Action::Rotate { update, standby })
+        if is_fresh {
+            self.pending.add_update(update.clone(), seed);
+        }
+        let standby = self.standby(if is_fresh { Some(seed) } else { self.root });
+        Ok(Action::Rotate { update, standby: Box::new(Standby::of(standby.last_resort())) })
     }
 
     /// A key update made in an earlier seat may still be committed in this one.
@@ -117,7 +129,7 @@ impl Member {
         self.identity.secret("tessellate key update", &(self.root, self.roster.group(), replaced))
     }
 
-    fn standby(&self, root: Root) -> Keyring {
+    pub(super) fn standby(&self, root: Root) -> Keyring {
         standby(&self.identity, self.roster.group(), root)
     }
 }

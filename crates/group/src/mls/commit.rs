@@ -16,8 +16,8 @@ use crate::error::require;
 pub struct ParsedCommit {
     pub message: MlsMessage,
     pub(super) confirmation_tag: Vec<u8>,
-    /// Whether the encoding ends with two tags of the right length, and nothing after them.
-    pub is_exact: bool,
+    /// Whether its tags have their length. Relays cannot check them, and find them by counting from the end.
+    pub has_whole_tags: bool,
     /// Whether the epoch's rules let a path's secrets be masked.
     pub may_be_masked: bool,
     path: Vec<PathNode>,
@@ -54,7 +54,7 @@ impl Leaves<'_> {
             path.is_some() == changes.needs_path,
             "a commit has a path exactly when it removes or updates",
         )?;
-        let (nodes, [confirmation_tag, membership_tag], rest) = path_and_tags(commit)?;
+        let (nodes, [confirmation_tag, membership_tag]) = path_and_tags(commit)?;
         if let Some(leaf) = path {
             require(is_plain(leaf, user, device), "the committer's new leaf is odd")?;
             // mls-rs lets a short path through, and then indexes past its end when decrypting.
@@ -62,8 +62,8 @@ impl Leaves<'_> {
                 && nodes.iter().all(|node| node.key.len() == 32);
             require(is_whole, "the commit's path does not fit the tree")?;
         }
-        let is_exact = [confirmation_tag.len(), membership_tag.len(), rest] == [TAG_BYTES, TAG_BYTES, 0];
-        Ok(ParsedCommit { message, confirmation_tag, is_exact, may_be_masked: false, path: nodes })
+        let has_whole_tags = [confirmation_tag.len(), membership_tag.len()] == [TAG_BYTES; 2];
+        Ok(ParsedCommit { message, confirmation_tag, has_whole_tags, may_be_masked: false, path: nodes })
     }
 
     /// A path has a node at each level where the other subtree has a leaf, once the changes are made.
@@ -114,8 +114,8 @@ impl ParsedCommit {
 
 type Tags = [Vec<u8>; 2];
 
-/// Reads a member's PublicMessage (RFC 9420, sections 6 and 7.6). Also counts the bytes after its end.
-fn path_and_tags(commit: &[u8]) -> Result<(Vec<PathNode>, Tags, usize), CodecError> {
+/// Reads a member's PublicMessage (RFC 9420, sections 6 and 7.6).
+fn path_and_tags(commit: &[u8]) -> Result<(Vec<PathNode>, Tags), CodecError> {
     let vector = byte_vec::mls_decode::<Vec<u8>>;
     let reader = &mut &commit[MESSAGE_PREFIX_BYTES..];
     vector(reader)?; // Group id.
@@ -126,5 +126,5 @@ fn path_and_tags(commit: &[u8]) -> Result<(Vec<PathNode>, Tags, usize), CodecErr
     let path = Option::<(LeafNode, Vec<PathNode>)>::mls_decode(reader)?;
     vector(reader)?; // Signature.
     let tags = [vector(reader)?, vector(reader)?];
-    Ok((path.map(|(_, nodes)| nodes).unwrap_or_default(), tags, reader.len()))
+    Ok((path.map(|(_, nodes)| nodes).unwrap_or_default(), tags))
 }

@@ -9,6 +9,7 @@ use mls_rs::group::proposal::Proposal;
 use mls_rs::mls_rs_codec::MlsEncode;
 use mls_rs::storage_provider::in_memory::InMemoryGroupStateStorage;
 use mls_rs::{Client, ExtensionList, Group, GroupStateStorage, MlsMessage};
+use mls_rs_core::crypto::{HpkePublicKey, HpkeSecretKey};
 use mls_rs_core::group::GroupState;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::Seed;
@@ -85,6 +86,12 @@ impl PackageSecret {
 
     pub fn reference(&self) -> Hash {
         self.reference
+    }
+
+    pub(super) fn init_keys(&self, identity: &Identity) -> Option<(HpkeSecretKey, HpkePublicKey)> {
+        let (client, message) = self.expand(identity);
+        let secret = client.key_package_store().get(&self.reference.0)?.init_key;
+        Some((secret, message.as_key_package()?.hpke_init_key.clone()))
     }
 
     /// The client holds the package's private keys.

@@ -8,7 +8,7 @@ use mls_rs::identity::CredentialType;
 use mls_rs::mls_rs_codec::{MlsDecode, MlsEncode};
 use mls_rs::{CipherSuite, Extension, ExtensionList, MlsMessage, ProtocolVersion};
 use mls_rs_core::crypto::HpkePublicKey;
-use tessellate_wire::{DeviceId, Map, UserId, encode};
+use tessellate_wire::{DeviceId, Map, Signature, UserId, encode};
 
 use super::crypto::CIPHER_SUITE;
 use super::{no_time, public, signatures, signing_identity};
@@ -17,7 +17,7 @@ use crate::{KeyPackage, KeyUpdate, PackageKind};
 /// From the range that RFC 9420 leaves for private use.
 const KIND_EXTENSION: u16 = 0xF7E5;
 /// An Ed25519 signature with its length.
-const SIGNATURE_FIELD_BYTES: usize = 66;
+pub const SIGNATURE_FIELD_BYTES: usize = 66;
 
 /// A checked leaf that is about to enter the tree.
 #[derive(Clone)]
@@ -36,7 +36,21 @@ pub struct Leaves<'a> {
 
 impl NewLeaf {
     pub fn from_package(package: &KeyPackage, device: DeviceId) -> Option<NewLeaf> {
-        let message = MlsMessage::from_bytes(&package.mls).ok()?;
+        NewLeaf::from_message(
+            &package.mls,
+            (package.kind, package.expires_unix_s),
+            package.credential.user,
+            device,
+        )
+    }
+
+    pub(super) fn from_message(
+        mls: &[u8],
+        (kind, expires_unix_s): (PackageKind, u64),
+        user: UserId,
+        device: DeviceId,
+    ) -> Option<NewLeaf> {
+        let message = MlsMessage::from_bytes(mls).ok()?;
         let checked = public::client().validate_key_package(message, Some(no_time())).ok()?;
         // mls-rs keeps a key package's leaf private, so it is read from the encoding.
         let encoded = checked.mls_encode_to_vec().ok()?;
@@ -44,9 +58,9 @@ impl NewLeaf {
             <(((ProtocolVersion, CipherSuite), HpkePublicKey), LeafNode)>::mls_decode(&mut &encoded[..])
                 .ok()?;
         let is_as_labelled = version == ProtocolVersion::MLS_10
-            && checked.extensions == kind_extension(package.kind)
-            && checked.expiration().ok()?.seconds_since_epoch() == package.expires_unix_s
-            && is_plain(&leaf, package.credential.user, device);
+            && checked.extensions == kind_extension(kind)
+            && checked.expiration().ok()?.seconds_since_epoch() == expires_unix_s
+            && is_plain(&leaf, user, device);
         let encryption_key = encryption_key(&leaf).filter(|_| is_as_labelled)?;
         Some(NewLeaf { encryption_key, proposal: Proposal::Add(Box::new(checked.into())) })
     }
@@ -91,7 +105,7 @@ impl<'a> Leaves<'a> {
     ///
     /// It is good only while the leaf that it names stays. Otherwise two copies of a device could each lock
     /// the other out, with no copy left that holds the keys. Updates from release 0.1.0 name none.
-    pub fn update(&self, update: &KeyUpdate, user: UserId, device: DeviceId) -> Option<NewLeaf> {
+    pub fn update(&self, update: &KeyUpdate, user: UserId, device: DeviceId, rules: u16) -> Option<NewLeaf> {
         let rest = &mut &update.0[..];
         let leaf = LeafNode::mls_decode(rest).ok()?;
         let encoded = leaf.mls_encode_to_vec().ok()?;
@@ -99,6 +113,7 @@ impl<'a> Leaves<'a> {
         let is_valid = leaf.leaf_node_source == LeafNodeSource::Update
             && rest.first_chunk().is_none_or(|replaced| self.key(device) == Some(*replaced))
             && is_plain(&leaf, user, device)
+            && (leaf.signature.len() == size_of::<Signature>() || rules < 3)
             && is_signed("LeafNodeTBS", &encoded, &place, device);
         let proposal = Proposal::Update(UpdateProposal::mls_decode(&mut &encoded[..]).ok()?);
         Some(NewLeaf { encryption_key: encryption_key(&leaf).filter(|_| is_valid)?, proposal })
@@ -108,6 +123,12 @@ impl<'a> Leaves<'a> {
     pub fn path_recipients(&self, leaf: u32) -> usize {
         let levels = self.tree.nodes().len().checked_ilog2().unwrap_or(0);
         (0..levels).map(|level| self.resolution(level, (leaf as usize >> level) ^ 1)).sum()
+    }
+
+    /// The most keys that others encrypt to in place of one node on this leaf's path.
+    pub fn widest_gap(&self, leaf: u32) -> usize {
+        let levels = self.tree.nodes().len().checked_ilog2().unwrap_or(0);
+        (0..levels).map(|level| self.resolution(level, leaf as usize >> level)).max().unwrap_or(0)
     }
 
     fn leaf(&self, device: DeviceId) -> Option<&LeafNode> {
@@ -165,22 +186,26 @@ pub fn kind_extension(kind: PackageKind) -> ExtensionList {
     vec![Extension::new(KIND_EXTENSION.into(), encode(&kind))].into()
 }
 
-/// Whether the leaf is the device's and has nothing unusual. Odd capabilities could make later adds fail.
-pub fn is_plain(leaf: &LeafNode, user: UserId, device: DeviceId) -> bool {
-    let capabilities = Capabilities {
+pub fn plain_capabilities() -> Capabilities {
+    Capabilities {
         protocol_versions: vec![ProtocolVersion::MLS_10],
         cipher_suites: vec![CIPHER_SUITE],
         extensions: Vec::new(),
         proposals: Vec::new(),
         credentials: vec![CredentialType::BASIC],
-    };
+    }
+}
+
+/// Whether the leaf is the device's and has nothing unusual. Odd capabilities could make later adds fail.
+pub fn is_plain(leaf: &LeafNode, user: UserId, device: DeviceId) -> bool {
     leaf.signing_identity == signing_identity(user, device)
-        && leaf.capabilities == capabilities
+        && leaf.capabilities == plain_capabilities()
         && leaf.extensions.is_empty()
         && encryption_key(leaf).is_some()
 }
 
-/// RFC 9420's VerifyWithLabel, for a structure whose last field is its signature.
+/// RFC 9420's VerifyWithLabel, for a structure whose last field is its signature. The caller checks that field's
+/// length: a longer one can end in a right signature, and mls-rs would refuse it.
 pub fn is_signed(label: &str, encoded: &[u8], context: &[u8], signer: DeviceId) -> bool {
     let Some((fields, [0x40, 64, signature @ ..])) = encoded.split_last_chunk::<SIGNATURE_FIELD_BYTES>()
     else {

@@ -9,6 +9,7 @@ mod policy;
 mod public;
 mod sealing;
 mod signatures;
+mod standby;
 
 pub use agreements::Agreements;
 pub use commit::ParsedCommit;
@@ -22,6 +23,7 @@ use mls_rs::time::MlsTime;
 pub use policy::TreeChanges;
 pub use public::{Position, Public};
 pub use signatures::{in_batch, quickly};
+pub use standby::{Handover, InitKey, Standby};
 use tessellate_wire::{DeviceId, UserId};
 
 /// The version and wire format in front of every MLS message.

@@ -84,7 +84,7 @@ impl Public {
     }
 
     /// Whether [`Public::observe`] would reach this state from `group_info`, without checking every leaf again.
-    pub fn is_described_by(&self, group_info: &[u8], commit: &[u8], signer: DeviceId) -> bool {
+    pub fn is_described_by(&self, group_info: &[u8], commit: &[u8], signer: DeviceId, rules: u16) -> bool {
         let expected = || {
             let tags = commit.last_chunk::<{ 2 * TAG_FIELD_BYTES }>()?;
             let mut fields = (self.0.group_context(), Vec::<u8>::new()).mls_encode_to_vec().ok()?;
@@ -94,16 +94,10 @@ impl Public {
         };
         MlsMessage::from_bytes(group_info).is_ok_and(|message| message.as_group_info().is_some())
             && group_info.starts_with(&ProtocolVersion::MLS_10.raw_value().to_be_bytes())
-            && expected().is_some_and(|fields| group_info[MESSAGE_PREFIX_BYTES..].starts_with(&fields))
+            && expected()
+                .and_then(|fields| group_info[MESSAGE_PREFIX_BYTES..].strip_prefix(&fields[..]))
+                .is_some_and(|signature| signature.len() == leaf::SIGNATURE_FIELD_BYTES || rules < 3)
             && leaf::is_signed("GroupInfoTBS", &group_info[MESSAGE_PREFIX_BYTES..], &[], signer)
-    }
-
-    /// Whether nothing follows the GroupInfo. Otherwise [`Public::is_described_by`] may have checked another
-    /// signature than mls-rs will.
-    pub fn is_exact(group_info: &[u8]) -> bool {
-        MlsMessage::from_bytes(group_info)
-            .and_then(|message| message.to_bytes())
-            .is_ok_and(|own| own == group_info)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {

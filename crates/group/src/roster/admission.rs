@@ -4,7 +4,7 @@ use tessellate_wire::epoch::LeafProof;
 use tessellate_wire::identity::Credential;
 use tessellate_wire::{DeviceId, UserId};
 
-use super::{Draft, Invite, Seat, SeatKind, Subject};
+use super::{Draft, Invite, Seat, SeatKind, Spare, Subject};
 use crate::revocation::chain;
 use crate::{KeyPackage, MAX_SEATS, MAX_SEATS_PER_USER, PackageKind, Reason, Revocation, Role};
 
@@ -149,8 +149,10 @@ impl Draft<'_> {
         let (device, leaf) = package.leaf(self.unix_s)?;
         self.claim_key(device, &leaf)?;
         self.added.insert(device, leaf);
-        let package_to_keep = (kind != SeatKind::Device).then(|| Box::new(package.clone()));
-        let seat = Seat { package: package_to_keep, ..self.new_seat(&package.credential, kind) };
+        // A link or recovery key cannot come online to rejoin.
+        let spare =
+            if kind == SeatKind::Device { Spare::Published } else { Spare::Package(package.clone().into()) };
+        let seat = Seat { spare, ..self.new_seat(&package.credential, kind) };
         Ok(self.roster.seats.insert(device, seat))
     }
 
@@ -165,7 +167,7 @@ impl Draft<'_> {
             writes_since: None,
             linked_by: linkers.iter().map(|(device, _)| *device).collect(),
             invited_by: None,
-            package: None,
+            spare: Spare::Published,
         }
     }
 }

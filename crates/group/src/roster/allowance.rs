@@ -91,7 +91,7 @@ impl Draft<'_> {
     pub(super) fn charge(&mut self, intent: &Intent) -> Result<(), Error> {
         let is_in_own_reset = self.is_reset
             && intent.author() == self.committer
-            && matches!(intent.action(), Action::Rejoin(_))
+            && intent.action().is_rejoin()
             && !std::mem::replace(&mut self.has_rejoined_free, true);
         if self.rules < 3 || is_in_own_reset {
             return Ok(());

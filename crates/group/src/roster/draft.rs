@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tessellate_wire::{DeviceId, Map, UserId, encode};
+use tessellate_wire::{DeviceId, Map, UserId};
 
-use super::checkpoint::MAX_STANDBY_BYTES;
 use super::{
-    Access, AccessChange, Effect, Payer, Progress, Roster, Seat, SeatKind, Subject, Transition, WriteSpan,
+    Access, AccessChange, Effect, Payer, Progress, Roster, Seat, SeatKind, Spare, Subject, Transition,
+    WriteSpan,
 };
 use crate::error::require;
 use crate::history::MAX_SHARED_LINKS;
-use crate::mls::{Leaves, NewLeaf, TreeChanges};
+use crate::mls::{Handover, Leaves, NewLeaf, TreeChanges};
 use crate::value::Basis;
 use crate::{
     Action, ContentKey, Error, Intent, IntentId, KeyLink, KeyPackage, KeyUpdate, Outcome, Reason, Role,
@@ -37,6 +37,7 @@ pub struct Draft<'a> {
     new_keys: Map<[u8; 32], DeviceId>,
     given_roles: BTreeSet<UserId>,
     pub(super) is_committer_updating: bool,
+    pub(super) handovers: Vec<(DeviceId, Handover)>,
     links: Vec<KeyLink>,
     outcomes: Vec<(IntentId, Outcome)>,
     effects: Vec<Effect>,
@@ -58,16 +59,18 @@ pub struct Decision {
     /// Shared by intents. The header's own link is not among them.
     pub links: Vec<KeyLink>,
     pub updates: BTreeMap<DeviceId, KeyUpdate>,
+    /// New roots, for the copies of devices that rejoin.
+    pub handovers: Vec<(DeviceId, Handover)>,
     /// Seats that already existed and get a new leaf.
     pub rekeyed: BTreeSet<DeviceId>,
     pub has_welcome: bool,
 }
 
 impl<'a> Draft<'a> {
-    /// `leaves` are those of the MLS group that `basis` names.
+    /// The leaves are those of the epoch before, and those of the MLS group that `basis` names.
     pub fn new(
         before: &'a Roster,
-        leaves: &'a Leaves<'a>,
+        [previous, leaves]: [&'a Leaves<'a>; 2],
         basis: &'a Basis,
         committer: DeviceId,
         unix_s: u64,
@@ -95,6 +98,7 @@ impl<'a> Draft<'a> {
             new_keys: Map::default(),
             given_roles: BTreeSet::new(),
             is_committer_updating: false,
+            handovers: Vec::new(),
             links: Vec::new(),
             outcomes: Vec::new(),
             effects: Vec::new(),
@@ -106,6 +110,9 @@ impl<'a> Draft<'a> {
         };
         if rules >= 3 {
             draft.roster.standing.extension.get_or_insert_default().rules = rules;
+        }
+        if rules >= 3 && before.oldest_rules() < 3 {
+            draft.mark_lacking(previous);
         }
         if draft.is_reset {
             draft.charge_reset()?;
@@ -173,8 +180,9 @@ impl<'a> Draft<'a> {
             proposals.extend(self.leaves.index(device).map(|index| (leaf.proposal, index)));
             updates.insert(device, update);
         }
-        // A seat that lost its leaf in a reset needs no path: it knows no key of the new MLS group.
-        let needs_path = !proposals.is_empty() || self.is_committer_updating;
+        // A reset's new MLS group derives from the committer's device key. Only a path brings in its root.
+        let needs_path =
+            !proposals.is_empty() || self.is_committer_updating || self.is_reset && self.rules >= 3;
         if needs_path {
             self.mark_keyed(self.committer, self.unix_s);
         }
@@ -209,6 +217,7 @@ impl<'a> Draft<'a> {
             changes: TreeChanges { proposals, needs_path },
             links: self.links,
             updates,
+            handovers: self.handovers,
             rekeyed,
             has_welcome: is_checkpoint || !newcomers.is_empty(),
         })
@@ -247,17 +256,18 @@ impl<'a> Draft<'a> {
                 self.remove(removal);
             }
             Action::SetRole { user, role } => self.set_role(author, *user, *role)?,
-            Action::UpdateKey(update) => {
-                self.update_key(author, update)?;
-                self.set_standby(author, None);
+            Action::UpdateKey(update) => self.update_key(
+                author,
+                update,
+                if self.rules < 3 { Spare::Published } else { Spare::Lacking },
+            )?,
+            Action::RotateWithPackage { update, standby } => {
+                self.update_key(author, update, Spare::Package(standby.clone().into()))?
             }
             Action::Rotate { update, standby } => {
-                if encode(standby).len() > MAX_STANDBY_BYTES {
-                    return Err(Reason::TooLarge);
-                }
-                self.update_key(author, update)?;
-                self.set_standby(author, Some(standby.clone()));
+                self.update_key(author, update, Spare::Standby(standby.clone().into()))?
             }
+            Action::RejoinAfresh(rejoin) => self.rejoin_afresh(author, rejoin)?,
             Action::Rejoin(package) => self.rejoin(author, package)?,
             Action::ShareKeys(links) => self.share_keys(author, links)?,
             Action::SetTitle { epoch, sealed } => {
@@ -295,68 +305,6 @@ impl<'a> Draft<'a> {
         Ok(())
     }
 
-    fn update_key(&mut self, author: DeviceId, update: &KeyUpdate) -> Result<(), Reason> {
-        let user = self.roster.authorise(author, Role::Viewer)?;
-        if author == self.committer {
-            // The commit's path replaces its leaf.
-            self.is_committer_updating = true;
-            return Ok(());
-        }
-        let has_new_leaf = self.is_reset || self.added.contains_key(&author);
-        let leaf =
-            self.leaves.update(update, user, author).filter(|_| !has_new_leaf).ok_or(Reason::BadKeyUpdate)?;
-        self.claim_key(author, &leaf).map_err(|_| Reason::BadKeyUpdate)?;
-        self.updated.insert(author, (leaf, update.clone()));
-        self.mark_keyed(author, self.unix_s);
-        Ok(())
-    }
-
-    fn rejoin(&mut self, author: DeviceId, package: &KeyPackage) -> Result<(), Reason> {
-        self.roster.authorise(author, Role::Viewer)?;
-        if author != self.committer {
-            self.rekey(author, package)?;
-            self.set_standby(author, None);
-            self.mark_keyed(author, self.unix_s);
-        }
-        Ok(())
-    }
-
-    fn rekey_all(&mut self, packages: &[KeyPackage]) -> Result<(), Error> {
-        require(self.is_committer_a_device, "only a device resets a group")?;
-        require(packages.len() <= self.before.seats.len(), "more key packages than seats")?;
-        let (devices, others): (Vec<_>, Vec<_>) =
-            self.before.seats().partition(|(_, seat)| seat.kind == SeatKind::Device);
-        devices.into_iter().for_each(|(device, _)| self.set_standby(device, None));
-        let kept = others.into_iter().filter_map(|(_, seat)| seat.package.as_deref());
-        for package in kept.chain(packages) {
-            let Some(device) = package.device() else { continue };
-            if device != self.committer
-                && !self.added.contains_key(&device)
-                && self.rekey(device, package).is_ok()
-            {
-                self.mark_keyed(device, 0);
-            }
-        }
-        let blamed = self.before.last_committer.filter(|blamed| *blamed != self.committer);
-        if let Some(seat) = blamed.and_then(|blamed| self.roster.seats.get_mut(&blamed)) {
-            seat.is_suspect = true;
-        }
-        Ok(())
-    }
-
-    pub(super) fn rekey(&mut self, device: DeviceId, package: &KeyPackage) -> Result<(), Reason> {
-        let (owner, leaf) = package.leaf(self.unix_s)?;
-        if owner != device || self.roster.seat(device).map(|seat| seat.user) != Some(package.credential.user)
-        {
-            return Err(Reason::BadKeyPackage);
-        }
-        self.claim_key(device, &leaf)?;
-        self.updated.remove(&device);
-        self.dropped.insert(device);
-        self.added.insert(device, leaf);
-        Ok(())
-    }
-
     fn share_keys(&mut self, author: DeviceId, links: &[KeyLink]) -> Result<(), Reason> {
         self.roster.authorise(author, Role::Viewer)?;
         // Many members share the same links at once.
@@ -373,12 +321,6 @@ impl<'a> Draft<'a> {
         let key = leaf.encryption_key;
         let owner = self.leaves.owner(&key).unwrap_or_else(|| *self.new_keys.entry(key).or_insert(device));
         if owner == device { Ok(()) } else { Err(Reason::BadKeyPackage) }
-    }
-
-    fn mark_keyed(&mut self, device: DeviceId, unix_s: u64) {
-        if let Some(seat) = self.roster.seats.get_mut(&device) {
-            seat.keyed_unix_s = unix_s;
-        }
     }
 
     /// Lists whose access has changed, and opens and closes spans of writing to match.

@@ -6,6 +6,7 @@ mod checkpoint;
 mod draft;
 mod extension;
 mod precedence;
+mod rekeying;
 mod removal;
 mod sorted;
 
@@ -16,13 +17,14 @@ use bytes::Bytes;
 pub(crate) use draft::{Decision, Draft};
 use extension::{Extension, Standing};
 pub use precedence::Subject;
+pub(crate) use rekeying::Spare;
 use serde::{Deserialize, Serialize};
 use sorted::SortedMap;
 use tessellate_wire::{DeviceId, GroupId, Hash, StreamId, UserId};
 
 use crate::history::HistoryDigest;
 use crate::revocation::{Revoked, chain};
-use crate::{Action, EpochValue, INTENT_WINDOW_EPOCHS, Intent, IntentId, KeyPackage, Outcome, Reason, Role};
+use crate::{Action, EpochValue, INTENT_WINDOW_EPOCHS, Intent, IntentId, Outcome, Reason, Role};
 
 /// The public state of a group at one epoch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,7 +56,7 @@ pub struct Seat {
     pub kind: SeatKind,
     /// The epoch whose Welcome seated it.
     pub joined: u64,
-    /// The committer's clock when its key last changed. Zero after a reset, which reuses an old key.
+    /// The committer's clock when its key last changed. Zero after a reset that reuses a published key.
     pub keyed_unix_s: u64,
     /// A reset followed one of its commits. Relays prefer any other committer.
     pub is_suspect: bool,
@@ -62,9 +64,7 @@ pub struct Seat {
     /// The devices between the user's key and this one.
     linked_by: Vec<DeviceId>,
     invited_by: Option<DeviceId>,
-    /// What seats it again at a checkpoint: the standby of a device's last key update, or the one package of a
-    /// link or recovery key. Those two cannot come online to rejoin, so a reset uses theirs too.
-    package: Option<Box<KeyPackage>>,
+    pub(crate) spare: Spare,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ use tessellate_group::*;
 
 use crate::world::*;
 
-fn copy(world: &mut World, who: Who) -> Who {
+pub fn copy(world: &mut World, who: Who) -> Who {
     let Device { identity, keyring, member } = &world.devices[who];
     world.adopt(Device { identity: identity.clone(), keyring: keyring.clone(), member: member.clone() })
 }
@@ -72,7 +72,8 @@ fn a_stolen_store_opens_nothing_after_a_key_update_until_it_asks_to_rejoin() {
         assert_eq!(world.member(1).status(), Status::Active);
         assert_eq!([0, 1].map(|later| world.member(thief).key(rotated_in + later)), [None; 2]);
 
-        assert_eq!(world.decide(thief, Action::Rejoin(world.package(thief))), COMMITTED);
+        let rejoin = world.rejoin(thief);
+        assert_eq!(world.commit(FOUNDER, &[rejoin]), [COMMITTED]);
         let update = world.update(FOUNDER);
         world.commit(1, &[update]);
     }

@@ -60,7 +60,8 @@ fn a_device_that_lost_a_secret_rejoins_and_reads_what_it_missed() {
     let value = world.propose(FOUNDER, &[update]).unwrap();
     world.restart(1);
     world.choose(&value);
-    assert_eq!(world.decide(1, Action::Rejoin(world.package(1))), COMMITTED);
+    let rejoin = world.rejoin(1);
+    assert_eq!(world.commit(FOUNDER, &[rejoin]), [COMMITTED]);
     assert!((0..=4).all(|epoch| world.member(1).key(epoch) == world.member(FOUNDER).key(epoch)));
 }
 
@@ -68,7 +69,8 @@ fn a_device_that_lost_a_secret_rejoins_and_reads_what_it_missed() {
 fn keys_that_a_reset_skipped_are_shared_by_those_who_have_them() {
     let mut world = World::with(&[Editor, Editor]);
     lose_an_update(&mut world, 1);
-    reset(&mut world, 1, &[FOUNDER, 2], &[]);
+    let rejoin = world.rejoin(1);
+    reset(&mut world, 1, &[FOUNDER, 2], &[rejoin]);
     assert_eq!((world.member(1).key(2), world.member(1).missing_links()), (None, None));
 
     let share = world.member(2).missing_links().unwrap();

@@ -10,5 +10,6 @@ mod invites;
 mod mailbox;
 mod platforms;
 mod random;
+mod rotations;
 mod signatures;
 mod world;

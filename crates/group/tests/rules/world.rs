@@ -154,6 +154,12 @@ impl World {
         self.ask(who, action)
     }
 
+    pub fn rejoin(&mut self, who: Who) -> Intent {
+        let keyring = self.devices[who].keyring.clone();
+        let action = self.with_member(who, |member, rng| member.rejoin(&keyring, rng)).unwrap();
+        self.ask(who, action)
+    }
+
     pub fn propose(&mut self, who: Who, intents: &[Intent]) -> Result<EpochValue, Error> {
         let unix_s = self.unix_s;
         self.with_member(who, |member, rng| member.propose(intents, unix_s, rng))

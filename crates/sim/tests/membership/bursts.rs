@@ -106,7 +106,7 @@ fn a_large_group_fills_its_tree_once_it_is_onboarded_and_then_rests() {
         Fate::Deliver
     });
     let onboarded = world.commit(owner, group, world.adding(&members)).epoch;
-    // Each device waits up to three seconds a seat, and rotates only if its path is still wide.
+    // Each device waits up to three seconds a seat, and rotates only if it would still fill a wide gap.
     world.run_for(seconds(10 + 3 * 302));
     let filled = world.epoch(owner, group);
     assert!((1..20).contains(&(filled - onboarded)), "{} rotations", filled - onboarded);

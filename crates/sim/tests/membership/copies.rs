@@ -1,7 +1,7 @@
 //! Copies of one device's store: backups, twins that run at once, and stolen ones.
 
 use tessellate_device::membership::Change;
-use tessellate_sim::{Fate, Message, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::EpochRequest;
 
@@ -174,4 +174,51 @@ fn a_copy_that_waits_for_a_key_hears_of_the_epoch_which_its_relay_hides() {
     });
     world.start(ann);
     assert!(world.run_within(seconds(40), |world| world.board(copy, group).contains_key("key")));
+}
+
+/// The backup is the same bytes as the thief's store. With `is_alone` it resets the group, and otherwise it rejoins.
+#[test]
+fn a_backups_return_lets_no_listening_thief_back_in() {
+    for is_alone in [false, true] {
+        let mut world = World::new(1);
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        let [thief, backup] = [(); 2].map(|()| world.copy_device(ann));
+        world.kill(backup);
+        only_listen(&mut world, thief);
+        world.open(thief, group);
+        world.commit(ann, group, Change::Rotate);
+        world.save(ann, group, "rotated");
+        world.run_for(seconds(5));
+        world.kill(ann);
+        if is_alone {
+            world.kill(bob);
+        }
+
+        world.start(backup);
+        world.run_for(seconds(60));
+        world.save(backup, group, "returned");
+        world.kill(backup);
+        world.start(ann);
+        world.await_key(ann, group, "returned");
+        world.start(backup);
+        world.await_key(backup, group, "rotated");
+        world.run_for(seconds(30));
+        assert_eq!(world.epoch(thief, group), world.epoch(ann, group));
+        assert!(world.board(thief, group).is_empty());
+    }
+}
+
+pub fn only_listen(world: &mut World, thief: Dev) {
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(
+            Request::Submit { .. }
+            | Request::Epoch {
+                request:
+                    EpochRequest::Accept { .. } | EpochRequest::Prepare(_) | EpochRequest::Volunteer { .. },
+                ..
+            },
+        )) if packet.from == thief.into() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
 }

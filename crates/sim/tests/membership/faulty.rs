@@ -12,6 +12,7 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
 use tessellate_wire::{GroupId, Hash};
 
+use crate::copies::only_listen;
 use crate::support::{Membership, epoch_request, seconds};
 
 fn group_of_four(seed: u64) -> (World, GroupId, [Dev; 4]) {
@@ -89,6 +90,27 @@ fn an_unusable_commit_is_reset_and_its_author_can_be_removed() {
         ["before", "during"].into_iter().for_each(|key| world.await_key(new, group, key));
         world.assert_members(group, &[ann, bob, cat, new]);
         world.settle();
+    }
+}
+
+#[test]
+fn the_reset_after_an_unusable_commit_lets_no_listening_thief_back_in() {
+    for seed in 0..4 {
+        let (mut world, group, [ann, bob, _, eve]) = group_of_four(seed);
+        let thief = world.copy_device(bob);
+        only_listen(&mut world, thief);
+        world.await_key(thief, group, "before");
+        world.commit(bob, group, Change::Rotate);
+        world.save(bob, group, "rotated");
+        world.run_for(seconds(5));
+        let spoilt = spoil_commits(&mut world, eve, EpochValue::with_unusable_commit);
+        world.commit(eve, group, Change::Rotate);
+        world.destroy(eve);
+        world.save(ann, group, "after");
+        world.await_key(bob, group, "after");
+        world.run_for(seconds(30));
+        assert!(spoilt.get() > 0 && world.epoch(thief, group) == world.epoch(ann, group));
+        assert_eq!(world.board(thief, group).into_keys().collect::<Vec<_>>(), ["before"]);
     }
 }
 

@@ -16,10 +16,13 @@ thread_local! {
 }
 
 /// Every signature passes during `call`, so it must change nothing. Its value is handed over only once they have
-/// all been checked. If one is wrong, the result is `wrong`.
+/// all been checked. If one is wrong, the result is `wrong`. Inside another batch, that one does the checking.
 pub fn checked<T, E>(call: impl FnOnce() -> Result<T, E>, wrong: E) -> Result<T, E> {
+    if UNCHECKED.with_borrow(Option::is_some) {
+        return call();
+    }
     let _ends = Deferral;
-    assert!(UNCHECKED.replace(Some(Unchecked::default())).is_none(), "batches do not nest");
+    UNCHECKED.set(Some(Unchecked::default()));
     let value = call()?;
     if all_hold(&UNCHECKED.take().unwrap_or_default()) { Ok(value) } else { Err(wrong) }
 }

@@ -6,7 +6,9 @@
 use std::time::Duration;
 
 use tessellate_consensus::{Proposer, Step};
-use tessellate_group::{Action, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress};
+use tessellate_group::{
+    Action, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress, Transition,
+};
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Accept, Choice, Claim, EpochRequest, Promise, RoundMark, Value};
@@ -16,6 +18,7 @@ use tessellate_wire::{DeviceId, Federation, GroupId, Hash, SecretKey, Set, Strea
 
 use super::checkpoint::is_checkpoint_due;
 use super::replica::Replica;
+use super::upkeep::WIDE_GAP_KEYS;
 use super::{Context, Group, ask};
 use crate::membership::{Host, Status};
 
@@ -159,10 +162,7 @@ impl Committer {
         let room = MAX_PROMPTED_INTENTS.saturating_sub(turn.intents.len());
         for intent in intents.iter().take(room).filter_map(|record| Intent::parse(self.group, record).ok()) {
             // A copy of this device is locked out. Committed here, its request would change no leaf.
-            if intent.author() == seat
-                && matches!(intent.action(), Action::Rejoin(_))
-                && !own.contains(&&intent)
-            {
+            if intent.author() == seat && intent.action().is_rejoin() && !own.contains(&&intent) {
                 turn.has_skipped = true;
             } else if turn.known.insert(intent.id()) {
                 turn.intents.push(intent);
@@ -232,6 +232,20 @@ impl Committer {
 }
 
 impl Replica {
+    /// The device has committed this epoch. If it kept an idle turn, it would commit the next device's key
+    /// rotation, which then blanks the tree's nodes where it was to fill them.
+    pub fn make_way_for_filling(&mut self, host: &mut dyn Host, epoch: &Transition) {
+        let (Some(turn), [(decided, _)]) = (&self.committer.turn, &epoch.outcomes[..]) else { return };
+        let is_own_rotation = |intent: &Intent| {
+            intent.id() == *decided
+                && intent.author() == self.committer.seat()
+                && matches!(intent.action(), Action::Rotate { .. })
+        };
+        if self.member.roster().seats().count() > WIDE_GAP_KEYS && turn.intents.iter().all(is_own_rotation) {
+            self.committer.decline(host);
+        }
+    }
+
     /// Commits the prompted intents.
     pub fn commit(&mut self, host: &mut dyn Host, style: Style) -> Option<Time> {
         let (roster, seat) = (self.member.roster(), self.committer.seat());

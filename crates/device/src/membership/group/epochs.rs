@@ -84,6 +84,9 @@ impl Group {
         match replica.enter(context.host.federation(), &context.account.keyring, epoch) {
             Ok((committer, transition)) => {
                 let is_own = replica.committer.has_offered(epoch.certificate.choice.value);
+                if is_own {
+                    replica.make_way_for_filling(context.host, &transition);
+                }
                 self.summary.info.committer = Some(committer);
                 keep_epoch(context.host, group, epoch);
                 self.handle_transition(context, &transition);

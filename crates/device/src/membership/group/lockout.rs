@@ -1,15 +1,18 @@
 //! Getting out of an epoch whose commit gave this device no usable key.
 //!
 //! The device first asks the other members for a new leaf. If none comes, perhaps because they are all
-//! locked out too, it resets the group: the same members, keyed afresh from their last-resort packages.
+//! locked out too, it resets the group: the same members, keyed afresh from their standby packages, or
+//! from the last-resort ones of those that have none.
 
 use std::time::Duration;
 
-use tessellate_group::{Action, KeyPackage};
+use tessellate_group::KeyPackage;
 use tessellate_wire::Time;
 use tessellate_wire::epoch::EpochRequest;
 
+use super::wishes::Wish;
 use super::{Context, Goal, Group, ask};
+use crate::membership::changes::Part;
 use crate::membership::retry::{Retry, up_to};
 
 const REJOIN_WAIT: Duration = Duration::from_millis(1500);
@@ -36,11 +39,22 @@ impl Group {
             self.lockout = Some(Box::new(self.begin_lockout(context)?));
         }
         let (now, reset_at) = (context.host.clock().now, self.lockout.as_ref()?.reset_at);
-        if self.rejoin_wish().is_none() {
-            let package = context.account.keyring.last_resort().clone();
-            self.wish(context, Goal::Act(Action::Rejoin(package)), None);
-        }
+        self.ask_to_rejoin(context)?;
         if now < reset_at { Some(reset_at) } else { self.advance_reset(context) }
+    }
+
+    fn ask_to_rejoin(&mut self, context: &mut Context) -> Option<()> {
+        self.load(context.host, context.account)?;
+        let member = &self.replica.as_ref()?.member;
+        let is_outdated = |wish: &Wish| matches!(&wish.goal, Goal::Act(action) if action.is_rejoin() && member.is_outdated(action));
+        self.wish_ids(is_outdated).into_iter().for_each(|id| self.end_wish(context, id, Part::Done));
+        if self.rejoin_wish().is_none() {
+            let replica = self.replica.as_mut()?;
+            let action = replica.member.rejoin(&context.account.keyring, context.host.rng()).ok()?;
+            replica.note_new_secrets();
+            self.wish(context, Goal::Act(action), None);
+        }
+        Some(())
     }
 
     fn begin_lockout(&mut self, context: &mut Context) -> Option<Lockout> {

@@ -13,9 +13,9 @@ use crate::membership::account::Account;
 use crate::membership::retry::up_to;
 
 /// A tree with many blank nodes makes commits large, and only a device that commits its own key update
-/// fills the nodes above it. So once seats have come or gone, devices whose commits would be this wide take turns
-/// to rotate early.
-const WIDE_PATH_RECIPIENTS: usize = 128;
+/// fills the nodes above it. So once seats have come or gone, devices take turns to rotate early if that would
+/// replace more than this many keys by one.
+pub const WIDE_GAP_KEYS: usize = 32;
 /// Newcomers get this long to join first.
 const FILL_DELAY: Duration = Duration::from_secs(10);
 /// Each then waits at random up to this long for every seat, which makes about one rotation in this time.
@@ -54,7 +54,7 @@ impl Group {
         if context.settings.rotate_after.is_some()
             && self.upkeep.fill_at.is_none()
             && let Some(member) =
-                self.member(context.host, context.account).filter(|member| has_wide_path(member))
+                self.member(context.host, context.account).filter(|member| has_wide_gap(member))
         {
             let wait = up_to(context.host, FILL_INTERVAL * member.roster().seats().count() as u32);
             self.upkeep.fill_at = Some(context.host.clock().now + FILL_DELAY + wait);
@@ -65,7 +65,7 @@ impl Group {
         let is_fill_due = self.upkeep.fill_at.take_if(|at| context.host.clock().now >= *at).is_some();
         if is_fill_due
             && self.wishes.is_empty()
-            && self.member(context.host, context.account).is_some_and(has_wide_path)
+            && self.member(context.host, context.account).is_some_and(has_wide_gap)
         {
             self.rotate_on_schedule(context);
         }
@@ -91,8 +91,8 @@ impl Group {
     }
 }
 
-fn has_wide_path(member: &Member) -> bool {
-    member.path_recipients() > WIDE_PATH_RECIPIENTS
+fn has_wide_gap(member: &Member) -> bool {
+    member.widest_gap() > WIDE_GAP_KEYS
 }
 
 /// Removes the user's revoked devices, and seats an admin's recovery key.

@@ -220,7 +220,7 @@ impl Group {
     }
 
     pub(super) fn rejoin_wish(&self) -> Option<&Wish> {
-        self.wishes.values().find(|wish| matches!(wish.goal, Goal::Act(Action::Rejoin(_))))
+        self.wishes.values().find(|wish| matches!(&wish.goal, Goal::Act(action) if action.is_rejoin()))
     }
 
     pub(super) fn wish_ids(&self, wanted: impl Fn(&Wish) -> bool) -> Vec<u64> {

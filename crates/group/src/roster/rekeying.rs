@@ -1,0 +1,191 @@
+//! Giving a seat new keys: by its own update, by a rejoin, or in a reset.
+//!
+//! Only an update draws keys that a stolen store lacks. So that nothing else undoes one, a device that has made one
+//! is only ever seated again from the *standby* package that came with it, or from a newer one.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::{DeviceId, encode};
+
+use super::{Draft, Roster, SeatKind};
+use crate::error::require;
+use crate::mls::{InitKey, Leaves, NewLeaf};
+use crate::{Error, FreshRejoin, KeyPackage, KeyUpdate, Reason, Role, Standby};
+
+/// Standbys are checked only when they are used, and every roster holds them until then.
+const MAX_STANDBY_BYTES: usize = 4096;
+
+/// What gives a seat a new leaf while it is away. The first two encode as an `Option` did before version 3.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Spare {
+    /// The last-resort package that the device has published. It has not rotated its keys here.
+    Published,
+    /// The one package of a link or recovery key, or a standby from release 0.3.0.
+    Package(Arc<KeyPackage>),
+    Standby(Arc<Standby>),
+    /// The device replaced its leaf under an earlier release and left no standby. That may have been a rotation.
+    Lacking,
+}
+
+impl Spare {
+    pub fn init_key(&self) -> Option<InitKey> {
+        match self {
+            Spare::Package(package) => InitKey::of(package),
+            Spare::Standby(standby) => Some(standby.init_key),
+            Spare::Published | Spare::Lacking => None,
+        }
+    }
+}
+
+impl Roster {
+    /// As the next epoch will find it, given this one's leaves.
+    pub(crate) fn spare(&self, leaves: &Leaves, device: DeviceId) -> Spare {
+        match self.seat(device).map(|seat| &seat.spare) {
+            Some(Spare::Published) if self.oldest_rules() < 3 && leaves.is_updated(device) => Spare::Lacking,
+            spare => spare.cloned().unwrap_or(Spare::Published),
+        }
+    }
+}
+
+impl Draft<'_> {
+    /// In a group's first epoch under version 3. From then on the roster alone shows who has rotated.
+    pub(super) fn mark_lacking(&mut self, previous: &Leaves) {
+        let before = self.before;
+        before.seats().for_each(|(device, _)| self.set_spare(device, before.spare(previous, device)));
+    }
+
+    pub(super) fn update_key(
+        &mut self,
+        author: DeviceId,
+        update: &KeyUpdate,
+        spare: Spare,
+    ) -> Result<(), Reason> {
+        if matches!(&spare, Spare::Package(standby) if encode(standby).len() > MAX_STANDBY_BYTES) {
+            return Err(Reason::TooLarge);
+        }
+        let user = self.roster.authorise(author, Role::Viewer)?;
+        if author == self.committer {
+            // The commit's path replaces its leaf.
+            self.is_committer_updating = true;
+        } else {
+            let has_new_leaf = self.is_reset || self.added.contains_key(&author);
+            let leaf = self.leaves.update(update, user, author, self.rules).filter(|_| !has_new_leaf);
+            let leaf = leaf.ok_or(Reason::BadKeyUpdate)?;
+            self.claim_key(author, &leaf).map_err(|_| Reason::BadKeyUpdate)?;
+            self.updated.insert(author, (leaf, update.clone()));
+            self.mark_keyed(author, self.unix_s);
+        }
+        self.set_spare(author, spare);
+        Ok(())
+    }
+
+    pub(super) fn rejoin(&mut self, author: DeviceId, last_resort: &KeyPackage) -> Result<(), Reason> {
+        self.roster.authorise(author, Role::Viewer)?;
+        if author == self.committer {
+            return Ok(());
+        }
+        if self.rules < 3 {
+            self.rekey(author, last_resort)?;
+            self.set_spare(author, Spare::Published);
+        } else {
+            self.rekey_from_spare(author, Some(last_resort))?;
+        }
+        self.mark_keyed(author, self.unix_s);
+        Ok(())
+    }
+
+    pub(super) fn rejoin_afresh(&mut self, author: DeviceId, rejoin: &FreshRejoin) -> Result<(), Reason> {
+        let user = self.roster.authorise(author, Role::Viewer)?;
+        // Otherwise the new root would go to those whom a later rotation has shut out.
+        if self.roster.seat(author).and_then(|seat| seat.spare.init_key()) != rejoin.replaces() {
+            return Err(Reason::BadKeyUpdate);
+        }
+        if author == self.committer {
+            self.is_committer_updating = true;
+        } else {
+            self.replace_leaf(author, rejoin.standby.leaf(user, author).ok_or(Reason::BadKeyPackage)?)?;
+            self.mark_keyed(author, self.unix_s);
+        }
+        self.set_spare(author, Spare::Standby(rejoin.standby.clone().into()));
+        self.handovers.extend(rejoin.handover.map(|(_, sealed)| (author, sealed)));
+        Ok(())
+    }
+
+    /// A seat that cannot be given a leaf stays a member, and rejoins.
+    pub(super) fn rekey_all(&mut self, brought: &[KeyPackage]) -> Result<(), Error> {
+        let before = self.before;
+        require(
+            before.seat(self.committer).is_none_or(|seat| seat.kind == SeatKind::Device),
+            "only a device resets a group",
+        )?;
+        require(brought.len() <= before.seats.len(), "more key packages than seats")?;
+        for (device, seat) in before.seats() {
+            if seat.kind == SeatKind::Device && self.rules < 3 {
+                self.set_spare(device, Spare::Published);
+            }
+            let is_seated = device != self.committer && self.rekey_from_spare(device, None).is_ok();
+            if is_seated && seat.kind != SeatKind::Device {
+                self.mark_keyed(device, 0);
+            }
+        }
+        for package in brought {
+            let Some(device) = package.device().filter(|device| *device != self.committer) else { continue };
+            let may_use =
+                self.rules < 3 || self.roster.seat(device).is_some_and(|seat| seat.spare == Spare::Published);
+            if may_use && !self.added.contains_key(&device) && self.rekey(device, package).is_ok() {
+                self.mark_keyed(device, 0);
+            }
+        }
+        let blamed = before.last_committer.filter(|blamed| *blamed != self.committer);
+        if let Some(seat) = blamed.and_then(|blamed| self.roster.seats.get_mut(&blamed)) {
+            seat.is_suspect = true;
+        }
+        Ok(())
+    }
+
+    pub(super) fn rekey_from_spare(
+        &mut self,
+        device: DeviceId,
+        last_resort: Option<&KeyPackage>,
+    ) -> Result<(), Reason> {
+        let seat = self.roster.seat(device).ok_or(Reason::NotMember)?;
+        match seat.spare.clone() {
+            Spare::Published => self.rekey(device, last_resort.ok_or(Reason::BadKeyPackage)?),
+            Spare::Package(package) => self.rekey(device, &package),
+            Spare::Standby(standby) => {
+                self.replace_leaf(device, standby.leaf(seat.user, device).ok_or(Reason::BadKeyPackage)?)
+            }
+            Spare::Lacking => Err(Reason::BadKeyPackage),
+        }
+    }
+
+    pub(super) fn mark_keyed(&mut self, device: DeviceId, unix_s: u64) {
+        if let Some(seat) = self.roster.seats.get_mut(&device) {
+            seat.keyed_unix_s = unix_s;
+        }
+    }
+
+    fn rekey(&mut self, device: DeviceId, package: &KeyPackage) -> Result<(), Reason> {
+        let (owner, leaf) = package.leaf(self.unix_s)?;
+        if owner != device || self.roster.seat(device).map(|seat| seat.user) != Some(package.credential.user)
+        {
+            return Err(Reason::BadKeyPackage);
+        }
+        self.replace_leaf(device, leaf)
+    }
+
+    fn replace_leaf(&mut self, device: DeviceId, leaf: NewLeaf) -> Result<(), Reason> {
+        self.claim_key(device, &leaf)?;
+        self.updated.remove(&device);
+        self.dropped.insert(device);
+        self.added.insert(device, leaf);
+        Ok(())
+    }
+
+    fn set_spare(&mut self, device: DeviceId, spare: Spare) {
+        if let Some(seat) = self.roster.seats.get_mut(&device) {
+            seat.spare = spare;
+        }
+    }
+}

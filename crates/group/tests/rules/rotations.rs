@@ -1,0 +1,122 @@
+//! A thief who holds a device's store from before its key rotation, and only listens, stays out.
+
+use tessellate_group::Role::*;
+use tessellate_group::*;
+
+use crate::copies::copy;
+use crate::platforms::checks::earlier_epochs;
+use crate::world::*;
+
+const VICTIM: Who = 1;
+const VIEWER: Who = 2;
+
+/// The thief, and the first epoch that it must never read.
+fn steal_and_rotate(world: &mut World) -> (Who, u64) {
+    let (thief, healed_in) = (copy(world, VICTIM), world.roster().epoch() + 1);
+    for committer in [VICTIM, FOUNDER] {
+        let update = world.update(VICTIM);
+        let value = world.propose(committer, &[update]).unwrap();
+        world.choose(&value);
+    }
+    (thief, healed_in)
+}
+
+fn commit(world: &mut World, intents: &[Intent]) -> Vec<Outcome> {
+    let value = world.propose(FOUNDER, intents).unwrap();
+    world.choose(&value).outcomes.into_iter().map(|(_, outcome)| outcome).collect()
+}
+
+fn reset(world: &mut World, who: Who, intents: &[Intent]) -> Result<(), Error> {
+    let (packages, unix_s) = ((0..3).map(|who| world.package(who)).collect::<Vec<_>>(), world.unix_s);
+    let value =
+        world.with_member(who, |member, rng| member.propose_reset(&packages, intents, unix_s, rng))?;
+    world.restart(who);
+    world.choose(&value);
+    Ok(())
+}
+
+#[track_caller]
+fn assert_only_the_thief_is_out(world: &World, (thief, healed_in): (Who, u64)) {
+    let epoch = world.roster().epoch();
+    assert!((healed_in..=epoch).all(|epoch| world.member(thief).key(epoch).is_none()));
+    assert!((0..world.devices.len()).all(|who| who == thief || world.member(who).key(epoch).is_some()));
+}
+
+#[test]
+fn no_reset_undoes_a_rotation() {
+    let mut world = World::with(&[Editor, Viewer]);
+    let theft = steal_and_rotate(&mut world);
+    copy(&mut world, VICTIM);
+    for resetter in [VIEWER, VICTIM, FOUNDER] {
+        reset(&mut world, resetter, &[]).unwrap();
+        assert_only_the_thief_is_out(&world, theft);
+    }
+}
+
+#[test]
+fn no_rejoin_after_an_unusable_commit_undoes_a_rotation() {
+    let mut world = World::with(&[Editor, Viewer]);
+    let theft = steal_and_rotate(&mut world);
+    let update = world.update(FOUNDER);
+    let value = world.propose(FOUNDER, &[update]).unwrap();
+    world.choose(&value.with_unusable_commit(&world.devices[FOUNDER].identity).unwrap());
+    world.restart(VICTIM);
+    let rejoins = [VICTIM, VIEWER].map(|who| world.rejoin(who));
+    assert_eq!(commit(&mut world, &rejoins), [COMMITTED; 2]);
+    assert_only_the_thief_is_out(&world, theft);
+}
+
+#[test]
+fn backups_get_in_by_rejoins_or_resets_without_the_thief_and_lock_no_copy_out() {
+    for has_help in [true, false] {
+        let mut world = World::with(&[Editor, Viewer]);
+        let backups = [(); 2].map(|()| copy(&mut world, VICTIM));
+        let theft = steal_and_rotate(&mut world);
+        assert_eq!(reset(&mut world, backups[0], &[]), Err(Error::LockedOut));
+        let [first, second] = backups.map(|who| world.rejoin(who));
+        if has_help {
+            assert_eq!(
+                commit(&mut world, &[first, second.clone()]),
+                [COMMITTED, Outcome::Refused(Reason::BadKeyUpdate)]
+            );
+        } else {
+            reset(&mut world, backups[0], &[first]).unwrap();
+        }
+        assert!(world.member(backups[1]).is_outdated(second.action()));
+        let again = [world.rejoin(backups[1])];
+        if has_help {
+            commit(&mut world, &again);
+        } else {
+            reset(&mut world, backups[1], &again).unwrap();
+        }
+        assert_only_the_thief_is_out(&world, theft);
+    }
+}
+
+/// There the founder and the third device left whole packages as standbys, and the others have none.
+#[test]
+fn a_group_from_release_0_3_0_is_reset_from_its_standbys() {
+    let (members, relay, chosen) = earlier_epochs();
+    let device = |(identity, keyring, member)| Device { identity, keyring, member: Some(member) };
+    let mut world =
+        World { devices: members.into_iter().map(device).collect(), relay, chosen, ..World::new(2) };
+    let packages = [world.package(1)];
+    let unix_s = world.unix_s;
+    let value =
+        world.with_member(3, |member, rng| member.propose_reset(&packages, &[], unix_s, rng)).unwrap();
+    world.choose(&value);
+    world.assert_keys_follow_seats();
+}
+
+#[test]
+fn a_device_that_rotated_without_a_standby_is_not_seated_from_its_published_package() {
+    let mut world = World::with(&[Editor, Viewer]);
+    let theft = (copy(&mut world, VICTIM), world.roster().epoch() + 1);
+    let Action::Rotate { update, .. } = world.update(VICTIM).action().clone() else { unreachable!() };
+    let update = world.ask(VICTIM, Action::UpdateKey(update));
+    commit(&mut world, &[update]);
+    reset(&mut world, VIEWER, &[]).unwrap();
+    let rejoins = [world.ask(VICTIM, Action::Rejoin(world.package(VICTIM))), world.rejoin(VICTIM)];
+    assert_eq!(commit(&mut world, &rejoins), [Outcome::Refused(Reason::BadKeyPackage), COMMITTED]);
+    assert_only_the_thief_is_out(&world, theft);
+}
