@@ -329,6 +329,8 @@ fn a_gateway_passes_an_owners_records_only_to_the_sessions_that_it_seated() {
         Fate::Deliver
     });
     let handed = handed_to(&mut world, eve);
+    // So that other owners have something to send, wherever the group's id has put it.
+    (0..8).for_each(|_| _ = world.create_group(eve));
     world.run_for(Duration::from_secs(2));
     assert!(sent.get() > 0);
     assert_eq!(handed.get(), 0);
