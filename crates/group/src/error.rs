@@ -1,6 +1,6 @@
 //! Failures, sorted by who must act. A refused intent is not one: see [`crate::Reason`].
 
-use tessellate_wire::Malformed;
+use tessellate_wire::{Hash, Malformed};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum Error {
@@ -19,6 +19,9 @@ pub enum Error {
     /// The caller must fetch the value with its Welcome.
     #[error("the epoch's Welcome is not attached")]
     WelcomeMissing,
+    /// The caller must fetch it and those before it, and attach them with [`crate::EpochValue::with_chapters`].
+    #[error("a chapter of the group's history is not attached")]
+    ChapterMissing(Hash),
     #[error("the epoch follows another history of the group")]
     OtherHistory,
     #[error("this device is not a member of the group")]

@@ -3,20 +3,20 @@
 use tessellate_wire::{decode, encode};
 
 pub use crate::mls::{agrees_with, mls_verifies};
-use crate::value::{Body, part_hash};
+use crate::value::{Body, Welcome, part_hash};
 use crate::{EpochValue, Error, Identity};
 
 impl EpochValue {
     /// The same epoch with a commit that relays accept and that locks out every earlier member.
     pub fn with_unusable_commit(&self, committer: &Identity) -> Result<EpochValue, Error> {
-        let mut body: Body = decode(&self.body)?;
+        let mut body = Body::from_bytes(&self.body)?;
         body.commit = with_last_bit_flipped(&body.commit).into();
-        Ok(EpochValue { body: encode(&body).into(), ..self.clone() }.signed_again(committer))
+        Ok(EpochValue { body: body.to_bytes(), ..self.clone() }.signed_again(committer))
     }
 
     /// The same epoch with a Welcome that relays accept and that no newcomer can open.
     pub fn with_unusable_welcome(&self, committer: &Identity) -> Result<EpochValue, Error> {
-        let (mut welcome, _) = self.open_welcome()?;
+        let mut welcome = self.sent_welcome()?;
         welcome.secrets = with_last_bit_flipped(&welcome.secrets).into();
         Ok(EpochValue { welcome: Some(encode(&welcome).into()), ..self.clone() }.signed_again(committer))
     }
@@ -24,8 +24,7 @@ impl EpochValue {
     /// This epoch's key and Welcome secrets with the commit of `other`, which decides the same adds. Relays accept
     /// it, and the secrets open, but to another MLS state than the commit leads to.
     pub fn with_commit_of(&self, other: &EpochValue, committer: &Identity) -> Result<EpochValue, Error> {
-        let ((mut welcome, _), (described, _)) = (self.open_welcome()?, other.open_welcome()?);
-        welcome.group_info = described.group_info;
+        let welcome = Welcome { group_info: other.sent_welcome()?.group_info, ..self.sent_welcome()? };
         let welcome = Some(encode(&welcome).into());
         Ok(EpochValue { body: other.body.clone(), welcome, ..self.clone() }.signed_again(committer))
     }
@@ -36,6 +35,12 @@ impl EpochValue {
         self.header.welcome = self.welcome.as_deref().map(part_hash);
         self.signature = committer.key.sign(&self.header);
         self
+    }
+
+    /// Only a whole one can be signed.
+    fn sent_welcome(&self) -> Result<Welcome, Error> {
+        self.check_but_for_body()?;
+        Ok(decode(self.welcome.as_ref().ok_or(Error::WelcomeMissing)?)?)
     }
 }
 
@@ -55,7 +60,6 @@ mod tests {
 
     use super::*;
     use crate::mls::{Keyed, TreeChanges};
-    use crate::value::Welcome;
     use crate::{Action, Intent, Keyring, Member, Observer, PackageKind, Role};
 
     /// A group of two, and its founder's proposal to remove the other member and add a third.
@@ -84,7 +88,7 @@ mod tests {
             let changes = TreeChanges { needs_path, ..TreeChanges::default() };
             Keyed::start(&committer, seed).unwrap().commit(&changes, &[], seed).unwrap().message
         };
-        let honest = || decode::<Body>(&value.body).unwrap();
+        let honest = || Body::from_bytes(&value.body).unwrap();
         for (body, error) in [
             (
                 Body { commit: commit_alone(false), ..honest() },
@@ -107,7 +111,7 @@ mod tests {
                 "the intent is not waiting",
             ),
         ] {
-            let forged = EpochValue { body: encode(&body).into(), ..value.clone() }.signed_again(&committer);
+            let forged = EpochValue { body: body.to_bytes(), ..value.clone() }.signed_again(&committer);
             assert_eq!(relay.validate(&forged).err(), Some(Error::Invalid(error)));
         }
     }
@@ -133,5 +137,36 @@ mod tests {
             assert!(matches!(relay.validate(&forged), Err(Error::Invalid(_))));
             assert!(matches!(relay.validate(&forged.in_outline().unwrap()), Err(Error::Invalid(_))));
         }
+    }
+
+    #[test]
+    fn relays_refuse_an_epoch_that_drops_or_changes_its_chapter() {
+        let rng = &mut Rng::seed_from_u64(1);
+        let (founder, _) = Identity::derive(&SecretKey::generate(rng), PackageKind::LastResort);
+        let (mut member, genesis) = Member::create(&founder, Vec::new(), 0, rng).unwrap();
+        let (keyring, mut relay) = (Keyring::new(&founder, rng), Observer::genesis(&genesis).unwrap().0);
+        for epoch in 1..=crate::CHAPTER_EPOCHS {
+            let title =
+                Intent::sign(&founder, genesis.group(), epoch - 1, member.set_title("", rng).unwrap(), rng);
+            let value = member.propose(&[title], 0, rng).unwrap();
+            let honest = || Body::from_bytes(&value.body).unwrap();
+            if let Some(chapter) = honest().chapter {
+                let changed = crate::Chapter(with_last_bit_flipped(&chapter.0).into());
+                for (chapter, error) in [
+                    (None, "the epoch closes no chapter"),
+                    (Some(changed), "the chapter is not the group's history"),
+                ] {
+                    let forged =
+                        EpochValue { body: Body { chapter, ..honest() }.to_bytes(), ..value.clone() };
+                    assert_eq!(
+                        relay.validate(&forged.signed_again(&founder)).err(),
+                        Some(Error::Invalid(error))
+                    );
+                }
+            }
+            relay = relay.validate(&value).unwrap().0;
+            member.process(&keyring, &value).unwrap();
+        }
+        assert!(relay.chapter().is_some());
     }
 }

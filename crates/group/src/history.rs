@@ -12,8 +12,8 @@ pub const MAX_SHARED_LINKS: usize = 64;
 /// The public part: each epoch's key hash, and every link, sound or not.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct History {
-    hashes: Vec<Hash>,
-    links: Vec<KeyLink>,
+    pub hashes: Vec<Hash>,
+    pub links: Vec<KeyLink>,
 }
 
 /// Stands for a [`History`] in the roster, so that a relay's state does not grow with every epoch.
@@ -33,8 +33,9 @@ pub struct Keys {
 }
 
 impl History {
-    pub fn digest(&self) -> HistoryDigest {
-        HistoryDigest::EMPTY.extended(&self.hashes, &self.links)
+    pub fn append(&mut self, later: History) {
+        self.hashes.extend(later.hashes);
+        self.links.extend(later.links);
     }
 
     /// Whether the first epochs had the keys that `digest` stands for. Two branches of a fork share no key.
@@ -46,6 +47,12 @@ impl History {
     pub fn push(&mut self, key_hash: Hash, links: &[KeyLink]) {
         self.hashes.push(key_hash);
         self.links.extend(links);
+    }
+}
+
+impl Default for HistoryDigest {
+    fn default() -> HistoryDigest {
+        HistoryDigest::EMPTY
     }
 }
 

@@ -8,6 +8,7 @@
 //! Nothing here does I/O or reads a clock, and all randomness, MLS's too, comes from the caller's
 //! generator. Certificates are the caller's to check.
 
+mod chapter;
 mod content;
 mod error;
 #[cfg(feature = "faults")]
@@ -27,6 +28,7 @@ mod step;
 mod stored;
 mod value;
 
+pub use chapter::{CHAPTER_EPOCHS, Chapter, Chapters};
 pub use content::{ContentKey, KeyLink};
 pub use error::Error;
 pub use identity::Identity;

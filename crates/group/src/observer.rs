@@ -7,7 +7,7 @@ use crate::error::require;
 use crate::mls::{Public, quickly};
 use crate::step::Step;
 use crate::value::Welcome;
-use crate::{EpochValue, Error, Roster, Transition, stored};
+use crate::{Chapter, EpochValue, Error, Roster, Transition, stored};
 
 /// Immutable, `Send` and `Sync`, so that values can be validated on any thread.
 #[derive(Clone)]
@@ -15,6 +15,7 @@ pub struct Observer {
     roster: Roster,
     mls: Public,
     welcome: Option<Bytes>,
+    chapter: Option<Chapter>,
 }
 
 impl Observer {
@@ -40,13 +41,13 @@ impl Observer {
         quickly(|| advance(&self.roster, Some(&self.mls), value))
     }
 
-    /// The state after a certified checkpoint, from its Welcome alone. `known` is any earlier state held.
+    /// The state after a certified checkpoint, from its Welcome and chapters. `known` is any earlier state held.
     pub fn resume(known: Option<&Observer>, checkpoint: &EpochValue) -> Result<Observer, Error> {
         require(checkpoint.is_checkpoint(), "the epoch is no checkpoint")?;
         let (welcome, roster) =
             checkpoint.open_welcome_after(known.map_or(&Roster::empty(), Observer::roster))?;
         let mls = Public::observe(&welcome.group_info, Some(&welcome.tree))?;
-        Ok(Observer { roster, mls, welcome: checkpoint.welcome.clone() })
+        Ok(Observer { roster, mls, welcome: checkpoint.welcome.clone(), chapter: None })
     }
 
     pub fn roster(&self) -> &Roster {
@@ -58,13 +59,18 @@ impl Observer {
         self.welcome.as_ref()
     }
 
+    /// The one that the value just validated or applied has closed. Keep it for good.
+    pub fn chapter(&self) -> Option<&Chapter> {
+        self.chapter.as_ref()
+    }
+
     pub fn to_bytes(&self) -> Vec<u8> {
         stored::write(&(&self.roster, Bytes::from(self.mls.to_bytes())))
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Observer, Error> {
         let (roster, mls): (Roster, Bytes) = stored::read(bytes)?;
-        Ok(Observer { roster, mls: Public::from_bytes(&mls)?, welcome: None })
+        Ok(Observer { roster, mls: Public::from_bytes(&mls)?, welcome: None, chapter: None })
     }
 }
 
@@ -96,7 +102,7 @@ fn advance(
         value.check_welcome(&whole)?;
         let is_true = welcome.tree == tree
             && welcome.roster == encoded_roster
-            && welcome.history.digest() == decision.roster.history
+            && decision.roster.bookmark().digest_with(&welcome.history) == decision.roster.history
             && mls.is_described_by(
                 &welcome.group_info,
                 &body.commit,
@@ -106,5 +112,5 @@ fn advance(
         require(is_true, "the Welcome describes another group").map(|()| whole)
     };
     let welcome = value.welcome.as_ref().map(complete).transpose()?;
-    Ok((Observer { roster: decision.roster, mls, welcome }, decision.transition))
+    Ok((Observer { roster: decision.roster, mls, welcome, chapter: body.chapter }, decision.transition))
 }

@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 use tessellate_wire::crypto::earlier_rule;
-use tessellate_wire::{Hash, decode, encode};
+use tessellate_wire::{Hash, encode};
 
+use crate::chapter::Bookmark;
 use crate::error::require;
 use crate::mls::{Leaves, ParsedCommit, Public};
 use crate::roster::{Decision, Draft};
@@ -36,7 +37,7 @@ impl Step {
         value.check()?;
         let follows = header.group == before.group() && header.previous == before.fingerprint();
         require(follows, "the value follows another epoch")?;
-        let body: Body = decode(&value.body)?;
+        let body = Body::from_bytes(&value.body)?;
         require(header.is_reset == matches!(body.basis, Basis::Reset { .. }), "the header misnames a reset")?;
 
         let user = match &body.basis {
@@ -66,6 +67,11 @@ impl Step {
             "a Welcome goes with newcomers and checkpoints",
         )?;
         require(body.secrets.is_some() != decision.rekeyed.is_empty(), "secrets go with new leaves")?;
+        if header.rules < 3 {
+            require(body.chapter.is_none(), "the rules have no chapters")?;
+        } else {
+            decision.roster.set_bookmark(Bookmark::after(before, body.chapter.as_ref())?);
+        }
         let encoded_roster = decision.record_key(header.key, header.link);
         require(part_hash(&encoded_roster) == header.roster, "the committer reached another roster")?;
         decision.roster.settle(value);

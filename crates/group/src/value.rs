@@ -2,13 +2,15 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessellate_wire::codec::decode_first;
 use tessellate_wire::epoch::{Seating, Value};
 use tessellate_wire::identity::Credential;
 use tessellate_wire::{DeviceId, GroupId, Hash, Signable, Signature, decode, encode};
 
+use crate::chapter::Bookmark;
 use crate::error::require;
 use crate::history::History;
-use crate::{Action, Error, KeyLink, KeyPackage, RULES_VERSION, Roster};
+use crate::{Action, Chapter, Chapters, Error, KeyLink, KeyPackage, RULES_VERSION, Roster};
 
 /// Signed as a whole, since MLS's own signature leaves a commit's tags open to tampering.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +21,9 @@ pub struct EpochValue {
     pub body: Bytes,
     /// Only newcomers need it. Taking it off leaves the value's hash unchanged.
     pub welcome: Option<Bytes>,
+    /// Those that the Welcome names. They travel apart from it.
+    #[serde(skip)]
+    pub chapters: Chapters,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,6 +55,22 @@ pub(crate) struct Body {
     pub commit: Bytes,
     /// The MLS Welcome, when it gives new leaves to seats that already exist.
     pub secrets: Option<Bytes>,
+    /// It follows the rest, which is all that earlier rules had.
+    #[serde(skip)]
+    pub chapter: Option<Chapter>,
+}
+
+impl Body {
+    pub fn from_bytes(bytes: &[u8]) -> Result<Body, Error> {
+        let (body, rest) = decode_first(bytes)?;
+        Ok(Body { chapter: (!rest.is_empty()).then(|| Chapter(Bytes::copy_from_slice(rest))), ..body })
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        let mut bytes = encode(self);
+        bytes.extend(self.chapter.iter().flat_map(|chapter| &chapter.0[..]));
+        bytes.into()
+    }
 }
 
 /// The MLS group that the commit is made in. A new one is given as a GroupInfo with one leaf.
@@ -80,6 +101,7 @@ pub(crate) struct Welcome {
     /// Lets a newcomer follow the group even if `secrets` is of no use to it.
     pub group_info: Bytes,
     pub roster: Bytes,
+    /// Since the last closed chapter.
     pub history: History,
 }
 
@@ -135,23 +157,31 @@ impl EpochValue {
         Ok(EpochValue { welcome: self.welcome.as_ref().map(outline).transpose()?, ..self.clone() })
     }
 
+    pub fn with_chapters(self, chapters: Chapters) -> EpochValue {
+        EpochValue { chapters, ..self }
+    }
+
     pub fn without_welcome(&self) -> EpochValue {
         EpochValue { welcome: None, ..self.clone() }
     }
 
     /// Whether every seat can start from this epoch's Welcome, so that no earlier epoch is needed.
     pub fn is_checkpoint(&self) -> bool {
-        decode(&self.body).is_ok_and(|body: Body| matches!(body.basis, Basis::Checkpoint { .. }))
+        Body::from_bytes(&self.body).is_ok_and(|body| matches!(body.basis, Basis::Checkpoint { .. }))
     }
 
-    /// The Welcome and the roster in it, both checked against the header.
+    /// The Welcome and the roster in it, both checked against the header. Its history is made whole.
     pub(crate) fn open_welcome(&self) -> Result<(Welcome, Roster), Error> {
         self.check_but_for_body()?;
-        let welcome: Welcome = decode(self.welcome.as_ref().ok_or(Error::WelcomeMissing)?)?;
+        let mut welcome: Welcome = decode(self.welcome.as_ref().ok_or(Error::WelcomeMissing)?)?;
         require(part_hash(&welcome.roster) == self.header.roster, "the Welcome holds another roster")?;
         let mut roster: Roster = decode(&welcome.roster)?;
         require(roster.epoch() == self.header.epoch, "the Welcome is for another epoch")?;
-        require(roster.history == welcome.history.digest(), "the Welcome holds other keys")?;
+        welcome.history = self.chapters.whole(roster.bookmark(), welcome.history)?;
+        require(
+            roster.history == Bookmark::default().digest_with(&welcome.history),
+            "the Welcome holds other keys",
+        )?;
         roster.settle(self);
         Ok((welcome, roster))
     }
@@ -196,7 +226,8 @@ impl EpochValue {
     fn without_body(signed_header: &[u8], welcome: &Bytes) -> Result<EpochValue, Error> {
         let (header, signature) = decode(signed_header)?;
         let welcome = Some(welcome.clone()).filter(|welcome| !welcome.is_empty());
-        let value = EpochValue { header, signature, body: Bytes::new(), welcome };
+        let value =
+            EpochValue { header, signature, body: Bytes::new(), welcome, chapters: Chapters::default() };
         require(value.signed_header() == signed_header, "the header's encoding is not the shortest")?;
         Ok(value)
     }

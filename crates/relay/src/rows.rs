@@ -16,6 +16,7 @@ pub enum Table {
     Forks = b'F',
     Horizons = b'H',
     Intents = b'I',
+    Chapters = b'K',
     Losses = b'L',
     Seats = b'M',
     Memory = b'N',

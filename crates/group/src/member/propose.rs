@@ -5,12 +5,16 @@ use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::{DeviceId, Rng, encode};
 
 use super::{Member, Mls, Nonce, Prepared, Root, Status};
+use crate::chapter::Bookmark;
 use crate::error::require;
 use crate::history::Keys;
 use crate::mls::{Keyed, quickly};
 use crate::roster::{Decision, Draft, Spare};
 use crate::value::{Basis, Body, Welcome, part_hash};
-use crate::{Action, EpochHeader, EpochValue, Error, Identity, Intent, KeyPackage, RULES_VERSION, Roster};
+use crate::{
+    Action, Chapter, Chapters, EpochHeader, EpochValue, Error, Identity, Intent, KeyPackage, RULES_VERSION,
+    Roster,
+};
 
 impl Member {
     /// A group with the creator as admin and `actions` already applied. Store the member, then propose
@@ -163,10 +167,13 @@ impl Member {
         let commit = mls.commit(&decision.changes, &nonce, self.commit_seeds(root, &nonce).commit)?;
         let key = commit.next.content_key()?;
         let link = self.keys.link_from(&key);
+        let chapter = Chapter::due(&self.roster, self.keys.history());
+        let bookmark = Bookmark::after(&self.roster, chapter.as_ref())?;
+        decision.roster.set_bookmark(bookmark);
         let roster = decision.record_key(key.hash(), link);
         let welcome = match &commit.secrets {
             Some(secrets) if decision.has_welcome => {
-                let mut history = self.keys.history().clone();
+                let mut history = bookmark.rest_of(self.keys.history());
                 history.push(key.hash(), &decision.links);
                 let (tree, group_info) = (commit.next.tree()?.into(), commit.next.group_info(false)?);
                 let welcome =
@@ -176,7 +183,7 @@ impl Member {
             _ => None,
         };
         let secrets = commit.secrets.filter(|_| !decision.rekeyed.is_empty());
-        let body = Bytes::from(encode(&Body { basis, intents, commit: commit.message, secrets }));
+        let body = Body { basis, intents, commit: commit.message, secrets, chapter }.to_bytes();
         let header = EpochHeader {
             rules: RULES_VERSION,
             group: self.roster.group(),
@@ -191,7 +198,8 @@ impl Member {
             key: key.hash(),
             link,
         };
-        let value = EpochValue { signature: self.identity.key.sign(&header), header, body, welcome };
+        let signature = self.identity.key.sign(&header);
+        let value = EpochValue { header, signature, body, welcome, chapters: Chapters::default() };
         decision.roster.settle(&value);
         let prepared = Prepared { value: value.hash(), decision, mls: commit.next, root };
         Ok((value, prepared))

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_wire::UserId;
 
 use super::Subject;
+use crate::chapter::Bookmark;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Encoded", into = "Encoded")]
@@ -22,6 +23,7 @@ pub(crate) struct Standing {
 pub(crate) struct Extension {
     /// Of the newest epoch. No later one may name an older version.
     pub rules: u16,
+    pub bookmark: Bookmark,
     /// The epoch of each subject's latest change, while an intent from before it could be decided.
     pub changed_in: BTreeMap<Subject, u64>,
     /// The date up to which each user has spent its allowance of changes.

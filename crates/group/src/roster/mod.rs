@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use sorted::SortedMap;
 use tessellate_wire::{DeviceId, GroupId, Hash, StreamId, UserId};
 
+use crate::chapter::Bookmark;
 use crate::history::HistoryDigest;
 use crate::revocation::{Revoked, chain};
 use crate::{Action, EpochValue, INTENT_WINDOW_EPOCHS, Intent, IntentId, Outcome, Reason, Role};
@@ -309,6 +310,15 @@ impl Roster {
     pub(crate) fn settle(&mut self, value: &EpochValue) {
         self.group = value.group();
         self.fingerprint = value.hash();
+    }
+
+    pub(crate) fn bookmark(&self) -> Bookmark {
+        self.extension().map(|extension| extension.bookmark).unwrap_or_default()
+    }
+
+    /// Only under rules version 3 or later.
+    pub(crate) fn set_bookmark(&mut self, bookmark: Bookmark) {
+        self.standing.extension.iter_mut().for_each(|extension| extension.bookmark = bookmark);
     }
 
     fn extension(&self) -> Option<&Extension> {

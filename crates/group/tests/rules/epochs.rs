@@ -158,3 +158,15 @@ fn a_commit_made_under_the_first_rules_is_followed_by_its_author_and_by_others()
         assert_eq!((member.status(), member.roster()), (Status::Active, relay.roster()));
     }
 }
+
+#[test]
+fn the_first_new_epoch_of_an_older_group_moves_its_history_out_of_the_welcome() {
+    let mut world = World::from_release_0_3_0();
+    let newcomer = world.new_user();
+    let add = world.add(newcomer, Viewer);
+    world.commit(FOUNDER, &[add]);
+    assert!((0..=71).all(|epoch| world.member(newcomer).key(epoch).is_some()));
+    let value = EpochValue::from_wire(&world.chosen[71].to_wire()).unwrap();
+    let Device { identity, keyring, .. } = &mut world.devices[newcomer];
+    assert!(matches!(Member::join(identity, keyring, &value), Err(Error::ChapterMissing(_))));
+}

@@ -4,7 +4,6 @@ use tessellate_group::Role::*;
 use tessellate_group::*;
 
 use crate::copies::copy;
-use crate::platforms::checks::earlier_epochs;
 use crate::world::*;
 
 const VICTIM: Who = 1;
@@ -96,10 +95,7 @@ fn backups_get_in_by_rejoins_or_resets_without_the_thief_and_lock_no_copy_out() 
 /// There the founder and the third device left whole packages as standbys, and the others have none.
 #[test]
 fn a_group_from_release_0_3_0_is_reset_from_its_standbys() {
-    let (members, relay, chosen) = earlier_epochs();
-    let device = |(identity, keyring, member)| Device { identity, keyring, member: Some(member) };
-    let mut world =
-        World { devices: members.into_iter().map(device).collect(), relay, chosen, ..World::new(2) };
+    let mut world = World::from_release_0_3_0();
     let packages = [world.package(1)];
     let unix_s = world.unix_s;
     let value =

@@ -27,6 +27,7 @@ pub struct World {
     pub user_keys: BTreeMap<UserId, SecretKey>,
     pub relay: Observer,
     pub chosen: Vec<EpochValue>,
+    pub chapters: Chapters,
 }
 
 impl Device {
@@ -57,6 +58,7 @@ impl World {
             user_keys,
             relay,
             chosen: vec![value],
+            chapters: Chapters::default(),
         }
     }
 
@@ -72,6 +74,12 @@ impl World {
             .collect();
         assert!(world.commit(FOUNDER, &adds).iter().all(|outcome| *outcome == COMMITTED));
         world
+    }
+
+    pub fn from_release_0_3_0() -> World {
+        let (members, relay, chosen) = crate::platforms::checks::earlier_epochs();
+        let device = |(identity, keyring, member)| Device { identity, keyring, member: Some(member) };
+        World { devices: members.into_iter().map(device).collect(), relay, chosen, ..World::new(2) }
     }
 
     pub fn new_user(&mut self) -> Who {
@@ -190,6 +198,10 @@ impl World {
             "a relay that did not vote reaches the same state"
         );
         assert_eq!(relay.welcome(), value.welcome.as_ref());
+        if let Some(chapter) = relay.chapter() {
+            assert_eq!(self.chapters.add(chapter.hash(), [chapter.0.clone()]), None);
+        }
+        let value = value.with_chapters(self.chapters.clone());
         for Device { identity, keyring, member } in &mut self.devices {
             match member {
                 Some(member) if member.status() != Status::Removed => {

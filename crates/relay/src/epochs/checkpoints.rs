@@ -8,9 +8,9 @@ use tessellate_wire::epoch::Epoch;
 use tessellate_wire::{DeviceId, NodeId};
 
 use super::busy::Group;
-use super::job::{Advance, Work};
+use super::job::Advance;
 use super::rows::{self, SeatRow};
-use super::{Host, Learned};
+use super::{Host, Learned, chapters};
 
 impl<H: Host> Group<'_, H> {
     pub fn handle_checkpoint(&mut self, from: NodeId, epoch: Epoch) {
@@ -29,7 +29,7 @@ impl<H: Host> Group<'_, H> {
         let slot = self.slot();
         self.learner.offers.forget_through(slot);
         let offer = self.learner.offers.take_seconded(|_| true);
-        offer.map(|(source, checkpoint)| self.spawn(Work::Resume { checkpoint, source })).is_some()
+        offer.map(|(source, checkpoint)| self.resume_from(checkpoint, source)).is_some()
     }
 
     /// Leaves the rows as following every epoch would have, as far as anything still depends on them.
@@ -39,6 +39,7 @@ impl<H: Host> Group<'_, H> {
             (&advance.state.roster, advance.steps[0].standing, self.horizon());
         horizon.move_to(choice.slot);
         let store = self.host.store();
+        chapters::keep(store, id, std::mem::take(&mut self.busy.learner.chapters).iter());
         rows::put_value(store, id, &choice.value, &checkpoint.value);
         rows::CERTIFICATES.put(store, id, &choice.slot, &checkpoint.certificate);
         rows::STANDING.put(store, id, &(), &standing);

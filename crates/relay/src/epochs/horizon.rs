@@ -20,7 +20,7 @@ pub struct Horizon {
     /// The rows of the epochs below this one have been deleted.
     cleared: u64,
     /// The checkpoint that is to be first next, and the agreed date when this node learned it. A date in the future
-    /// stands for one that was not known. Each Welcome holds all key links, so those of later ones are not kept.
+    /// stands for one that was not known. The Welcomes of later ones are not kept.
     next: Option<(u64, u64)>,
 }
 

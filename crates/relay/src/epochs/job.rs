@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tessellate_consensus::is_certified;
-use tessellate_group::{Access, EpochValue, Error, Observer, Roster, Transition};
+use tessellate_group::{Access, Chapter, Chapters, EpochValue, Error, Observer, Roster, Transition};
 use tessellate_wire::epoch::{Epoch, Value};
 use tessellate_wire::{DeviceId, Federation, GroupId, NodeId, Time, encode};
 
@@ -39,7 +39,7 @@ pub enum Work {
     /// Consecutive epochs that `source` says were chosen.
     Apply { epochs: Vec<Epoch>, source: NodeId, federation: Arc<Federation> },
     /// A checkpoint beyond the next epoch, whose certificate has been checked.
-    Resume { checkpoint: Epoch, source: NodeId },
+    Resume { checkpoint: Epoch, source: NodeId, chapters: Chapters },
 }
 
 pub struct Advance {
@@ -61,6 +61,7 @@ pub struct Step {
     pub reset_by: Option<DeviceId>,
     /// With its whole Welcome, of which a proposal has only the outline.
     pub value: Value,
+    pub chapter: Option<Chapter>,
 }
 
 impl Job {
@@ -100,7 +101,8 @@ fn advance(group: GroupId, base: Base, work: &Work) -> Result<Advance, Error> {
             (None, Work::Apply { .. }) => Observer::start(&value)?,
             (Some(observer), Work::Validate(_)) => observer.validate(&value)?,
             (Some(observer), Work::Apply { .. }) => observer.apply(&value)?,
-            (known, Work::Resume { .. }) => {
+            (known, Work::Resume { chapters, .. }) => {
+                let value = value.clone().with_chapters(chapters.clone());
                 (Observer::resume(known.as_deref(), &value)?, Transition::default())
             }
         };
@@ -109,7 +111,13 @@ fn advance(group: GroupId, base: Base, work: &Work) -> Result<Advance, Error> {
         if value.size() > MAX_VALUE_BYTES {
             return Err(Error::Invalid("the value is too large"));
         }
-        steps.push(Step { transition, standing: standing(next.roster()), reset_by, value });
+        steps.push(Step {
+            transition,
+            standing: standing(next.roster()),
+            reset_by,
+            value,
+            chapter: next.chapter().cloned(),
+        });
         observer = Some(Arc::new(next));
     }
     let observer = observer.expect("a job has at least one value");

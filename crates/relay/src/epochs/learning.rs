@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessellate_consensus::{Acceptor, Offers, Tally, is_certified, is_fork};
-use tessellate_group::{Access, Observer};
+use tessellate_group::{Access, Chapters, Error, Observer};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{Certificate, Choice, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
 use tessellate_wire::{GroupId, Hash, NodeId, RelayId, RelaySet, Time};
 
 use super::busy::Group;
+use super::chapters::{self, Gathering};
 use super::inquiry::Inquiry;
 use super::job::{self, Advance, Base, Job, JobDone, State, Step, Work};
 use super::rows::{self, SeatRow};
@@ -18,7 +19,7 @@ use super::{Host, Learned};
 
 /// A peer that is one epoch ahead has usually just counted the same votes sooner.
 const VOTES_GRACE: Duration = Duration::from_millis(250);
-const FETCH_TIMEOUT: Duration = Duration::from_millis(1000);
+pub const FETCH_TIMEOUT: Duration = Duration::from_millis(1000);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -28,6 +29,9 @@ pub struct Learner {
     pub is_working: bool,
     /// The checkpoints that peers have sent in place of the next epoch.
     pub offers: Offers<(NodeId, Epoch)>,
+    pub gathering: Option<Gathering>,
+    /// Those gathered so far, for any of the checkpoints.
+    pub chapters: Chapters,
     observer: Option<Arc<Observer>>,
     validated: Option<(Hash, Value, Advance)>,
     /// Epochs whose certificates are not checked yet.
@@ -170,6 +174,9 @@ impl<H: Host> Group<'_, H> {
             (Work::Validate(value), Err(error)) => self.handle_invalid(&value, &error.to_string()),
             (Work::Apply { epochs, .. }, Ok(advance)) => self.install(epochs, advance),
             (Work::Resume { checkpoint, .. }, Ok(advance)) => self.install_checkpoint(checkpoint, advance),
+            (Work::Resume { checkpoint, source, .. }, Err(Error::ChapterMissing(wanted))) => {
+                self.fetch_chapters(checkpoint, source, wanted)
+            }
             (Work::Resume { source, .. }, Err(error)) => {
                 tracing::warn!(group = %self.id, ?source, %error, "cannot start from a checkpoint");
                 self.learner.ahead.remove(&source.relay);
@@ -192,7 +199,7 @@ impl<H: Host> Group<'_, H> {
 
     pub fn tend_learning(&mut self) {
         while !self.learner.is_working && self.learn_next() {}
-        if !self.learner.is_working && !self.start_resuming() {
+        if !self.learner.is_working && !self.tend_gathering() && !self.start_resuming() {
             self.fetch_if_behind();
         }
     }
@@ -263,7 +270,9 @@ impl<H: Host> Group<'_, H> {
         let newest = epochs.last().expect("a job has at least one value").certificate.choice;
         let (mut acceptor, mut vacated) = (self.row.acceptor.clone(), BTreeSet::new());
         let mut checkpoints = Vec::new();
-        for (epoch, Step { transition, standing, reset_by, value }) in epochs.into_iter().zip(advance.steps) {
+        for (epoch, Step { transition, standing, reset_by, value, chapter }) in
+            epochs.into_iter().zip(advance.steps)
+        {
             let store = self.host.store();
             let choice = epoch.certificate.choice;
             if !acceptor.state().voted.iter().any(|vote| vote.choice.value == choice.value) {
@@ -271,6 +280,7 @@ impl<H: Host> Group<'_, H> {
             }
             rows::CERTIFICATES.put(store, id, &choice.slot, &epoch.certificate);
             rows::STANDING.put(store, id, &(), &standing);
+            chapters::keep(store, id, &chapter);
             reset_by.iter().for_each(|device| rows::RESETS.put(store, id, device, &unix_s));
             for change in &transition.access {
                 let seat =

@@ -3,6 +3,7 @@
 //! An idle group is only [`rows`]. Anything that happens to a group makes it [`busy`] for a few seconds.
 
 mod busy;
+mod chapters;
 mod checkpoints;
 mod horizon;
 mod host;
@@ -182,6 +183,8 @@ impl Epochs {
             }
             Message::Checkpoint(epoch) => self
                 .visit(host, epoch.certificate.choice.group, |group| group.handle_checkpoint(from, *epoch)),
+            Message::FetchChapters { group, newest } => self.budgets.send_chapters(host, from, group, newest),
+            Message::Chapters { group, page } => self.visit(host, group, |group| group.handle_chapters(page)),
             Message::AskTrimmed { group, session, unseated } => {
                 if let Some(notice) = horizon::notice(host, group, unseated) {
                     host.send(from, Message::Trimmed { session, notice });

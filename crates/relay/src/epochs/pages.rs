@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tessellate_wire::epoch::{Epoch, EpochPeerMessage, EpochReply};
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::{GroupId, NodeId, Time};
+use tessellate_wire::{GroupId, Hash, NodeId, Time};
 
-use super::Host;
 use super::busy::Group;
 use super::learning::tell_holds;
 use super::rows::{self, Welcomes};
+use super::{Host, chapters};
 use crate::budget::Budget;
 
 const BURST: Duration = Duration::from_secs(1);
@@ -33,17 +34,26 @@ pub struct PageBudgets {
 /// The pages that a group owes: at most one to each session, served in rotation.
 #[derive(Default)]
 pub struct Pages {
-    owed: BTreeMap<u64, Range<u64>>,
+    owed: BTreeMap<u64, Page>,
     next_session: u64,
     resume_at: Time,
 }
 
+enum Page {
+    Epochs(Range<u64>),
+    Chapters { newest: Hash },
+}
+
 impl Pages {
-    pub fn owe(&mut self, session: u64, epochs: Range<u64>) {
-        self.owed.insert(session, epochs);
+    pub fn owe_chapters(&mut self, session: u64, newest: Hash) {
+        self.owed.insert(session, Page::Chapters { newest });
     }
 
-    fn take_next(&mut self) -> Option<(u64, Range<u64>)> {
+    pub fn owe(&mut self, session: u64, epochs: Range<u64>) {
+        self.owed.insert(session, Page::Epochs(epochs));
+    }
+
+    fn take_next(&mut self) -> Option<(u64, Page)> {
         let session = *self.owed.range(self.next_session..).chain(&self.owed).next()?.0;
         self.next_session = session.wrapping_add(1);
         self.owed.remove_entry(&session)
@@ -51,6 +61,16 @@ impl Pages {
 }
 
 impl PageBudgets {
+    /// A peer that is over its budget hears nothing, and asks again.
+    pub fn send_chapters(&mut self, host: &mut impl Host, to: NodeId, group: GroupId, newest: Hash) {
+        let (now, budget) = (host.clock().now, &mut self.peers[to.relay.index()]);
+        if budget.wait(now, BURST).is_zero() {
+            let page = chapters::page(host.store(), group, newest);
+            budget.spend(now, chapters_size(&page), host.limits().repair_bytes_per_s);
+            host.send(to, EpochPeerMessage::Chapters { group, page });
+        }
+    }
+
     /// Needs no busy group, so that serving a peer's repair costs no memory. A peer that is over its budget
     /// hears only what this node holds, and asks again.
     pub fn answer_peer(&mut self, host: &mut impl Host, to: NodeId, group: GroupId, from: u64) {
@@ -74,8 +94,16 @@ impl<H: Host> Group<'_, H> {
     /// The node's debt delays only the groups that have just added to it.
     pub fn tend_pages(&mut self) {
         while !self.pages.owed.is_empty() && self.is_due(self.pages.resume_at) {
-            let Some((session, numbers)) = self.pages.take_next() else { return };
-            let bytes = self.send_page(session, numbers);
+            let Some((session, page)) = self.pages.take_next() else { return };
+            let bytes = match page {
+                Page::Epochs(numbers) => self.send_page(session, numbers),
+                Page::Chapters { newest } => {
+                    let page = chapters::page(self.host.store(), self.id, newest);
+                    let bytes = chapters_size(&page);
+                    self.reply(session, EpochReply::Chapters(page));
+                    bytes
+                }
+            };
             let budget = &mut self.budgets.devices;
             budget.spend(self.now, bytes, self.host.limits().backfill_bytes_per_s);
             if bytes > SMALL_PAGE_BYTES {
@@ -106,4 +134,8 @@ impl<H: Host> Group<'_, H> {
 
 fn size(epochs: &[Epoch]) -> u64 {
     epochs.iter().map(|epoch| epoch.value.size() + CERTIFICATE_BYTES).sum::<usize>() as u64
+}
+
+fn chapters_size(page: &[Bytes]) -> u64 {
+    page.iter().map(|chapter| chapter.len() as u64).sum()
 }

@@ -19,6 +19,8 @@ use crate::rows::{Table, parse};
 
 pub const ACCEPTORS: GroupTable<(), AcceptorRow> = GroupTable::new(Table::Acceptors);
 pub const CERTIFICATES: GroupTable<u64, Certificate> = GroupTable::new(Table::Certificates);
+/// By their hashes. They are never dropped.
+pub const CHAPTERS: GroupTable<Hash, Bytes> = GroupTable::new(Table::Chapters);
 pub const STANDING: GroupTable<(), Standing> = GroupTable::new(Table::Standing);
 pub const FORKS: GroupTable<(), Box<[Certificate; 2]>> = GroupTable::new(Table::Forks);
 /// Absent until the group's first checkpoint.

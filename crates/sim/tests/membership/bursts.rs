@@ -115,7 +115,6 @@ fn a_large_group_fills_its_tree_once_it_is_onboarded_and_then_rests() {
     world.commit(owner, group, world.removing(members[299]));
     // What 300 masked secrets took in a blank tree. As plain HPKE they would take 24,600 bytes.
     assert!(commit_bytes.get() < 300 * 34, "the first removal took {} bytes", commit_bytes.get());
-    println!("{} rotations, {} bytes", filled - onboarded, commit_bytes.get());
 }
 
 #[test]

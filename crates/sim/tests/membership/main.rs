@@ -2,6 +2,7 @@
 
 mod ageing;
 mod bursts;
+mod chapters;
 mod conflicts;
 mod copies;
 mod crafted;

@@ -15,7 +15,7 @@ use crate::invites::{accept, invite};
 use crate::support::{DAY_S, Membership, seconds};
 
 /// With the default time for keeping epochs.
-fn world_with_checkpoints(seed: u64) -> World {
+pub fn world_with_checkpoints(seed: u64) -> World {
     let mut world = World::with(Setup::new(seed));
     world.device_config.membership.checkpoint_every = 4;
     world
@@ -29,7 +29,7 @@ fn rotate(world: &mut World, device: Dev, group: GroupId, times: usize) {
 }
 
 /// Has the relays drop every epoch so far. The first 91 days are for any checkpoint that was already waiting.
-fn age(world: &mut World, device: Dev, group: GroupId) {
+pub fn age(world: &mut World, device: Dev, group: GroupId) {
     for _ in 0..2 {
         rotate(world, device, group, 5);
         RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 91 * DAY_S, ms(0)));

@@ -98,6 +98,8 @@ pub enum EpochRequest {
     Carry(Box<Epoch>),
     /// Answered by [`EpochReply::Enforced`].
     AskEnforced { epoch: u64 },
+    /// The chapter of the group's history that a Welcome names. Answered by [`EpochReply::Chapters`].
+    FetchChapters { newest: Hash, leaf: Option<LeafProof> },
 }
 
 /// From a relay to a device.
@@ -149,6 +151,8 @@ pub enum EpochReply {
         notice: RelaySigned<Trimmed>,
         checkpoint: Option<Box<Seating>>,
     },
+    /// The chapter that was asked for, and as many of those before it as fit a page.
+    Chapters(Vec<Bytes>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

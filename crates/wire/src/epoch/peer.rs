@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{Accept, Ballot, Certificate, Claim, Epoch, Incarnation, Prepare, Promise, Proposal, RoundMark};
@@ -78,6 +79,15 @@ pub enum EpochPeerMessage {
     Trimmed {
         session: u64,
         notice: RelaySigned<Trimmed>,
+    },
+    /// As a device asks, before starting from a `Checkpoint`.
+    FetchChapters {
+        group: GroupId,
+        newest: Hash,
+    },
+    Chapters {
+        group: GroupId,
+        page: Vec<Bytes>,
     },
 }
 

@@ -4,7 +4,7 @@
 //! holder follows the epochs in that seat and commits its own device's add. Nothing here is stored: after
 //! a restart the device either finds its Welcome or starts again.
 
-use tessellate_group::{Action, EpochValue, Identity, Intent, InviteLink, Keyring, Member, Outcome};
+use tessellate_group::{Action, EpochValue, Error, Identity, Intent, InviteLink, Keyring, Member, Outcome};
 use tessellate_group::{Progress, Reason};
 use tessellate_wire::epoch::{Epoch, EpochRequest, LeafProof};
 use tessellate_wire::record::Record;
@@ -19,7 +19,7 @@ pub(super) struct Guest {
     group: GroupId,
     seat: Identity,
     keyring: Keyring,
-    proof: LeafProof,
+    pub proof: LeafProof,
     pub replica: Option<Replica>,
     newest: u64,
     /// The request whose answer is awaited, so that each is sent once unless it is late.
@@ -59,11 +59,12 @@ impl Guest {
         self.asked = None;
     }
 
-    pub fn handle_welcome(&mut self, value: &EpochValue, newest: u64) {
+    pub fn handle_welcome(&mut self, value: &EpochValue, newest: u64) -> Result<(), Error> {
         if self.replica.is_none() {
-            let member = Member::join(&self.seat, &mut self.keyring, value).ok();
-            (self.replica, self.newest) = (member.map(|member| Replica::new(member, &self.seat)), newest);
+            let member = Member::join(&self.seat, &mut self.keyring, value)?;
+            (self.replica, self.newest) = (Some(Replica::new(member, &self.seat)), newest);
         }
+        Ok(())
     }
 
     /// The epochs that it was following are gone, so it starts again from the seat's newer Welcome.

@@ -10,6 +10,7 @@ use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::record::Record;
 use tessellate_wire::{DeviceId, GroupId, Hash, Time, Topic};
 
+use super::chapters::Waiting;
 use super::guest::{Guest, Verdict};
 use super::replica::{Replica, keep_epoch};
 use super::{Context, Goal, Group, ask};
@@ -45,7 +46,9 @@ pub(super) struct Seeking {
     is_urgent: bool,
     /// The last attempt at which the relay said that the device has no seat.
     denied_at_attempt: u32,
-    /// Whether that denial can be believed. A relay without a majority may have missed the add.
+    /// The last at which a Welcome came that waits for its chapters. Denials count from then.
+    welcomed_at_attempt: u32,
+    /// Whether the last denial can be believed. A relay without a majority may have missed the add.
     is_denial_informed: bool,
     moved_at_attempt: u32,
     wants_second_opinion: bool,
@@ -87,7 +90,7 @@ impl Seeking {
     }
 
     fn is_turned_away(&self) -> bool {
-        self.denied_at_attempt >= ATTEMPTS_BELIEVED
+        self.denied_at_attempt >= self.welcomed_at_attempt + ATTEMPTS_BELIEVED
             && self.is_denial_informed
             && self.knock.as_ref().is_none_or(|knock| knock.is_admitted == Some(false))
     }
@@ -138,6 +141,7 @@ impl Group {
         self.summary_mut().invited_unix_s = Some(unix_s);
         if let Some(seeking) = &mut self.seeking {
             (seeking.retry, seeking.denied_at_attempt, seeking.moved_at_attempt) = (Retry::default(), 0, 0);
+            seeking.welcomed_at_attempt = 0;
         }
     }
 
@@ -167,7 +171,7 @@ impl Group {
         }
         let is_certified = self.is_own_certificate(context, &seating.certificate);
         let Some(value) = EpochValue::from_seating(seating).ok().filter(|_| is_certified) else { return };
-        let identity = context.account.identity().clone();
+        let (value, identity) = (value.with_chapters(self.chapters()), context.account.identity().clone());
         if status == Status::Joining && (value.header.epoch, value.header.committer) == (0, identity.device())
         {
             // A copy of this device created the group, and the founder's keys follow from the epoch's body.
@@ -188,10 +192,21 @@ impl Group {
                 self.start_as(context, member, value.header.committer);
                 self.note_offer(newest);
             }
-            Err(error) => match self.seeking.as_mut().and_then(|seeking| seeking.guest.as_mut()) {
-                Some(guest) => guest.handle_welcome(&value, newest),
-                None => tracing::warn!(?group, %error, "cannot use a Welcome"),
-            },
+            Err(error) => {
+                let guest = self.seeking.as_mut().and_then(|seeking| seeking.guest.as_mut());
+                let leaf = guest.as_ref().map(|guest| guest.proof.clone());
+                match (guest.map(|guest| guest.handle_welcome(&value, newest)), error) {
+                    (_, Error::ChapterMissing(wanted)) | (Some(Err(Error::ChapterMissing(wanted))), _) => {
+                        let waiting = Waiting::Welcome { seating: seating.clone(), newest, leaf };
+                        self.seeking
+                            .iter_mut()
+                            .for_each(|seeking| seeking.welcomed_at_attempt = seeking.retry.attempts());
+                        self.fetch_chapters(context, wanted, waiting);
+                    }
+                    (None, error) => tracing::warn!(?group, %error, "cannot use a Welcome"),
+                    (Some(_), _) => {}
+                }
+            }
         }
     }
 
@@ -314,6 +329,7 @@ impl Group {
 
     fn stop_seeking(&mut self, host: &mut dyn Host) {
         let Some(mut seeking) = self.seeking.take() else { return };
+        self.gathering = None;
         seeking.withdraw_knock(host, self.id());
         seeking.guest.into_iter().for_each(|guest| guest.leave(host));
     }

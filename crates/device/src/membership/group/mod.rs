@@ -1,6 +1,7 @@
 //! One group as this device takes part in it.
 
 mod catch_up;
+mod chapters;
 mod checkpoint;
 mod committer;
 mod epochs;
@@ -19,6 +20,7 @@ mod wishes;
 use std::collections::{BTreeMap, VecDeque};
 
 use catch_up::CatchUp;
+use chapters::Gathering;
 use checkpoint::Checkpoint;
 use joining::Seeking;
 use lockout::Lockout;
@@ -56,6 +58,7 @@ pub(super) struct Group {
     upkeep: Upkeep,
     lockout: Option<Box<Lockout>>,
     checkpoint: Option<Box<Checkpoint>>,
+    gathering: Option<Box<Gathering>>,
 }
 
 /// All that an idle group keeps in memory.
@@ -100,6 +103,7 @@ impl Group {
             upkeep: Upkeep::default(),
             lockout: None,
             checkpoint: None,
+            gathering: None,
         }
     }
 
@@ -264,6 +268,7 @@ impl Group {
                 }
             }
             EpochReply::Trimmed { notice, checkpoint } => self.handle_trimmed(context, &notice, checkpoint),
+            EpochReply::Chapters(page) => self.handle_chapters(context, page),
             EpochReply::Withheld => self.catch_up.handle_withheld(context.host.clock().now),
             EpochReply::Denied(Denial::CatchingUp) => {}
         }

@@ -7,6 +7,7 @@ use tessellate_wire::RelaySigned;
 use tessellate_wire::epoch::{Seating, Trimmed};
 
 use super::catch_up::CatchUp;
+use super::chapters::Waiting;
 use super::{Context, Goal, Group};
 use crate::membership::changes::Part;
 use crate::membership::{Refused, Status};
@@ -53,17 +54,22 @@ impl Group {
         }
     }
 
-    fn resume(&mut self, context: &mut Context, checkpoint: &Seating) {
+    pub(super) fn resume(&mut self, context: &mut Context, checkpoint: &Seating) {
         let (group, left, device) = (self.id(), self.info().epoch, context.account.identity().device());
         let Ok(value) = EpochValue::from_seating(checkpoint) else { return };
+        let value = value.with_chapters(self.chapters());
         let Some(replica) = self.load(context.host, context.account) else { return };
         match replica.resume(context.host, &context.account.keyring, &value) {
             Ok(()) => {}
+            Err(Error::ChapterMissing(newest)) => {
+                return self.fetch_chapters(context, newest, Waiting::Checkpoint(checkpoint.clone()));
+            }
             Err(Error::NotMember) => return self.give_up_seat(context, value.header.epoch),
             Err(Error::OtherHistory) => return self.stop_at_fork(context, left),
             Err(error) => return tracing::warn!(?group, %error, "cannot start from a checkpoint"),
         }
         let roster = replica.member.roster().clone();
+        self.gathering = None;
         let was_created = self.info().status == Status::Member;
         self.summarise(context, Status::Member);
         self.summary.info.committer = Some(value.header.committer);

@@ -163,6 +163,11 @@ impl<H: Host> Group<'_, H> {
                 let (_, seat) = self.current_seat(caller, leaf)?;
                 self.audience.joiners.insert((seat.since, session));
             }
+            EpochRequest::FetchChapters { newest, leaf } => {
+                // A device that has since been removed may still have to read up to that.
+                self.seat(caller, leaf)?;
+                self.pages.owe_chapters(session, newest);
+            }
             EpochRequest::Carry(epoch) => {
                 // It vouches for itself, and the device may be a member only by this very epoch.
                 let number = epoch.number();
