@@ -10,7 +10,7 @@ use crate::harness::Relays;
 /// Restarts the nodes so that their syncs fail while the returned file exists.
 fn restart_on_fragile_disks(relays: &mut Relays, nodes: std::ops::Range<usize>) -> PathBuf {
     let (library, switch) = (relays.path("failing-sync.so"), relays.path("syncs-fail"));
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/failing-sync.c");
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/end_to_end/harness/failing-sync.c");
     let built = Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status();
     assert!(built.unwrap().success());
     relays.kill(nodes.clone());
