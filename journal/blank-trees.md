@@ -34,7 +34,7 @@ goes to every member.
 |---|---|---|
 | Plain HPKE | 165 KB | Rules version 1. |
 | One ephemeral key for the whole commit | 100 KB, by arithmetic | |
-| The same, with each secret masked by an HPKE export and no tag | 69 KB; 12 KB after 8 own updates, 4 KB after 64 | Chosen, as version 2. |
+| The same, with each secret masked by an HPKE export and no tag | 69 KB; 12 KB after 8 own updates, 4 KB after 64 | Version 2, since [withdrawn](#back-to-plain-hpke). |
 | Send each member only its own ciphertext | Under 10 KB, by arithmetic | Not built. |
 
 The tag adds nothing, because the commit is signed and MLS checks a path secret against its node's public key. Sharing the ephemeral key has one trap: MLS does
@@ -43,6 +43,35 @@ Nobody outside the project has reviewed this construction.
 
 The last option is the only one that stops the growth. But a device could then no longer carry a whole epoch to a relay that is cut off, so that relay's other
 devices would hear of an epoch that they cannot enter.
+
+## Back to plain HPKE
+
+RFC 9180 forbids using a sender's randomness twice. We know of no attack on the shared key, but nobody has proved it, and it saved bytes only while a tree was blank. Version 3 is plain
+HPKE again. [The construction](blank-trees/shared-ephemeral-key.rs) is kept here, and the product keeps its opening.
+
+| 2,000 members, a blank tree | Shared key | Plain |
+|---|---|---|
+| One removal | 69 KB | 165 KB |
+| A burst of 300, with standbys of 453 and of 196 bytes | 219 KB | 285 KB |
+| The next removal after 8 and after 64 own updates | 12 and 4 KB | 28 and 8 KB |
+
+Two things rested on the old sealing. A device enters its own commit by making it again, which for a stored epoch would have needed that code. It now takes the ciphertexts from the chosen
+commit, which also saves the key agreements. And a rehearsal must find the real commit's ephemeral keys, though the recipients differ. So each key derives from the commit's seed, its recipient and a count.
+
+**Filling sooner.** Devices used to rotate early only after a removal, one in 10 s. They now start 10 s after they are seated, one in 3 s. In a simulated group of 302:
+
+| A device rotates early if | Rotations | The first removal |
+|---|---|---|
+| Never before a removal | 0 | 26 KB plain, or 11 KB with the shared key, in the benchmark's group of 300 |
+| Its own commit goes to over 128 keys, as before | 32 to 38 | |
+| Its rotation would replace over 64 keys by one | | 12.5 KB |
+| **The same, over 32** | 6 | 7.6 KB |
+
+The old test was wrong. A device's commit is wide because of gaps *beside* its path, and its rotation fills only those *on* it. So one device after another rotated in vain, at 132 keys each, next to 64 who never did.
+We first blamed the idle turn that a committer keeps for 1.8 s, in which it commits the next device's update and so blanks that path. Giving up that turn did not help here, where the log showed every rotation
+committed by its author. It stays, since at one rotation in 3 s nearly half would fall into such a turn.
+
+None of this helps a burst, whose 200 removals and updates blank the tree again.
 
 ## Time
 

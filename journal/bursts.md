@@ -33,7 +33,7 @@ No device shares work with another in the lab. The memo of signatures is the sim
 **Those who wait get the epoch first.** A relay needs a while to write 140 KB to 400 sockets, so the committer and the authors of the
 epoch's intents get a copy ahead of the broadcast.
 
-**A batch is not a verdict.** Batches and single checks disagree about crafted signatures, in both directions. So relays check singly, and a member
+**A batch is not a verdict.** (It is [now](one-rule-for-signatures.md), and this argument had a hole.) Batches and single checks disagree about crafted signatures, in both directions. So relays check singly, and a member
 takes a batch's word only if it also reaches the roster that the header names. That left one hole: a second reset in a row has the
 same roster whether or not it uses a bad package, so resets are checked singly. Thinking this through also showed an old bug. A key with a
 part of small order passes singly and can fail a batch, and joining had no second try, so one member could have kept everyone else out.
