@@ -5,6 +5,7 @@ use mls_rs::mls_rs_codec::MlsEncode;
 use tessellate_group::Role::*;
 use tessellate_group::*;
 use tessellate_wire::crypto::batch;
+use tessellate_wire::{decode, encode};
 
 use crate::world::*;
 
@@ -80,4 +81,27 @@ fn a_wrongly_signed_leaf_is_left_out_by_everyone() {
         world.choose(&value.unwrap());
     }
     assert_eq!([1, 2].map(|who| world.member(who).status()), [Status::Active, Status::LockedOut]);
+}
+
+/// mls-rs would refuse it, and with it every commit for as long as the intent waited.
+#[test]
+fn a_key_update_whose_signature_field_only_ends_in_a_right_one_is_refused() {
+    let mut world = World::with(&[Viewer]);
+    let Action::Rotate { update, standby } = world.update(1).action().clone() else { unreachable!() };
+    let update: Vec<u8> = decode(&encode(&update)).unwrap();
+    let (leaf, replaced) = update.split_at(update.len() - 32);
+    let fields = [&leaf[..leaf.len() - SIGNATURE_BYTES - 2], &[0x40, 66]].concat();
+    // The MLS group's id follows the commit's version and wire format.
+    let body = &world.chosen[1].body;
+    let id_at = body.windows(5).rposition(|bytes| bytes == [0, 1, 0, 1, 32]).unwrap() + 4;
+    let place = [&body[id_at..id_at + 33], &1u32.to_be_bytes()].concat();
+    let key = SigningKey::from_bytes(&world.devices[1].identity.key.seed().0);
+    let with_fields = |fields: &[u8]| {
+        let signed =
+            (b"MLS 1.0 LeafNodeTBS".to_vec(), [fields, &place].concat()).mls_encode_to_vec().unwrap();
+        [fields, &[0x40, 64], &key.sign(&signed).to_bytes(), replaced].concat()
+    };
+    assert_eq!(with_fields(&fields[..fields.len() - 2]), update);
+    let update = decode(&encode(&with_fields(&fields))).unwrap();
+    assert_eq!(world.decide(1, Action::Rotate { update, standby }), Outcome::Refused(Reason::BadKeyUpdate));
 }
