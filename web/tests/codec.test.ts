@@ -1,4 +1,4 @@
-// The package's quicker reader and writer must agree with Yjs's own, on good input and bad.
+// The package's quicker reader and writer must agree with Yjs's own.
 
 import assert from 'node:assert/strict';
 import { test } from 'node:test';
@@ -6,8 +6,7 @@ import { test } from 'node:test';
 import * as prng from 'lib0/prng';
 import * as Y from 'yjs';
 
-import { applyUpdate, encodeState, outlineUpdate } from '../client/src/codec.js';
-import { Replica, mergeUpdates } from '../client/src/worker/replica.js';
+import { applyUpdate, encodeState } from '../client/src/codec.js';
 
 const random = prng.create(1);
 
@@ -46,48 +45,9 @@ test('documents are read and written byte for byte as Yjs does', () => {
   const { doc, updates } = history(3000);
   const [stepwise, merged] = [new Y.Doc(), new Y.Doc()];
   for (const update of updates) applyUpdate(stepwise, update);
-  applyUpdate(merged, mergeUpdates(updates));
+  applyUpdate(merged, Y.mergeUpdates(updates));
   for (const copy of [stepwise, merged]) {
     assert.deepEqual(copy.getMap().toJSON(), doc.getMap().toJSON());
     assert.deepEqual(encodeState(copy), Y.encodeStateAsUpdate(copy));
   }
-  const ids = ({ structs }: { structs: { id: Y.ID }[] }) => structs.map(({ id }) => id);
-  assert.deepEqual(ids(outlineUpdate(encodeState(doc))), ids(Y.decodeUpdate(encodeState(doc))));
-});
-
-test('an update that is cut short changes nothing and reaches no page', () => {
-  const update = encodeState(history(20).doc);
-  const replica = new Replica(() => assert.fail('it was passed on'));
-  for (let length = 0; length < update.length; length++) {
-    assert.throws(
-      () => replica.apply(update.slice(0, length)),
-      (error) => !(error instanceof assert.AssertionError),
-    );
-  }
-  assert.equal(replica.doc.store.clients.size, 0);
-});
-
-test('a replica knows which update it is waiting for, and keeps what waits', () => {
-  const [first, second, third] = history(3).updates as [Uint8Array, Uint8Array, Uint8Array];
-  const replica = new Replica(() => undefined);
-  replica.apply(third);
-  assert.ok(replica.isMissingDependencies());
-  assert.deepEqual(
-    [first, second].map((update) => replica.suppliesMissing(update)),
-    [true, false],
-  );
-
-  const page = new Y.Doc();
-  for (const update of [encodeState(replica.doc), first, second]) Y.applyUpdate(page, update);
-  assert.equal(page.getMap().size, 3);
-
-  for (const update of [first, second]) replica.apply(update);
-  assert.ok(!replica.isMissingDependencies());
-  assert.deepEqual(
-    [
-      [first, second, third],
-      [first, second],
-    ].map((updates) => replica.isRebuiltBy(updates)),
-    [true, false],
-  );
 });

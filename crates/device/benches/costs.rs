@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use rand::SeedableRng;
-use tessellate_device::{Document, YrsDocument};
+use tessellate_device::{Document, YrsDocument, merge_updates};
 use tessellate_wire::crypto::hold_together;
 use tessellate_wire::record::{Authored, Header, Kind, Record};
 use tessellate_wire::{DeviceId, GroupId, Rng, SecretKey, StreamId, Topic};
@@ -84,6 +84,6 @@ fn backlog(edits: usize) {
     time(&format!("Apply {edits} as they were made"), edits, || apply(&in_order));
     time(&format!("Apply {edits} log by log"), edits, || apply(&by_log));
     time(&format!("Merge {edits} log by log, then apply"), edits, || {
-        apply(&[&YrsDocument::merge_updates(&by_log).expect("they are valid")]);
+        apply(&[&merge_updates(by_log.iter().copied()).expect("they are valid")]);
     });
 }

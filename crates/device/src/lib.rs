@@ -28,7 +28,7 @@ pub use context::Context;
 pub use device::Device;
 #[cfg(feature = "yrs")]
 pub use document::YrsDocument;
-pub use document::{BadUpdate, Document};
+pub use document::{BadUpdate, BoardState, Document, merge_updates};
 pub use error::Error;
 pub use event::{BoardStatus, ConnectionId, Connectivity, EditId, EditState, Edits, Event, Output};
 pub use sealing::unseal;

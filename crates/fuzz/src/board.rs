@@ -1,6 +1,6 @@
 //! Yjs updates, which any writer can fill with anything.
 
-use tessellate_device::{Document, YrsDocument};
+use tessellate_device::{BoardState, Document, YrsDocument};
 use yrs::{Array, Map, MapPrelim, Text, WriteTxn};
 
 /// Each builds on the one before.
@@ -22,11 +22,15 @@ pub fn updates() -> Vec<Vec<u8>> {
 pub fn apply(update: &[u8]) -> bool {
     let mut document = YrsDocument::new(2);
     document.apply(&updates()[0]).expect("the sample is valid");
-    document.supplies_missing(update);
-    let is_taken = document.apply(update).is_ok();
-    if is_taken {
-        document.is_missing_dependencies();
-        document.encode_state();
+    let mut state = BoardState::default();
+    state.add(updates().remove(0).into()).expect("the sample is valid");
+    let news = state.news_in(update);
+    if state.add(update.to_vec().into()).is_ok() {
+        let folded = state.encode();
+        let mut again = BoardState::default();
+        again.add(folded.clone().into()).expect("a board's state is a valid update");
+        assert!(news.is_ok() && again.state_vector() == state.state_vector());
+        _ = YrsDocument::new(3).apply(&folded);
     }
-    is_taken
+    document.apply(update).is_ok()
 }

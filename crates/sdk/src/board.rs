@@ -1,6 +1,6 @@
 //! A group's document, with its presence and attachments.
 
-use tessellate_device::{Document, YrsDocument};
+use tessellate_device::{BadUpdate, Document, YrsDocument};
 use tokio::sync::oneshot;
 use yrs::{Transact, Transaction, TransactionMut};
 
@@ -30,21 +30,39 @@ impl Board {
     pub fn edit(&self, change: impl FnOnce(&mut TransactionMut)) -> Result<Option<EditId>> {
         self.shared().act(|state| {
             state.device.check_writable(self.id())?;
-            let ((), update) = self.document(&state.device)?.edit(change);
+            let document = self.document(&state.device)?;
+            let ((), update) = document.edit(change);
+            if document.has_subdocument_edits() {
+                state.device.revert_document(self.id());
+                return Err(BadUpdate("a board does not carry what is inside a subdocument".into()).into());
+            }
             Ok(update.map(|update| state.device.submit_edit(self.id(), update)).transpose()?)
         })
     }
 
     /// Makes an edit of a Yjs update, in version 1 encoding, from a document of the app's own.
+    /// It fails if the update builds on one that the board does not have.
     pub fn apply_update(&self, update: Vec<u8>) -> Result<EditId> {
-        self.shared().act(|state| {
-            state.device.check_writable(self.id())?;
-            if let Some(document) = state.device.document(self.id()) {
-                // A clone is a handle to the same document.
-                document.clone().apply(&update)?;
-            }
-            Ok(state.device.submit_edit(self.id(), update)?)
-        })
+        self.shared().act(|state| Ok(state.device.apply_edit(self.id(), update)?))
+    }
+
+    /// This device's copy as one Yjs update, refused edits included. Every value is as its author encoded it,
+    /// where the document of [`Board::read`] may show a mended one.
+    pub fn export(&self) -> Result<Vec<u8>> {
+        self.shared().read(|state| state.device.export(self.id(), &[])?.ok_or(Error::Closed))
+    }
+
+    /// Like [`Board::read`], but on a copy that also has the edits which were refused.
+    pub fn read_with_refused<T>(&self, look: impl FnOnce(&Transaction) -> T) -> Result<T> {
+        let mut copy = empty_document();
+        copy.apply(&self.export()?)?;
+        Ok(look(&copy.doc().transact()))
+    }
+
+    /// Makes the board keep whatever is deleted from now on, as opening it with `gc: false` in a browser does.
+    /// That cannot be undone. `None` if it does already.
+    pub fn keep_history(&self) -> Result<Option<EditId>> {
+        self.shared().act(|state| Ok(state.device.keep_history(self.id())?))
     }
 
     /// The state of an edit that this device made.

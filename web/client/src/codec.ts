@@ -15,31 +15,14 @@ export function applyUpdate(doc: Y.Doc, update: Uint8Array, origin?: unknown): v
   Y.applyUpdateV2(doc, update, origin, Decoder);
 }
 
-/** An update's insertions and deletions, without the values. Throws if it is malformed. */
-export function outlineUpdate(update: Uint8Array): ReturnType<typeof Y.decodeUpdateV2> {
-  return Y.decodeUpdateV2(update, SkippingDecoder);
-}
-
+/** Leaves out what is waiting for a dependency, which Yjs adds only with its own encoders. */
 export function encodeState(doc: Y.Doc, stateVector?: Uint8Array): Uint8Array {
-  // Yjs adds what is waiting for a dependency only with its own encoders.
-  if (isMissingDependencies(doc)) return Y.encodeStateAsUpdate(doc, stateVector);
   return Y.encodeStateAsUpdateV2(doc, stateVector, new Encoder());
-}
-
-export function isMissingDependencies({ store }: Y.Doc): boolean {
-  return store.pendingStructs !== null || store.pendingDs !== null;
 }
 
 class Encoder extends Y.UpdateEncoderV1 {
   override writeAny(value: unknown): void {
     writeAny(this.restEncoder, value);
-  }
-}
-
-class SkippingDecoder extends Y.UpdateDecoderV1 {
-  override readAny(): unknown {
-    skipAny(this.restDecoder);
-    return {};
   }
 }
 
@@ -82,22 +65,6 @@ function readString(decoder: decoding.Decoder): string {
   if (!isKnown) return (remembered[hash] = decoding.readVarString(decoder));
   decoder.pos = start + length;
   return known;
-}
-
-function skipAny(decoder: decoding.Decoder): void {
-  const kind = decoder.arr[decoder.pos];
-  if (kind !== STRING && kind !== OBJECT && kind !== ARRAY) return void decoding.readAny(decoder);
-  decoder.pos++;
-  if (kind === STRING) return skipString(decoder);
-  for (let count = decoding.readVarUint(decoder); count > 0; count--) {
-    if (kind === OBJECT) skipString(decoder);
-    skipAny(decoder);
-  }
-}
-
-function skipString(decoder: decoding.Decoder): void {
-  const length = decoding.readVarUint(decoder);
-  decoder.pos += length;
 }
 
 function writeAny(encoder: encoding.Encoder, value: unknown): void {

@@ -7,6 +7,7 @@ import type { Tessellate } from './client.js';
 import { applyUpdate, encodeState } from './codec.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
+import { Subdocuments } from './subdocuments.js';
 import type { Access, BoardId, SaveState, UserId } from './types.js';
 
 /** `connecting` also covers being offline, since the device keeps trying. */
@@ -42,6 +43,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   writable = false;
 
   private readonly presence: Presence;
+  private readonly subdocuments: Subdocuments;
   private readonly ownsAwareness: boolean;
   private view: string | undefined;
   private state: ViewState | undefined;
@@ -50,6 +52,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   private sequence = 0;
   /** Edits were made while no host had the board open. */
   private hasUnsent = false;
+  /** Yjs has failed to encode a change, which then reaches no provider. */
+  private hasUnencoded = false;
   private epoch: number | undefined;
 
   constructor(
@@ -65,6 +69,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.presence = new Presence(this.awareness, this, (update) => {
       if (this.view) client.tab.send({ type: 'presence', view: this.view, update });
     });
+    this.subdocuments = new Subdocuments(doc, this.refresh, (error) => this.emit('error', [error]));
+    doc.on('afterTransaction', this.preventTidying);
     doc.on('afterTransactionCleanup', this.listenIfLocal);
     doc.on('destroy', this.handleDestroy);
     client.on('boards', this.handleBoards);
@@ -101,6 +107,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
         this.off('save-state', check);
       };
       this.on('save-state', check);
+      this.refresh();
       check(this.saveState);
     });
   }
@@ -114,6 +121,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.disconnect();
     this.presence.destroy();
     if (this.ownsAwareness) this.awareness.destroy();
+    this.subdocuments.destroy();
+    this.doc.off('afterTransaction', this.preventTidying);
     this.doc.off('afterTransactionCleanup', this.listenIfLocal);
     this.doc.off('update', this.handleUpdate);
     this.doc.off('destroy', this.handleDestroy);
@@ -160,9 +169,15 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   }
 
   private catchUp(view: string): void {
-    const update = encodeState(this.doc, this.hostStateVector);
-    this.hasUnsent = false;
-    this.client.tab.send({ type: 'catch-up', view, update, sequence: ++this.sequence });
+    try {
+      const [update, keepsHistory] = [encodeState(this.doc, this.hostStateVector), !this.doc.gc];
+      this.hasUnsent = this.hasUnencoded = false;
+      const message = { type: 'catch-up', view, update, keepsHistory, sequence: ++this.sequence } as const;
+      this.client.tab.send(message);
+    } catch (cause) {
+      this.hasUnencoded = true;
+      this.emit('error', [new Error('Yjs cannot encode this document', { cause })]);
+    }
   }
 
   private merge(updates: Uint8Array[]): void {
@@ -180,13 +195,26 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   }
 
   /** Yjs encodes a transaction whenever anyone listens for updates, which doubles the cost of merging. */
-  private readonly listenIfLocal = ({ origin }: Y.Transaction) => {
-    if (origin === this) this.doc.off('update', this.handleUpdate);
-    else this.doc.on('update', this.handleUpdate);
+  private readonly listenIfLocal = ({ origin, beforeState, afterState }: Y.Transaction) => {
+    if (origin === this) return this.doc.off('update', this.handleUpdate);
+    this.doc.on('update', this.handleUpdate);
+    // The update follows at once, unless Yjs throws, as it does on an attribute that JSON cannot hold.
+    if (afterState.get(this.doc.clientID) === beforeState.get(this.doc.clientID)) return;
+    this.hasUnencoded = true;
+    queueMicrotask(() => this.hasUnencoded && this.refresh());
+  };
+
+  /**
+   * Yjs deletes formats that look redundant after each remote change. What it picks depends on the order
+   * of arrival and can alter the text, and a viewer could not publish it.
+   */
+  private readonly preventTidying = (transaction: Y.Transaction) => {
+    if (transaction.origin === this) transaction._needFormattingCleanup = false;
   };
 
   private readonly handleUpdate = (update: Uint8Array) => {
     const { view } = this;
+    this.hasUnencoded = false;
     if (view && this.state) this.client.tab.send({ type: 'edit', view, update, sequence: ++this.sequence });
     else this.hasUnsent = true;
     this.refresh();
@@ -228,6 +256,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   private currentSaveState(): SaveState {
     const { state, sequence } = this;
+    if (this.hasUnencoded || this.subdocuments.haveStrandedEdits) return 'refused';
     if (!state) return this.hasUnsent ? 'saving' : this.saveState;
     if (state.through < sequence) return 'saving';
     return state.saveState === 'saved' && this.access === 'creating' ? 'local' : state.saveState;

@@ -1,18 +1,20 @@
 //! Documents, presence and attachments.
 
-use js_sys::Array;
+use js_sys::{Function, Uint8Array};
+use tessellate_device::BoardState;
 use wasm_bindgen::prelude::*;
 
-use crate::document::{YjsDocument, copy_all};
+use crate::document::YjsDocument;
 use crate::{Core, Result, to_js, views};
 
 #[wasm_bindgen]
 impl Core {
+    /// `forward` gets every update that goes into the board, and must not call the core.
     #[wasm_bindgen(js_name = openBoard)]
-    pub fn open_board(&mut self, group: &str, replica: YjsDocument) -> Result<()> {
+    pub fn open_board(&mut self, group: &str, #[wasm_bindgen(unchecked_param_type = "(update: Uint8Array) => void")] forward: Function) -> Result<()> {
         let group = group.parse()?;
         self.device.with_membership(|membership, host| membership.sync(host, group));
-        Ok(self.device.open_board(group, replica)?)
+        Ok(self.device.open_board(group, YjsDocument(Some(forward)))?)
     }
 
     #[wasm_bindgen(js_name = closeBoard)]
@@ -37,16 +39,48 @@ impl Core {
         Ok(self.device.check_writable(group.parse()?).is_ok())
     }
 
-    /// The update must be in the replica already.
-    #[wasm_bindgen(js_name = submitEdit)]
-    pub fn submit_edit(&mut self, group: &str, update: Vec<u8>) -> Result<()> {
-        Ok(self.device.submit_edit(group.parse()?, update).map(drop)?)
+    #[wasm_bindgen(js_name = applyEdit)]
+    pub fn apply_edit(&mut self, group: &str, update: Vec<u8>) -> Result<()> {
+        Ok(self.device.apply_edit(group.parse()?, update).map(drop)?)
     }
 
-    #[wasm_bindgen(js_name = refusedEdits, unchecked_return_type = "Uint8Array[]")]
-    pub fn refused_edits(&self, group: &str) -> Result<Array> {
-        let edits = self.device.refused_edits(group.parse()?)?;
-        Ok(copy_all(&edits.iter().map(|(_, update)| &update[..]).collect::<Vec<_>>()))
+    /// Whether the board has all that the update builds on. Throws if it is past a limit.
+    pub fn supports(&self, group: &str, update: &[u8]) -> Result<bool> {
+        Ok(self.state(group)?.supports(update)?)
+    }
+
+    /// The part of the update that would change the board. Throws if it is past a limit.
+    #[wasm_bindgen(js_name = newsIn)]
+    pub fn news_in(&self, group: &str, update: &[u8]) -> Result<Option<Vec<u8>>> {
+        Ok(self.state(group)?.news_in(update)?)
+    }
+
+    #[wasm_bindgen(js_name = stateVector)]
+    pub fn state_vector(&self, group: &str) -> Result<Vec<u8>> {
+        Ok(self.state(group)?.state_vector())
+    }
+
+    #[wasm_bindgen(js_name = encodeSince)]
+    pub fn encode_since(&self, group: &str, state_vector: &[u8]) -> Result<Vec<u8>> {
+        Ok(self.state(group)?.encode_since(state_vector)?)
+    }
+
+    #[wasm_bindgen(js_name = keepHistory)]
+    pub fn keep_history(&mut self, group: &str) -> Result<()> {
+        Ok(self.device.keep_history(group.parse()?).map(drop)?)
+    }
+
+    #[wasm_bindgen(js_name = hasRefusedEdits)]
+    pub fn has_refused_edits(&self, group: &str) -> Result<bool> {
+        Ok(!self.device.refused_edits(group.parse()?)?.is_empty())
+    }
+
+    /// With the edits that the core refused, and the `late` ones that it was never given.
+    #[wasm_bindgen(js_name = exportBoard)]
+    pub fn export_board(&self, group: &str, late: Vec<Uint8Array>) -> Result<Vec<u8>> {
+        let late: Vec<Vec<u8>> = late.iter().map(Uint8Array::to_vec).collect();
+        let late: Vec<&[u8]> = late.iter().map(Vec::as_slice).collect();
+        self.device.export(group.parse()?, &late)?.ok_or_else(not_open)
     }
 
     #[wasm_bindgen(js_name = setPresence)]
@@ -68,4 +102,14 @@ impl Core {
     pub fn remove_attachment(&mut self, group: &str, blob: &str) -> Result<()> {
         Ok(self.device.remove_attachment(group.parse()?, blob.parse()?).map(drop)?)
     }
+}
+
+impl Core {
+    fn state(&self, group: &str) -> Result<&BoardState> {
+        self.device.board_state(group.parse()?).ok_or_else(not_open)
+    }
+}
+
+fn not_open() -> JsError {
+    JsError::new("the board is not open")
 }

@@ -14,10 +14,11 @@ use super::content::Content;
 use super::replica::{Replica, stream_of};
 use super::snapshot::{Fetched, Purpose, Snapshot};
 use crate::context::Core;
+use crate::document::Comparison;
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
-use crate::{Document, Store};
+use crate::{BoardState, Document, Store};
 
 /// From having the snapshot. A right one matches as soon as the records after it are read.
 const MATCH_WITHIN: Duration = Duration::from_secs(30);
@@ -42,6 +43,8 @@ pub(super) enum Finding {
     /// It matches, but a majority has yet to show that it holds the covered records.
     NeedsWitnesses,
     Sound,
+    /// It is not confirmed, and the next one would be no better unless this update is published.
+    Lacks(Vec<u8>),
     Unsound,
 }
 
@@ -84,6 +87,9 @@ impl Audit {
         own: &Content<D>,
         cursor: &Cursor,
     ) -> Finding {
+        if own.has_broken_document {
+            return Finding::Unsound;
+        }
         let newcomer = match &mut self.newcomer {
             Some(newcomer) => newcomer,
             None => match Snapshot::fetch(core, own.group, &self.notice, Purpose::Check) {
@@ -129,11 +135,19 @@ impl Audit {
             if !own.is_whole() || !newcomer.is_level_with(own, cursor) {
                 return Finding::Pending;
             }
-            let updates: Vec<&[u8]> = newcomer.updates.iter().map(|update| &update[..]).collect();
-            if !own.document.is_rebuilt_by(&updates) || !newcomer.has_evidence_of(own, cursor) {
+            let mut theirs = BoardState::default();
+            let mut updates =
+                std::mem::take(&mut newcomer.updates).into_iter().filter(|update| !update.is_empty());
+            if !updates.all(|update| theirs.add(update).is_ok()) || !newcomer.has_evidence_of(own, cursor) {
                 return Finding::Unsound;
             }
-            (newcomer.has_matched, newcomer.updates) = (true, Vec::new());
+            match own.state.compare(&theirs) {
+                Comparison::Same => newcomer.has_matched = true,
+                Comparison::Lacks(update) if !own.kept.has_doubts() && !own.is_tainted => {
+                    return Finding::Lacks(update);
+                }
+                Comparison::Lacks(_) | Comparison::Differs => return Finding::Unsound,
+            }
         }
         let is_confirmed =
             self.notice.covers.iter().all(|(log, head)| cursor.is_confirmed((*log, head.position)));

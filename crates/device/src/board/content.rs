@@ -1,4 +1,4 @@
-//! An open board's document, and the records on their way into it.
+//! An open board's state and document, and the records on their way into them.
 
 use std::time::Duration;
 
@@ -11,14 +11,14 @@ use super::kept::Kept;
 use super::premises::Premises;
 use super::replica::{Accepted, Replica, Unchecked, stream_of};
 use crate::context::{Core, Standing};
-use crate::document::apply_all;
+use crate::document::add_all;
 use crate::membership::Authority;
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
 use crate::rows::Table;
 use crate::sealing::parse_authored;
-use crate::{Document, EditId, Edits, Event, Store};
+use crate::{BoardState, Document, EditId, Edits, Event, Store, merge_updates};
 
 /// What was only read can be read again, so it is stored in batches.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
@@ -27,6 +27,7 @@ const GATHER_BYTES: usize = 16 << 20;
 
 pub(super) struct Content<D> {
     pub group: GroupId,
+    pub state: BoardState,
     pub document: D,
     pub replica: Replica,
     pub kept: Kept,
@@ -35,6 +36,10 @@ pub(super) struct Content<D> {
     pub is_tainted: bool,
     /// How far snapshots have taken it since it was opened.
     pub skipped: Cursor,
+    /// Otherwise it may have yet to read that the board keeps history.
+    pub is_caught_up: bool,
+    /// The document failed on an update. As part of a whole state, that could keep it from showing anything.
+    pub has_broken_document: bool,
     /// Whatever is still in doubt will stay so.
     has_given_up: bool,
     journal: Journal,
@@ -70,12 +75,15 @@ impl<D: Document> Content<D> {
         let kept = Kept::load(core, group, &cursor);
         let mut content = Content {
             group,
+            state: BoardState::default(),
             document,
             replica,
             premises: Premises::new(&kept, outbox.held_back(group)),
             kept,
             is_tainted: core.context.rows.get_bytes(&Table::Tainted.of_group(group)).is_some(),
             skipped: Cursor::default(),
+            is_caught_up: false,
+            has_broken_document: false,
             has_given_up: false,
             journal,
             unapplied: Vec::new(),
@@ -87,12 +95,11 @@ impl<D: Document> Content<D> {
             unchecked_at: None,
         };
         content.replica.recallable = content.kept.first_sequences();
-        apply_all(&mut content.document, &updates.iter().map(|update| &update[..]).collect::<Vec<_>>());
+        content.add(core, updates, false);
         // Edits that were made while the board was closed are only in the outbox.
         for (edits, update, _) in outbox.own_edits(group) {
             if content.replica.next(&stream_of(&edits)) < edits.sequences().end {
-                apply_all(&mut content.document, &[update]);
-                content.note_own(&edits, update.clone());
+                content.note_own(core, &edits, update.clone(), false);
             }
         }
         (content, cursor)
@@ -111,20 +118,36 @@ impl<D: Document> Content<D> {
         self.unapplied.is_empty() && !self.replica.is_blocked
     }
 
-    /// Whether the document's state stands for exactly what the streams say.
+    /// Whether the state stands for exactly what the streams say.
     pub fn is_whole(&self) -> bool {
-        self.unapplied.is_empty() && !self.document.is_missing_dependencies()
+        self.unapplied.is_empty() && self.state.is_whole()
+    }
+
+    /// Whether one update may take the place of all that the state holds, here or at the relays.
+    pub fn may_fold(&self) -> bool {
+        self.is_whole() && self.is_caught_up && !self.has_broken_document
     }
 
     /// It is stored this turn, together with all that it may build on.
-    pub fn note_own(&mut self, edits: &Edits, update: Bytes) {
+    pub fn note_own<S: Store>(&mut self, core: &mut Core<S>, edits: &Edits, update: Bytes, is_shown: bool) {
         self.replica.note_own(edits);
-        self.note_applied(update);
+        self.add_and_store(core, update, is_shown);
     }
 
-    pub fn note_applied(&mut self, update: Bytes) {
+    pub fn add_and_store<S: Store>(&mut self, core: &mut Core<S>, update: Bytes, is_shown: bool) {
+        self.add(core, [update.clone()], is_shown);
         self.journal.push(update);
         self.checkpoint_at = Some(Time(0));
+    }
+
+    /// This also rids the document of whatever the app has put in it and the board did not take.
+    pub fn show_afresh<S: Store>(&mut self, core: &mut Core<S>) {
+        self.document.reset(core.context.rng.random());
+        core.context.emit(Event::Rebuilt { group: self.group });
+        self.has_broken_document = self.document.apply(&self.state.encode()).is_err();
+        if self.has_broken_document {
+            self.state.updates().iter().for_each(|update| _ = self.document.apply(update));
+        }
     }
 
     pub fn handle_arrivals<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor, arrivals: Vec<Arrival>) {
@@ -170,7 +193,7 @@ impl<D: Document> Content<D> {
                     self.kept.push(cursor, arrival, sequence);
                 }
             }
-            let is_stuck = is_behind && self.document.is_missing_dependencies();
+            let is_stuck = is_behind && self.state.is_missing_dependencies();
             if !is_stuck || self.unapplied_bytes > GATHER_BYTES {
                 self.apply(core);
             }
@@ -193,7 +216,7 @@ impl<D: Document> Content<D> {
     pub fn may_lack_needed(&self) -> bool {
         self.may_need_doubtful
             && !self.replica.pending.waiting.is_empty()
-            && self.document.is_missing_dependencies()
+            && self.state.is_missing_dependencies()
     }
 
     /// Deals with merged records that the other members may never merge.
@@ -234,8 +257,7 @@ impl<D: Document> Content<D> {
     }
 
     pub fn checkpoint<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
-        let state =
-            (self.journal.wants_folding() && self.is_whole()).then(|| self.document.encode_state()).flatten();
+        let state = (self.journal.wants_folding() && self.may_fold()).then(|| self.state.fold());
         if state.is_some() {
             let unjudged: Vec<_> = self.replica.waiting_places().chain(self.kept.places()).collect();
             self.replica.pending.evidence.prune(cursor, &unjudged);
@@ -243,6 +265,20 @@ impl<D: Document> Content<D> {
         self.journal.write(&mut core.context.rows, cursor, &mut self.replica, state);
         self.kept.checkpoint(&mut core.context.rows);
         self.checkpoint_at = None;
+    }
+
+    fn add<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        updates: impl IntoIterator<Item = Bytes>,
+        is_shown: bool,
+    ) {
+        let added = add_all(&mut self.state, updates);
+        if self.state.take_split() && !D::SPLITS_PAIRS {
+            self.show_afresh(core);
+        } else if !is_shown {
+            self.has_broken_document |= !added.show(&mut self.document);
+        }
     }
 
     fn take(&mut self, Accepted { edits, epoch, update, arrival }: Accepted) -> (u64, Arrival) {
@@ -260,10 +296,7 @@ impl<D: Document> Content<D> {
     fn apply<S: Store>(&mut self, core: &mut Core<S>) {
         let unapplied = std::mem::take(&mut self.unapplied);
         self.unapplied_bytes = 0;
-        apply_all(
-            &mut self.document,
-            &unapplied.iter().map(|(_, _, update)| &update[..]).collect::<Vec<_>>(),
-        );
+        self.add(core, unapplied.iter().map(|(_, _, update)| update.clone()), false);
         if self.premises.awaits_whole() && self.is_whole() {
             self.premises.note_whole(&self.kept);
         }
@@ -299,8 +332,7 @@ impl<D: Document> Content<D> {
     }
 
     fn has_update(&self, update: &[u8]) -> bool {
-        let state = self.is_whole().then(|| self.document.encode_state()).flatten();
-        state.is_some_and(|state| self.document.is_rebuilt_by(&[&state, update]))
+        self.is_whole() && self.state.news_in(update) == Ok(None)
     }
 
     /// A doubtful record counts if an edit that counts builds on it. Returns whether there was one.
@@ -314,7 +346,7 @@ impl<D: Document> Content<D> {
         let mut has_taken = false;
         // One that is borrowed may itself wait inside the document, and would hide the one that it waits for.
         let is_needed = |edits: &Edits, update: &[u8]| {
-            !self.borrowed.contains(&(edits.first, edits.count)) && self.document.supplies_missing(update)
+            !self.borrowed.contains(&(edits.first, edits.count)) && self.state.supplies_missing(update)
         };
         for Accepted { edits, epoch, update, arrival } in self.replica.needed(core, is_needed) {
             if self.borrowed.insert((edits.first, edits.count)) {
@@ -372,17 +404,14 @@ impl<D: Document> Content<D> {
     ) -> Option<Bytes> {
         let updates: Option<Vec<Bytes>> =
             records.map(|record| self.replica.open_inline(core, &parse_authored(record)?)).collect();
-        let merged = updates.and_then(|updates| {
-            let updates = updates.iter().filter(|update| !update.is_empty()).map(|update| &update[..]);
-            D::merge_updates(&updates.collect::<Vec<_>>()).ok()
-        });
-        merged.or_else(|| self.is_whole().then(|| self.document.encode_state())?).map(Bytes::from)
+        let merged = updates.and_then(|updates| merge_updates(updates.iter().map(|update| &update[..])).ok());
+        merged.or_else(|| self.is_whole().then(|| self.state.encode())).map(Bytes::from)
     }
 
-    fn publish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) {
+    pub fn publish<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, update: Bytes) {
         let (edits, blob) = outbox.push_edit(core, self.group, update.clone());
         blob.into_iter().for_each(|blob| self.replica.spend_on_echo(edits.first, blob));
-        self.note_own(&edits, update);
+        self.note_own(core, &edits, update, false);
         self.premises.note_republished(edits.first);
         core.context.emit(Event::Republished { group: self.group, edits });
     }

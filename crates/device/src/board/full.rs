@@ -118,6 +118,7 @@ impl<D: Document> Full<D> {
         witnesses: &mut Witnesses,
     ) -> bool {
         let group = self.content.group;
+        self.content.is_caught_up = feed.is_caught_up();
         let is_loading = self.offers.advance(core, &mut self.content, feed);
         self.content.merge(core, outbox, &feed.cursor, feed.is_behind(), witnesses.is_synced);
         if feed.is_caught_up() {
@@ -200,7 +201,7 @@ impl<D: Document> Full<D> {
     /// An unsaved edit may build on one that a single relay keeps from its peers, and no snapshot can be taken
     /// without that. A writer that reads it there passes it on.
     fn search_for_dependency<S: Store>(&mut self, core: &mut Core<S>, witnesses: &Witnesses) {
-        let Some(relay) = witnesses.ahead.filter(|_| self.content.document.is_missing_dependencies()) else {
+        let Some(relay) = witnesses.ahead.filter(|_| self.content.state.is_missing_dependencies()) else {
             self.search = None;
             return;
         };
@@ -216,8 +217,7 @@ impl<D: Document> Full<D> {
         let content = &self.content;
         match &self.draft {
             Draft::Wanted
-                if feed.is_caught_up()
-                    && content.is_whole()
+                if content.may_fold()
                     && !content.kept.has_doubts()
                     && content.replica.hearsay.is_empty()
                     && !content.is_tainted
@@ -246,6 +246,7 @@ impl<D: Document> Full<D> {
             Finding::Pending => return,
             Finding::NeedsWitnesses => return witnesses.ask_by(core.context.now() + SOON),
             Finding::Sound => post_notice(core, outbox, self.content.group, &audit.notice, Stance::Confirms),
+            Finding::Lacks(update) => self.content.publish(core, outbox, update.into()),
             Finding::Unsound => tracing::warn!(group = ?self.content.group, "declined to confirm a snapshot"),
         }
         self.audit = None;

@@ -81,14 +81,14 @@ impl Journal {
         rows: &mut Rows<S>,
         cursor: &Cursor,
         replica: &mut Replica,
-        state: Option<Vec<u8>>,
+        state: Option<Bytes>,
     ) {
         let topic = Topic::Board(self.group);
         let changed = std::mem::take(&mut replica.changed_streams);
         let updates = std::mem::take(&mut self.unwritten);
         let row = if let Some(state) = state {
             self.rows.by_ref().for_each(|number| rows.delete(Table::Journal.numbered(topic, number)));
-            Row { updates: vec![state.into()], streams: replica.streams.clone().into_iter().collect() }
+            Row { updates: vec![state], streams: replica.streams.clone().into_iter().collect() }
         } else {
             Row {
                 updates,

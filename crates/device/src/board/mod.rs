@@ -34,7 +34,7 @@ use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
 use crate::reading::witnesses::Witnesses;
 use crate::rows::Rows;
-use crate::{Document, Edits, Event, Store};
+use crate::{BoardState, Document, Edits, Event, Store};
 
 pub(crate) struct Board<D> {
     group: GroupId,
@@ -71,6 +71,19 @@ impl<D: Document> Board<D> {
         self.full.as_ref().map(|full| &full.content.document)
     }
 
+    pub fn state(&self) -> Option<&BoardState> {
+        self.full.as_ref().map(|full| &full.content.state)
+    }
+
+    #[cfg(feature = "faults")]
+    pub fn spoil(&mut self, update: Bytes) {
+        self.full.as_mut().expect("it is not light").content.state.add(update).expect("it is valid");
+    }
+
+    pub fn show_afresh<S: Store>(&mut self, core: &mut Core<S>) {
+        self.full.iter_mut().for_each(|full| full.content.show_afresh(core));
+    }
+
     pub fn is_synced(&self) -> bool {
         self.is_synced
     }
@@ -94,10 +107,18 @@ impl<D: Document> Board<D> {
         (self.is_caught_up, self.is_synced) = (false, false);
     }
 
-    pub fn note_own(&mut self, edits: &Edits, update: Bytes, spends: Option<BlobId>) {
+    /// `is_shown` says that the app has put the update in the document.
+    pub fn note_own<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        edits: &Edits,
+        update: Bytes,
+        spends: Option<BlobId>,
+        is_shown: bool,
+    ) {
         if let Some(full) = &mut self.full {
             full.content.premises.note_own(&full.content.kept, edits.first, &update);
-            full.content.note_own(edits, update);
+            full.content.note_own(core, edits, update, is_shown);
             spends.into_iter().for_each(|blob| full.content.replica.spend_on_echo(edits.first, blob));
         }
     }

@@ -12,7 +12,6 @@ use super::content::Content;
 use super::replica::{Pending, StreamKey};
 use crate::blob::{self, Availability, MAX_BLOB_BYTES};
 use crate::context::{Context, Core, Errand};
-use crate::document::apply_all;
 use crate::membership::Authority;
 use crate::outbox::{Cargo, Outbox};
 use crate::reading::cursor::{Cursor, Place};
@@ -70,7 +69,7 @@ impl Snapshot {
         pending.evidence.prune(&Cursor::at(covers.clone(), false), &unjudged);
         let releases = pending.spent.iter().rev().take(MAX_RELEASES).copied().collect();
         let streams = content.replica.streams.clone().into_iter().collect();
-        let snapshot = Snapshot { covers, streams, pending, state: content.document.encode_state()?.into() };
+        let snapshot = Snapshot { covers, streams, pending, state: content.state.encode().into() };
         let bytes = Bytes::from(encode(&(VERSION, &snapshot)));
         let blob =
             (bytes.len() <= MAX_BLOB_BYTES).then(|| outbox.push_snapshot(core, content.group, &bytes))?;
@@ -123,8 +122,7 @@ impl Snapshot {
         content.replica.pending.evidence.forget_found(is_unproven);
         let streams: Map<StreamKey, u64> = self.streams.iter().copied().collect();
         content.kept.unplace_left_out(&streams, &self.pending, is_unproven);
-        apply_all(&mut content.document, &[&self.state]);
-        content.note_applied(self.state);
+        content.add_and_store(core, self.state, false);
         content.replica.absorb(&self.streams, self.pending);
         cursor.skip_to(&reach);
         content.skipped.skip_to(&reach);

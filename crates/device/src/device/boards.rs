@@ -9,7 +9,7 @@ use crate::board::{Board, MAX_PRESENCE_STATE_BYTES};
 use crate::context::{Core, Standing};
 use crate::document::outline;
 use crate::rows::Table;
-use crate::{BoardStatus, Document, EditId, EditState, Edits, Error, Store};
+use crate::{BadUpdate, BoardState, BoardStatus, Document, EditId, EditState, Edits, Error, Store};
 
 /// A larger audience is better spread over all of a relay's gateways.
 const SMALL_GROUP_DEVICES: usize = 512;
@@ -61,6 +61,10 @@ impl<S: Store, D: Document> Device<S, D> {
         self.shown_board(group)?.document()
     }
 
+    pub fn board_state(&self, group: GroupId) -> Option<&BoardState> {
+        self.shown_board(group)?.state()
+    }
+
     /// Asks the relays afresh what they hold of an open board. [`Event::Synced`](crate::Event::Synced) follows.
     pub fn sync_board(&mut self, group: GroupId) {
         if let Some(board) = self.boards.get_mut(&group) {
@@ -96,24 +100,47 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// Takes an update that is already in the board's document, if the board is open. It leaves this turn.
-    /// After an error the board is rebuilt without it.
+    /// After an error the document is [reverted](Device::revert_document).
     pub fn submit_edit(&mut self, group: GroupId, update: Vec<u8>) -> Result<EditId, Error> {
         self.leave_backstage(group);
-        if let Err(error) = self.check_edit(group, &update) {
-            if let Some(board) = self.boards.get_mut(&group) {
-                board.taint();
-                self.core.context.rows.put(Table::Tainted.of_group(group), &());
-            }
-            self.rebuild_if_tainted(group);
-            return Err(error);
+        self.check_edit(group, &update).inspect_err(|_| self.revert_document(group))?;
+        Ok(self.take_edit(group, update.into(), true))
+    }
+
+    /// Takes an update from a document of the app's own. An open board must have all that it builds on, or
+    /// the edit would be saved and shown to nobody.
+    pub fn apply_edit(&mut self, group: GroupId, update: Vec<u8>) -> Result<EditId, Error> {
+        self.leave_backstage(group);
+        self.check_edit(group, &update)?;
+        if self.board_state(group).is_some_and(|state| state.supports(&update) == Ok(false)) {
+            return Err(BadUpdate("it builds on an edit that the board does not have".into()).into());
         }
-        let update = Bytes::from(update);
-        let (edits, blob) = self.outbox.push_edit(&mut self.core, group, update.clone());
-        match self.boards.get_mut(&group) {
-            Some(board) => board.note_own(&edits, update, blob),
-            None => self.hold_back_unchecked(group, edits.first),
-        }
-        Ok(edits.first)
+        Ok(self.take_edit(group, update.into(), false))
+    }
+
+    /// Fills an open board's document afresh, without any change that was not submitted.
+    pub fn revert_document(&mut self, group: GroupId) {
+        self.boards.get_mut(&group).into_iter().for_each(|board| board.show_afresh(&mut self.core));
+    }
+
+    /// Puts an update in an open board's state that is neither sent nor stored, as a bug might.
+    #[cfg(feature = "faults")]
+    pub fn spoil_board(&mut self, group: GroupId, update: Vec<u8>) {
+        self.boards.get_mut(&group).expect("the board is open").spoil(update.into());
+    }
+
+    /// Makes an open board keep, on every device, whatever is deleted from now on. `None` if it does already.
+    pub fn keep_history(&mut self, group: GroupId) -> Result<Option<EditId>, Error> {
+        let state = self.board_state(group).filter(|state| !state.keeps_history());
+        state.map(BoardState::start_of_history).map(|update| self.apply_edit(group, update)).transpose()
+    }
+
+    /// An open board as one update, with the own edits that were refused and any `others`.
+    pub fn export(&self, group: GroupId, others: &[&[u8]]) -> Result<Option<Vec<u8>>, Error> {
+        let refused = self.refused(group)?;
+        let refused: Vec<&[u8]> =
+            refused.iter().map(|(_, update)| &update[..]).chain(others.iter().copied()).collect();
+        Ok(self.board_state(group).map(|state| state.encode_with(&refused)))
     }
 
     /// The state of an edit that this device made. One that a crash took before it was stored is unknown.
@@ -181,7 +208,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.boards
             .get_mut(&group)
             .into_iter()
-            .for_each(|board| board.note_own(&edits, Bytes::new(), Some(blob)));
+            .for_each(|board| board.note_own(&mut self.core, &edits, Bytes::new(), Some(blob), true));
         Ok(edits.first)
     }
 
@@ -198,6 +225,15 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut seats = |group| membership.count_devices(context, group, SMALL_GROUP_DEVICES + 1);
         let small = only.filter(|group| (1..=SMALL_GROUP_DEVICES).contains(&seats(**group)));
         context.link.focus_on(small.map(|group| group.shard()), context.clock.now, &mut context.rng);
+    }
+
+    fn take_edit(&mut self, group: GroupId, update: Bytes, is_shown: bool) -> EditId {
+        let (edits, blob) = self.outbox.push_edit(&mut self.core, group, update.clone());
+        match self.boards.get_mut(&group) {
+            Some(board) => board.note_own(&mut self.core, &edits, update, blob, is_shown),
+            None => self.hold_back_unchecked(group, edits.first),
+        }
+        edits.first
     }
 
     fn check_edit(&self, group: GroupId, update: &[u8]) -> Result<(), Error> {

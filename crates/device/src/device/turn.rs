@@ -192,7 +192,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
         }
         self.subscriptions.advance(&mut self.core.context, topic);
-        self.outbox.advance::<S, D>(&mut self.core, topic, permit);
+        self.outbox.advance(&mut self.core, topic, permit);
     }
 
     fn attend_to_board(&mut self, group: GroupId) {

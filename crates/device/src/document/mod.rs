@@ -1,60 +1,99 @@
 //! The CRDT behind a board. Updates are in Yjs's version 1 encoding.
+//!
+//! A board is its updates, which [`BoardState`] holds and merges. A library's [`Document`] only shows them.
 
+mod block;
+mod digest;
+mod ids;
+mod json;
+#[cfg(feature = "yrs")]
+mod mending;
 #[cfg(feature = "yrs")]
 mod native;
 pub(crate) mod outline;
+mod pairs;
+mod pruning;
+mod reader;
+mod state;
+#[cfg(all(test, feature = "yrs"))]
+mod tests;
+mod union;
+mod writer;
+
+use bytes::Bytes;
 
 #[cfg(feature = "yrs")]
 pub use native::YrsDocument;
+pub use state::BoardState;
+pub(crate) use state::Comparison;
 
+/// Of arrays and objects within one value. The libraries recurse through them.
+const MAX_DEPTH: usize = 512;
+
+/// A view of a board, for the app. The device never reads anything back from it.
 pub trait Document {
+    /// Whether it can merge an edit in the middle of a surrogate pair. If not, it is given the board afresh,
+    /// with both halves replaced already.
+    const SPLITS_PAIRS: bool;
+
     /// A document of the device's own, which the app never sees.
     fn empty(client_id: u32) -> Self;
 
     /// Merges an update. Doing so twice changes nothing, and parts whose dependencies are missing wait.
     fn apply(&mut self, update: &[u8]) -> Result<(), BadUpdate>;
 
-    /// Whether some applied update is still waiting for a dependency.
-    fn is_missing_dependencies(&self) -> bool;
-
-    /// Whether `update` holds something that an applied update is waiting for.
-    fn supplies_missing(&self, update: &[u8]) -> bool;
-
-    /// The whole document as one update. Only called while no dependency is missing.
-    /// `None` if a malicious writer has spoilt it.
-    fn encode_state(&self) -> Option<Vec<u8>>;
-
-    /// Whether an empty document, given `updates` in order, would have the same insertions and deletions as this one.
-    fn is_rebuilt_by(&self, updates: &[&[u8]]) -> bool;
-
     /// Starts again from empty. Later local edits must use the new Yjs client id.
     fn reset(&mut self, client_id: u32);
-
-    /// One update with the effect of all of these.
-    fn merge_updates(updates: &[&[u8]]) -> Result<Vec<u8>, BadUpdate>;
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("not a valid Yjs update: {0}")]
 pub struct BadUpdate(pub String);
 
-/// Applies updates in order, skipping bad ones as every member does.
+impl From<&'static str> for BadUpdate {
+    fn from(reason: &'static str) -> BadUpdate {
+        BadUpdate(reason.into())
+    }
+}
+
+/// One update with the effect of all of these. It drops nothing.
+pub fn merge_updates<'a>(updates: impl IntoIterator<Item = &'a [u8]>) -> Result<Vec<u8>, BadUpdate> {
+    Ok(union::Union::of(updates)?.encode())
+}
+
+/// Adds updates to a board in order, skipping bad ones as every member does. Returns them for a document.
 ///
 /// A document reworks everything that is waiting each time it is given more, which is quadratic. So from
-/// the first missing dependency on, the rest go in as one update.
-pub(crate) fn apply_all<D: Document>(document: &mut D, updates: &[&[u8]]) {
-    let mut may_merge = true;
-    for (index, update) in updates.iter().enumerate().filter(|(_, update)| !update.is_empty()) {
-        if may_merge && updates.len() - index > 4 && document.is_missing_dependencies() {
-            let rest: Vec<&[u8]> =
-                updates[index..].iter().copied().filter(|update| !update.is_empty()).collect();
-            if D::merge_updates(&rest).and_then(|merged| document.apply(&merged)).is_ok() {
-                return;
-            }
-            may_merge = false;
+/// the first missing dependency on, the rest may go in as one update.
+pub(crate) fn add_all(state: &mut BoardState, updates: impl IntoIterator<Item = Bytes>) -> Added {
+    let mut added = Added { in_turn: Vec::new(), waiting: Vec::new() };
+    for update in updates.into_iter().filter(|update| !update.is_empty()) {
+        let may_wait = !added.waiting.is_empty() || state.is_missing_dependencies();
+        match state.add(update.clone()) {
+            Ok(()) if may_wait => added.waiting.push(update),
+            Ok(()) => added.in_turn.push(update),
+            Err(error) => tracing::warn!(%error, "skipped an edit"),
         }
-        if let Err(error) = document.apply(update) {
-            tracing::warn!(%error, "skipped an edit");
+    }
+    added
+}
+
+pub(crate) struct Added {
+    in_turn: Vec<Bytes>,
+    waiting: Vec<Bytes>,
+}
+
+impl Added {
+    /// Returns whether the document took them all.
+    pub fn show(&self, document: &mut impl Document) -> bool {
+        let mut show = |update: &[u8]| {
+            document.apply(update).inspect_err(|error| tracing::warn!(%error, "cannot show an edit")).is_ok()
+        };
+        let mut failures = self.in_turn.iter().filter(|update| !show(update)).count();
+        let waiting = || self.waiting.iter().map(|update| &update[..]);
+        if self.waiting.len() <= 4 || !merge_updates(waiting()).is_ok_and(|merged| show(&merged)) {
+            failures += waiting().filter(|update| !show(update)).count();
         }
+        failures == 0
     }
 }

@@ -24,7 +24,7 @@ use crate::context::{Context, Core, Standing};
 use crate::membership::Host;
 use crate::rows::Table;
 use crate::sealing::PLAINTEXT_BYTES;
-use crate::{Document, EditId, Edits, Event, Store, blob};
+use crate::{EditId, Edits, Event, Store, blob};
 
 /// Unsaved bytes in flight for one topic.
 const WINDOW_BYTES: usize = 1 << 20;
@@ -250,7 +250,7 @@ impl Outbox {
         self.uploads.keys().for_each(|topic| context.agenda.touch(*topic));
     }
 
-    pub fn advance<S: Store, D: Document>(&mut self, core: &mut Core<S>, topic: Topic, permit: Permit) {
+    pub fn advance<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, permit: Permit) {
         if !self.has_entries(topic) && permit.missing.is_empty() {
             return self.tidy(core, topic);
         }
@@ -275,7 +275,7 @@ impl Outbox {
                 if key.is_some() {
                     queue.hand_in(&mut core.context, &permit.missing);
                     if (queue.has_backlog || queue.has_burst()) && core.context.config.merge_backlog {
-                        queue.merge_backlog::<D>();
+                        queue.merge_backlog();
                     }
                 }
                 // A writer's pass on a board begins with what it hands in, so even notices wait for that.

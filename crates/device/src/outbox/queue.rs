@@ -15,7 +15,7 @@ use crate::context::{Context, Core};
 use crate::membership::{ContentKey, Host};
 use crate::rows::{Table, Ticket};
 use crate::sealing::PLAINTEXT_BYTES;
-use crate::{Document, EditId, EditState, Edits, Event, Store};
+use crate::{EditId, EditState, Edits, Event, Store, merge_updates};
 
 const PROBE_AFTER: Duration = Duration::from_millis(800);
 const RESEND_AFTER: Duration = Duration::from_secs(2);
@@ -268,7 +268,7 @@ impl Queue {
     }
 
     /// Merges runs of edits that have never been sealed. Each keeps its id, and its own row.
-    pub fn merge_backlog<D: Document>(&mut self) {
+    pub fn merge_backlog(&mut self) {
         let first = self
             .entries
             .iter()
@@ -290,7 +290,7 @@ impl Queue {
                     (merged.count, last) = (merged.count + edits.count, (next.rows.end, next.ticket));
                 }
                 if updates.len() > 1
-                    && let Ok(union) = D::merge_updates(&updates)
+                    && let Ok(union) = merge_updates(updates.iter().copied())
                     && union.len() <= PLAINTEXT_BYTES
                 {
                     backlog.drain(..updates.len() - 1);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tessellate_device::{Document, EditId, EditState, YrsDocument};
+use tessellate_device::{EditId, EditState, YrsDocument};
 use tessellate_wire::codec::decode_first;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::log::Records;

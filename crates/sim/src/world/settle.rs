@@ -1,7 +1,7 @@
 //! What must come true once faults stop.
 
+use tessellate_device::EditState;
 use tessellate_device::membership::{Authority, Status};
-use tessellate_device::{Document, EditState};
 use tessellate_wire::log::LogId;
 use tessellate_wire::{GroupId, RelayId, Topic};
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tessellate_device::Document;
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::Head;

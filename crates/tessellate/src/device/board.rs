@@ -4,8 +4,7 @@ use clap::Subcommand;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tessellate_sdk::yrs::types::ToJson;
-use tessellate_sdk::yrs::updates::decoder::Decode;
-use tessellate_sdk::yrs::{Doc, Map, ReadTxn, StateVector, Transact, TransactionMut, Update, WriteTxn};
+use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
 use tessellate_sdk::{Board, Error, Event, GroupId, MembershipEvent};
 
 use super::output::{self, Format};
@@ -132,12 +131,5 @@ async fn watch(session: &Session, group: GroupId) -> anyhow::Result<()> {
 }
 
 fn export(board: &Board) -> anyhow::Result<()> {
-    let state = board.read(|document| document.encode_diff_v1(&StateVector::default()))?;
-    let copy = Doc::new();
-    let mut copy = copy.transact_mut();
-    copy.get_or_insert_map(MAP);
-    for update in [state].into_iter().chain(board.refused_edits()?.into_iter().map(|(_, update)| update)) {
-        copy.apply_update(Update::decode_v1(&update)?)?;
-    }
-    output::line(Value::Object(entries(&copy, MAP)?))
+    output::line(Value::Object(board.read_with_refused(|document| entries(document, MAP))??))
 }

@@ -103,8 +103,10 @@ async fn a_wrong_snapshot_is_not_confirmed_and_a_later_one_is() {
     let (board, group) = (&admin[0].1, admin[0].1.group().id());
     write(board, "early", 20).await;
     await_sync(&faulty, group);
-    // Its document loses its contents behind the device's back, and only it takes snapshots.
-    faulty.lock().core.document(group).unwrap().edit(|edit| edit.get_or_insert_map("board").clear(edit));
+    // Its copy of the board loses its contents, and only it takes snapshots.
+    let ((), clearing) =
+        faulty.lock().core.document(group).unwrap().edit(|edit| edit.get_or_insert_map("board").clear(edit));
+    faulty.lock().core.spoil_board(group, clearing.unwrap());
     checker.lock().incoming = Box::new(|message| !asks_for_snapshot(message));
     let notices = count_notices(&checker);
 

@@ -2,58 +2,54 @@
 
 import * as decoding from 'lib0/decoding';
 import * as encoding from 'lib0/encoding';
-import * as Y from 'yjs';
 
-import { encodeState } from '../codec.js';
-import type { FromView, ToView, ViewState } from '../protocol.js';
+import { type FromView, type ToView, type ViewState, messageOf } from '../protocol.js';
 import type { BoardId, SaveState, UserId } from '../types.js';
-import type { BoardEvent, BoardStatus } from './core.js';
+import { type BoardEvent, type BoardStatus, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
-import { Replica, mergeUpdates } from './replica.js';
 
 /** Pages get updates at the end of a turn, or once this much has gathered. */
 const FORWARD_BYTES = 128 << 10;
 
 type Send = (message: ToView) => void;
 
+type Edit = FromView & { type: 'edit' | 'catch-up'; keepsHistory?: boolean };
+
 interface View {
+  id: string;
   send: Send;
   unsent: Uint8Array[];
   unsentBytes: number;
   /** The view's last edit that the core has taken, and the last that is on disk. */
   taken: number;
   stored: number;
+  /** An edit built on something that the board lacks, so the page has been asked for all that it has. */
+  owesCatchUp?: boolean;
+  /** Its document holds an edit that is past a limit. */
+  isRefused?: boolean;
   presence?: Uint8Array;
   told?: ViewState;
 }
 
 export class OpenBoard {
   readonly views = new Map<string, View>();
-  private readonly replica = new Replica((update, source) => this.forward(update, source));
   private isLoaded = false;
-  private hasRefused: boolean;
+  private hasRefused = false;
+  /** The view whose edit is going into the board. */
+  private author: View | undefined;
 
   constructor(
     private readonly driver: Driver,
     readonly id: BoardId,
-  ) {
-    this.hasRefused = this.refusedEdits().length > 0;
-  }
+  ) {}
 
   addView(id: string, stateVector: Uint8Array, send: Send): void {
-    const view: View = { send, unsent: [], unsentBytes: 0, taken: 0, stored: 0 };
+    const view: View = { id, send, unsent: [], unsentBytes: 0, taken: 0, stored: 0 };
     this.views.set(id, view);
     // The first view gets the stored updates as they are loaded.
-    if (this.isLoaded) view.unsent.push(encodeState(this.replica.doc, stateVector));
+    if (this.isLoaded) view.unsent.push(this.driver.core.encodeSince(this.id, stateVector));
     this.load();
-    const state = (view.told = this.stateOf(view, this.status()));
-    send({
-      type: 'opened',
-      view: id,
-      updates: takeUnsent(view),
-      stateVector: Y.encodeStateVector(this.replica.doc),
-      state,
-    });
+    this.sendOpened(view);
   }
 
   receive(message: FromView): void {
@@ -62,8 +58,9 @@ export class OpenBoard {
     if (message.type === 'presence') {
       this.setPresence(view, message.update);
     } else if (message.type === 'edit' || message.type === 'catch-up') {
-      const { update, sequence } = message;
-      if (message.type === 'edit' || !this.replica.contains(update)) this.submit(update, message.view);
+      const { sequence } = message;
+      this.take(view, message);
+      if (view.owesCatchUp && !view.isRefused) return;
       view.taken = sequence;
       void this.driver.durable().then(() => {
         view.stored = sequence;
@@ -96,7 +93,7 @@ export class OpenBoard {
 
   export(): Uint8Array {
     this.load();
-    return mergeUpdates([this.replica.encodeState(), ...this.refusedEdits()]);
+    return this.driver.core.exportBoard(this.id, this.driver.disk.lateEdits(this.id));
   }
 
   close(): void {
@@ -104,13 +101,22 @@ export class OpenBoard {
   }
 
   private load(): void {
-    if (!this.isLoaded) this.driver.act((core) => core.openBoard(this.id, this.replica));
+    if (this.isLoaded) return;
+    this.driver.act((core) => core.openBoard(this.id, (update) => this.forward(update)));
     this.isLoaded = true;
+    this.hasRefused = this.lacksRefusedEdits();
   }
 
-  private forward(update: Uint8Array, source: string | undefined): void {
+  /** A page that may write answers with a catch-up. */
+  private sendOpened(view: View): void {
+    const state = (view.told = this.stateOf(view, this.status()));
+    const stateVector = this.driver.core.stateVector(this.id);
+    view.send({ type: 'opened', view: view.id, updates: takeUnsent(view), stateVector, state });
+  }
+
+  private forward(update: Uint8Array): void {
     for (const [id, view] of this.views) {
-      if (id === source) continue;
+      if (view === this.author) continue;
       view.unsent.push(update);
       view.unsentBytes += update.length;
       if (view.unsentBytes > FORWARD_BYTES)
@@ -118,14 +124,42 @@ export class OpenBoard {
     }
   }
 
-  private submit(update: Uint8Array, view: string): void {
-    if (this.driver.core.isWritable(this.id)) {
-      this.replica.apply(update, view);
-      this.driver.act((core) => core.submitEdit(this.id, update));
-    } else {
-      this.driver.disk.keepLateEdit(this.id, update);
-      this.hasRefused = true;
+  /** Gives an edit to the core, or else keeps it for export. */
+  private take(view: View, edit: Edit): void {
+    const { core } = this.driver;
+    const [isCatchUp, isWritable] = [edit.type === 'catch-up', core.isWritable(this.id)];
+    view.owesCatchUp &&= !isCatchUp;
+    try {
+      if (edit.type === 'catch-up' && edit.keepsHistory && isWritable)
+        this.driver.act((core) => core.keepHistory(this.id));
+      const update = isCatchUp ? core.newsIn(this.id, edit.update) : edit.update;
+      if (update && !isWritable) return this.keepForExport(update);
+      if (update && !core.supports(this.id, update)) return this.askToCatchUp(view, edit);
+      this.author = view;
+      if (update) this.driver.act((core) => core.applyEdit(this.id, update));
+      view.isRefused &&= !isCatchUp;
+    } catch (error) {
+      rethrowTrap(error);
+      // The edits that make up this catch-up have been kept one by one.
+      if (view.isRefused && isCatchUp) return;
+      this.keepForExport(edit.update);
+      view.isRefused = true;
+      view.send({ type: 'error', view: view.id, reason: messageOf(error) });
+    } finally {
+      this.author = undefined;
     }
+  }
+
+  /** That succeeds unless the document still holds what was refused. */
+  private askToCatchUp(view: View, edit: Edit): void {
+    if (view.isRefused) this.keepForExport(edit.update);
+    if (!view.owesCatchUp) this.sendOpened(view);
+    view.owesCatchUp = true;
+  }
+
+  private keepForExport(update: Uint8Array): void {
+    this.driver.disk.keepLateEdit(this.id, update);
+    this.hasRefused = true;
   }
 
   /** A device has one presence state, so it holds the awareness update of every view. */
@@ -145,17 +179,28 @@ export class OpenBoard {
     }
   }
 
-  private refusedEdits(): Uint8Array[] {
-    return [...this.driver.core.refusedEdits(this.id), ...this.driver.disk.lateEdits(this.id)];
+  /** A refused edit may have gone out since, or another member may have made the same change. */
+  private lacksRefusedEdits(): boolean {
+    const { core, disk } = this.driver;
+    if (!core.hasRefusedEdits(this.id) && disk.lateEdits(this.id).length === 0) return false;
+    try {
+      return core.newsIn(this.id, this.export()) !== undefined;
+    } catch (error) {
+      rethrowTrap(error);
+      return true;
+    }
   }
 
   private status(): BoardStatus {
     return this.driver.core.boardStatus(this.id) as BoardStatus;
   }
 
-  private stateOf({ taken, stored, told }: View, { synced, writable, unsaved }: BoardStatus): ViewState {
+  private stateOf(
+    { taken, stored, told, isRefused }: View,
+    { synced, writable, unsaved }: BoardStatus,
+  ): ViewState {
     const state = (saveState: SaveState, through: number) => ({ synced, writable, saveState, through });
-    if (this.hasRefused && !writable) return state('refused', stored);
+    if (isRefused || (this.hasRefused && !writable)) return state('refused', stored);
     if (unsaved === 0) return state('saved', taken);
     // A page that is ahead of the disk knows that it is saving, and every message costs its main thread.
     return stored < taken && told ? state(told.saveState, told.through) : state('local', stored);

@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use tessellate_device::membership::Role;
-use tessellate_device::{Event, Store};
-use tessellate_sim::{Fate, Message, Place, World, ms, relay};
+use tessellate_device::{Event, Store, YrsDocument};
+use tessellate_sim::{Dev, Fate, Message, Place, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::record::{Record, SnapshotNotice};
-use tessellate_wire::{Topic, decode};
+use tessellate_wire::{GroupId, Topic, decode};
+use yrs::{Map, WriteTxn};
 
 use super::{
     absent_viewer, ask_for_snapshot, ask_to_confirm, await_trim, is_notice, notices_from, open_from_snapshot,
@@ -39,26 +40,56 @@ fn a_saved_edit_that_the_snapshots_taker_has_not_seen_outlives_trimming() {
     assert_eq!(world.board(newcomer, group).len(), 41);
 }
 
-#[test]
-fn a_snapshot_that_has_lost_what_it_covers_is_never_confirmed() {
+/// Ann's copy of the board goes wrong, and her cursor still covers what it has lost. Returns how many snapshots
+/// she proposes, how many Bob confirms, and how many records are trimmed.
+fn snapshot_after(spoil: fn(&mut World, [Dev; 2], GroupId)) -> (usize, usize, u64) {
     let mut world = world(2, 5000);
     let ([ann, bob], group) = team(&mut world);
     write(&mut world, bob, group, 5);
     await_key(&mut world, ann, group, "d1 4");
-    // Ann's document loses its contents behind her device's back, and its cursor still covers them.
-    world.act(ann, |core| {
-        core.document(group).unwrap().edit(|transaction| {
-            use yrs::{Map, WriteTxn};
-            transaction.get_or_insert_map("map").clear(transaction);
-        })
-    });
+    spoil(&mut world, [ann, bob], group);
+    world.run_for(Duration::from_secs(3));
     let proposals = meter(&mut world, notices_from(ann));
     let confirmations = meter(&mut world, notices_from(bob));
     ask_for_snapshot(&mut world, ann, 0, group);
     world.run_for(Duration::from_secs(3));
     ask_to_confirm(&mut world, bob, 1, group);
     world.run_for(Duration::from_secs(60));
-    assert_eq!((proposals.get(), confirmations.get(), trimmed(&mut world, group).1), (1, 0, 0));
+    (proposals.get(), confirmations.get(), trimmed(&mut world, group).1)
+}
+
+#[test]
+fn a_snapshot_that_has_lost_what_it_covers_is_never_confirmed() {
+    let outcome = snapshot_after(|world, [ann, _], group| {
+        world.act(ann, |core| {
+            let ((), clearing) =
+                core.document(group).unwrap().edit(|edit| edit.get_or_insert_map("map").clear(edit));
+            core.spoil_board(group, clearing.unwrap());
+        })
+    });
+    assert_eq!(outcome, (1, 0, 0));
+}
+
+#[test]
+fn a_snapshot_with_another_value_under_the_same_id_is_never_confirmed() {
+    let outcome = snapshot_after(|world, devices, group| {
+        for (device, value) in devices.into_iter().zip(["wrong", "right"]) {
+            let (_, update) =
+                YrsDocument::new(7).edit(|edit| edit.get_or_insert_map("other").insert(edit, "key", value));
+            world.act(device, |core| core.spoil_board(group, update.unwrap()));
+        }
+    });
+    assert_eq!(outcome, (1, 0, 0));
+}
+
+#[test]
+fn what_happens_to_a_document_behind_the_devices_back_is_in_no_snapshot() {
+    let (proposals, confirmations, records) = snapshot_after(|world, [ann, _], group| {
+        world.act(ann, |core| {
+            _ = core.document(group).unwrap().edit(|edit| edit.get_or_insert_map("map").clear(edit))
+        })
+    });
+    assert!(proposals == 1 && confirmations > 0 && records == 5);
 }
 
 #[test]

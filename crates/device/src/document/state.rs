@@ -1,0 +1,197 @@
+//! A board as the updates that make it up. All that a device stores, publishes or exports is made from these.
+
+use bytes::Bytes;
+use tessellate_wire::Set;
+
+use super::BadUpdate;
+use super::block::Detail;
+use super::ids::{Id, IdSet, Ids};
+use super::outline::{Part, outline};
+use super::pairs::Pairs;
+use super::reader::Reader;
+use super::union::Union;
+use super::writer::Writer;
+
+#[derive(Default)]
+pub struct BoardState {
+    /// Each has been checked.
+    updates: Vec<Bytes>,
+    held: IdSet,
+    /// What the updates refer to and none of them inserts.
+    missing: IdSet,
+    /// The clients with a gap in their ids. Yjs shows nothing of a client past one.
+    broken: Set<u64>,
+    pairs: Pairs,
+    /// Since the last call of [`BoardState::take_split`].
+    has_split_pair: bool,
+    keeps_history: bool,
+}
+
+/// Of another device's account of a board.
+#[derive(Debug, PartialEq)]
+pub(crate) enum Comparison {
+    Same,
+    /// It lacks this update: deletions, history or the filling of a gap, which no record may hold any more.
+    Lacks(Vec<u8>),
+    Differs,
+}
+
+struct Outline {
+    inserted: Vec<Ids>,
+    referred_to: Vec<Ids>,
+    keeps_history: bool,
+}
+
+impl BoardState {
+    /// Adding an update twice changes nothing, and neither does the order.
+    pub fn add(&mut self, update: Bytes) -> Result<(), BadUpdate> {
+        let outline = Outline::of(&update)?;
+        self.has_split_pair |= self.pairs.note(&update, &self.missing);
+        for ids in outline.inserted {
+            self.held.insert(ids);
+            self.missing.remove(ids);
+            let later = Ids { start: self.held.unbroken(ids.client), end: u32::MAX, ..ids };
+            _ = if self.held.overlaps(later) {
+                self.broken.insert(ids.client)
+            } else {
+                self.broken.remove(&ids.client)
+            };
+        }
+        for ids in outline.referred_to.into_iter().filter(|ids| ids.end > self.held.unbroken(ids.client)) {
+            self.held
+                .pieces(ids)
+                .filter(|(_, is_held)| !is_held)
+                .for_each(|(ids, _)| self.missing.insert(ids));
+        }
+        self.keeps_history |= outline.keeps_history;
+        self.updates.push(update);
+        Ok(())
+    }
+
+    /// Whether the updates that were added since the last call may have split a surrogate pair.
+    pub(crate) fn take_split(&mut self) -> bool {
+        std::mem::take(&mut self.has_split_pair)
+    }
+
+    /// Whether something waits for an update that has not come.
+    pub fn is_missing_dependencies(&self) -> bool {
+        !self.missing.is_empty() || !self.broken.is_empty()
+    }
+
+    /// Whether it holds all that it refers to. A gap alone may stay for good, since release 0.3 skipped some updates.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.missing.is_empty()
+    }
+
+    /// Whether `update` holds something that is waited for.
+    pub(crate) fn supplies_missing(&self, update: &[u8]) -> bool {
+        let inserted = Outline::of(update).map(|outline| outline.inserted).unwrap_or_default();
+        inserted.into_iter().any(|ids| {
+            let next = Id { client: ids.client, clock: self.held.unbroken(ids.client) };
+            self.missing.overlaps(ids) || (self.broken.contains(&ids.client) && ids.overlaps(&next.into()))
+        })
+    }
+
+    /// Whether the board has all that `update` builds on, its author's earlier edits included.
+    pub fn supports(&self, update: &[u8]) -> Result<bool, BadUpdate> {
+        let outline = Outline::of(update)?;
+        let own: IdSet = outline.inserted.into_iter().collect();
+        let earlier = own.runs().map(|ids| Ids { start: ids.start.saturating_sub(1), end: ids.start, ..ids });
+        let pieces = outline.referred_to.into_iter().chain(earlier).flat_map(|ids| self.held.pieces(ids));
+        Ok(pieces.filter(|(_, is_held)| !is_held).all(|(ids, _)| own.includes(ids)))
+    }
+
+    /// The whole board as one update. It depends only on what the updates say, not on their order or grouping.
+    pub fn encode(&self) -> Vec<u8> {
+        self.pruned_with(&[]).encode()
+    }
+
+    /// The same with edits that the board did not take, as far as they can be read.
+    pub fn encode_with(&self, refused: &[&[u8]]) -> Vec<u8> {
+        let is_readable = |update: &&[u8]| Reader::new(update).update(drop).is_ok();
+        self.pruned_with(&refused.iter().copied().filter(is_readable).collect::<Vec<_>>()).encode()
+    }
+
+    /// What a document with this Yjs state vector may lack.
+    pub fn encode_since(&self, state_vector: &[u8]) -> Result<Vec<u8>, BadUpdate> {
+        let mut union = self.pruned_with(&[]);
+        union.remove_blocks(&Reader::new(state_vector).state_vector()?.into_iter().collect());
+        Ok(union.encode())
+    }
+
+    pub fn state_vector(&self) -> Vec<u8> {
+        let ends: Vec<Ids> = self.held.runs().filter(|ids| ids.start == 0).collect();
+        let mut writer = Writer::default();
+        writer.count(ends.len());
+        ends.iter().for_each(|ids| writer.id(Id { client: ids.client, clock: ids.end }));
+        writer.0
+    }
+
+    /// The part of `update` that would change the board, if any.
+    pub fn news_in(&self, update: &[u8]) -> Result<Option<Vec<u8>>, BadUpdate> {
+        let outline = Outline::of(update)?;
+        if outline.inserted.is_empty() && outline.referred_to.is_empty() && !outline.keeps_history {
+            return Ok(None);
+        }
+        let news = self.pruned_with(&[update]).beyond(&self.pruned_with(&[]));
+        Ok((!news.is_empty()).then(|| news.encode()))
+    }
+
+    pub fn keeps_history(&self) -> bool {
+        self.keeps_history
+    }
+
+    /// An update after which the board keeps whatever else is deleted.
+    pub(crate) fn start_of_history(&self) -> Vec<u8> {
+        Union { forgotten: Some(self.pruned_with(&[]).deleted), ..Union::default() }.encode()
+    }
+
+    /// Replaces the updates by one, without deleted content, and returns that.
+    pub(crate) fn fold(&mut self) -> Bytes {
+        let folded = Bytes::from(self.encode());
+        self.updates = vec![folded.clone()];
+        folded
+    }
+
+    pub(crate) fn updates(&self) -> &[Bytes] {
+        &self.updates
+    }
+
+    /// `theirs` may have history that this device dropped before it heard that the board keeps it.
+    pub(crate) fn compare(&self, theirs: &BoardState) -> Comparison {
+        let updates: Vec<&[u8]> = theirs.updates.iter().map(|update| &update[..]).collect();
+        let (other, own) = (theirs.pruned_with(&[]), self.pruned_with(&[]));
+        if !theirs.held.difference(&self.held).is_empty()
+            || !other.deleted.difference(&own.deleted).is_empty()
+        {
+            return Comparison::Differs;
+        }
+        let both = if theirs.keeps_history { self.pruned_with(&updates) } else { own };
+        if both.digest() == other.digest() {
+            return Comparison::Same;
+        }
+        let surplus = both.beyond(&other);
+        let is_held = |ids: Ids| theirs.held.includes(ids) || theirs.broken.contains(&ids.client);
+        match !surplus.is_empty() && surplus.ids(Detail::Length).runs().all(is_held) {
+            true => Comparison::Lacks(surplus.encode()),
+            false => Comparison::Differs,
+        }
+    }
+
+    fn pruned_with<'a>(&'a self, readable: &[&'a [u8]]) -> Union<'a> {
+        let updates = self.updates.iter().map(|update| &update[..]).chain(readable.iter().copied());
+        Union::of(updates).expect("they have been read before").pruned()
+    }
+}
+
+impl Outline {
+    fn of(update: &[u8]) -> Result<Outline, BadUpdate> {
+        let mut parts = Outline { inserted: Vec::new(), referred_to: Vec::new(), keeps_history: false };
+        outline(update, |part| match part {
+            Part::Inserts(ids) => parts.inserted.push(ids),
+            Part::RefersTo(ids) => parts.referred_to.push(ids),
+            Part::KeepsHistory => parts.keeps_history = true,
+        })?;
+        Ok(parts)
+    }
+}

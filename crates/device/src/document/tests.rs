@@ -1,0 +1,271 @@
+use bytes::Bytes;
+use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
+use tessellate_wire::Rng;
+use yrs::types::ToJson;
+use yrs::{
+    Any, Array, ClientID, Doc, GetString, Map, MapPrelim, MapRef, OffsetKind, Options, Out, ReadTxn,
+    StateVector, Text, TextPrelim, Transact, TransactionMut, WriteTxn, XmlFragment,
+};
+
+use super::*;
+
+fn set(document: &YrsDocument, key: &str, value: impl Into<Any>) -> Vec<u8> {
+    document.edit(|edit| edit.get_or_insert_map("map").insert(edit, key, value.into())).1.unwrap()
+}
+
+fn state_of(updates: &[&[u8]]) -> BoardState {
+    let mut state = BoardState::default();
+    updates.iter().for_each(|update| state.add(Bytes::copy_from_slice(update)).unwrap());
+    state
+}
+
+fn view_of(update: &[u8]) -> YrsDocument {
+    let mut view = YrsDocument::new(99);
+    view.apply(update).unwrap();
+    view
+}
+
+fn shown(doc: &Doc) -> [Any; 3] {
+    let (map, list, text) =
+        (doc.get_or_insert_map("map"), doc.get_or_insert_array("list"), doc.get_or_insert_text("text"));
+    let transaction = doc.transact();
+    [map.to_json(&transaction), list.to_json(&transaction), text.get_string(&transaction).into()]
+}
+
+fn has(update: &[u8], part: &[u8]) -> bool {
+    update.windows(part.len()).any(|window| window == part)
+}
+
+/// Client 7's first block, which begins the root type `name`.
+fn first_block(kind: u8, name: &str, content: &[u8]) -> Vec<u8> {
+    [&[1, 1, 7, 0, kind, 1, name.len() as u8], name.as_bytes(), content, &[0]].concat()
+}
+
+fn with_length(text: &str) -> Vec<u8> {
+    let mut writer = writer::Writer::default();
+    writer.text(text);
+    writer.0
+}
+
+fn edit_at_random(edit: &mut TransactionMut, rng: &mut Rng) {
+    let (mut map, list, text) =
+        (edit.get_or_insert_map("map"), edit.get_or_insert_array("list"), edit.get_or_insert_text("text"));
+    while let Some(inner) =
+        map.get(edit, "inner").and_then(|inner| inner.cast::<MapRef>().ok()).filter(|_| rng.random())
+    {
+        map = inner;
+    }
+    let (key, value) = (["a", "b", "inner"][rng.random_range(0..3)], rng.random_range(0..1000));
+    let (letters, items) = (text.len(edit), list.len(edit));
+    match rng.random_range(0..9) {
+        0 | 1 => _ = map.insert(edit, key, value),
+        2 => _ = map.insert(edit, "inner", MapPrelim::from([("a", value)])),
+        3 => _ = map.remove(edit, key),
+        4 => list.insert_range(edit, rng.random_range(0..=items), [value, value + 1, value + 2]),
+        5 if items > 0 => list.remove(edit, rng.random_range(0..items)),
+        6 if letters > 1 => text.remove_range(edit, rng.random_range(0..letters - 1), 2),
+        7 => _ = map.insert(edit, key, TextPrelim::new("nested")),
+        _ => text.insert(edit, rng.random_range(0..=letters), "a😀é😀"),
+    }
+}
+
+/// Three writers edit side by side. Now and then one gets all that another has, encoded by that one's library.
+/// Returns the edits, those copies, and a writer that has everything.
+fn history(rng: &mut Rng) -> (Vec<Vec<u8>>, Vec<Vec<u8>>, Doc) {
+    let writers = [1, 2, 3].map(|client| {
+        let options = Options::with_guid_and_client_id("board".into(), ClientID::new(client));
+        Doc::with_options(Options { offset_kind: OffsetKind::Utf16, ..options })
+    });
+    let (mut edits, mut copies) = (Vec::new(), Vec::new());
+    let mut pass_on = |from: &Doc, to: &Doc| {
+        let copy = from.transact().encode_diff_v1(&StateVector::default());
+        to.transact_mut().apply_update(mending::decode(&copy).unwrap()).unwrap();
+        copies.push(copy);
+    };
+    for _ in 0..40 {
+        let (author, other) = (&writers[rng.random_range(0..3)], &writers[rng.random_range(0..3)]);
+        if rng.random_ratio(1, 3) {
+            pass_on(other, author);
+        }
+        let mut edit = author.transact_mut();
+        edit_at_random(&mut edit, rng);
+        edits.push(edit.encode_update_v1());
+    }
+    let [first, others @ ..] = writers;
+    others.iter().for_each(|other| pass_on(other, &first));
+    (edits, copies, first)
+}
+
+/// Republishing puts part of one writer's updates in another's stream, so they come in any order.
+#[test]
+fn updates_in_any_order_and_grouping_give_one_state_and_one_document() {
+    for seed in 0..2000 {
+        let mut rng = Rng::seed_from_u64(seed);
+        let (mut edits, _, writer) = history(&mut rng);
+        let in_order = state_of(&edits.iter().map(Vec::as_slice).collect::<Vec<_>>()).encode();
+        let start = rng.random_range(0..30);
+        edits.push(merge_updates(edits[start..start + 10].iter().map(Vec::as_slice)).unwrap());
+        edits.shuffle(&mut rng);
+        let (mut state, mut view) = (BoardState::default(), YrsDocument::new(4));
+        for chunk in edits.chunks(rng.random_range(1..13)) {
+            let added = add_all(&mut state, chunk.iter().cloned().map(Bytes::from));
+            match state.take_split() {
+                true => view = view_of(&state.encode()),
+                false => assert!(added.show(&mut view), "seed {seed}"),
+            }
+            if rng.random() {
+                state.fold();
+            }
+        }
+        assert!(!state.is_missing_dependencies() && !view.is_missing_dependencies(), "seed {seed}");
+        assert_eq!(state.encode(), in_order, "seed {seed}");
+        assert_eq!(shown(view.doc()), shown(&writer), "seed {seed}");
+        let text = view.doc().get_or_insert_text("text");
+        assert_eq!(
+            text.len(&view.doc().transact()) as usize,
+            shown(&writer)[2].to_string().len(),
+            "seed {seed}"
+        );
+        assert_eq!(shown(view_of(&in_order).doc()), shown(&writer), "seed {seed}");
+    }
+}
+
+/// Those of release 0.3 are such copies. The library has deleted and dropped just what pruning does.
+#[test]
+fn a_librarys_copy_of_a_board_is_the_same_board() {
+    for seed in 0..2000 {
+        let (edits, copies, writer) = history(&mut Rng::seed_from_u64(seed));
+        let state = state_of(&edits.iter().map(Vec::as_slice).collect::<Vec<_>>());
+        let copy = writer.transact().encode_diff_v1(&StateVector::default());
+        assert_eq!(state.compare(&state_of(&[&copy])), Comparison::Same, "seed {seed}");
+        assert_eq!(state_of(&[&copy]).compare(&state), Comparison::Same, "seed {seed}");
+        assert!(state.encode().len() <= copy.len(), "seed {seed}");
+        assert!(copies.iter().all(|copy| state.news_in(copy) == Ok(None)), "seed {seed}");
+    }
+}
+
+#[test]
+fn only_every_insertion_deletion_and_value_makes_the_same_board() {
+    let document = YrsDocument::new(1);
+    let (first, second) = (set(&document, "a", 1), set(&document, "b", 1));
+    let removal = document.edit(|edit| edit.get_or_insert_map("map").remove(edit, "a")).1.unwrap();
+    let foreign = set(&YrsDocument::new(2), "c", 1);
+    let forger = YrsDocument::new(1);
+    let [_, forged] = ["a", "b"].map(|key| set(&forger, key, 2));
+    let state = state_of(&[&first, &second, &removal]);
+    let compare = |updates: &[&[u8]]| state.compare(&state_of(updates));
+    assert_eq!(compare(&[&removal, &second, &first]), Comparison::Same);
+    assert_eq!(compare(&[&state.encode()]), Comparison::Same);
+    assert_eq!(compare(&[&first, &removal]), Comparison::Differs);
+    assert_eq!(compare(&[&first, &forged, &removal]), Comparison::Differs);
+    assert_eq!(compare(&[&first, &second, &removal, &foreign]), Comparison::Differs);
+    assert_eq!(state_of(&[&first, &second]).compare(&state), Comparison::Differs);
+    assert_eq!(compare(&[&first, &second]), Comparison::Lacks(removal.clone()));
+    assert!(matches!(compare(&[&second, &removal]), Comparison::Lacks(_)));
+}
+
+#[test]
+fn only_the_update_that_is_built_on_supplies_what_is_missing() {
+    let (author, mut builder) = (YrsDocument::new(1), YrsDocument::new(2));
+    let (base, unrelated) = (set(&author, "a", 1), set(&YrsDocument::new(4), "b", 1));
+    builder.apply(&base).unwrap();
+    let (built, later) = (set(&builder, "a", 1), set(&author, "later", 1));
+    for waiting in [&built, &later] {
+        assert_eq!(BoardState::default().supports(waiting), Ok(false));
+        let mut state = state_of(&[waiting]);
+        assert!(state.is_missing_dependencies() && state.supplies_missing(&base));
+        assert!(!state.supplies_missing(&unrelated) && !state.supplies_missing(&later));
+        state.add(base.clone().into()).unwrap();
+        assert!(!state.is_missing_dependencies());
+        assert_eq!(state_of(&[&base]).supports(waiting), Ok(true));
+    }
+}
+
+#[test]
+fn deleted_content_is_dropped_until_the_board_keeps_history() {
+    let document = YrsDocument::new(1);
+    let mut state = state_of(&[&set(&document, "k", "earliest"), &set(&document, "k", "earlier")]);
+    assert!(!has(&state.encode(), b"earliest"));
+    let (start, last) = (state.start_of_history(), set(&document, "k", "last"));
+    let mut unaware = state_of(&[&state.encode(), &last]);
+    unaware.fold();
+    for update in [&start, &last] {
+        state.add(update.clone().into()).and(unaware.add(update.clone().into())).unwrap();
+    }
+    let folded = state.fold();
+    assert!(state_of(&[&folded]).keeps_history() && has(&folded, b"earlier") && !has(&folded, b"earliest"));
+
+    assert_eq!(unaware.compare(&state), Comparison::Same);
+    let Comparison::Lacks(history) = state.compare(&unaware) else { panic!("it lost nothing") };
+    unaware.add(history.into()).unwrap();
+    assert_eq!(unaware.encode(), folded);
+}
+
+#[test]
+fn what_yrs_cannot_represent_is_shown_mended_and_stored_as_it_came() {
+    let embedded = |json: &str| {
+        let update = first_block(block::kind::EMBED, "list", &with_length(json));
+        assert_eq!(state_of(&[&update]).encode(), update);
+        shown(view_of(&update).doc())[1].clone()
+    };
+    assert_eq!(embedded(r#""\ud83d""#), Any::from(vec!["\u{fffd}"]));
+    assert_eq!(embedded("10000000000000000000"), Any::from(vec![1e19]));
+    assert_eq!(embedded("0.21291890726713458"), Any::from(vec![0.21291890726713458]));
+    let deep = (0..131).fold(Any::Bool(true), |inner, _| Any::from(vec![inner]));
+    assert_eq!(embedded(&["[".repeat(130), "true".into(), "]".repeat(130)].concat()), deep);
+
+    let values = [vec![2], with_length("undefined"), with_length("[1]")].concat();
+    let early = first_block(block::kind::JSON_VALUES, "list", &values);
+    assert_eq!(shown(view_of(&early).doc())[1], Any::from(vec![Any::Undefined, vec![1].into()]));
+
+    let hook =
+        first_block(block::kind::TYPE, "xml", &[vec![reader::XML_HOOK], with_length("chart")].concat());
+    let view = view_of(&hook);
+    let xml = view.doc().get_or_insert_xml_fragment("xml");
+    assert!(matches!(xml.get(&view.doc().transact(), 0).map(Out::from), Some(Out::YXmlElement(_))));
+    assert_eq!(xml.get_string(&view.doc().transact()), "<chart></chart>");
+    assert!([early, hook].iter().all(|update| state_of(&[update]).encode() == *update));
+}
+
+/// In a snapshot, one of these would make the whole board unreadable.
+#[test]
+fn what_yjs_would_throw_on_is_refused() {
+    let subdocument =
+        |options: &[u8]| first_block(block::kind::SUBDOCUMENT, "list", &[&[1, b'g'], options].concat());
+    assert!(outline::check(&subdocument(&[118, 0])).is_ok());
+    for update in [
+        subdocument(&[126]),
+        first_block(block::kind::EMBED, "text", &with_length("{")),
+        first_block(block::kind::TEXT, "text", &with_length("")),
+        first_block(block::kind::VALUES, "list", &[&[1, 125][..], &[255; 8], &[1]].concat()),
+    ] {
+        assert!(outline::check(&update).is_err(), "{update:?}");
+    }
+}
+
+#[test]
+fn an_item_whose_parent_is_not_a_type_does_not_spoil_the_state() {
+    let text = first_block(block::kind::TEXT, "text", &with_length("kept"));
+    let stray = [1, 1, 8, 0, block::kind::TEXT, 0, 7, 0, 1, b'x', 0];
+    assert_eq!(shown(view_of(&state_of(&[&text, &stray]).encode()).doc())[2], Any::from("kept"));
+}
+
+#[test]
+fn a_clock_that_wraps_round_is_refused() {
+    let update = [&[1, 3, 0, 1, 0, 1, 4, 0, 0, 0, 0, 0][..], &[255; 8], &[154, 0, 0, 64, 0]].concat();
+    assert!(YrsDocument::new(2).apply(&update).is_err() && BoardState::default().add(update.into()).is_err());
+}
+
+#[test]
+fn an_update_on_which_the_library_loops_for_ever_is_refused() {
+    let mut document = view_of(&set(&YrsDocument::new(1), "a", 1));
+    let refusal = document.apply(include_bytes!("never-ends.bin"));
+    assert_eq!(refusal, outline::check(include_bytes!("never-ends.bin")));
+    assert!(refusal.is_err());
+}
+
+#[test]
+fn an_update_that_also_breaks_the_commit_does_not_abort() {
+    assert!(YrsDocument::new(2).apply(include_bytes!("panics-twice.bin")).is_err());
+}

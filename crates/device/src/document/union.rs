@@ -1,0 +1,102 @@
+//! Any number of updates as one: each id once, with its content as it came.
+
+use super::BadUpdate;
+use super::block::{Block, Detail};
+use super::ids::{Id, IdSet, Ids};
+use super::reader::{Piece, Reader};
+
+#[derive(Clone, Default)]
+pub(super) struct Union<'a> {
+    /// In order of their ids, which do not overlap.
+    pub blocks: Vec<Block<'a>>,
+    pub deleted: IdSet,
+    /// On a board that keeps history, what was deleted before it began to.
+    pub forgotten: Option<IdSet>,
+}
+
+impl<'a> Union<'a> {
+    /// Of several copies of an id, the richest counts, and of those the first.
+    pub fn of(updates: impl IntoIterator<Item = &'a [u8]>) -> Result<Union<'a>, BadUpdate> {
+        let (mut blocks, mut deleted, mut forgotten) = (Vec::new(), Vec::new(), None::<IdSet>);
+        for update in updates.into_iter().filter(|update| !update.is_empty()) {
+            Reader::new(update).update(|piece| match piece {
+                Piece::Block(block) => {
+                    deleted.extend(Some(block.ids).filter(|_| block.detail() < Detail::Content));
+                    blocks.push(block);
+                }
+                Piece::Deletion(ids) => deleted.push(ids),
+                Piece::History(ids) => {
+                    let ids: IdSet = ids.into_iter().collect();
+                    forgotten = forgotten.as_ref().map(|earlier| earlier.intersection(&ids)).or(Some(ids));
+                }
+            })?;
+        }
+        Ok(Union { blocks: without_repeats(blocks), deleted: deleted.into_iter().collect(), forgotten })
+    }
+
+    /// The index of the block that has the id.
+    pub fn find(&self, id: Id) -> Option<usize> {
+        let index = self.blocks.partition_point(|block| block.ids.first() <= id).checked_sub(1)?;
+        self.blocks[index].ids.overlaps(&id.into()).then_some(index)
+    }
+
+    /// The ids of which it tells at least this much.
+    pub fn ids(&self, detail: Detail) -> IdSet {
+        self.blocks.iter().filter(|block| block.detail() >= detail).map(|block| block.ids).collect()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.blocks.is_empty() && self.deleted.is_empty() && self.forgotten.is_none()
+    }
+
+    /// What this one tells and `other` does not.
+    pub fn beyond(self, other: &Union) -> Union<'a> {
+        let known = [Detail::Length, Detail::Place, Detail::Content].map(|detail| other.ids(detail));
+        let mut blocks = Vec::new();
+        for block in self.blocks {
+            blocks.extend(outside(block, &known[block.detail() as usize]));
+        }
+        let forgotten = self.forgotten.filter(|_| other.forgotten.is_none());
+        Union { blocks, deleted: self.deleted.difference(&other.deleted), forgotten }
+    }
+
+    pub fn remove_blocks(&mut self, ids: &IdSet) {
+        self.blocks = self.blocks.iter().flat_map(|block| outside(*block, ids)).collect();
+    }
+}
+
+/// Cuts a block where the set begins and ends, and says of each piece whether it is in the set.
+pub(super) fn cut<'a>(mut block: Block<'a>, set: &IdSet) -> impl Iterator<Item = (Block<'a>, bool)> {
+    set.pieces(block.ids).map(move |(piece, is_in)| (block.take_front(piece.end), is_in))
+}
+
+fn outside<'a>(block: Block<'a>, set: &IdSet) -> impl Iterator<Item = Block<'a>> {
+    cut(block, set).filter(|(_, is_in)| !is_in).map(|(piece, _)| piece)
+}
+
+fn without_repeats(blocks: Vec<Block>) -> Vec<Block> {
+    let mut order: Vec<(Ids, usize)> = blocks.iter().map(|block| block.ids).zip(0..).collect();
+    order.sort_by_key(|(ids, _)| ids.first());
+    let (mut kept, mut rest) = (Vec::with_capacity(blocks.len()), &mut order[..]);
+    while let Some(&(mut span, _)) = rest.first() {
+        let overlapping = rest.iter().take_while(|(ids, _)| {
+            let overlaps = span.overlaps(ids);
+            span.end = if overlaps { span.end.max(ids.end) } else { span.end };
+            overlaps
+        });
+        let count = overlapping.count();
+        let copies = rest.split_off_mut(..count).expect("they were counted in it");
+        if let [(_, only)] = copies {
+            kept.push(blocks[*only]);
+            continue;
+        }
+        copies.sort_by_key(|(_, index)| (std::cmp::Reverse(blocks[*index].detail()), *index));
+        let (start, mut covered) = (kept.len(), IdSet::default());
+        for (ids, index) in copies {
+            kept.extend(outside(blocks[*index], &covered));
+            covered.insert(*ids);
+        }
+        kept[start..].sort_by_key(|block| block.ids.start);
+    }
+    kept
+}
