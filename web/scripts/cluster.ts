@@ -2,7 +2,7 @@
 
 import { type ChildProcess, execFileSync, spawn } from 'node:child_process';
 import { once } from 'node:events';
-import { readFileSync } from 'node:fs';
+import { appendFileSync, readFileSync, readdirSync } from 'node:fs';
 import { join } from 'node:path';
 import { fileURLToPath } from 'node:url';
 
@@ -31,6 +31,16 @@ export class Cluster {
       child.once('exit', () => reject(new Error('the relays did not start')));
     });
     return new Cluster(folder, child);
+  }
+
+  /** Makes a cluster whose nodes have these `[limits]`. */
+  static async startWith(folder: string, limits: Record<string, number>): Promise<Cluster> {
+    await (await Cluster.start(folder)).stop();
+    const lines = Object.entries(limits).map(([name, value]) => `${name} = ${value}\n`);
+    for (const node of readdirSync(join(folder, 'nodes'))) {
+      appendFileSync(join(folder, 'nodes', node, 'node.toml'), `\n[limits]\n${lines.join('')}`);
+    }
+    return Cluster.start(folder);
   }
 
   private constructor(

@@ -31,9 +31,11 @@ export class World {
   readonly pageErrors: Error[] = [];
   private readonly cleanups: (() => unknown)[] = [];
 
-  static async start(): Promise<World> {
+  /** `limits` are settings of every node. */
+  static async start(limits?: Record<string, number>): Promise<World> {
     const folder = mkdtempSync(join(tmpdir(), 'tessellate-web-'));
-    const cluster = await Cluster.start(join(folder, 'relays'), '--temporary');
+    const relays = join(folder, 'relays');
+    const cluster = await (limits ? Cluster.startWith(relays, limits) : Cluster.start(relays, '--temporary'));
     const args = ['--disable-gpu', '--disable-quic'];
     return new World(folder, cluster, await chromium.launch({ executablePath: findChromium(), args }));
   }
