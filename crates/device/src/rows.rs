@@ -211,3 +211,10 @@ impl<S: Store + ?Sized> Rows<S> {
         result.map_err(|error| self.failure.get_or_init(|| error)).ok()
     }
 }
+
+/// For the last field of a row, which earlier releases did not write.
+pub(crate) fn or_default<'de, D: serde::Deserializer<'de>, T: serde::Deserialize<'de> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
+}

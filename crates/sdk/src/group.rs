@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use tessellate_device::membership::{self, Change};
 use tokio::sync::oneshot;
 
-use crate::shared::{Core, clock};
+use crate::shared::Core;
 use crate::{Board, Client, Committed, DeviceId, Error, GroupId, GroupInfo, InviteInfo, InviteLink};
 use crate::{MemberInfo, Result, Role, Status, UserId};
 
@@ -94,9 +94,16 @@ impl Group {
         self.change(Change::Add { users: users.to_vec(), role })
     }
 
-    /// Removes every device of the user.
+    /// Removes every device of the user, and ends the open invite links, since the user may have seen them.
+    /// [`Committed::ended_invites`] names those.
     pub fn remove(&self, user: UserId) -> Result<Pending> {
         self.change(Change::Remove { user })
+    }
+
+    /// Like [`Group::remove`], but ends only the links that the user made or joined by. If it has seen another,
+    /// it can derive the group's keys until that one ends.
+    pub fn remove_keeping_invites(&self, user: UserId) -> Result<Pending> {
+        self.change(Change::RemoveKeepingLinks { user })
     }
 
     /// Asks which relays already hold an epoch, and so enforce its removals.
@@ -148,9 +155,7 @@ impl Group {
 
     /// Whoever holds the link can [join](Client::join), from when the change commits until it expires.
     pub fn create_invite(&self, role: Role, valid_for: Duration) -> Result<(InviteLink, Pending)> {
-        // The clock counts whole seconds, and the present one is partly over.
-        let expires_unix_s = (clock().unix_s + 1).saturating_add(valid_for.as_secs());
-        self.client.request(|membership, host| membership.create_invite(host, self.id, role, expires_unix_s))
+        self.client.request(|membership, host| membership.create_invite(host, self.id, role, valid_for))
     }
 
     pub fn invites(&self) -> Result<Vec<InviteInfo>> {

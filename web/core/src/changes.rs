@@ -17,6 +17,7 @@ struct View<'a> {
     asked_at: f64,
     state: &'static str,
     refusal: Option<&'a str>,
+    ended_invites: &'a [DeviceId],
 }
 
 #[derive(Serialize)]
@@ -31,7 +32,7 @@ enum Asked<'a> {
     RotateKeys,
     Leave,
     Delete,
-    CreateInvite { invite: DeviceId, role: Role, expires_at: f64 },
+    CreateInvite { invite: DeviceId, role: Role, valid_for_seconds: f64 },
     RevokeInvite { invite: DeviceId },
     RevokeDevice { device: DeviceId },
     Unknown,
@@ -57,6 +58,7 @@ impl<'a> From<&'a ChangeInfo> for View<'a> {
             Some(Ok(_)) => ("committed", None),
             Some(Err(why)) => ("refused", Some(why.0.as_str())),
         };
+        let committed = info.outcome.as_ref().and_then(|outcome| outcome.as_ref().ok());
         View {
             id: info.id.0 as f64,
             board: info.group,
@@ -64,6 +66,7 @@ impl<'a> From<&'a ChangeInfo> for View<'a> {
             asked_at: info.asked_unix_s as f64 * 1e3,
             state,
             refusal,
+            ended_invites: committed.map_or(&[], |committed| &committed.ended_invites),
         }
     }
 }
@@ -73,8 +76,8 @@ impl<'a> From<&'a membership::Asked> for Asked<'a> {
         match *asked {
             membership::Asked::CreateGroup => Asked::CreateBoard,
             membership::Asked::Join => Asked::Join,
-            membership::Asked::CreateInvite { invite, role, expires_unix_s } => {
-                Asked::CreateInvite { invite, role: role.into(), expires_at: expires_unix_s as f64 * 1e3 }
+            membership::Asked::CreateInvite { invite, role, valid_for_s } => {
+                Asked::CreateInvite { invite, role: role.into(), valid_for_seconds: valid_for_s as f64 }
             }
             membership::Asked::RevokeDevice { device, .. } => Asked::RevokeDevice { device },
             membership::Asked::Change(ref change) => match *change {

@@ -1,18 +1,21 @@
 //! Members, invites and the user's devices. A call that starts a change returns the number of its outcome.
 
+use std::time::Duration;
+
 use serde::Deserialize;
 use tessellate_device::membership::{Change, InviteLink};
 use tessellate_wire::{DeviceId, UserId};
 use wasm_bindgen::prelude::*;
 
 use crate::views::{self, Role, Started};
-use crate::{Core, Result, clock, to_js};
+use crate::{Core, Result, to_js};
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 enum Request {
     Add(Vec<UserId>, Role),
     Remove(UserId),
+    RemoveKeepingInvites(UserId),
     SetRole(UserId, Role),
     Rename(String),
     RevokeInvite(DeviceId),
@@ -87,6 +90,7 @@ impl Core {
         let change = match serde_wasm_bindgen::from_value(request)? {
             Request::Add(users, role) => Change::Add { users, role: role.into() },
             Request::Remove(user) => Change::Remove { user },
+            Request::RemoveKeepingInvites(user) => Change::RemoveKeepingLinks { user },
             Request::SetRole(user, role) => Change::SetRole { user, role: role.into() },
             Request::Rename(title) => Change::SetTitle { title },
             Request::RevokeInvite(invite) => Change::RevokeInvite { invite },
@@ -100,10 +104,10 @@ impl Core {
     #[wasm_bindgen(js_name = createInvite)]
     pub fn create_invite(&mut self, group: &str, role: JsValue, valid_for_s: f64) -> Result<JsValue> {
         let (group, role) = (group.parse()?, serde_wasm_bindgen::from_value::<Role>(role)?.into());
-        let expiry = clock().unix_s.saturating_add(valid_for_s as u64);
+        let valid_for = Duration::from_secs(valid_for_s as u64);
         let (link, change) = self
             .device
-            .with_membership(|membership, host| membership.create_invite(host, group, role, expiry))?;
+            .with_membership(|membership, host| membership.create_invite(host, group, role, valid_for))?;
         to_js(&Started { change: change.0 as f64, result: link.to_string() })
     }
 

@@ -33,13 +33,32 @@ enum Output {
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
 enum Event {
     Connectivity,
-    Outcome { change: f64, refusal: Option<String>, left_out: Vec<(UserId, String)> },
-    Refused { board: GroupId },
-    Rebuilt { board: GroupId },
-    Changed { board: GroupId },
-    Presence { board: GroupId, user: Option<UserId>, state: ByteBuf },
-    Delayed { reason: String },
-    Failed { reason: String },
+    Outcome {
+        change: f64,
+        refusal: Option<String>,
+        left_out: Vec<(UserId, String)>,
+        ended_invites: Vec<DeviceId>,
+    },
+    Refused {
+        board: GroupId,
+    },
+    Rebuilt {
+        board: GroupId,
+    },
+    Changed {
+        board: GroupId,
+    },
+    Presence {
+        board: GroupId,
+        user: Option<UserId>,
+        state: ByteBuf,
+    },
+    Delayed {
+        reason: String,
+    },
+    Failed {
+        reason: String,
+    },
 }
 
 #[derive(Serialize)]
@@ -152,6 +171,7 @@ impl Event {
             Membership(membership::Event::Outcome { change, result, .. }) => Event::Outcome {
                 change: change.0 as f64,
                 refusal: result.as_ref().err().map(ToString::to_string),
+                ended_invites: result.iter().flat_map(|committed| committed.ended_invites.clone()).collect(),
                 left_out: result.map(|committed| committed.left_out).unwrap_or_default(),
             },
             Edits { group, state: EditState::Refused, .. } => Event::Refused { board: group },

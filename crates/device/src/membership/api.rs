@@ -81,6 +81,8 @@ pub struct Committed {
     pub epoch: u64,
     /// Users that an add left out, and why. A device with a bad key package seats itself later.
     pub left_out: Vec<(UserId, String)>,
+    /// The invite links that a removal, revocation or demotion ended.
+    pub ended_invites: Vec<DeviceId>,
 }
 
 /// Why a change did not happen.

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, Hash, Refusal, Topic, UserId};
+use tessellate_wire::{DeviceId, GroupId, Hash, Refusal, Topic, UserId};
 
 use super::ledger::Ledger;
 use super::{Asked, ChangeId, Committed, Event, Host, Refused};
@@ -50,6 +50,8 @@ struct Progress {
     epoch: Option<u64>,
     left_out: Vec<(UserId, String)>,
     refusal: Option<Refused>,
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    ended_invites: Vec<DeviceId>,
 }
 
 impl Changes {
@@ -83,6 +85,11 @@ impl Changes {
             progress.parts += 1;
             host.rows_mut().put(Table::Changes.of(&change), progress);
         }
+    }
+
+    /// The caller ends a part in the same turn.
+    pub fn note_ended_invites(&mut self, change: ChangeId, invites: &[DeviceId]) {
+        self.open.get_mut(&change).into_iter().for_each(|progress| progress.ended_invites.extend(invites));
     }
 
     pub fn end_part(&mut self, host: &mut dyn Host, change: ChangeId, part: Part) -> Option<Event> {
@@ -155,7 +162,11 @@ impl Progress {
         match (self.refusal, self.epoch, self.left_out.first()) {
             (Some(why), ..) => Err(why),
             (None, None, Some((_, why))) => Err(Refused(why.clone())),
-            (None, epoch, _) => Ok(Committed { epoch: epoch.unwrap_or(0), left_out: self.left_out }),
+            (None, epoch, _) => Ok(Committed {
+                epoch: epoch.unwrap_or(0),
+                left_out: self.left_out,
+                ended_invites: self.ended_invites,
+            }),
         }
     }
 }

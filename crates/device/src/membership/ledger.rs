@@ -35,7 +35,7 @@ pub enum Asked {
     CreateInvite {
         invite: DeviceId,
         role: Role,
-        expires_unix_s: u64,
+        valid_for_s: u64,
     },
     RevokeDevice {
         device: DeviceId,

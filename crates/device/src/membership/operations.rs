@@ -1,6 +1,7 @@
 //! What the app can ask for. A change is kept until it has an outcome, across restarts and while offline.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tessellate_group::{Action, MAX_SEATS, MAX_TITLE_BYTES, Mail};
 use tessellate_wire::device::Request;
@@ -90,17 +91,18 @@ impl Membership {
         self.pursue(host, group, asked, [goal])
     }
 
-    /// The link works once the change has committed.
+    /// The link works once the change has committed. `valid_for` counts from when the device is next online.
     pub fn create_invite(
         &mut self,
         host: &mut impl Host,
         group: GroupId,
         role: Role,
-        expires_unix_s: u64,
+        valid_for: Duration,
     ) -> Result<(InviteLink, ChangeId), Error> {
-        let (link, action) = InviteLink::create(group, role, Some(expires_unix_s), host.rng());
-        let asked = Asked::CreateInvite { invite: link.id(), role, expires_unix_s };
-        let change = self.pursue(host, group, asked, [Goal::Act(action)])?;
+        let (link, action) = InviteLink::create(group, role, None, host.rng());
+        let valid_for_s = valid_for.as_secs();
+        let asked = Asked::CreateInvite { invite: link.id(), role, valid_for_s };
+        let change = self.pursue(host, group, asked, [Goal::Invite { action, valid_for_s }])?;
         self.keep_link(host, &link);
         Ok((link, change))
     }

@@ -10,7 +10,7 @@ use super::{Draft, Roster};
 use crate::{Action, Intent, Reason, Role};
 
 /// Something that an epoch can change, and that a change asked before it must not undo.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Subject {
     Admission(UserId),
     Removal(UserId),

@@ -3,7 +3,7 @@
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tessellate_device::Event;
-use tessellate_device::membership::{Change, Host, InviteLink, Role};
+use tessellate_device::membership::{Change, InviteLink, Role};
 use tessellate_wire::{GroupId, RelayId, Rng, UserId};
 
 use super::{Plan, pick};
@@ -171,8 +171,7 @@ impl Work {
                 let lasts_s = pick(rng, &[3, 1_000_000]);
                 let made = world.act(admin, |core| {
                     core.with_membership(|groups, host| {
-                        let expiry = Host::clock(host).unix_s + lasts_s;
-                        groups.create_invite(host, group, role, expiry)
+                        groups.create_invite(host, group, role, ms(1000 * lasts_s))
                     })
                 });
                 self.links.extend(made.map(|(link, _)| (group, link)));

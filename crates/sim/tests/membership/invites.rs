@@ -9,15 +9,27 @@ use crate::support::{DAY_S, Membership, refused, seconds};
 
 /// Good for a day.
 pub fn invite(world: &mut World, admin: Dev, group: GroupId, role: Role) -> InviteLink {
-    let made = world.act(admin, |core| {
-        core.with_membership(|membership, host| {
-            let unix_s = tessellate_device::membership::Host::clock(host).unix_s;
-            membership.create_invite(host, group, role, unix_s + DAY_S as u64)
-        })
-    });
-    let (link, change) = made.unwrap();
+    invite_for(world, admin, group, role, 1)
+}
+
+pub fn invite_for(world: &mut World, admin: Dev, group: GroupId, role: Role, days: u64) -> InviteLink {
+    let (link, change) = ask_for_link(world, admin, group, role, days);
     world.await_outcome(admin, change).unwrap();
     link
+}
+
+pub fn ask_for_link(
+    world: &mut World,
+    admin: Dev,
+    group: GroupId,
+    role: Role,
+    days: u64,
+) -> (InviteLink, ChangeId) {
+    let valid_for = seconds(days * DAY_S as u64);
+    let made = world.act(admin, |core| {
+        core.with_membership(|membership, host| membership.create_invite(host, group, role, valid_for))
+    });
+    made.unwrap()
 }
 
 pub fn accept(world: &mut World, device: Dev, link: &InviteLink) -> ChangeId {

@@ -11,7 +11,7 @@ use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochReply, EpochRequest, Trimmed};
 use tessellate_wire::{GroupId, RelayId, Topic};
 
-use crate::invites::{accept, invite};
+use crate::invites::{accept, invite_for};
 use crate::support::{DAY_S, Membership, seconds};
 
 /// With the default time for keeping epochs.
@@ -128,9 +128,7 @@ fn a_link_and_a_recovery_key_outlive_their_welcomes() {
     let (ann, key) = world.add_user();
     let [bob, cat] = world.add_users();
     let group = world.group_of(ann, &[bob]);
-    // Relays judge the link's day by their own clocks.
-    world.jump_clock(ann, 182 * DAY_S, ms(0));
-    let link = invite(&mut world, ann, group, Role::Editor);
+    let link = invite_for(&mut world, ann, group, Role::Editor, 183);
     world.save(ann, group, "old");
     age(&mut world, ann, group);
     [ann, bob].into_iter().for_each(|device| world.destroy(device));

@@ -27,8 +27,14 @@ pub enum Command {
         #[arg(long, value_enum, default_value = "editor")]
         role: RoleName,
     },
-    /// Remove a user, with all their devices
-    Remove { group: GroupId, user: UserId },
+    /// Remove a user, with all their devices, and end the group's invite links
+    Remove {
+        group: GroupId,
+        user: UserId,
+        /// Keep the links that the user neither made nor joined by. If they have seen one, it gives them later keys
+        #[arg(long)]
+        keep_invites: bool,
+    },
     /// Change a member's role
     Role { group: GroupId, user: UserId, role: RoleName },
     /// Change the title
@@ -75,7 +81,7 @@ impl Command {
                 print_unless_failed(session.confirm(created).await.map(drop), || output::line(group.id()))
             }
             Command::Add { group, users, role } => add(session, group, &users, role.into()).await,
-            Command::Remove { group, user } => remove(session, group, user).await,
+            Command::Remove { group, user, keep_invites } => remove(session, group, user, keep_invites).await,
             Command::Role { group, user, role } => {
                 session.commit(group, |group| group.set_role(user, role.into())).await
             }
@@ -121,10 +127,11 @@ async fn add(session: &Session, group: GroupId, users: &[UserId], role: Role) ->
     Ok(())
 }
 
-async fn remove(session: &Session, group: GroupId, user: UserId) -> anyhow::Result<()> {
+async fn remove(session: &Session, group: GroupId, user: UserId, keep_invites: bool) -> anyhow::Result<()> {
     let (group, changed) = prepare_for_retry(session, group).await?;
     if changed.get(&user) != Some(&None) {
-        session.confirm(group.remove(user)?).await?;
+        let removed = if keep_invites { group.remove_keeping_invites(user) } else { group.remove(user) };
+        session.confirm(removed?).await?;
     }
     Ok(())
 }

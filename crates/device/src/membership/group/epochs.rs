@@ -107,7 +107,8 @@ impl Group {
         self.summarise(context, status);
         self.catch_up.handle_entered(if status == Status::Member { transition.epoch } else { u64::MAX });
         self.announce(context, transition.revokes());
-        self.settle_wishes(context);
+        let outcomes = self.weigh_epoch(context, transition);
+        self.settle_wishes(context, outcomes);
         self.review();
         if !transition.access.is_empty() || transition.mends_keys {
             self.plan_filling(context);

@@ -11,6 +11,7 @@ mod joining;
 mod leaving;
 mod lockout;
 mod nudge;
+mod precedence;
 mod replica;
 mod resuming;
 mod signing;

@@ -3,8 +3,8 @@
 //! It skips to a checkpoint, or learns that it has been removed. Either takes the word of two relays.
 
 use tessellate_group::{EpochValue, Error, Progress, Roster};
-use tessellate_wire::RelaySigned;
 use tessellate_wire::epoch::{Seating, Trimmed};
+use tessellate_wire::{Map, RelaySigned};
 
 use super::catch_up::CatchUp;
 use super::chapters::Waiting;
@@ -74,7 +74,8 @@ impl Group {
         self.summarise(context, Status::Member);
         self.summary.info.committer = Some(value.header.committer);
         self.end_forgotten_wishes(context, Some(&roster));
-        self.settle_wishes(context);
+        self.weigh_skipped_epochs(context, &roster, left);
+        self.settle_wishes(context, Map::default());
         if !was_created {
             context.host.rows_mut().delete(Table::Genesis.of(&group));
             self.take_seat(context, value.header.committer);

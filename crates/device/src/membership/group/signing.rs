@@ -9,9 +9,9 @@ use super::{Context, Goal, Group};
 use crate::membership::Refused;
 use crate::rows::Table;
 
-/// Wishes about the same subject go out one at a time, since relays keep no order between intents.
+/// Wishes in the same lane go out one at a time, since relays keep no order between intents.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Subject {
+enum Lane {
     User(UserId),
     Invites,
     Title,
@@ -29,15 +29,18 @@ impl Group {
     /// Signs each wish that has what it needs and follows no other. Returns whether one ended instead.
     fn sign_ready(&mut self, context: &mut Context) -> bool {
         let own_user = context.account.identity().user();
-        let mut earlier: Set<Subject> = Set::default();
-        let mut ready = Vec::new();
+        let mut earlier: Set<Lane> = Set::default();
+        let (mut ready, mut follows_removal) = (Vec::new(), false);
         for (id, wish) in &self.wishes {
-            let is_held_back = wish.goal.subject(own_user).is_some_and(|subject| {
-                let follows = earlier.contains(&Subject::Everything)
-                    || subject == Subject::Everything && !earlier.is_empty();
-                !earlier.insert(subject) || follows
+            let is_held_back = wish.goal.lane(own_user).is_some_and(|lane| {
+                let follows =
+                    earlier.contains(&Lane::Everything) || lane == Lane::Everything && !earlier.is_empty();
+                !earlier.insert(lane) || follows
             });
-            if wish.intent.is_none() && !is_held_back {
+            // Signed any sooner, a new link would be ended by the removal that was asked before it.
+            let awaits_removal = follows_removal && wish.goal.lane(own_user) == Some(Lane::Invites);
+            follows_removal |= wish.goal.is_removal();
+            if wish.intent.is_none() && !is_held_back && !awaits_removal {
                 ready.push(*id);
             }
         }
@@ -80,6 +83,15 @@ impl Group {
                 return Err(Reason::BadRevocation.into());
             }
             Wish { goal: Goal::Act(action), .. } => return Ok(Some(action.clone())),
+            Wish { goal: Goal::Invite { action, valid_for_s }, .. } => {
+                let Some(unix_s) = context.host.date() else { return Ok(None) };
+                let mut action = action.clone();
+                if let Action::CreateInvite { expires_unix_s, .. } = &mut action {
+                    // The date counts whole seconds, and the present one is partly over.
+                    *expires_unix_s = Some((unix_s + 1).saturating_add(*valid_for_s));
+                }
+                return Ok(Some(action));
+            }
             Wish { goal: Goal::Add { user, role }, change, .. } => {
                 let Some(unix_s) = context.host.date() else { return Ok(None) };
                 let Some(directory) = self.directories.remove(user) else { return Ok(None) };
@@ -107,7 +119,7 @@ impl Group {
     fn sign(&mut self, context: &mut Context, id: u64, action: Action) {
         let (group, epoch) = (self.id(), self.info().epoch);
         let Some(wish) = self.wishes.get_mut(&id) else { return };
-        let intent = Intent::sign(context.account.identity(), group, epoch, action, context.host.rng());
+        let intent = Intent::sign_as(context.account.identity(), group, epoch, action, wish.request());
         (wish.record, wish.intent) = (Some(intent.record().clone()), Some(intent));
         wish.note_digest(group);
         context.host.rows_mut().put(Table::Wishes.of(&(group, id)), wish);
@@ -117,7 +129,11 @@ impl Group {
 }
 
 impl Goal {
-    fn subject(&self, own_user: UserId) -> Option<Subject> {
+    fn is_removal(&self) -> bool {
+        matches!(self, Goal::Act(Action::RemoveUser(_) | Action::RemoveDevice(_) | Action::Revoke(_)))
+    }
+
+    fn lane(&self, own_user: UserId) -> Option<Lane> {
         Some(match self {
             Goal::Add { user, .. }
             | Goal::Act(
@@ -126,15 +142,17 @@ impl Goal {
                 | Action::SetRole { user, .. },
             ) => {
                 if *user == own_user {
-                    Subject::Everything
+                    Lane::Everything
                 } else {
-                    Subject::User(*user)
+                    Lane::User(*user)
                 }
             }
-            Goal::Act(Action::Leave | Action::Delete) => Subject::Everything,
-            Goal::Act(Action::CreateInvite { .. } | Action::RevokeInvite(_)) => Subject::Invites,
-            Goal::SetTitle(_) => Subject::Title,
-            Goal::Rotate => Subject::Keys,
+            Goal::Act(Action::Leave | Action::Delete) => Lane::Everything,
+            Goal::Invite { .. } | Goal::Act(Action::CreateInvite { .. } | Action::RevokeInvite(_)) => {
+                Lane::Invites
+            }
+            Goal::SetTitle(_) => Lane::Title,
+            Goal::Rotate => Lane::Keys,
             Goal::Create | Goal::Join(_) | Goal::Act(_) => return None,
         })
     }

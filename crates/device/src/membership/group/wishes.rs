@@ -1,15 +1,17 @@
 //! The device's own requests in a group, from the app's call to the outcome of an intent.
 //!
 //! A wish is signed into an intent once, and that record is sent until the roster shows its outcome.
-//! It is signed again only when the roster shows that the first can never be decided.
+//! It is signed again only when the roster shows that the first can never be decided, and that nothing has
+//! superseded it.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_group::{
     Action, Intent, InviteLink, KeyPackage, Outcome, PackageKind, Progress, Reason, Role,
 };
+use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, Hash, Refusal, Time, Topic, UserId};
+use tessellate_wire::{GroupId, Hash, Map, Refusal, StreamId, Time, Topic, UserId, encode};
 
 use super::{Context, Group};
 use crate::membership::changes::Part;
@@ -32,6 +34,11 @@ pub(in crate::membership) enum Goal {
     Rotate,
     SetTitle(String),
     Act(Action),
+    /// A `CreateInvite` whose expiry is set once the agreed date is known.
+    Invite {
+        action: Action,
+        valid_for_s: u64,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +48,9 @@ pub(in crate::membership) struct Wish {
     pub(super) change: Option<ChangeId>,
     pub(super) record: Option<Bytes>,
     remakes: u8,
+    /// Drawn when the app asks, so that copies of the store know each other's intents for this wish.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    request: Option<StreamId>,
     #[serde(skip)]
     pub(super) intent: Option<Intent>,
     /// What the outbox calls the record.
@@ -71,6 +81,7 @@ impl Group {
             change,
             record: None,
             remakes: 0,
+            request: Some(StreamId(random_bytes(context.host.rng()))),
             intent: None,
             digest: None,
             is_posted: false,
@@ -85,6 +96,14 @@ impl Group {
 
     pub fn restore_wish(&mut self, id: u64, mut wish: Wish) {
         wish.intent = wish.record.as_ref().and_then(|record| Intent::parse(self.id(), record).ok());
+        // Every copy must make up the same one for a wish of an earlier release.
+        let made_up = || {
+            StreamId(std::array::from_fn({
+                let hash = Hash::of_parts(&[b"tessellate wish", &encode(&(id, &wish.goal))]);
+                move |index| hash.0[index]
+            }))
+        };
+        wish.request = wish.request.or(wish.intent.as_ref().map(Intent::request)).or_else(|| Some(made_up()));
         wish.note_digest(self.id());
         self.summary.info.is_leaving |= wish.is_leave();
         self.wishes.insert(id, wish);
@@ -124,14 +143,19 @@ impl Group {
         }
     }
 
-    /// Ends the wishes that the epoch just entered has decided.
-    pub(super) fn settle_wishes(&mut self, context: &mut Context) {
-        let (group, epoch) = (self.id(), self.info().epoch);
-        for id in self.wish_ids(|wish| wish.intent.is_some()) {
+    /// Ends the wishes that the epoch just entered has decided. `outcomes` go before what the roster says.
+    pub(super) fn settle_wishes(&mut self, context: &mut Context, mut outcomes: Map<u64, Outcome>) {
+        let (group, epoch, own_user) = (self.id(), self.info().epoch, context.account.identity().user());
+        for id in self.wish_ids(|_| true) {
             let (Some(replica), Some(wish)) = (&self.replica, self.wishes.get_mut(&id)) else { continue };
             let roster = replica.member.roster();
-            let part = match (wish.intent.as_ref().map(|intent| roster.progress(intent)), &wish.goal) {
+            let own_progress = || wish.intent.as_ref().map(|intent| roster.progress(intent));
+            let is_superseded = |intent: &Intent| wish.goal.is_superseded(own_user, roster, intent.epoch());
+            let part = match (outcomes.remove(&id).map(Progress::Decided).or_else(own_progress), &wish.goal) {
                 (None | Some(Progress::Waiting | Progress::Early), _) => continue,
+                (Some(Progress::Expired), goal) if wish.intent.as_ref().is_some_and(is_superseded) => {
+                    goal.refused(Reason::Superseded.into())
+                }
                 (Some(Progress::Expired), _) => {
                     wish.unsign(context.host, group, id);
                     continue;
@@ -161,6 +185,11 @@ impl Group {
                             // No Welcome will wake these devices, and they can now seat themselves.
                             context.invite(*user, roster.revoked_devices(*user), group, None);
                             Part::PartlyAdded { epoch, user: *user, why: reason.into() }
+                        }
+                        // The copy that signed it may have been lost before its invitation was saved.
+                        (None, Goal::Add { user, .. }) if wish.intent.is_none() => {
+                            context.invite(*user, roster.revoked_devices(*user), group, None);
+                            Part::Committed { epoch }
                         }
                         _ => Part::Committed { epoch },
                     }
@@ -241,6 +270,10 @@ impl Group {
 }
 
 impl Wish {
+    pub(super) fn request(&self) -> StreamId {
+        self.request.expect("a wish gets one when it is made or restored")
+    }
+
     /// Whether it adds a user of whose devices the lookup showed none.
     fn lacks_packages(&self) -> bool {
         let is_device = |package: &KeyPackage| package.kind != PackageKind::Recovery;

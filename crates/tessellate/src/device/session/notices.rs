@@ -37,6 +37,14 @@ impl Notices {
             Event::Membership(MembershipEvent::Outcome { result: Err(refused), .. }) => {
                 self.refused_changes.push(refused.0.clone());
             }
+            // Here, and not in each command, since the change may be an earlier command's.
+            Event::Membership(MembershipEvent::Outcome { result: Ok(committed), .. }) => {
+                committed
+                    .ended_invites
+                    .iter()
+                    .for_each(|invite| eprintln!("note: invite link {invite} has ended"));
+                return false;
+            }
             Event::Edits { state: EditState::Refused, .. } => self.has_refused_edits = true,
             _ => return false,
         }

@@ -1,0 +1,84 @@
+//! Binding a wish to what the device knew when the app asked.
+//!
+//! The device enters every epoch between the asking and the signing, and ends the wish at the first that it would
+//! undo. So an intent may name the epoch of its signing, and the roster takes over from there.
+
+use bytes::Bytes;
+use tessellate_group::{Action, Outcome, Reason, Roster, Subject, Transition};
+use tessellate_wire::{Map, UserId};
+
+use super::{Context, Goal, Group};
+use crate::membership::Refused;
+
+const AWAY_TOO_LONG: &str = "the device was away too long to tell whether this would undo a later change";
+
+impl Group {
+    /// Takes in what the epoch just entered means for each wish. Returns the outcomes that it gave them, by their ids.
+    /// An outcome counts whichever copy of the store signed the intent.
+    pub(super) fn weigh_epoch(&mut self, context: &mut Context, epoch: &Transition) -> Map<u64, Outcome> {
+        let mut outcomes = Map::default();
+        if self.wishes.is_empty() {
+            return outcomes;
+        }
+        let (device, user) = (context.account.identity().device(), context.account.identity().user());
+        let ids: Map<_, _> = self.wishes.iter().map(|(id, wish)| (wish.request(), *id)).collect();
+        // The last own wish that changed each subject. Anyone else's change counts as later than all.
+        let mut changed_by: Map<Subject, u64> = Map::default();
+        for (effect, (_, outcome)) in epoch.effects.iter().zip(&epoch.outcomes) {
+            let own = ids.get(&effect.request).copied().filter(|_| effect.author == device);
+            for subject in &effect.changed {
+                let by = changed_by.entry(*subject).or_default();
+                *by = own.unwrap_or(u64::MAX).max(*by);
+            }
+            let Some(id) = own.filter(|_| *outcome != Outcome::Refused(Reason::BadKeyUpdate)) else {
+                continue;
+            };
+            outcomes.entry(id).or_insert_with(|| outcome.clone());
+            if let Some(change) = self.wishes[&id].change.filter(|_| effect.changed.iter().any(ends_links)) {
+                context.changes.note_ended_invites(change, &epoch.ended_links);
+            }
+        }
+        for id in self.wish_ids(|wish| wish.intent.is_none()) {
+            let is_later = |subject: &Subject| changed_by.get(subject).is_some_and(|by| *by > id);
+            if self.wishes[&id].goal.gives_way_to(user).iter().any(is_later) {
+                outcomes.entry(id).or_insert(Outcome::Refused(Reason::Superseded));
+            }
+        }
+        outcomes
+    }
+
+    /// The device has skipped from the epoch `left` to a checkpoint with this roster.
+    pub(super) fn weigh_skipped_epochs(&mut self, context: &mut Context, roster: &Roster, left: u64) {
+        let user = context.account.identity().user();
+        for id in self.wish_ids(|wish| wish.intent.is_none()) {
+            let goal = &self.wishes[&id].goal;
+            let why = match goal.is_superseded(user, roster, left) {
+                true => Reason::Superseded.into(),
+                false if roster.remembers(left) || goal.gives_way_to(user).is_empty() => continue,
+                false => Refused(AWAY_TOO_LONG.into()),
+            };
+            self.end_wish(context, id, goal.refused(why));
+        }
+    }
+}
+
+impl Goal {
+    pub(super) fn is_superseded(&self, asker: UserId, roster: &Roster, known: u64) -> bool {
+        self.gives_way_to(asker).into_iter().any(|subject| roster.has_changed_since(subject, known))
+    }
+
+    fn gives_way_to(&self, asker: UserId) -> Vec<Subject> {
+        match self {
+            Goal::Act(action) | Goal::Invite { action, .. } => action.gives_way_to(asker),
+            &Goal::Add { user, role } => {
+                Action::Add { user, role, packages: Vec::new(), revocations: Vec::new() }.gives_way_to(asker)
+            }
+            Goal::SetTitle(_) => Action::SetTitle { epoch: 0, sealed: Bytes::new() }.gives_way_to(asker),
+            _ => Vec::new(),
+        }
+    }
+}
+
+fn ends_links(subject: &Subject) -> bool {
+    matches!(subject, Subject::EndOfLinks | Subject::Removal(_) | Subject::Demotion(..))
+}
