@@ -90,6 +90,8 @@ pub struct DiskFaults {
     pub sync_delay_ms: u64,
     /// Acts as if free space had fallen below the reserve.
     pub full: bool,
+    /// Added to the machine's date. It may be negative.
+    pub clock_ahead_s: i64,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

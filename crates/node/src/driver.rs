@@ -1,6 +1,7 @@
 //! The main thread: takes the core's turns and carries out what it asks.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -18,6 +19,7 @@ use crate::jobs::Jobs;
 use crate::mailbox::{DiskSpace, Input};
 use crate::report::Effort;
 use crate::trunk::{Arrival, Trunks};
+use crate::watcher::CLOCK_AHEAD_S;
 use crate::{Home, Report, files};
 
 /// Every other token is a session's number.
@@ -299,5 +301,6 @@ fn unready_peers(home: &Home, status: &Status) -> impl Iterator<Item = NodeId> {
 
 fn clock(started: Instant, now: Instant) -> Clock {
     let unix_s = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs());
+    let unix_s = unix_s.saturating_add_signed(CLOCK_AHEAD_S.load(Ordering::Relaxed));
     Clock { now: Time((now - started).as_micros() as u64), unix_s }
 }

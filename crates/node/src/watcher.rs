@@ -3,7 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
@@ -19,6 +19,9 @@ use crate::devices::listener::Tls;
 use crate::mailbox::{DiskSpace, Input, Mailbox};
 
 const INTERVAL: Duration = Duration::from_millis(200);
+
+/// Zero outside drills. Like the clock that it shifts, it is the whole process's.
+pub static CLOCK_AHEAD_S: AtomicI64 = AtomicI64::new(0);
 
 pub struct Watcher {
     federation: Watched,
@@ -105,6 +108,7 @@ impl Watcher {
         {
             let faults: DiskFaults = toml_file::read(&file.path, toml_file::parse).unwrap_or_default();
             self.sync_delay_ms.store(faults.sync_delay_ms, Ordering::Relaxed);
+            CLOCK_AHEAD_S.store(faults.clock_ahead_s, Ordering::Relaxed);
             self.is_told_full = faults.full;
         }
         if let Some(space) = self.measure_space().filter(|space| Some(*space) != self.space) {

@@ -25,12 +25,18 @@ export class Board {
 
   /** Adds every device of each user, online or not. Resolves to those who were left out, and why. */
   async add(users: UserId[], role: Role): Promise<{ user: UserId; reason: string }[]> {
-    const leftOut = await this.client.tab.call('change', this.id, { add: [users, role] });
+    const { leftOut } = await this.client.tab.call('change', this.id, { add: [users, role] });
     return leftOut.map(([user, reason]) => ({ user, reason }));
   }
 
-  remove(user: UserId): Promise<void> {
-    return this.change({ remove: user });
+  /**
+   * Also ends the open invites, since the user may have seen them, and resolves with their ids. `keepInvites` ends
+   * only those that the user made or joined by. One that it has seen then gives it the board's later keys.
+   */
+  async remove(user: UserId, options: { keepInvites?: boolean } = {}): Promise<{ endedInvites: string[] }> {
+    const change = options.keepInvites ? { removeKeepingInvites: user } : { remove: user };
+    const { endedInvites } = await this.client.tab.call('change', this.id, change);
+    return { endedInvites };
   }
 
   setRole(user: UserId, role: Role): Promise<void> {

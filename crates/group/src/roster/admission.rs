@@ -107,11 +107,19 @@ impl Draft<'_> {
         Ok(())
     }
 
-    /// No member can fill the group with devices of its own.
+    /// No member can fill the group with devices of its own, or the roster with ones that it has revoked.
     pub(super) fn check_room_for_device(&self, package: &KeyPackage) -> Result<(), Reason> {
         let others =
             self.roster.seats_of(package.credential.user).filter(|(seat, _)| Some(*seat) != package.device());
-        if self.rules < 3 || others.count() < MAX_SEATS_PER_USER { Ok(()) } else { Err(Reason::TooLarge) }
+        // An admin's recovery key must get it back in, whatever a thief has revoked.
+        let user = package.credential.user;
+        let has_churned = self.roster.role(user) != Some(Role::Admin)
+            && self.roster.revoked_devices(user).len() > super::removal::MAX_REVOKED_PER_USER;
+        if self.rules < 3 || others.count() < MAX_SEATS_PER_USER && !has_churned {
+            Ok(())
+        } else {
+            Err(Reason::TooLarge)
+        }
     }
 
     /// Whoever did not know of a user's removal cannot undo it.

@@ -7,7 +7,7 @@ use crate::revocation::{Revoked, chain};
 use crate::{Action, Reason, Revocation, Role};
 
 /// Revocations stay in the roster for good, so a user cannot pile them up without end.
-const MAX_REVOKED_PER_USER: usize = 256;
+pub(super) const MAX_REVOKED_PER_USER: usize = 256;
 const MAX_SPARED: usize = 128;
 
 /// What an intent would take away. Worked out before it is applied, since the committer must not be in it.

@@ -87,27 +87,34 @@ async fn the_last_resort_package_seats_a_device_that_has_no_other() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn keys_rotate_once_they_are_a_week_old() {
-    let relays = Relays::start();
+    let mut relays = Relays::start();
     let (alice, bob) = (new_user(relays.options(0)).await, Puppet::new_user(&relays, 1));
     let board = board_with_an_edit(&alice).await;
     let seated_in = soon(board.group().add(&[bob.user()], Role::Editor).unwrap()).await.unwrap().epoch;
     eventually(|| bob.is_member(board.group().id()));
     bob.lock().config.membership = Default::default();
-    for (pause, rotations) in [(6 * DAY, 0), (2 * DAY, 1)] {
+    let group = board.group().id();
+    alice.close().await.unwrap();
+    // The device's own clock is two days fast at first, which counts for nothing.
+    for (relays_ahead, pause, rotations) in [(6 * DAY, 8 * DAY, 0), (8 * DAY, Duration::ZERO, 1)] {
+        bob.lock().is_offline = true;
+        relays.set_clocks_ahead(0..5, relays_ahead.as_secs() as i64);
         bob.restart_after(pause);
+        bob.lock().is_offline = false;
+        eventually(|| bob.lock().core.with_membership(|_, host| host.date()).is_some());
+        bob.lock().core.end_turn();
         eventually(|| {
             let strings = bob.lock();
             let membership = strings.core.membership();
-            membership.is_account_settled() && membership.is_settled(board.group().id())
+            membership.is_account_settled() && membership.is_settled(group)
         });
-        soon(board.sync()).await.unwrap();
-        assert_eq!(board.group().info().unwrap().unwrap().epoch, seated_in + rotations);
+        assert_eq!(bob.lock().core.membership().group(group).unwrap().epoch, seated_in + rotations);
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn of_twenty_welcomes_one_arrives_after_the_key_packages_have_rotated_twice() {
-    let relays = Relays::start();
+    let mut relays = Relays::start();
     let (alice, bob) = (new_user(relays.options(0)).await, Puppet::new_user(&relays, 1));
     bob.lock().is_offline = true;
     let mut groups = Vec::new();
@@ -123,8 +130,9 @@ async fn of_twenty_welcomes_one_arrives_after_the_key_packages_have_rotated_twic
     );
     bob.lock().is_offline = false;
     eventually(|| groups.iter().all(|group| bob.is_member(*group) != (*group == late)));
-    for _ in 0..2 {
+    for rotation in 1..=2 {
         let one_time = published(&bob).1.split_off(1);
+        relays.set_clocks_ahead(0..5, rotation * 70 * DAY.as_secs() as i64);
         bob.restart_after(70 * DAY);
         eventually(|| published(&bob).1.iter().all(|package| !one_time.contains(package)));
     }

@@ -28,6 +28,7 @@ export interface Outcome {
   change: number;
   refusal: string | undefined;
   leftOut: LeftOut;
+  endedInvites: string[];
 }
 
 export type BoardEvent = { board: BoardId } & (
@@ -56,6 +57,7 @@ export interface Started {
 export type Change =
   | { add: [UserId[], Role] }
   | { remove: UserId }
+  | { removeKeepingInvites: UserId }
   | { setRole: [UserId, Role] }
   | { rename: string }
   | { revokeInvite: string }

@@ -1,7 +1,7 @@
 // Feeds the core from the sockets, the disk and the clock, and does what it asks.
 
 import { messageOf } from '../protocol.js';
-import type { Core, CoreEvent, LeftOut, Outcome, Turn } from './core.js';
+import type { Core, CoreEvent, Outcome, Turn } from './core.js';
 import { rethrowTrap } from './core.js';
 import type { Disk } from './disk.js';
 import { Links } from './links.js';
@@ -64,11 +64,11 @@ export class Driver {
     await this.disk.synced();
   }
 
-  async outcome(change: number): Promise<LeftOut> {
-    const { refusal, leftOut } = await new Promise<Outcome>((resolve) => this.outcomes.set(change, resolve));
+  async outcome(change: number): Promise<Omit<Outcome, 'refusal'>> {
+    const { refusal, ...done } = await new Promise<Outcome>((resolve) => this.outcomes.set(change, resolve));
     this.outcomes.delete(change);
     if (refusal !== undefined) throw new Error(refusal);
-    return leftOut;
+    return done;
   }
 
   private takeTurn(): void {

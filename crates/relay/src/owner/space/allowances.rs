@@ -108,15 +108,17 @@ impl<S: Store> Owner<S> {
     }
 
     fn is_spent(&self, user: UserId, account: Account) -> bool {
-        let Some((budget, now)) = self.budget(&account.key(user)) else { return false };
+        let budget = self.budget(&account.key(user));
         // The allowance has refilled a little since it ran out, but that must be enough for one more.
         let one = MONTH.div_f64(self.limit(account) as f64);
-        !budget.wait(now, MONTH.saturating_sub(one)).is_zero()
+        !budget.wait(calendar_time(self.cx.clock.unix_s), MONTH.saturating_sub(one)).is_zero()
     }
 
     fn spend(&mut self, user: UserId, account: Account, amount: u64) {
         let key = account.key(user);
-        let Some((mut budget, now)) = self.budget(&key) else { return };
+        let mut budget = self.budget(&key);
+        // Until the date is agreed, spending only adds to a debt, so that no wrong date is stored.
+        let now = calendar_time(self.cx.calendar.agreed_unix_s().unwrap_or(0));
         let share = (amount as f64 / self.limit(account) as f64).min(2.0);
         budget.spend_time(now, MONTH.mul_f64(share).as_nanos() as u64);
         Table::Allowances.put(&mut self.store, &key, &budget);
@@ -132,12 +134,16 @@ impl<S: Store> Owner<S> {
         limit.max(1)
     }
 
-    /// With the agreed date as its time, which goes on across restarts. Nothing is counted until that is known.
-    fn budget(&self, key: &[u8]) -> Option<(Budget, Time)> {
-        let now = Time(self.cx.calendar.agreed_unix_s()?.saturating_mul(1_000_000));
-        let stored: Option<Budget> = Table::Allowances.get(&self.store, key);
-        Some((stored.filter(|budget| budget.wait(now, LONGEST_DEBT).is_zero()).unwrap_or_default(), now))
+    fn budget(&self, key: &[u8]) -> Budget {
+        let now = self.cx.calendar.agreed_unix_s().map(calendar_time);
+        let is_sound = |budget: &Budget| now.is_none_or(|now| budget.wait(now, LONGEST_DEBT).is_zero());
+        Table::Allowances.get(&self.store, key).filter(is_sound).unwrap_or_default()
     }
+}
+
+/// Unlike the core's own clock, it goes on across restarts.
+fn calendar_time(unix_s: u64) -> Time {
+    Time(unix_s.saturating_mul(1_000_000))
 }
 
 impl Account {

@@ -156,6 +156,17 @@ impl Relays {
         eventually(|| node.report().unwrap().is_disk_nearly_full == is_full);
     }
 
+    /// Restarts the nodes with their dates this far from the machine's.
+    pub fn set_clocks_ahead(&mut self, nodes: std::ops::Range<usize>, seconds: i64) {
+        self.kill(nodes.clone());
+        for node in nodes.clone() {
+            std::fs::write(self.node(node).dir.join("faults.toml"), format!("clock_ahead_s = {seconds}"))
+                .unwrap();
+        }
+        self.restart(nodes);
+        self.wait_until_repaired();
+    }
+
     pub fn log(&self, node: usize) -> PathBuf {
         self.node(node).dir.join("test.log")
     }

@@ -1,0 +1,68 @@
+//! A member that changes the group as fast as it can.
+
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, World, ms};
+use tessellate_wire::GroupId;
+
+use crate::invites::{accept, invite};
+use crate::support::{Membership, seconds};
+
+fn with_a_viewer() -> (World, [Dev; 2], GroupId) {
+    let mut world = World::new(1);
+    let [ann, eve] = world.add_users();
+    let group = world.group_of(ann, &[eve]);
+    world.commit(ann, group, Change::SetRole { user: world.user(eve), role: Role::Viewer });
+    (world, [ann, eve], group)
+}
+
+#[test]
+fn a_viewer_makes_sixty_epochs_and_then_one_in_ten_seconds_with_all_its_devices() {
+    let (mut world, [ann, eve], group) = with_a_viewer();
+    let phone = world.link_device(eve);
+    world.run_until("it is seated", |world| world.is_member(phone, group));
+    let first = world.epoch(ann, group);
+    for device in [eve, phone] {
+        (0..150).for_each(|_| _ = world.change(device, group, Change::Rotate));
+    }
+    world.run_for(seconds(100));
+    let burst = world.epoch(ann, group);
+    world.run_for(seconds(200));
+    let steady = world.epoch(ann, group) - burst;
+    println!("{} epochs in 100 s, and {steady} in the next 200 s", burst - first);
+    assert!((30..=70).contains(&(burst - first)) && (10..=21).contains(&steady));
+}
+
+#[test]
+fn a_flood_of_intents_delays_no_other_members_change() {
+    let (mut world, [ann, eve], group) = with_a_viewer();
+    let others = world.add_many(3);
+    for nth in 0..500u32 {
+        let mut user = world.user(ann);
+        user.0[..4].copy_from_slice(&nth.to_le_bytes());
+        world.change(eve, group, Change::Remove { user });
+    }
+    world.run_for(seconds(15));
+    for change in [world.adding(&others), Change::Rotate, world.removing(eve)] {
+        let began = world.now();
+        world.commit(ann, group, change);
+        assert!(world.now() - began < seconds(3), "{:?}", world.now() - began);
+    }
+    world.run_for(seconds(30));
+    let epoch = world.epoch(ann, group);
+    world.run_for(seconds(60));
+    assert_eq!(world.epoch(ann, group), epoch, "what the viewer left behind makes no more epochs");
+}
+
+#[test]
+fn onboarding_one_by_one_never_waits_for_an_allowance() {
+    let (mut world, [ann, _], group) = with_a_viewer();
+    let (link, users) = (invite(&mut world, ann, group, Role::Editor), world.add_many(70));
+    for user in users {
+        let began = world.now();
+        let join = accept(&mut world, user, &link);
+        world.await_outcome(user, join).unwrap();
+        world.commit(ann, group, Change::SetRole { user: world.user(user), role: Role::Viewer });
+        assert!(world.now() - began < ms(5_000), "{:?}", world.now() - began);
+        world.kill(user);
+    }
+}

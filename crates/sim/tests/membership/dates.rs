@@ -1,0 +1,164 @@
+//! Clocks that are wrong by days and years.
+
+use tessellate_device::membership::{Change, Host, Role};
+use tessellate_group::EpochValue;
+use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
+use tessellate_wire::RelayId;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::epoch::{EpochReply, EpochRequest};
+
+use crate::invites::{accept, invite};
+use crate::support::{DAY_S, Membership, epoch_request, seconds};
+
+const ERRORS_S: [i64; 4] = [8 * DAY_S, -8 * DAY_S, 3_650 * DAY_S, -3_650 * DAY_S];
+
+fn date(world: &mut World, device: Dev) -> Option<u64> {
+    world.act(device, |core| core.with_membership(|_, host| host.date()))
+}
+
+/// Every device and the relay that they all use are wrong alike, and two other relays are down.
+#[test]
+fn links_last_as_long_as_asked_whatever_devices_and_one_relay_think() {
+    for (error_s, gateways) in ERRORS_S.into_iter().zip([0, 1, 1, 0]) {
+        let mut world = World::with(Setup { gateways: [gateways; 5], ..Setup::new(1) });
+        let [admin, viewer, guest, late] = world.add_users();
+        let group = world.group_of(admin, &[viewer]);
+        world.commit(admin, group, Change::SetRole { user: world.user(viewer), role: Role::Viewer });
+        [3, 4].into_iter().for_each(|seat| world.kill(relay(seat)));
+        world.jump_clock(relay(0), error_s, ms(0));
+        for device in [admin, viewer, guest, late] {
+            world.jump_clock(device, error_s, ms(0));
+            world.prefer_relay(device, relay(0));
+        }
+        world.run_for(seconds(10));
+        let link = invite(&mut world, admin, group, Role::Editor);
+        world.commit(viewer, group, Change::Rotate);
+        let pass = |world: &mut World, hours: i64| {
+            RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, hours * 3600, ms(0)));
+            world.run_for(seconds(2));
+        };
+        pass(&mut world, 23);
+        [admin, viewer].into_iter().for_each(|device| world.kill(device));
+        let join = accept(&mut world, guest, &link);
+        world.await_outcome(guest, join).unwrap();
+        pass(&mut world, 2);
+        let join = accept(&mut world, late, &link);
+        assert!(world.await_outcome(late, join).is_err());
+    }
+}
+
+#[test]
+fn no_device_takes_its_date_from_one_relay() {
+    for error_s in ERRORS_S {
+        let mut world = World::new(1);
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        let liar = world.signer(relay(0)).clone();
+        world.tamper(move |packet| {
+            match &mut packet.message {
+                _ if packet.from.relay() != Some(relay(0)) => {}
+                Message::ToDevice(ToDevice::Pong(pong)) => {
+                    pong.unix_s = pong.unix_s.wrapping_add_signed(error_s)
+                }
+                Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { unix_s, .. }, .. }) => {
+                    *unix_s = unix_s.wrapping_add_signed(error_s)
+                }
+                Message::ToDevice(ToDevice::Date(dated)) => {
+                    dated.statement.unix_s = dated.statement.unix_s.wrapping_add_signed(error_s);
+                    if dated.relay == relay(0) {
+                        *dated = liar.sign(dated.statement);
+                    }
+                }
+                _ => {}
+            }
+            Fate::Deliver
+        });
+        world.prefer_relay(bob, relay(1));
+        world.prefer_relay(ann, relay(0));
+        world.restart(ann);
+        world.commit(ann, group, Change::Rotate);
+        world.run_for(seconds(60));
+        let right = date(&mut world, bob);
+        assert_eq!(date(&mut world, ann), Some(right.unwrap()));
+    }
+}
+
+/// The device is told, by its clock and by a relay, whatever date a faulty committer would choose.
+#[test]
+fn relays_vote_for_no_misdated_epoch() {
+    for error_s in ERRORS_S {
+        let mut world = World::new(1);
+        let [ann, eve] = world.add_users();
+        let group = world.group_of(ann, &[eve]);
+        let (right, epoch) = (date(&mut world, ann).unwrap(), world.epoch(ann, group));
+        let (wrong, proposed) =
+            (right.wrapping_add_signed(error_s), std::rc::Rc::new(std::cell::Cell::new(0)));
+        let count = proposed.clone();
+        world.tamper(move |packet| {
+            if let Some(EpochRequest::Accept { value: Some(value), .. }) = epoch_request(packet) {
+                count.set(
+                    count.get()
+                        + u32::from(EpochValue::header_of(value).unwrap().unix_s.abs_diff(wrong) < 60),
+                );
+            }
+            match &mut packet.message {
+                Message::ToDevice(ToDevice::Pong(pong)) => pong.unix_s = wrong,
+                Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { unix_s, .. }, .. }) => {
+                    *unix_s = wrong
+                }
+                _ => {}
+            }
+            Fate::Deliver
+        });
+        world.kill(ann);
+        world.jump_clock(eve, error_s, ms(0));
+        world.change(eve, group, Change::Rotate);
+        world.run_for(seconds(20));
+        assert!(proposed.get() > 0);
+        assert_eq!(world.epoch(eve, group), epoch);
+        world.stop_tampering();
+        world.settle();
+    }
+}
+
+#[test]
+fn keys_rotate_weekly_though_their_founder_had_a_wrong_date() {
+    for error_s in ERRORS_S {
+        let mut world = World::new(1);
+        let [ann] = world.add_users();
+        let phone = world.link_device(ann);
+        world.await_accounts(&[phone]);
+        world.run_for(seconds(3));
+        world.kill(phone);
+        world.isolate(ann);
+        world.jump_clock(ann, error_s, ms(0));
+        let (group, created) = world.create_group(ann);
+        world.heal();
+        world.await_outcome(ann, created).unwrap();
+        world.restart(ann);
+        for (days, rotations) in [(6, 0), (2, 1)] {
+            world.run_for(seconds(5));
+            let before = world.epoch(ann, group);
+            RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, days * DAY_S, ms(0)));
+            world.restart(ann);
+            world.run_for(seconds(10));
+            assert_eq!(world.epoch(ann, group), before + rotations, "{error_s} s, {days} days");
+        }
+    }
+}
+
+#[test]
+fn one_fast_relay_drops_no_epoch() {
+    let mut world = World::new(1);
+    world.device_config.membership.checkpoint_every = 4;
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    for _ in 0..2 {
+        for _ in 0..10 {
+            world.commit(ann, group, Change::Rotate);
+            world.run_for(ms(700));
+        }
+        world.jump_clock(relay(0), 3_650 * DAY_S, ms(0));
+    }
+    assert!(world.nodes().into_iter().all(|node| world.status(node).unwrap().epochs_dropped == 0));
+}
