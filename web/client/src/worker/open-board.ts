@@ -34,14 +34,17 @@ interface View {
 export class OpenBoard {
   readonly views = new Map<string, View>();
   private isLoaded = false;
-  private hasRefused = false;
+  private hasRefused: boolean;
   /** The view whose edit is going into the board. */
   private author: View | undefined;
 
   constructor(
     private readonly driver: Driver,
     readonly id: BoardId,
-  ) {}
+  ) {
+    // This also throws for a malformed id.
+    this.hasRefused = driver.core.hasRefusedEdits(id) || driver.disk.lateEdits(id).length > 0;
+  }
 
   addView(id: string, stateVector: Uint8Array, send: Send): void {
     const view: View = { id, send, unsent: [], unsentBytes: 0, taken: 0, stored: 0 };
@@ -104,7 +107,7 @@ export class OpenBoard {
     if (this.isLoaded) return;
     this.driver.act((core) => core.openBoard(this.id, (update) => this.forward(update)));
     this.isLoaded = true;
-    this.hasRefused = this.lacksRefusedEdits();
+    this.hasRefused &&= this.lacksRefusedEdits();
   }
 
   /** A page that may write answers with a catch-up. */
@@ -181,10 +184,8 @@ export class OpenBoard {
 
   /** A refused edit may have gone out since, or another member may have made the same change. */
   private lacksRefusedEdits(): boolean {
-    const { core, disk } = this.driver;
-    if (!core.hasRefusedEdits(this.id) && disk.lateEdits(this.id).length === 0) return false;
     try {
-      return core.newsIn(this.id, this.export()) !== undefined;
+      return this.driver.core.newsIn(this.id, this.export()) !== undefined;
     } catch (error) {
       rethrowTrap(error);
       return true;
