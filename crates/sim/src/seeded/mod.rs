@@ -1,6 +1,7 @@
 //! One run drawn from a seed: a federation, some users, their work, and faults.
 
 mod faults;
+mod mischief;
 mod plan;
 mod work;
 
@@ -11,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 use tessellate_wire::Rng;
 
 use self::faults::{Fault, Faults};
+use self::mischief::Mischief;
 pub use self::plan::Plan;
 use self::work::Work;
 use crate::{Setup, Skips, World, ms};
@@ -32,6 +34,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let plan = Plan::of(seed);
     let mut world = build_world(&plan, seed, is_tracing, rng);
     let mut work = Work::begin(&plan, &mut world);
+    let mut mischief = Mischief::begin(seed, work.founder, work.groups[0], &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
     let longest_gap_ms = pick(rng, &[30, 150, 400]);
     for step in 0..STEPS {
@@ -40,14 +43,17 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
         }
         faults.step(&mut world, rng);
         work.step(&mut world, rng);
+        mischief.step(&mut world);
         world.run_for(ms(if rng.random_ratio(1, 3) { 0 } else { rng.random_range(0..longest_gap_ms) }));
     }
     world.note(format_args!("FAULT the faults end"));
     if plan.liar.is_some_and(|liar| !liar.never_stops) {
         world.stop_tampering();
     }
+    mischief.end(&mut world);
     world.settle();
     work.finish(&mut world);
+    mischief.check(&world);
     Outcome { history: world.history(), slowest_rest: world.slowest_rest, skips: world.skips() }
 }
 

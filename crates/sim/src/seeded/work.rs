@@ -12,11 +12,11 @@ use crate::{Dev, World, ms};
 
 pub struct Work {
     /// An admin of every group, who stays one, so that each group outlives the run.
-    founder: Dev,
+    pub founder: Dev,
     users: Vec<Dev>,
     /// Stays out until the end, and must then be able to read everything.
     latecomer: Dev,
-    groups: Vec<GroupId>,
+    pub groups: Vec<GroupId>,
     links: Vec<(GroupId, InviteLink)>,
     tasks: Vec<Task>,
     /// The share of steps that are tasks and not edits.

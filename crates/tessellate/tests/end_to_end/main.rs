@@ -11,6 +11,7 @@ mod durability;
 mod failing_disks;
 mod faulty_members;
 mod federation;
+mod group_rules;
 mod harness;
 mod limits;
 mod membership;
