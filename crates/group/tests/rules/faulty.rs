@@ -116,3 +116,30 @@ fn a_newcomer_whose_welcome_opens_to_another_state_still_follows_the_group() {
     reset(&mut world, FOUNDER, &[1, newcomer], &[]);
     world.assert_keys_follow_seats();
 }
+
+#[test]
+fn a_committer_escapes_neither_its_allowance_nor_the_newest_rules() {
+    let mut world = World { epoch_length_s: 0, ..World::with(&[Viewer]) };
+    for _ in 0..60 {
+        let update = world.update(1);
+        world.commit(1, &[update]);
+    }
+    let update = [world.update(1)];
+    assert_eq!(world.propose(1, &update).err(), Some(Error::NothingToCommit));
+    world.unix_s += 10;
+    let value = world.propose(1, &update).unwrap();
+    let refusal_of = |change: fn(&mut EpochHeader)| {
+        let mut forged = value.clone();
+        change(&mut forged.header);
+        world.relay.validate(&forged.signed_again(&world.devices[1].identity)).err()
+    };
+    assert_eq!(refusal_of(|_| {}), None);
+    assert_eq!(
+        refusal_of(|header| header.unix_s -= 10),
+        Some(Error::Invalid("a user changes the group too often"))
+    );
+    assert_eq!(
+        refusal_of(|header| header.rules = 2),
+        Some(Error::Invalid("the epoch goes back to older rules"))
+    );
+}
