@@ -12,7 +12,7 @@ use super::content::Content;
 use super::replica::{Pending, StreamKey};
 use crate::blob::{self, Availability, MAX_BLOB_BYTES};
 use crate::context::{Context, Core, Errand};
-use crate::membership::Authority;
+use crate::membership::{Authority, Role};
 use crate::outbox::{Cargo, Outbox};
 use crate::reading::cursor::{Cursor, Place};
 use crate::reading::feed::Feed;
@@ -266,17 +266,45 @@ impl Offers {
                 && matches!(core.authority(content.group, header), Authority::Holds | Authority::LostIn(_))
         });
         let confirmed: Vec<&SnapshotNotice> = confirmations.map(|(_, notice)| notice).collect();
-        let usable = notices.iter().filter(|(header, notice)| {
-            let worth = self.worth(notice, content, feed);
-            // A writer that has been removed could sign a notice in an old epoch, so its word is a last resort.
-            !self.tried.contains(&notice.blob)
-                && confirmed.contains(&notice)
-                && match core.authority(content.group, header) {
-                    Authority::Holds => worth >= Worth::Quicker,
-                    Authority::LostIn(_) => worth == Worth::Needed,
-                    Authority::Never | Authority::Unknown => false,
-                }
-        });
-        usable.map(|(_, notice)| notice).max_by_key(|notice| cursor.distance_to(&notice.covers)).cloned()
+        let mut usable = Vec::new();
+        for (header, notice) in &notices {
+            let (worth, authority) =
+                (self.worth(notice, content, feed), core.authority(content.group, header));
+            if self.tried.contains(&notice.blob) || !confirmed.contains(&notice) || worth == Worth::Nothing {
+                continue;
+            }
+            let signers = notices.iter().filter(|(_, other)| other == notice).map(|(header, _)| header);
+            let is_seconded = is_seconded(core, content.group, signers);
+            // A writer that has been removed could sign a notice in an old epoch, and one user's snapshot may be
+            // from when nobody else could write. Either's word is a last resort.
+            let is_usable = match authority {
+                Authority::Holds => is_seconded || worth == Worth::Needed,
+                Authority::LostIn(_) => worth == Worth::Needed,
+                Authority::Never | Authority::Unknown => false,
+            };
+            usable.extend(is_usable.then_some((is_seconded, notice)));
+        }
+        let best = usable
+            .into_iter()
+            .max_by_key(|(is_seconded, notice)| (*is_seconded, cursor.distance_to(&notice.covers)));
+        best.map(|(_, notice)| notice.clone())
+    }
+}
+
+/// Whether two users that could write have signed, unless the board has only one.
+fn is_seconded<'a, S: Store>(
+    core: &mut Core<S>,
+    group: GroupId,
+    signers: impl Iterator<Item = &'a Header>,
+) -> bool {
+    let mut users = BTreeSet::new();
+    for header in signers {
+        if matches!(core.authority(group, header), Authority::Holds | Authority::LostIn(_)) {
+            users.extend(core.membership.user_of(&mut core.context, group, header.author));
+        }
+    }
+    users.len() > 1 || {
+        let members = core.membership.members(&mut core.context, group);
+        members.iter().filter(|member| member.role != Role::Viewer && !member.devices.is_empty()).count() <= 1
     }
 }

@@ -13,8 +13,8 @@ use tessellate_wire::codec::encode_into;
 use tessellate_wire::epoch::{Certificate, Epoch, Value};
 use tessellate_wire::{DeviceId, GroupId, Hash};
 
-use super::Standing;
 use super::horizon::Horizon;
+use super::{Epochs, Host, Standing};
 use crate::rows::{Table, parse};
 
 pub const ACCEPTORS: GroupTable<(), AcceptorRow> = GroupTable::new(Table::Acceptors);
@@ -64,6 +64,13 @@ impl SeatRow {
     /// The end of the epochs that the device may fetch.
     pub fn readable_epochs(&self) -> u64 {
         if self.access == Access::None { self.since + 1 } else { u64::MAX }
+    }
+}
+
+impl Epochs {
+    /// As of the newest epoch that this node holds. One read, but as large as the group.
+    pub fn roster(&self, host: &mut impl Host, group: GroupId) -> Option<Roster> {
+        ROSTERS.get(host.store(), group, &())
     }
 }
 

@@ -181,3 +181,30 @@ fn a_board_over_its_quota_gets_a_clear_answer_and_others_go_on() {
     });
     alice.set(&modest, "a", "1");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_others_could_never_see_is_an_error_and_leaves_the_board_as_it_was() {
+    use tessellate_sdk::yrs::{Any, Doc, Map, Text, Transact, WriteTxn};
+    let relays = Relays::start();
+    let [(alice, alices), (_bob, bobs)] = team([relays.options(0), relays.options(1)]).await;
+    set(&alices, "before", "1");
+    alice.set_online(false).unwrap();
+    let own = Doc::new();
+    let too_deep = (0..600).fold(Any::Null, |inner, _| Any::from(vec![inner]));
+    for value in [too_deep, Any::from("builds on that")] {
+        let mut edit = own.transact_mut();
+        edit.get_or_insert_map("board").insert(&mut edit, "own", value);
+        assert!(matches!(alices.apply_update(edit.encode_update_v1()), Err(Error::BadUpdate(_))));
+    }
+    let inside = alices.edit(|edit| {
+        let inner = edit.get_or_insert_map("board").insert(edit, "inner", Doc::new());
+        inner.get_or_insert_text("text").push(&mut inner.transact_mut(), "inside");
+    });
+    assert!(matches!(inside, Err(Error::BadUpdate(_))));
+    assert!(contents(&alices).into_keys().eq(["before"]));
+
+    alice.set_online(true).unwrap();
+    soon(alices.saved(set(&alices, "later", "1"))).await.unwrap();
+    soon(bobs.sync()).await.unwrap();
+    assert!(contents(&bobs).into_keys().eq(["before", "later"]));
+}

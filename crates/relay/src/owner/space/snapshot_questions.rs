@@ -240,12 +240,14 @@ impl<S: Store> Owner<S> {
         is_fit: fn(Seat) -> bool,
     ) -> bool {
         let board = Topic::Board(group);
-        let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.writers == 1);
         let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
         let fit = self.audiences.listeners(&board).iter().filter(|(_, seat)| is_fit(*seat));
         let mut callers: Vec<_> = fit.map(|(caller, _)| *caller).collect();
-        callers.retain(|caller| is_alone || author.is_none_or(|(author, _)| *author != caller.device));
         callers.retain(|caller| self.access(group, caller.device) == Access::Write);
+        if let Some((author, _)) = author.filter(|_| !callers.is_empty()) {
+            let may_second = self.seconders(group, *author);
+            callers.retain(|caller| may_second(caller.device));
+        }
         let Some(caller) = callers.choose(&mut self.cx.rng) else { return false };
         let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
         self.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { group, confirm });

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tessellate_group::Access as SeatAccess;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Heads, Records, head_of};
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
@@ -141,17 +142,14 @@ impl<S: Store> Owner<S> {
         let mut snapshots = self.snapshots_of(group);
         let blob = notice.blob;
         let snapshot = snapshots.entry(notice);
-        let is_alone = self.topic(&board).standing.is_some_and(|standing| standing.writers == 1);
         let digest = Record::digest(&board, bytes);
-        // A board's only writer confirms its own snapshot, with a second record.
-        let is_repeat =
-            |(signer, earlier): &(DeviceId, Hash)| *earlier == digest || (*signer == author && !is_alone);
         if snapshot.is_confirmed
-            || snapshot.signers.iter().any(is_repeat)
+            || snapshot.signers.iter().any(|(_, earlier)| *earlier == digest)
             || record.header.kind != Kind::Snapshot
             || self.is_released(&Topic::Blob(group, blob))
             || self.access(group, author) < Access::Write
             || !record.is_signed_for(&board)
+            || snapshot.signers.first().is_some_and(|(first, _)| !self.seconders(group, *first)(author))
         {
             return;
         }
@@ -165,6 +163,27 @@ impl<S: Store> Owner<S> {
         self.schedule_trim(group, blob);
         self.save_snapshots(group, snapshots);
         self.handle_snapshot_confirmed(group);
+    }
+
+    /// Tells which writers may confirm the author's snapshot: another user's devices where two users write,
+    /// else another device, and else the author itself, with a second record.
+    pub(super) fn seconders(
+        &mut self,
+        group: GroupId,
+        author: DeviceId,
+    ) -> impl Fn(DeviceId) -> bool + use<S> {
+        let is_alone =
+            self.topic(&Topic::Board(group)).standing.is_some_and(|standing| standing.writers == 1);
+        let roster = self.with_epochs(|epochs, host| (!is_alone).then(|| epochs.roster(host, group))?);
+        let shared = roster.filter(|roster| {
+            let mut writers =
+                roster.seats().filter(|(device, _)| roster.access(*device) == SeatAccess::Write);
+            writers.next().is_some_and(|(_, first)| writers.any(|(_, other)| other.user != first.user))
+        });
+        move |device| match &shared {
+            Some(roster) => roster.user_of(device) != roster.user_of(author),
+            None => is_alone || device != author,
+        }
     }
 
     pub(super) fn save_snapshots(&mut self, group: GroupId, mut snapshots: Snapshots) {

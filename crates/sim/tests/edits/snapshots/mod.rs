@@ -2,6 +2,7 @@
 
 mod questions;
 mod reading;
+mod seconding;
 mod taking;
 
 use tessellate_device::Event;
