@@ -71,7 +71,9 @@ The old test was wrong. A device's commit is wide because of gaps *beside* its p
 We first blamed the idle turn that a committer keeps for 1.8 s, in which it commits the next device's update and so blanks that path. Giving up that turn did not help here, where the log showed every rotation
 committed by its author. It stays, since at one rotation in 3 s nearly half would fall into such a turn.
 
-None of this helps a burst, whose 200 removals and updates blank the tree again.
+None of this helps a burst, whose 200 removals and updates blank the tree again. In turn with 83570da on one machine, `burst.toml` took 2.69, 2.44 and 3.23 s against 1.93, 2.21 and 2.18.
+That is the whole of 8222f92, with other changes to the roster, so plain HPKE's share and the filling's are not known apart. The filling is not free either: in the 20 s before the burst a device
+received 125 to 379 KB where it had received 39. It pays back only over later removals.
 
 ## Time
 
