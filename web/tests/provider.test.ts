@@ -3,6 +3,8 @@ import { readFileSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 import { after, afterEach, test } from 'node:test';
 
+import type { Options, TessellateError } from 'tessellate-sync';
+
 import {
   type User,
   buildHarness,
@@ -123,13 +125,62 @@ test('tabs are one device, and lose nothing when the tab that runs it closes und
   await shows(bo.page, Object.fromEntries(Array.from({ length: edits }, (_, index) => [index, index])));
 });
 
-test('two tabs that start at once make one user', async () => {
+test('two tabs that start at once make one user, and both get the recovery key', async () => {
   const visitor = await world.visitor(root);
   const tabs = await Promise.all([openTab(visitor), openTab(visitor)]);
   const users = await Promise.all(tabs.map((tab) => tab.evaluate(() => lib.start())));
   const keys = await Promise.all(tabs.map((tab) => tab.evaluate(() => client.recoveryKey)));
   assert.equal(users[0], users[1]);
-  assert.equal(keys.filter(Boolean).length, 1);
+  assert.match(keys[0] ?? '', /recovery/);
+  assert.equal(keys[0], keys[1]);
+});
+
+test('the recovery key is offered at every start until the user has kept it', async () => {
+  const ada = await newUser(world, root);
+  const key = await ada.page.evaluate(() => client.recoveryKey);
+  await ada.page.reload();
+  const second = await openTab(ada);
+  for (const page of [ada.page, second])
+    assert.equal(await page.evaluate(() => lib.start().then(() => client.recoveryKey)), key);
+  await second.evaluate(() => client.confirmRecoveryKeyKept());
+  await becomes(ada.page, () => client.recoveryKey, undefined);
+  await second.close();
+  await ada.page.reload();
+  assert.equal(await ada.page.evaluate(() => lib.start().then(() => client.recoveryKey)), undefined);
+  assert.equal((await newUser(world, root, { recoveryKey: key })).id, ada.id);
+});
+
+test('a secret is refused where there is a device, until that is signed out in every tab', async () => {
+  const [ada, bo, board] = await pair();
+  const second = await resume(await openTab(ada), board);
+  const secrets = await bo.page.evaluate(async () => [
+    { linkCode: await client.linkDevice() },
+    { recoveryKey: client.recoveryKey },
+  ]);
+  const tryOpen = (secret: Partial<Options> | undefined) =>
+    lib.start(secret).catch((error: unknown) => (error as TessellateError).code);
+  for (const secret of secrets) assert.equal(await second.evaluate(tryOpen, secret), 'has-device');
+
+  ada.line.cut();
+  await second.evaluate(() => void map.set('unsaved', 'yes'));
+  await becomes(second, () => provider.saveState, 'local');
+  await assert.rejects(
+    second.evaluate(() => client.signOut()),
+    /not saved/,
+  );
+  ada.line.mend();
+  await second.evaluate(() => provider.whenSaved().then(() => client.signOut()));
+  for (const page of [ada.page, second]) await becomes(page, () => client.stopped?.code, 'signed-out');
+
+  const users = await Promise.all([ada.page, second].map((page) => page.evaluate(tryOpen, secrets[1])));
+  assert.deepEqual(users, [bo.id, bo.id]);
+  await second.evaluate((board) => lib.open(board), board);
+  await shows(second, { unsaved: 'yes' });
+
+  await bo.page.evaluate((device) => client.revokeDevice(device), await second.evaluate(() => client.device));
+  await eventually(async () => assert.equal(await ada.page.evaluate(tryOpen, secrets[1]), 'has-device'));
+  await ada.page.evaluate(() => lib.Tessellate.erase());
+  assert.equal(await ada.page.evaluate(tryOpen, secrets[1]), bo.id);
 });
 
 test('an attachment made offline is not called saved, even after a reload', async () => {
@@ -226,7 +277,7 @@ test('bad input is refused with a reason, and the device carries on', async () =
     await (await lib.Tessellate.open({ name: 'guest', federation: await lib.federation() })).join(link);
   }, /link|invite/);
   await refuses(async () => {
-    await new Promise((resolve) => (indexedDB.open('future', 2).onsuccess = resolve));
+    await new Promise((resolve) => (indexedDB.open('future', 3).onsuccess = resolve));
     await lib.start({ name: 'future' });
   }, /newer release/);
   await refuses(() => {

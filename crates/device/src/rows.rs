@@ -54,6 +54,8 @@ pub(crate) enum Table {
     Outbox = b'o',
     /// Receipts for edits in the outbox, by topic and the number of the last one.
     Proof = b'p',
+    /// By name: what the driver keeps beside the device.
+    Notes = b'q',
     /// Own edits that were refused, by group and number.
     Refused = b'r',
     /// How many own edits have left the outbox saved, by group and stream.

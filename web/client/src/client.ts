@@ -1,8 +1,11 @@
 import { ObservableV2 } from 'lib0/observable';
 
 import { Board } from './board.js';
+import { erase } from './erase.js';
+import { TessellateError, errorOf } from './errors.js';
+import { platform } from './platform/index.js';
 import type { News, Welcome } from './protocol.js';
-import { Tab } from './tab.js';
+import { DEFAULT_NAME, Tab } from './tab.js';
 import type { BoardId, BoardInfo, Connectivity, Device, DeviceId, Options, UserId } from './types.js';
 
 const CLOSE_WAIT_MS = 2000;
@@ -15,35 +18,45 @@ export interface ClientEvents {
   changed: (board: BoardId) => void;
   /** A relay turned the device away for now, as for a quota or an expired token. It tries again. */
   delayed: (reason: string) => void;
-  /** The device stopped, as on a full disk. It starts again from what it had stored. */
+  /** The device failed, as on a full disk. It starts again from what it had stored, unless it has stopped. */
   error: (error: Error) => void;
+  /** The device is gone: it was signed out, or its storage was cleared. Only a new `open` can go on. */
+  stopped: (error: TessellateError) => void;
 }
 
 /** One device of one user, shared by every tab that opens it. */
 export class Tessellate extends ObservableV2<ClientEvents> {
   readonly user: UserId;
   readonly device: DeviceId;
-  /** Set only if `open` has just made the user. Show it to them: the device does not keep it. */
-  readonly recoveryKey: string | undefined;
+  /** Set if the user was made on this device, until {@link confirmRecoveryKeyKept}. Show it to them. */
+  recoveryKey: string | undefined;
+  /** Whether the browser has agreed not to clear the device to make room. It may ask the user first. */
+  readonly persistent: Promise<boolean> = platform.persist();
+  /** Why the device is gone, once it is. Every call then rejects with this. */
+  stopped: TessellateError | undefined;
   boards: BoardInfo[];
   connectivity: Connectivity;
 
   /** Resumes this browser's device, or sets one up. It does not wait for the network. */
   static open(options: Options): Promise<Tessellate> {
     return new Promise((resolve, reject) => {
-      if (!isSecureContext) throw new Error('the page must be served over HTTPS or from localhost');
       let client: Tessellate | undefined;
-      const tab = new Tab(options, (news) => {
+      const receive = (news: News) => {
         if (client) {
           client.receive(news);
         } else if (news.type === 'welcome') {
           resolve((client = new Tessellate(tab, news)));
         } else if (news.type === 'failed') {
-          tab.close();
-          reject(new Error(news.reason));
+          void tab.close().then(() => reject(errorOf(news)));
         }
-      });
+      };
+      const tab = new Tab(options, receive, (error) => (client ? client.stop(error) : reject(error)));
     });
+  }
+
+  /** Erases a device, with whatever it has not saved, and stops it in every tab. It need not open. */
+  static erase({ name = DEFAULT_NAME }: Pick<Options, 'name'> = {}): Promise<void> {
+    return erase(name);
   }
 
   private constructor(
@@ -92,11 +105,28 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     return this.tab.call('revokeDevice', device);
   }
 
+  /** Says that the user has the recovery key somewhere safe. The device erases its copy. */
+  confirmRecoveryKeyKept(): Promise<void> {
+    return this.tab.call('forgetRecoveryKey');
+  }
+
+  /**
+   * Erases this device and stops it in every tab, so that `open` can start afresh. Rejects while an edit or
+   * attachment is unsaved, unless told to discard those. The device stays on the user's list until it is revoked.
+   */
+  async signOut({ discardUnsaved = false } = {}): Promise<void> {
+    if (!discardUnsaved && (await this.tab.call('hasUnsaved')))
+      throw new TessellateError('unsaved', 'some edits or attachments on this device are not saved yet');
+    await Tessellate.erase(this.tab.options);
+  }
+
   /** Waits briefly for this tab's edits to reach the disk. Other tabs carry on. */
   async close(): Promise<void> {
-    const timeout = new Promise((resolve) => setTimeout(resolve, CLOSE_WAIT_MS));
+    let timer: ReturnType<typeof setTimeout> | undefined;
+    const timeout = new Promise((resolve) => (timer = setTimeout(resolve, CLOSE_WAIT_MS)));
     await Promise.race([this.tab.call('flush'), timeout]).catch(() => undefined);
-    this.tab.close();
+    clearTimeout(timer);
+    await this.tab.close();
     this.goOffline();
     this.destroy();
   }
@@ -106,10 +136,19 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     if ('connectivity' in news) this.emit('connectivity', [(this.connectivity = news.connectivity)]);
     if (news.type === 'changed') this.emit('changed', [news.board]);
     if (news.type === 'delayed') this.emit('delayed', [news.reason]);
+    if (news.type === 'recovery-key-kept' || (news.type === 'welcome' && !news.recoveryKey))
+      this.recoveryKey = undefined;
     if (news.type === 'failed') {
       this.goOffline();
-      this.emit('error', [new Error(news.reason)]);
+      this.emit('error', [errorOf(news)]);
     }
+  }
+
+  private stop(error: TessellateError): void {
+    this.stopped = error;
+    this.goOffline();
+    this.emit('stopped', [error]);
+    if (error.code !== 'signed-out') this.emit('error', [error]);
   }
 
   private goOffline(): void {

@@ -1,4 +1,5 @@
 export { Board } from './board.js';
 export { Tessellate, type ClientEvents } from './client.js';
+export { TessellateError, type ErrorCode } from './errors.js';
 export { TessellateProvider, type ProviderEvents, type Status } from './provider.js';
 export type * from './types.js';

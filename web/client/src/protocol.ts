@@ -1,24 +1,41 @@
 // What tabs and the host say to each other. The host is the one worker that runs the device.
 
-import type { BoardId, BoardInfo, Connectivity, DeviceId, SaveState, UserId } from './types.js';
+import type { Failure } from './errors.js';
+import type { BoardId, BoardInfo, Connectivity, DeviceId, Options, SaveState, UserId } from './types.js';
 import type { Calls } from './worker/calls.js';
 
 /** Tabs of different releases can be open at once. */
-export const PROTOCOL_VERSION = 1;
+export const PROTOCOL_VERSION = 2;
+export const OTHER_RELEASE = 'another tab runs a different release; reload that tab';
 
 /** Names of broadcast channels and locks. A lock is held for as long as its owner lives. */
 export const names = {
   host: (device: string) => `tessellate/${device}/host`,
   everyone: (device: string) => `tessellate/${device}/everyone`,
+  pulse: (device: string) => `tessellate/${device}/pulse`,
   tab: (device: string, tab: string) => `tessellate/${device}/tab/${tab}`,
 };
+
+/** Names a host. Each host of a device has a higher term than all before it. */
+export type Term = number;
+
+/** What a tab's worker is started with. */
+export type Start = { store: string; device: string; tab: string } & (
+  | {
+      job: 'host';
+      options: Options;
+      /** The device that the tab has open already. The worker must find it, and may not set one up. */
+      expected: DeviceId | undefined;
+    }
+  | { job: 'erase' }
+);
 
 /** A view is one provider's connection to a board, until it disconnects or the host changes. */
 export type FromView = { view: string } & (
   | { type: 'open'; board: BoardId; stateVector: Uint8Array }
   | { type: 'edit'; update: Uint8Array; sequence: number }
   /** All that the page has and the host may lack. It becomes an edit only if it adds something. */
-  | { type: 'catch-up'; update: Uint8Array; sequence: number }
+  | { type: 'catch-up'; update: Uint8Array; sequence: number; keepsHistory: boolean }
   | { type: 'presence'; update: Uint8Array }
   | { type: 'close' }
 );
@@ -42,12 +59,18 @@ export interface ViewState {
 
 export type Request = FromView | { type: 'call'; id: number; method: keyof Calls; args: unknown[] };
 
+export interface Hello {
+  type: 'hello';
+  version: number;
+  /** The link code or recovery key of a tab that is still opening. */
+  secret: string | undefined;
+}
+
 /** A request names its host, so that none meant for a host that died reaches the next. */
-export type ToHost = { tab: string } & ({ type: 'hello'; version: number } | (Request & { host: string }));
+export type ToHost = { tab: string } & (Hello | (Request & { host: Term }));
 
 export interface Welcome {
   type: 'welcome';
-  host: string;
   user: UserId;
   device: DeviceId;
   recoveryKey: string | undefined;
@@ -61,10 +84,14 @@ export type News =
   | { type: 'connectivity'; connectivity: Connectivity }
   | { type: 'changed'; board: BoardId }
   | { type: 'delayed'; reason: string }
-  | { type: 'failed'; reason: string };
+  | { type: 'recovery-key-kept' }
+  | ({ type: 'failed' } & Failure);
 
-export type ToTab = News | ToView | { type: 'reply'; id: number; result?: unknown; error?: string };
+export type ToTab = News | ToView | { type: 'reply'; id: number; result?: unknown; failure?: Failure };
 
-export function messageOf(error: unknown): string {
-  return error instanceof Error ? error.message || error.name : String(error);
-}
+/** A host that was frozen may speak again after the next has taken over, and is then ignored. */
+export type FromHost = ToTab & { host: Term };
+
+export type FromWorker = FromHost | { type: 'ended'; failure?: Failure };
+
+export type ToEveryone = { type: 'host-started' } | { type: 'erasing' } | (FromHost & { type: 'failed' });

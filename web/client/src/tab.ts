@@ -1,12 +1,14 @@
-// A tab's line to the host. Every tab starts a worker, and whichever holds the lock is the host.
+// A tab's line to the host.
 
+import { Candidate } from './candidate.js';
+import { type Failure, TessellateError, errorOf, storageCleared } from './errors.js';
+import { platform, whenAborted } from './platform/index.js';
 import { PROTOCOL_VERSION, names } from './protocol.js';
-import type { News, Request, ToHost, ToTab, ToView } from './protocol.js';
-import type { Options } from './types.js';
+import type { FromHost, News, Request, Term, ToEveryone, ToHost, ToView } from './protocol.js';
+import type { DeviceId, Options } from './types.js';
 import type { Calls } from './worker/calls.js';
-import type { Start } from './worker/host.js';
 
-const RESTART_AFTER_MS = 1000;
+export const DEFAULT_NAME = 'tessellate';
 
 /** These can be asked again of a new host. Anything else might then happen twice. */
 const QUESTIONS = new Set<keyof Calls>([
@@ -16,6 +18,8 @@ const QUESTIONS = new Set<keyof Calls>([
   'published',
   'attachment',
   'exportBoard',
+  'hasUnsaved',
+  'forgetRecoveryKey',
 ]);
 
 export interface View {
@@ -32,36 +36,36 @@ interface Call {
 
 export class Tab {
   private readonly id = crypto.randomUUID();
-  private readonly start: Start;
+  private readonly candidate: Candidate;
   private readonly toHost: BroadcastChannel;
   private readonly inbox: BroadcastChannel;
   private readonly everyone: BroadcastChannel;
   private readonly views = new Map<string, View>();
   private readonly calls = new Map<number, Call>();
   private readonly closed = new AbortController();
-  private worker: Worker | undefined;
-  private host: string | undefined;
+  private device: DeviceId | undefined;
+  private host: Term = 0;
   /** The tab's own worker is reached directly, which costs less than a broadcast. */
-  private isHostOwn = false;
+  private line: { postMessage(message: ToHost): void } | undefined;
   private nextCall = 0;
 
+  /** `onStop` is called if the device is gone for good. The tab has closed by then. */
   constructor(
-    options: Options,
+    readonly options: Options,
     private readonly onNews: (news: News) => void,
+    private readonly onStop: (error: TessellateError) => void,
   ) {
-    const name = options.name ?? 'tessellate';
-    this.start = { options, name, tab: this.id };
-    this.toHost = new BroadcastChannel(names.host(name));
-    this.inbox = new BroadcastChannel(names.tab(name, this.id));
-    this.everyone = new BroadcastChannel(names.everyone(name));
-    this.inbox.onmessage = ({ data }: MessageEvent<ToTab>) => this.receive(data, false);
-    void navigator.locks.request(names.tab(name, this.id), async () => {
-      if (this.closed.signal.aborted) return;
-      this.everyone.onmessage = () => this.greet();
-      this.greet();
-      await new Promise((release) => (this.closed.signal.onabort = release));
+    const { store, device } = platform.locate(options.name ?? DEFAULT_NAME);
+    this.toHost = new BroadcastChannel(names.host(device));
+    this.inbox = new BroadcastChannel(names.tab(device, this.id));
+    this.everyone = new BroadcastChannel(names.everyone(device));
+    this.inbox.onmessage = ({ data }: MessageEvent<FromHost>) => this.receive(data, this.toHost);
+    void this.attend(device).catch(() => undefined);
+    this.candidate = new Candidate(device, {
+      start: () => ({ job: 'host', store, device, tab: this.id, options, expected: this.device }),
+      receive: (message) => this.receive(message, this.candidate.worker),
+      handleEnd: (failure) => failure && this.handleWorkerFailure(failure),
     });
-    this.startWorker();
   }
 
   call<M extends keyof Calls>(method: M, ...args: Parameters<Calls[M]>) {
@@ -84,60 +88,84 @@ export class Tab {
   }
 
   send(request: Request): void {
-    if (!this.host) return;
-    const message: ToHost = { ...request, tab: this.id, host: this.host };
-    (this.isHostOwn ? this.worker : this.toHost)?.postMessage(message);
+    this.line?.postMessage({ ...request, tab: this.id, host: this.host });
   }
 
-  close(): void {
-    const error = new Error('the client is closed');
+  /** Resolves once the tab's worker has let go of the store. */
+  close(error = new TessellateError('closed', 'the client is closed')): Promise<void> {
     this.closed.abort(error);
-    this.host = undefined;
-    this.worker?.terminate();
+    this.line = undefined;
     for (const channel of [this.toHost, this.inbox, this.everyone]) channel.close();
     for (const call of this.calls.values()) call.reject(error);
     this.calls.clear();
+    return this.candidate.withdraw();
   }
 
-  private startWorker(): void {
-    if (this.closed.signal.aborted) return;
-    const worker = new Worker(new URL('./worker/main.js', import.meta.url), { type: 'module' });
-    const restart = (reason: string) => {
-      worker.onerror = worker.onmessage = null;
-      worker.terminate();
-      if (this.isHostOwn) this.host = undefined;
-      this.onNews({ type: 'failed', reason });
-      setTimeout(() => this.startWorker(), RESTART_AFTER_MS);
-    };
-    worker.onerror = (event) => restart(event.message || 'the worker could not be loaded');
-    worker.onmessage = ({ data }: MessageEvent<ToTab | string>) =>
-      typeof data === 'string' ? restart(data) : this.receive(data, true);
-    worker.postMessage(this.start);
-    this.worker = worker;
+  /** The host learns that a tab has gone when its lock comes free, so the lock comes first. */
+  private async attend(device: string): Promise<void> {
+    const { signal } = this.closed;
+    const release = await platform.lock(names.tab(device, this.id), signal);
+    if (!signal.aborted) {
+      this.everyone.onmessage = ({ data }: MessageEvent<ToEveryone>) => this.receiveBroadcast(data);
+      this.greet();
+    }
+    await whenAborted(signal);
+    release();
   }
 
   private greet(): void {
-    this.toHost.postMessage({ type: 'hello', tab: this.id, version: PROTOCOL_VERSION } satisfies ToHost);
+    const secret = this.device ? undefined : (this.options.linkCode ?? this.options.recoveryKey);
+    const hello: ToHost = { type: 'hello', tab: this.id, version: PROTOCOL_VERSION, secret };
+    this.toHost.postMessage(hello);
   }
 
-  private receive(message: ToTab, isFromOwnWorker: boolean): void {
+  private stop(error: TessellateError): void {
+    void this.close(error);
+    this.onStop(error);
+  }
+
+  private handleWorkerFailure(failure: Failure): void {
+    if (failure.code === 'storage-cleared') return this.stop(storageCleared());
+    const news = { type: 'failed', host: this.host, ...failure } as const;
+    if (this.line && this.line !== this.toHost) {
+      this.line = undefined;
+      this.everyone.postMessage(news satisfies ToEveryone);
+    }
+    this.onNews(news);
+  }
+
+  private receiveBroadcast(message: ToEveryone): void {
+    if (message.type === 'erasing') {
+      if (this.device) this.stop(new TessellateError('signed-out', 'this device has been signed out'));
+      else this.candidate.stepBack();
+    } else if (message.type === 'failed') {
+      if (message.host === this.host) this.onNews(message);
+    } else {
+      this.greet();
+    }
+  }
+
+  private receive(message: FromHost, line: Tab['line']): void {
+    if (message.host < this.host || this.closed.signal.aborted) return;
     if ('view' in message) {
       this.views.get(message.view)?.receive(message);
     } else if (message.type === 'reply') {
       const call = this.calls.get(message.id);
       this.calls.delete(message.id);
-      if (message.error === undefined) call?.resolve(message.result as never);
-      else call?.reject(new Error(message.error));
+      if (message.failure) call?.reject(errorOf(message.failure));
+      else call?.resolve(message.result as never);
     } else {
-      if (message.type === 'welcome' && message.host !== this.host)
-        this.changeHost(message.host, isFromOwnWorker);
+      if (message.type === 'welcome') {
+        if ((this.device ??= message.device) !== message.device) return this.stop(storageCleared());
+        if (message.host !== this.host) this.changeHost(message.host, line);
+      }
       this.onNews(message);
     }
   }
 
-  private changeHost(host: string, isOwn: boolean): void {
+  private changeHost(host: Term, line: Tab['line']): void {
     this.host = host;
-    this.isHostOwn = isOwn;
+    this.line = line;
     for (const view of this.views.values()) view.open();
     for (const [id, { request, reject }] of this.calls) {
       if (QUESTIONS.has(request.method)) {

@@ -29,7 +29,10 @@ export interface Options {
   name?: string;
   /** Admits the device to the relays, unless the federation file has a token. */
   token?: string;
-  /** Makes a new device part of an existing user. Comes from `linkDevice` on one of that user's devices. */
+  /**
+   * Makes a new device part of an existing user. Comes from `linkDevice` on one of that user's devices.
+   * With this or `recoveryKey`, `open` rejects if it finds a device that was set up in another way.
+   */
   linkCode?: string;
   /** Makes a new device part of an existing user who has lost the others. */
   recoveryKey?: string;

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_device::membership::{ChangeInfo, Enrolment, GroupInfo, RecoveryKey};
 use tessellate_device::{Config, ConnectionId, Device};
 use tessellate_trust::{FederationFile, parse_token};
-use tessellate_wire::{Clock, Rng, Time};
+use tessellate_wire::{Clock, Hash, Rng, Time};
 use wasm_bindgen::prelude::*;
 
 use crate::document::YjsDocument;
@@ -22,10 +22,13 @@ use crate::store::MirroredStore;
 
 type Result<T> = std::result::Result<T, JsError>;
 
+/// Names of the notes that are kept with the device.
+const UNKEPT_RECOVERY_KEY: &str = "unkept recovery key";
+const SECRET_DIGEST: &str = "secret digest";
+
 #[wasm_bindgen]
 pub struct Core {
     device: Device<MirroredStore, YjsDocument>,
-    recovery_key: Option<String>,
     /// As the tabs were last told.
     listed: (Vec<GroupInfo>, Vec<ChangeInfo>),
 }
@@ -70,24 +73,43 @@ impl Core {
         let store = MirroredStore::load(rows)?;
         if !store.is_empty() {
             let device = Device::open(config, store, clock())?;
-            return Ok(Core { device, recovery_key: None, listed: Default::default() });
+            return Ok(Core { device, listed: Default::default() });
         }
-        let (enrolment, recovery_key) = match (options.link_code, options.recovery_key) {
-            (Some(code), _) => (Enrolment::Link(code.parse()?), None),
-            (None, Some(key)) => (Enrolment::Recover(key.parse()?), None),
+        let (enrolment, name, note) = match (options.link_code, options.recovery_key) {
+            (Some(code), _) => (Enrolment::Link(code.parse()?), SECRET_DIGEST, digest(&code)),
+            (None, Some(key)) => (Enrolment::Recover(key.parse()?), SECRET_DIGEST, digest(&key)),
             (None, None) => {
                 let key = RecoveryKey::generate(&mut Rng::from_seed(seed()));
-                (Enrolment::NewUser(key.clone()), Some(key.to_string()))
+                (Enrolment::NewUser(key.clone()), UNKEPT_RECOVERY_KEY, key.to_string())
             }
         };
-        let device = Device::create(config, store, enrolment, clock())?;
-        Ok(Core { device, recovery_key, listed: Default::default() })
+        let mut device = Device::create(config, store, enrolment, clock())?;
+        device.set_note(name, Some(&note));
+        Ok(Core { device, listed: Default::default() })
     }
 
-    /// Only for a user who was made just now, and only once.
-    #[wasm_bindgen(js_name = takeRecoveryKey)]
-    pub fn take_recovery_key(&mut self) -> Option<String> {
-        self.recovery_key.take()
+    /// Whether this link code or recovery key set the device up, and the device is still good.
+    #[wasm_bindgen(js_name = standsOn)]
+    pub fn stands_on(&self, secret: &str) -> bool {
+        self.device.note(SECRET_DIGEST) == Some(digest(secret)) && !self.device.membership().is_revoked()
+    }
+
+    /// The key of a user who was made on this device, until they have kept it elsewhere.
+    #[wasm_bindgen(js_name = unkeptRecoveryKey)]
+    pub fn unkept_recovery_key(&self) -> Option<String> {
+        self.device.note(UNKEPT_RECOVERY_KEY)
+    }
+
+    #[wasm_bindgen(js_name = forgetRecoveryKey)]
+    pub fn forget_recovery_key(&mut self) {
+        self.device.set_note(UNKEPT_RECOVERY_KEY, None);
+    }
+
+    /// Whether an edit or attachment on any board has yet to be saved.
+    #[wasm_bindgen(js_name = hasUnsaved)]
+    pub fn has_unsaved(&self) -> bool {
+        let mut boards = self.device.membership().groups().map(|info| self.device.board_status(info.group));
+        boards.any(|status| status.unsaved + status.unsaved_attachments > 0)
     }
 
     pub fn user(&self) -> String {
@@ -137,6 +159,10 @@ impl Core {
 
 fn to_js(value: &impl Serialize) -> Result<JsValue> {
     Ok(serde_wasm_bindgen::to_value(value)?)
+}
+
+fn digest(secret: &str) -> String {
+    Hash::of("tessellate enrolment secret", &secret.trim()).to_string()
 }
 
 fn clock() -> Clock {

@@ -94,6 +94,20 @@ impl<S: Store, D: Document> Device<S, D> {
         &mut self.core.context.rows.store
     }
 
+    /// What the driver has kept under this name.
+    pub fn note(&self, name: &str) -> Option<String> {
+        self.core.context.rows.get(&Table::Notes.of(&name))
+    }
+
+    /// Stores a text for the driver, in one batch with the rest of this turn. `None` erases it.
+    pub fn set_note(&mut self, name: &str, text: Option<&str>) {
+        let (rows, key) = (&mut self.core.context.rows, Table::Notes.of(&name));
+        match text {
+            Some(text) => rows.put(key, &text),
+            None => rows.delete(key),
+        }
+    }
+
     pub fn membership(&self) -> &Membership {
         &self.core.membership
     }

@@ -1,5 +1,6 @@
 // What a tab can ask of the device.
 
+import type { News } from '../protocol.js';
 import type { AttachmentId, BoardId, Device, DeviceId, Invite, Member, Role } from '../types.js';
 import type { Change, Core, Started } from './core.js';
 import type { Driver } from './driver.js';
@@ -7,7 +8,11 @@ import type { OpenBoard } from './open-board.js';
 
 export type Calls = ReturnType<typeof makeCalls>;
 
-export function makeCalls(driver: Driver, openBoard: (id: BoardId) => OpenBoard) {
+export function makeCalls(
+  driver: Driver,
+  openBoard: (id: BoardId) => OpenBoard,
+  tellAll: (news: News) => void,
+) {
   const stored = async <T>(call: (core: Core) => T) => {
     const result = driver.act(call);
     await driver.durable();
@@ -20,6 +25,11 @@ export function makeCalls(driver: Driver, openBoard: (id: BoardId) => OpenBoard)
   };
   return {
     flush: () => driver.durable(),
+    hasUnsaved: () => driver.act((core) => core.hasUnsaved()),
+    forgetRecoveryKey: async () => {
+      await stored((core) => core.forgetRecoveryKey());
+      tellAll({ type: 'recovery-key-kept' });
+    },
     published: async () => {
       await driver.until((core) => core.isAccountSettled() || undefined);
     },

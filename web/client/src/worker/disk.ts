@@ -1,22 +1,27 @@
-// The device's rows in IndexedDB. Only the host writes, one transaction at a time.
+// Batches the device's writes. Only the host writes, one transaction at a time.
 
-import { type DBSchema, type IDBPDatabase, openDB } from 'idb';
-
+import type { Term } from '../protocol.js';
 import type { BoardId } from '../types.js';
 import type { Write } from './core.js';
 
-const VERSION = 1;
-
-interface LateEdit {
+/** An edit that came from a tab after the right to write was gone. It is kept only for export. */
+export interface LateEdit {
   board: BoardId;
   update: Uint8Array;
 }
 
-interface Schema extends DBSchema {
-  rows: { key: BufferSource; value: Uint8Array };
-  /** Edits that came from a tab after the right to write was gone. They are kept only for export. */
-  late: { key: number; value: LateEdit };
+/** A store that this worker has claimed. No earlier host can write to it any more. */
+export interface Database {
+  readonly term: Term;
+  readRows(): Promise<[Uint8Array, Uint8Array][]>;
+  readLateEdits(): Promise<LateEdit[]>;
+  /** Writes all or nothing, and resolves once that is durable. */
+  commit(writes: Write[], late: LateEdit[]): Promise<void>;
+  erase(): Promise<void>;
 }
+
+/** A later host has claimed the store. */
+export class Superseded extends Error {}
 
 export class Disk {
   private writes: Write[] = [];
@@ -24,29 +29,10 @@ export class Disk {
   private last: Promise<void> = Promise.resolve();
   private isNextPlanned = false;
 
-  static async open(name: string): Promise<Disk> {
-    const database = await openDB<Schema>(name, VERSION, {
-      upgrade(database) {
-        database.createObjectStore('rows');
-        database.createObjectStore('late', { autoIncrement: true });
-      },
-    }).catch((error: unknown) => {
-      if (!(error instanceof DOMException && error.name === 'VersionError')) throw error;
-      throw new Error(`the database "${name}" is from a newer release; this one reads format ${VERSION}`);
-    });
-    return new Disk(database, await database.getAll('late'));
-  }
-
-  private constructor(
-    private readonly database: IDBPDatabase<Schema>,
+  constructor(
+    private readonly database: Database,
     private readonly late: LateEdit[],
   ) {}
-
-  async readRows(): Promise<[Uint8Array, Uint8Array][]> {
-    const { store } = this.database.transaction('rows');
-    const [keys, values] = await Promise.all([store.getAllKeys(), store.getAll()]);
-    return values.map((value, index) => [new Uint8Array(keys[index] as ArrayBuffer), value]);
-  }
 
   write(writes: Write[]): void {
     for (const write of writes) this.writes.push(write);
@@ -76,16 +62,6 @@ export class Disk {
 
   private commit(): Promise<void> {
     this.isNextPlanned = false;
-    const transaction = this.database.transaction(['rows', 'late'], 'readwrite', { durability: 'strict' });
-    const [rows, late] = [transaction.objectStore('rows'), transaction.objectStore('late')];
-    try {
-      for (const [key, value] of this.writes.splice(0))
-        void (value ? rows.put(value, key) : rows.delete(key));
-      for (const edit of this.unwrittenLate.splice(0)) void late.add(edit);
-    } catch (error) {
-      transaction.abort();
-      throw error;
-    }
-    return transaction.done;
+    return this.database.commit(this.writes.splice(0), this.unwrittenLate.splice(0));
   }
 }

@@ -1,6 +1,6 @@
 // Feeds the core from the sockets, the disk and the clock, and does what it asks.
 
-import { messageOf } from '../protocol.js';
+import { messageOf } from '../errors.js';
 import type { Core, CoreEvent, Outcome, Turn } from './core.js';
 import { rethrowTrap } from './core.js';
 import type { Disk } from './disk.js';

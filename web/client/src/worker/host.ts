@@ -1,94 +1,92 @@
 // Runs the device for every tab.
 
-import { PROTOCOL_VERSION, messageOf, names } from '../protocol.js';
-import type { FromView, News, Request, ToHost, ToTab } from '../protocol.js';
-import type { BoardId, BoardInfo, Connectivity, Options } from '../types.js';
+import { failureOf, messageOf, storageCleared } from '../errors.js';
+import { OTHER_RELEASE, PROTOCOL_VERSION, names } from '../protocol.js';
+import type { FromView, Hello, News, Request, Start, Term, ToEveryone, ToHost, ToTab } from '../protocol.js';
+import type { BoardId, BoardInfo, Connectivity } from '../types.js';
 import { type Calls, makeCalls } from './calls.js';
 import { Core, type CoreEvent, rethrowTrap } from './core.js';
-import { Disk } from './disk.js';
+import { type Database, Disk } from './disk.js';
 import { Driver } from './driver.js';
 import { OpenBoard } from './open-board.js';
 
 /** A board without views stays open this long, for its last presence to go out and for a quick return. */
 const LINGER_MS = 2000;
 
-export interface Start {
-  options: Options;
-  name: string;
-  /** The tab that owns this worker. */
-  tab: string;
-}
-
 interface Guest {
-  channel: { postMessage(message: ToTab): void };
+  tell(message: ToTab): void;
   views: Map<string, OpenBoard>;
 }
 
 export class Host {
-  private readonly id = crypto.randomUUID();
   private readonly driver: Driver;
   private readonly calls: Calls;
   private readonly tabs = new Map<string, Guest>();
   private readonly boards = new Map<BoardId, OpenBoard>();
 
-  static async start(start: Start): Promise<Host> {
-    const disk = await Disk.open(start.name);
-    const host = new Host(start, new Core(start.options, await disk.readRows()), disk);
+  static async start(start: Start & { job: 'host' }, database: Database): Promise<void> {
+    const [rows, late] = await Promise.all([database.readRows(), database.readLateEdits()]);
+    if (start.expected && rows.length === 0) throw storageCleared();
+    const host = new Host(start, database.term, new Core(start.options, rows), new Disk(database, late));
     await host.driver.durable();
     const receive = ({ data }: MessageEvent<ToHost>) => host.receive(data);
-    self.onmessage = new BroadcastChannel(names.host(start.name)).onmessage = receive;
-    new BroadcastChannel(names.everyone(start.name)).postMessage('a new host is listening');
-    return host;
+    self.onmessage = new BroadcastChannel(names.host(start.device)).onmessage = receive;
+    new BroadcastChannel(names.everyone(start.device)).postMessage({
+      type: 'host-started',
+    } satisfies ToEveryone);
   }
 
   private constructor(
     private readonly start: Start,
+    private readonly term: Term,
     private readonly core: Core,
     disk: Disk,
   ) {
     this.driver = new Driver(core, disk, (events) => this.endTurn(events));
-    this.calls = makeCalls(this.driver, (id) => this.openBoard(id));
-  }
-
-  /** The worker's own tab hears of it from the worker. */
-  stop(reason: string): void {
-    this.tabs.delete(this.start.tab);
-    this.tellAll({ type: 'failed', reason });
+    this.calls = makeCalls(
+      this.driver,
+      (id) => this.openBoard(id),
+      (news) => this.tellAll(news),
+    );
   }
 
   private receive(message: ToHost): void {
-    if (message.type === 'hello') return this.welcome(message.tab, message.version);
+    if (message.type === 'hello') return this.welcome(message.tab, message);
     const tab = this.tabs.get(message.tab);
-    if (!tab || message.host !== this.id) return;
+    if (!tab || message.host !== this.term) return;
     if (message.type === 'call') return void this.answer(tab, message);
     try {
       this.receiveFromView(tab, message);
     } catch (error) {
       rethrowTrap(error);
-      tell(tab, { type: 'error', view: message.view, reason: messageOf(error) });
+      tab.tell({ type: 'error', view: message.view, reason: messageOf(error) });
     }
   }
 
-  private welcome(id: string, version: number): void {
+  private welcome(id: string, { version, secret }: Hello): void {
     const tab = this.tabs.get(id) ?? this.addTab(id);
     if (version !== PROTOCOL_VERSION) {
-      return tell(tab, { type: 'failed', reason: 'another tab runs a different release; reload that tab' });
+      return tab.tell({ type: 'failed', reason: OTHER_RELEASE });
     }
-    tell(tab, {
+    if (secret !== undefined && !this.core.standsOn(secret)) {
+      const reason = 'there is a device here already; sign it out before using a link code or recovery key';
+      return tab.tell({ type: 'failed', reason, code: 'has-device' });
+    }
+    tab.tell({
       type: 'welcome',
-      host: this.id,
       user: this.core.user(),
       device: this.core.device(),
-      recoveryKey: id === this.start.tab ? this.core.takeRecoveryKey() : undefined,
+      recoveryKey: this.core.unkeptRecoveryKey(),
       boards: this.core.groups() as BoardInfo[],
       connectivity: this.core.connectivity() as Connectivity,
     });
   }
 
   private addTab(id: string): Guest {
-    const name = names.tab(this.start.name, id);
+    const name = names.tab(this.start.device, id);
+    const channel = id === this.start.tab ? self : new BroadcastChannel(name);
     const tab: Guest = {
-      channel: id === this.start.tab ? self : new BroadcastChannel(name),
+      tell: (message) => channel.postMessage({ ...message, host: this.term }),
       views: new Map(),
     };
     this.tabs.set(id, tab);
@@ -105,10 +103,10 @@ export class Host {
   private async answer(tab: Guest, { id, method, args }: Request & { type: 'call' }): Promise<void> {
     try {
       const result = await (this.calls[method] as (...args: unknown[]) => unknown)(...args);
-      tell(tab, { type: 'reply', id, result });
+      tab.tell({ type: 'reply', id, result });
     } catch (error) {
       rethrowTrap(error);
-      tell(tab, { type: 'reply', id, error: messageOf(error) });
+      tab.tell({ type: 'reply', id, failure: failureOf(error) });
     }
   }
 
@@ -116,7 +114,7 @@ export class Host {
     if (message.type === 'open') {
       const board = this.openBoard(message.board);
       tab.views.set(message.view, board);
-      board.addView(message.view, message.stateVector, (reply) => tell(tab, reply));
+      board.addView(message.view, message.stateVector, (reply) => tab.tell(reply));
     } else if (message.type === 'close') {
       this.closeView(tab, message.view);
     } else {
@@ -163,10 +161,6 @@ export class Host {
   }
 
   private tellAll(news: News): void {
-    for (const tab of this.tabs.values()) tell(tab, news);
+    for (const tab of this.tabs.values()) tab.tell(news);
   }
-}
-
-function tell({ channel }: Guest, message: ToTab): void {
-  channel.postMessage(message);
 }

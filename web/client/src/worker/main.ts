@@ -1,38 +1,36 @@
-// Every tab starts this worker. One at a time gets the lock and runs the device; the rest wait their turn.
+// The worker of the tab that holds the host's lock.
 
-import { messageOf, names } from '../protocol.js';
+import { failureOf } from '../errors.js';
+import type { FromWorker, Start } from '../protocol.js';
+import { answerProbes } from '../pulse.js';
 import { loadCore } from './core.js';
-import { Host, type Start } from './host.js';
-
-let host: Host | undefined;
+import { Superseded } from './disk.js';
+import { Host } from './host.js';
+import { IndexedDb } from './indexed-db.js';
 
 /** The tab replaces this worker, and the device resumes from its disk. */
-function fail(error: unknown): void {
-  console.error('The Tessellate device stopped', error);
-  host?.stop(messageOf(error));
-  postMessage(messageOf(error));
+function end(error?: unknown): void {
+  const failure = error === undefined || error instanceof Superseded ? undefined : failureOf(error);
+  if (failure) console.error('The Tessellate device stopped', error);
+  postMessage({ type: 'ended', failure } satisfies FromWorker);
   close();
 }
 
 addEventListener('error', (event) => {
   event.preventDefault();
-  fail(event.error);
+  end(event.error ?? event.message);
 });
 addEventListener('unhandledrejection', (event) => {
   event.preventDefault();
-  fail(event.reason);
+  end(event.reason);
 });
 
-onmessage = ({ data: start }: MessageEvent<Start>) => {
-  const loading = loadCore();
-  void navigator.locks.request(names.host(start.name), async () => {
-    try {
-      await loading;
-      host = await Host.start(start);
-    } catch (error) {
-      fail(error);
-    }
-    // The lock ends with the worker.
-    await new Promise(() => undefined);
-  });
+onmessage = async ({ data: start }: MessageEvent<Start>) => {
+  answerProbes(start.device);
+  // If the database is taken away, the next worker finds out what has become of it.
+  const claim = IndexedDb.claim(start, () => end());
+  const [database] = await Promise.all([claim, start.job === 'host' && loadCore()]);
+  if (start.job === 'host') return Host.start(start, database);
+  await database.erase();
+  end();
 };

@@ -3,7 +3,8 @@
 import * as decoding from 'lib0/decoding';
 import * as encoding from 'lib0/encoding';
 
-import { type FromView, type ToView, type ViewState, messageOf } from '../protocol.js';
+import { messageOf } from '../errors.js';
+import type { FromView, ToView, ViewState } from '../protocol.js';
 import type { BoardId, SaveState, UserId } from '../types.js';
 import { type BoardEvent, type BoardStatus, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
@@ -13,7 +14,7 @@ const FORWARD_BYTES = 128 << 10;
 
 type Send = (message: ToView) => void;
 
-type Edit = FromView & { type: 'edit' | 'catch-up'; keepsHistory?: boolean };
+type Edit = FromView & { type: 'edit' | 'catch-up' };
 
 interface View {
   id: string;

@@ -1,0 +1,42 @@
+/**
+ * - `has-device`: `open` was given a link code or recovery key, and there is a device under that name already.
+ * - `unsaved`: signing out now would lose edits or attachments.
+ * - `signed-out`: the device was erased, from this tab or another.
+ * - `storage-cleared`: the browser or the user cleared the device's storage while it was open.
+ * - `closed`: the client was closed.
+ */
+export type ErrorCode = 'has-device' | 'unsaved' | 'signed-out' | 'storage-cleared' | 'closed';
+
+/** A failure that an app is expected to handle. Others are plain errors. */
+export class TessellateError extends Error {
+  override readonly name = 'TessellateError';
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+  ) {
+    super(message);
+  }
+}
+
+/** An error in a form that can be posted. */
+export interface Failure {
+  reason: string;
+  code?: ErrorCode;
+}
+
+export function failureOf(error: unknown): Failure {
+  return { reason: messageOf(error), code: error instanceof TessellateError ? error.code : undefined };
+}
+
+export function errorOf({ reason, code }: Failure): Error {
+  return code ? new TessellateError(code, reason) : new Error(reason);
+}
+
+export function messageOf(error: unknown): string {
+  return error instanceof Error ? error.message || error.name : String(error);
+}
+
+export function storageCleared(): TessellateError {
+  return new TessellateError('storage-cleared', 'the storage that held this device has been cleared');
+}

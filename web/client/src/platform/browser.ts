@@ -1,0 +1,59 @@
+import { type FromWorker, names } from '../protocol.js';
+import { answerProbes, watchHost } from '../pulse.js';
+import type { Platform } from './index.js';
+
+export const browser: Platform = {
+  locate(name) {
+    if (!isSecureContext) throw new Error('the page must be served over HTTPS or from localhost');
+    return { store: name, device: name };
+  },
+
+  lock: (name, signal) => request(name, { signal }),
+
+  async lockAsHost(device, tenure) {
+    const [waiting, lose] = [new AbortController(), () => tenure.abort()];
+    const signal = AbortSignal.any([tenure.signal, waiting.signal]);
+    watchHost(device, signal, () => waiting.abort());
+    const release = await request(names.host(device), { signal }, lose).catch((error: unknown) => {
+      if (!waiting.signal.aborted) throw error;
+      return request(names.host(device), { steal: true }, lose);
+    });
+    waiting.abort();
+    answerProbes(device, tenure.signal);
+    return release;
+  },
+
+  startWorker(start, receive) {
+    const worker = new Worker(new URL('../worker/main.js', import.meta.url), { type: 'module' });
+    worker.onmessage = ({ data }: MessageEvent<FromWorker>) => receive(data);
+    worker.onerror = ({ message }) =>
+      receive({ type: 'ended', failure: { reason: message || 'the worker could not be loaded' } });
+    worker.postMessage(start);
+    return {
+      postMessage: (message) => worker.postMessage(message),
+      stop() {
+        worker.onerror = worker.onmessage = null;
+        return Promise.resolve(worker.terminate());
+      },
+    };
+  },
+
+  async persist() {
+    try {
+      return await navigator.storage.persist();
+    } catch {
+      return false;
+    }
+  },
+};
+
+function request(name: string, options: LockOptions, onStolen?: () => void): Promise<() => void> {
+  return new Promise((resolve, reject) => {
+    let onError: ((error: unknown) => void) | undefined = reject;
+    const hold = () => {
+      onError = onStolen;
+      return new Promise<void>((release) => resolve(release));
+    };
+    navigator.locks.request(name, options, hold).catch((error: unknown) => onError?.(error));
+  });
+}

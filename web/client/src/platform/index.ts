@@ -1,0 +1,30 @@
+// What a tab needs from its surroundings.
+
+import type { FromWorker, Start, ToHost } from '../protocol.js';
+import { browser } from './browser.js';
+
+export interface Platform {
+  /** Where the device with this name is stored, and what its channels and locks are called. */
+  locate(name: string): { store: string; device: string };
+  /** Waits for the lock, and returns the call that releases it. */
+  lock(name: string, signal: AbortSignal): Promise<() => void>;
+  /** The same for the right to run the device. If that is taken away, `tenure` is aborted. */
+  lockAsHost(device: string, tenure: AbortController): Promise<() => void>;
+  startWorker(start: Start, receive: (message: FromWorker) => void): DeviceWorker;
+  /** Asks that the store never be cleared to make room, and returns the answer. */
+  persist(): Promise<boolean>;
+}
+
+export interface DeviceWorker {
+  postMessage(message: ToHost): void;
+  stop(): Promise<void>;
+}
+
+export const platform = browser;
+
+export function whenAborted(signal: AbortSignal): Promise<void> {
+  return new Promise((resolve) => {
+    if (signal.aborted) resolve();
+    else signal.addEventListener('abort', () => resolve());
+  });
+}
