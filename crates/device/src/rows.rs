@@ -12,6 +12,8 @@ use crate::{Batch, Store, StoreError};
 #[repr(u8)]
 pub(crate) enum Table {
     Account = b'A',
+    /// By hash: this device's revocations that are not confirmed yet.
+    Awaited = b'B',
     /// By change id: what has come of the change so far.
     Changes = b'C',
     Directory = b'D',
@@ -25,10 +27,14 @@ pub(crate) enum Table {
     /// By group: its MLS state and roster, at most a few stored epochs behind.
     Members = b'M',
     NextId = b'N',
+    /// Link codes that wait to be published, and the one that this device used.
+    Codes = b'O',
     /// By digest: mail that is not saved yet.
     Posts = b'P',
     /// By change id: what was asked, and the outcome once there is one.
     Ledger = b'Q',
+    /// By device: its name and date.
+    Labels = b'T',
     /// By group: its first epoch, until that is certified.
     Genesis = b'V',
     /// By group and id: the intents that this device has made or has yet to make.

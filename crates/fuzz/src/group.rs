@@ -58,7 +58,7 @@ static SCENE: LazyLock<Scene> = LazyLock::new(|| {
         Action::Join { pass: LeafProof::new(&link.seat().0.key, group, cy.0.device()), package },
         Action::RemoveUser(cy.0.user()),
         Action::SetRole { user: bob.0.user(), role: Role::Viewer },
-        Action::Revoke(Revocation::by_device(&bob.0, cy.0.device(), vec![ann.0.device()])),
+        Action::Revoke(Revocation::sign(&bob.0, cy.0.device(), vec![ann.0.device()])),
         Action::Rejoin(bob.1.last_resort().clone()),
         Action::Leave,
         bobs.set_title("title", rng).expect("Bob has the key"),
@@ -115,7 +115,7 @@ pub fn follow_welcome(welcome: &[u8]) -> bool {
 
 pub fn mail() -> Vec<Vec<u8>> {
     let Seat { identity, keyring, .. } = &SCENE.bob;
-    let revocation = Revocation::by_device(identity, SCENE.cy.0.device(), Vec::new());
+    let revocation = Revocation::sign(identity, SCENE.cy.0.device(), Vec::new());
     [keyring.mail(), Mail::Revocation(revocation)].iter().map(encode).collect()
 }
 
@@ -123,7 +123,7 @@ pub fn mail() -> Vec<Vec<u8>> {
 pub fn read_mail(mail: &[u8]) -> bool {
     let bob = &SCENE.bob.identity;
     let mut directory = Directory::new(bob.user());
-    directory.insert(&signed(&Topic::Keys(bob.user()), Kind::Mail, mail, bob))
+    directory.insert([signed(&Topic::Keys(bob.user()), Kind::Mail, mail, bob)], |_| true)
         && commit_action(&encode(&directory.add(Role::Admin, NOW_UNIX_S, &mut rng())))
 }
 

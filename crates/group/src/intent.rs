@@ -24,7 +24,7 @@ pub enum Action {
     /// Admins. Made by [`crate::Directory::add`]. A user who is already a member keeps its role and
     /// gains the devices that it lacks.
     Add { user: UserId, role: Role, packages: Vec<KeyPackage>, revocations: Vec<Revocation> },
-    /// Seats a device or the recovery key of a user who is a member. Its credential is the authority,
+    /// Seats a device, a link code or the recovery key of a user who is a member. Its credential is the authority,
     /// so the author is that device itself, or any member.
     AddDevice(KeyPackage),
     /// Seats the author, and adds its user with the link's role.
@@ -62,6 +62,9 @@ pub enum Action {
     Rotate { update: KeyUpdate, standby: Box<Standby> },
     /// Made by [`crate::Member::rejoin`].
     RejoinAfresh(Box<FreshRejoin>),
+    /// The committer. Refuses these later intents of the epoch, if they are requests about a user's devices from
+    /// authors without a seat. The user's directory may disown a device that the roster has not heard of.
+    TurnAway(Vec<IntentId>),
 }
 
 /// Asks for a leaf from a new standby, since the author lacks the keys of its seat's.

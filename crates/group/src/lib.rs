@@ -26,6 +26,7 @@ mod revocation;
 mod roster;
 mod step;
 mod stored;
+mod trust;
 mod value;
 
 pub use chapter::{CHAPTER_EPOCHS, Chapter, Chapters};
@@ -39,7 +40,7 @@ pub use member::{Member, Status};
 pub use mls::Standby;
 pub use observer::Observer;
 pub use package::{KeyPackage, Keyring, PackageKind};
-pub use revocation::Revocation;
+pub use revocation::{MAX_SPARED, Revocation};
 pub use roster::{
     Access, AccessChange, Effect, Invite, Payer, Progress, Roster, Seat, SeatKind, Subject, Transition,
     WriteRight,

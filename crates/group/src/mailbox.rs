@@ -6,17 +6,23 @@ use bytes::Bytes;
 use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::identity::Credential;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::listing::Endorsement;
 use tessellate_wire::record::{Kind, Record};
-use tessellate_wire::{DeviceId, GroupId, Hash, Rng, Topic, UserId, decode};
+use tessellate_wire::{DeviceId, GroupId, Hash, RelaySet, Rng, Topic, UserId, decode, encode};
 
-use crate::revocation::{Revoked, chain};
-use crate::{Action, KeyPackage, PackageKind, Revocation, Role};
+use crate::revocation::{Revoked, chain, recovery_name};
+use crate::trust::{Held, Trust};
+use crate::{Action, Identity, KeyPackage, PackageKind, Revocation, Role};
+
+/// What an add carries of a user's revocations, so that it fits a record. The user's devices bring the rest.
+const MAX_CARRIED_BYTES: usize = 24 << 10;
 
 /// The body of a record of kind `Mail`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mail {
-    /// Keys: all current packages of one device or recovery key. The highest `generation` counts.
-    /// Signed by their owner, or for a recovery key by any device.
+    /// Keys: all current packages of one device, link code or recovery key. The highest `generation` counts.
+    /// A device signs for its own and its codes', and any device for a recovery key's.
     Packages { generation: u64, packages: Vec<KeyPackage> },
     /// Keys.
     Revocation(Revocation),
@@ -24,6 +30,10 @@ pub enum Mail {
     Invitation(GroupId),
     /// Inbox: the same, from a writer who knew that these devices of the user are revoked.
     InvitationWithout(GroupId, Vec<DeviceId>),
+    /// Keys: a revocation that a majority of relays have endorsed. A handover counts only in this form.
+    Confirmed(Revocation, Vec<Endorsement>),
+    /// Inbox, which other users cannot read: what the author is called. The highest `revision` counts.
+    Label { credential: Credential, revision: u64, name: String, added_unix_s: Option<u64> },
 }
 
 /// Which of its user's invitations a device may read.
@@ -41,9 +51,7 @@ pub enum InboxAccess {
 pub struct Directory {
     user: UserId,
     lists: BTreeMap<DeviceId, List>,
-    /// With their records, by the hash of the revocation.
-    revocations: BTreeMap<Hash, (Revocation, Bytes)>,
-    revoked: Revoked,
+    trust: Trust,
 }
 
 #[derive(Debug, Clone)]
@@ -72,36 +80,47 @@ impl Mail {
             Mail::InvitationWithout(group, revoked) => {
                 Some(*group).filter(|_| !revoked.iter().any(|device| devices.contains(device)))
             }
-            Mail::Packages { .. } | Mail::Revocation(_) => None,
+            _ => None,
         }
     }
 }
 
 impl Directory {
     pub fn new(user: UserId) -> Directory {
-        Directory { user, lists: BTreeMap::new(), revocations: BTreeMap::new(), revoked: Revoked::default() }
+        Directory { user, lists: BTreeMap::new(), trust: Trust::default() }
     }
 
-    /// Takes an encoded record. Ignores, and returns false for, one that is forged or superseded.
-    pub fn insert(&mut self, record: &[u8]) -> bool {
-        let Ok(Record::Authored(authored)) = Record::parse(record) else { return false };
-        if authored.header.kind != Kind::Mail || !authored.is_signed_for(&Topic::Keys(self.user)) {
-            return false;
+    /// Takes encoded records, and says whether any was news. It ignores those that are forged or superseded,
+    /// the latter at little cost if they come last. `is_genuine` checks a relay's signature.
+    pub fn insert<R: AsRef<[u8]>>(
+        &mut self,
+        records: impl IntoIterator<Item = R>,
+        is_genuine: impl Fn(&Endorsement) -> bool,
+    ) -> bool {
+        let news = records.into_iter().filter(|record| self.insert_one(record.as_ref(), &is_genuine)).count();
+        if news > 0 {
+            self.trust.settle();
         }
-        let record = Bytes::copy_from_slice(record);
-        match decode(authored.body) {
-            Ok(Mail::Packages { generation, packages }) => {
-                self.insert_list(authored.header.author, List { generation, packages, record })
-            }
-            Ok(Mail::Revocation(revocation)) => self.insert_revocation(revocation, record),
-            Ok(Mail::Invitation(_) | Mail::InvitationWithout(..)) | Err(_) => false,
-        }
+        news > 0
     }
 
     /// The records that still matter, to answer a lookup with.
     pub fn records(&self) -> Vec<Bytes> {
         let lists = self.trusted_lists().map(|(_, list)| &list.record);
-        self.standing_revocations().map(|(_, record)| record).chain(lists).cloned().collect()
+        self.trust.standing().map(|held| &held.record).chain(lists).cloned().collect()
+    }
+
+    /// Also those of revoked devices and of revocations that do not stand, for the user's own devices to keep.
+    pub fn all_records(&self) -> Vec<Bytes> {
+        let lists = self.lists.values().map(|list| &list.record);
+        self.trust.all().map(|held| &held.record).chain(lists).cloned().collect()
+    }
+
+    /// A package of each device and link code that has ever been the user's, revoked or not.
+    pub fn holders(&self) -> impl Iterator<Item = &KeyPackage> {
+        let packages = self.lists.values().map(|list| &list.packages[0]);
+        packages
+            .filter(|package| package.kind != PackageKind::Recovery && self.is_admitted(&package.credential))
     }
 
     /// Those that have published packages and are not revoked. The recovery key is not among them.
@@ -109,9 +128,77 @@ impl Directory {
         self.device_lists().map(|(device, _)| device).collect()
     }
 
-    /// Whether no revocation disowns the credential.
+    /// Whether the credential is admitted and not disowned.
     pub fn trusts(&self, credential: &Credential) -> bool {
-        credential.user == self.user && self.revoked.trusts(&chain(credential))
+        credential.user == self.user && self.trust.trusts(credential)
+    }
+
+    /// Whether the handovers that the credential rests on are confirmed.
+    pub fn is_admitted(&self, credential: &Credential) -> bool {
+        self.trust.is_admitted(credential)
+    }
+
+    /// The standing revocations that disown the credential.
+    pub fn disowners(&self, credential: &Credential) -> impl Iterator<Item = &Revocation> {
+        self.trust.standing().map(|held| &held.revocation).filter(|known| known.disowns(credential))
+    }
+
+    pub fn is_disowned(&self, credential: &Credential) -> bool {
+        !self.trust.revoked.trusts(&chain(credential))
+    }
+
+    /// Whether the standing revocations together say all that this one says.
+    pub fn upholds(&self, revocation: &Revocation) -> bool {
+        self.trust.revoked.covers(revocation)
+    }
+
+    /// The revocation with this hash if it is held, and whether it is confirmed.
+    pub fn revocation(&self, hash: &Hash) -> Option<(&Revocation, bool)> {
+        self.trust.get(hash).map(|held| (&held.revocation, held.is_confirmed))
+    }
+
+    /// Whether there is another handover of the same key, other than an unconfirmed one that this supersedes.
+    pub fn is_contested(&self, handover: &Revocation) -> bool {
+        self.handovers_of(handover.device).any(|Held { revocation, is_confirmed, .. }| {
+            revocation != handover && (*is_confirmed || !handover.spared.contains(&revocation.tag()))
+        })
+    }
+
+    /// The handover from a recovery key to one that it has certified. Of its devices, only those `kept` stay trusted.
+    /// It supersedes earlier attempts, which would otherwise block every later one.
+    pub fn replacement(&self, old: &Identity, new: &Identity, mut kept: Vec<DeviceId>) -> Revocation {
+        let name = recovery_name(old.key.public());
+        kept.push(recovery_name(new.key.public()));
+        kept.extend(self.handovers_of(name).map(|held| held.revocation.tag()));
+        Revocation::sign(old, name, kept)
+    }
+
+    fn handovers_of(&self, key: DeviceId) -> impl Iterator<Item = &Held> {
+        self.trust.all().filter(move |held| held.revocation.device == key && held.revocation.is_handover())
+    }
+
+    /// The unconfirmed revocations that a relay with this directory and this date endorses.
+    pub fn endorsable(&self, unix_s: u64) -> Vec<Hash> {
+        let is_sound = |revocation: &&Revocation| match revocation.signer.code() {
+            _ if !revocation.is_handover() => self.trusts(&revocation.signer),
+            _ if self.is_contested(revocation) => false,
+            None => self.trusts(&revocation.signer),
+            Some(code) => {
+                let is_open = |package: &KeyPackage| {
+                    package.credential == revocation.signer.certifier()
+                        && self.trusts(&package.credential)
+                        && unix_s < package.expires_unix_s
+                };
+                self.code_package(code).is_some_and(is_open)
+                    && revocation.spared == Vec::from_iter(revocation.signer.claimed_device())
+            }
+        };
+        let unconfirmed = self.trust.all().filter(|held| !held.is_confirmed).map(|held| &held.revocation);
+        unconfirmed.filter(is_sound).map(Revocation::hash).collect()
+    }
+
+    pub fn code_package(&self, code: DeviceId) -> Option<&KeyPackage> {
+        Some(&self.lists.get(&code)?.packages[0]).filter(|package| package.kind == PackageKind::Code)
     }
 
     /// A device that has published no packages may read nothing.
@@ -119,30 +206,44 @@ impl Directory {
         let Some(list) = self.lists.get(&device).filter(|list| list.is_of_device()) else {
             return InboxAccess::None;
         };
-        let chain = chain(&list.packages[0].credential);
-        if self.revoked.trusts(&chain) {
+        let credential = &list.packages[0].credential;
+        let chain = chain(credential);
+        if self.trusts(credential) {
             InboxAccess::Whole
-        } else if self.undisputed().trusts(&chain) {
-            InboxAccess::Before(self.revoked.disowners(&chain).collect())
+        } else if self.is_admitted(credential) && self.trust.undisputed().trusts(&chain) {
+            InboxAccess::Before(self.trust.revoked.disowners(&chain).collect())
         } else {
             InboxAccess::None
         }
     }
 
-    /// Those that revocations name.
+    /// Those that revocations name, but for handovers.
     pub fn revoked_devices(&self) -> Vec<DeviceId> {
-        self.revoked.devices()
+        let plain = self.trust.standing().map(|held| &held.revocation).filter(|known| !known.is_handover());
+        plain.collect::<Revoked>().devices()
     }
 
     /// Forgets a revocation that relays have refused, by its record's digest.
     pub fn withdraw(&mut self, digest: Hash) {
         let topic = Topic::Keys(self.user);
-        self.revocations.retain(|_, (_, record)| Record::digest(&topic, record) != digest);
-        self.revoked = self.standing_revocations().map(|(revocation, _)| revocation).collect();
+        self.trust.retain(|held| Record::digest(&topic, &held.record) != digest);
     }
 
+    /// Those that stand. The ones that used up link codes matter least, and come last.
     pub fn revocations(&self) -> Vec<Revocation> {
-        self.standing_revocations().map(|(revocation, _)| revocation.clone()).collect()
+        let mut standing: Vec<_> = self.trust.standing().map(|held| held.revocation.clone()).collect();
+        standing.sort_by_key(|known| known.signer.code() == Some(known.device));
+        standing
+    }
+
+    /// As many of them as an add has room for.
+    pub fn revocations_to_carry(&self) -> Vec<Revocation> {
+        let mut bytes = 0;
+        let fits = |revocation: &Revocation| {
+            bytes += encode(revocation).len();
+            bytes <= MAX_CARRIED_BYTES
+        };
+        self.revocations().into_iter().take_while(fits).collect()
     }
 
     pub fn recovery_package(&self) -> Option<KeyPackage> {
@@ -159,49 +260,64 @@ impl Directory {
         let mut packages: Vec<_> =
             self.device_lists().map(|(_, list)| list.pick(unix_s, rng).clone()).collect();
         packages.extend(self.recovery_package().filter(|_| role == Role::Admin));
-        Action::Add { user: self.user, role, packages, revocations: self.revocations() }
+        Action::Add { user: self.user, role, packages, revocations: self.revocations_to_carry() }
     }
 
-    fn insert_list(&mut self, author: DeviceId, mut list: List) -> bool {
-        let Some(first) = list.packages.first() else { return false };
-        let Some(owner) = first.device().filter(|_| first.credential.user == self.user) else { return false };
-        let is_genuine = if first.kind == PackageKind::Recovery {
-            // The package vouches for itself, and never changes. Its generation could be anyone's.
-            list.generation = 0;
-            list.packages.len() == 1 && first.verify(0).is_ok()
-        } else {
-            list.packages.iter().all(|package| package.credential == first.credential)
-                && first.credential.verify() == Some(author)
+    fn insert_one(&mut self, record: &[u8], is_genuine: &impl Fn(&Endorsement) -> bool) -> bool {
+        let Ok(Record::Authored(authored)) = Record::parse(record) else { return false };
+        let (author, topic, record) =
+            (authored.header.author, Topic::Keys(self.user), record.to_vec().into());
+        let is_signed = || authored.header.kind == Kind::Mail && authored.is_signed_for(&topic);
+        let (revocation, endorsements) = match decode(authored.body) {
+            Ok(Mail::Packages { generation, packages }) => {
+                return self.insert_list(author, List { generation, packages, record }, is_signed);
+            }
+            Ok(Mail::Revocation(revocation)) => (revocation, None),
+            Ok(Mail::Confirmed(revocation, endorsements)) => (revocation, Some(endorsements)),
+            _ => return false,
         };
-        let rank = |list: &List| (list.generation, list.record.clone());
-        let is_news = is_genuine && self.lists.get(&owner).is_none_or(|held| rank(held) < rank(&list));
+        let hash = revocation.hash();
+        let is_majority = |endorsements: &Vec<Endorsement>| {
+            let counted =
+                endorsements.iter().take(RELAYS).filter(|by| by.statement.0 == hash && is_genuine(by));
+            counted.map(|by| by.relay).collect::<RelaySet>().len() >= MAJORITY
+        };
+        let held = Held { revocation, is_confirmed: endorsements.is_some(), record };
+        let is_news = held.revocation.user() == self.user
+            && self.trust.is_news(&held)
+            && is_signed()
+            && held.revocation.is_signed()
+            && endorsements.as_ref().is_none_or(is_majority);
         if is_news {
-            self.lists.insert(owner, list);
+            self.trust.insert(held);
         }
         is_news
     }
 
-    fn insert_revocation(&mut self, revocation: Revocation, record: Bytes) -> bool {
-        let hash = Hash::of("tessellate revocation", &revocation);
-        if revocation.user() != self.user || self.revocations.contains_key(&hash) || !revocation.is_signed() {
-            return false;
+    fn insert_list(&mut self, author: DeviceId, mut list: List, is_signed: impl Fn() -> bool) -> bool {
+        let Some(first) = list.packages.first() else { return false };
+        let Some(owner) = first.device().filter(|_| first.credential.user == self.user) else { return false };
+        if !list.is_of_device() {
+            // The package vouches for itself, and never changes. Its generation could be anyone's.
+            list.generation = 0;
         }
-        self.revocations.insert(hash, (revocation, record));
-        self.revoked = self.standing_revocations().map(|(revocation, _)| revocation).collect();
-        true
-    }
-
-    /// Records have no order, so two devices that revoke each other both fall. The user's key settles it.
-    fn standing_revocations(&self) -> impl Iterator<Item = &(Revocation, Bytes)> {
-        let all = self.revocations.values().map(|(revocation, _)| revocation);
-        let by_user: Revoked = all.filter(|revocation| revocation.is_by_user()).collect();
-        self.revocations.values().filter(move |(revocation, _)| by_user.trusts(&chain(&revocation.signer)))
-    }
-
-    /// Leaves out the revocations whose signer is revoked too, which a group may have refused.
-    fn undisputed(&self) -> Revoked {
-        let standing = self.standing_revocations().map(|(revocation, _)| revocation);
-        standing.filter(|revocation| self.trusts(&revocation.signer)).collect()
+        let is_genuine = || match first.kind {
+            // Whoever holds a code could sign itself a later expiry.
+            PackageKind::Code if first.credential.certifier().claimed_device() != Some(author) => false,
+            PackageKind::Recovery if !first.is_of_recovery_key() => false,
+            PackageKind::Code | PackageKind::Recovery => list.packages.len() == 1 && first.verify(0).is_ok(),
+            _ => {
+                list.packages.iter().all(|package| package.credential == first.credential)
+                    && first.credential.verify() == Some(author)
+            }
+        };
+        let rank = |list: &List| (list.generation, list.record.clone());
+        let is_news =
+            self.lists.get(&owner).is_none_or(|held| rank(held) < rank(&list)) && is_signed() && is_genuine();
+        if is_news {
+            self.lists.insert(owner, list);
+        }
+        is_news
     }
 
     fn trusted_lists(&self) -> impl Iterator<Item = (DeviceId, &List)> {
@@ -221,7 +337,7 @@ impl Directory {
 
 impl List {
     fn is_of_device(&self) -> bool {
-        self.packages[0].kind != PackageKind::Recovery
+        !matches!(self.packages[0].kind, PackageKind::Recovery | PackageKind::Code)
     }
 
     /// At random, since relays cannot agree on who took which. If none is usable, the outcome says why.

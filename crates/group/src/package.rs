@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::{Seed, random_bytes};
-use tessellate_wire::identity::Credential;
+use tessellate_wire::identity::{Credential, LinkKind};
 use tessellate_wire::{DeviceId, Rng, Set};
 
 use crate::mls::{NewLeaf, PackageSecret};
@@ -32,6 +32,8 @@ pub enum PackageKind {
     LastResort,
     Recovery,
     Invite,
+    /// A link code's. It expires with the code.
+    Code,
 }
 
 /// The secrets behind a device's key packages. Store it after each change, before publishing.
@@ -50,13 +52,19 @@ impl KeyPackage {
         self.credential.claimed_device()
     }
 
+    /// Whether a recovery key itself certified its holder, as it does its own seat.
+    pub(crate) fn is_of_recovery_key(&self) -> bool {
+        !self.credential.links.is_empty() && self.credential.certifier().kind() == LinkKind::RecoveryKey
+    }
+
     /// Checks the credential, the MLS package and the expiry.
     pub fn verify(&self, unix_s: u64) -> Result<DeviceId, Reason> {
         self.leaf(unix_s).map(|(device, _)| device)
     }
 
     pub(crate) fn leaf(&self, unix_s: u64) -> Result<(DeviceId, NewLeaf), Reason> {
-        let device = self.credential.verify().ok_or(Reason::BadKeyPackage)?;
+        let holder = if self.kind == PackageKind::Code { LinkKind::Code } else { LinkKind::Device };
+        let device = self.credential.verify_as(holder).ok_or(Reason::BadKeyPackage)?;
         let leaf = NewLeaf::from_package(self, device).ok_or(Reason::BadKeyPackage)?;
         if unix_s > self.expires_unix_s { Err(Reason::ExpiredKeyPackage) } else { Ok((device, leaf)) }
     }
@@ -106,7 +114,16 @@ impl Keyring {
     }
 
     pub(crate) fn derived(identity: &Identity, kind: PackageKind, seed: Seed) -> Keyring {
-        let last_resort = PackageSecret::generate(identity, kind, u64::MAX, seed);
+        Keyring::expiring(identity, kind, u64::MAX, seed)
+    }
+
+    pub(crate) fn expiring(
+        identity: &Identity,
+        kind: PackageKind,
+        expires_unix_s: u64,
+        seed: Seed,
+    ) -> Keyring {
+        let last_resort = PackageSecret::generate(identity, kind, expires_unix_s, seed);
         Keyring { generation: 0, last_resort, one_time: Vec::new(), withdrawn: Vec::new() }
     }
 

@@ -1,19 +1,24 @@
-//! A user's statement that one of its devices is lost.
+//! A user's statement that one of its keys is no longer to be trusted.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::identity::Credential;
-use tessellate_wire::{DeviceId, SecretKey, Signable, Signature, UserId};
+use tessellate_wire::identity::{Credential, LinkKind};
+use tessellate_wire::{DeviceId, Hash, PublicKey, Signable, Signature, UserId};
 
 use crate::Identity;
 
-/// Disowns a device and all that it has linked or will link, but for the devices in `spared`.
+pub const MAX_SPARED: usize = 128;
+/// Begins the name by which a recovery key is revoked. Only that key may sign a revocation of it.
+const RECOVERY_MARK: &[u8; 12] = b"recovery key";
+
+/// Disowns a device and all that it has linked or will link, but for the devices in `spared` and what they link.
+///
+/// In a *handover*, a link code or a recovery key is revoked in favour of the key that follows it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Revocation {
     pub device: DeviceId,
     pub spared: Vec<DeviceId>,
-    /// Has no links when the user's own key signed.
     pub signer: Credential,
     signature: Signature,
 }
@@ -26,31 +31,59 @@ impl Signable for Revokes<'_> {
 }
 
 impl Revocation {
-    /// Pass the user's other devices as `spared`, so that those which the lost one linked keep working.
-    pub fn by_device(signer: &Identity, device: DeviceId, spared: Vec<DeviceId>) -> Revocation {
+    /// The signer is a device or a recovery key.
+    pub fn sign(signer: &Identity, device: DeviceId, spared: Vec<DeviceId>) -> Revocation {
         let signature = signer.key.sign(&Revokes(signer.user(), device, &spared));
         Revocation { device, spared, signer: signer.credential.clone(), signature }
     }
 
-    /// Also voids, in the user's directory, the revocations that the lost device signed.
-    pub fn by_user(user_key: &SecretKey, device: DeviceId, spared: Vec<DeviceId>) -> Revocation {
-        let credential = Credential { user: UserId(user_key.public().0), links: Vec::new() };
-        Revocation::by_device(&Identity { key: user_key.clone(), credential }, device, spared)
+    /// Uses up the link code that `device` was made from, if it was made from one.
+    pub fn of_code(device: &Identity) -> Option<Revocation> {
+        Some(Revocation::sign(device, device.credential.code()?, vec![device.device()]))
+    }
+
+    /// The same from another signer. A device cannot speak for a recovery key.
+    pub fn restated_by(self, signer: &Identity) -> Revocation {
+        if self.device.0.starts_with(RECOVERY_MARK) {
+            self
+        } else {
+            Revocation::sign(signer, self.device, self.spared)
+        }
+    }
+
+    pub fn hash(&self) -> Hash {
+        Hash::of("tessellate revocation", self)
     }
 
     pub fn user(&self) -> UserId {
         self.signer.user
     }
 
+    /// Whether a recovery key signed it.
     pub fn is_by_user(&self) -> bool {
-        self.signer.links.is_empty()
+        self.signer.kind() == LinkKind::RecoveryKey
+    }
+
+    pub fn is_handover(&self) -> bool {
+        self.signer.code() == Some(self.device)
+            || self.is_by_user() && chain(&self.signer).last() == Some(&self.device)
+    }
+
+    pub fn disowns(&self, credential: &Credential) -> bool {
+        !Revoked::from_iter([self]).trusts(&chain(credential))
     }
 
     #[must_use]
     pub fn is_signed(&self) -> bool {
-        let key =
-            if self.is_by_user() { Some(self.user().key()) } else { self.signer.verify().map(|id| id.key()) };
-        key.is_some_and(|key| key.verifies(&Revokes(self.user(), self.device, &self.spared), &self.signature))
+        let kind = if self.is_by_user() { LinkKind::RecoveryKey } else { LinkKind::Device };
+        let statement = Revokes(self.user(), self.device, &self.spared);
+        (!self.device.0.starts_with(RECOVERY_MARK) || self.is_handover())
+            && self.signer.verify_as(kind).is_some_and(|id| id.key().verifies(&statement, &self.signature))
+    }
+
+    /// What a later handover of the same recovery key spares, to say that it takes this one's place.
+    pub(crate) fn tag(&self) -> DeviceId {
+        DeviceId(self.hash().0)
     }
 }
 
@@ -66,6 +99,17 @@ impl Revoked {
 
     pub fn len(&self) -> usize {
         self.0.len()
+    }
+
+    /// Whether `device` is revoked, but not `kept`.
+    pub fn spares(&self, device: DeviceId, kept: DeviceId) -> bool {
+        self.0.get(&device).is_some_and(|spared| spared.contains(&kept))
+    }
+
+    /// Whether adding the revocation would change nothing.
+    pub fn covers(&self, revocation: &Revocation) -> bool {
+        let spared = self.0.get(&revocation.device);
+        spared.is_some_and(|spared| spared.iter().all(|kept| revocation.spared.contains(kept)))
     }
 
     /// Whether a chain of devices, each linked by the one before, ends in a device that is still trusted.
@@ -94,6 +138,17 @@ impl<'a> FromIterator<&'a Revocation> for Revoked {
     }
 }
 
+/// The names by which revocations know the credential's keys, from the user's first recovery key on.
 pub(crate) fn chain(credential: &Credential) -> Vec<DeviceId> {
-    credential.links.iter().map(|(device, _)| *device).collect()
+    let names = credential.links.iter().zip(credential.kinds()).map(|((key, _), kind)| match kind {
+        LinkKind::RecoveryKey => recovery_name(key.key()),
+        LinkKind::Device | LinkKind::Code => *key,
+    });
+    std::iter::once(recovery_name(credential.user.key())).chain(names).collect()
+}
+
+pub(crate) fn recovery_name(key: PublicKey) -> DeviceId {
+    let mut name = key.0;
+    name[..RECOVERY_MARK.len()].copy_from_slice(RECOVERY_MARK);
+    DeviceId(name)
 }

@@ -13,6 +13,7 @@ use crate::options::fresh_random;
 use crate::shared::{Core, Handle, Shared, clock};
 use crate::storage::AnyStorage;
 use crate::{Connectivity, DeviceId, DeviceInfo, Enrolment, Error, Event, Group, GroupId, GroupInfo};
+use crate::{DeviceStanding, Revoking};
 use crate::{InviteLink, LinkCode, Options, Pending, RecoveryKey, RelayId, Result, Role, Storage, UserId};
 
 const EVENT_BUFFER: usize = 1024;
@@ -28,6 +29,11 @@ pub struct Client {
 /// The key for an [`Enrolment::NewUser`]. Show it to the user: the device does not keep it.
 pub fn generate_recovery_key() -> RecoveryKey {
     RecoveryKey::generate(&mut Rng::from_seed(fresh_random()))
+}
+
+/// A key for [`Client::replace_recovery_key`]. Show it to the user first: the device does not keep it.
+pub fn next_recovery_key(current: &RecoveryKey) -> Result<RecoveryKey> {
+    Ok(current.successor(&mut Rng::from_seed(fresh_random()))?)
 }
 
 impl Client {
@@ -76,9 +82,14 @@ impl Client {
         subscribed.unwrap_or_else(|_| broadcast::channel(1).1)
     }
 
-    /// Waits until the device's key packages are saved, and it has read its user's invitations and devices.
+    /// Waits until the device's key packages, name and link codes are saved, and it has read its user's
+    /// invitations and devices. Fails with [`Error::TurnedDown`] if its link code or recovery key is of no use.
     pub async fn sync(&self) -> Result<()> {
-        self.shared.wait_for(|state| Ok(state.device.membership().is_account_settled().then_some(()))).await
+        let settled = |membership: &Membership| match membership.standing() {
+            standing if standing.is_turned_down() => Err(Error::TurnedDown(standing)),
+            _ => Ok(membership.is_account_settled().then_some(())),
+        };
+        self.shared.wait_for(|state| settled(state.device.membership())).await
     }
 
     pub fn connectivity(&self) -> Result<Connectivity> {
@@ -141,19 +152,51 @@ impl Client {
         self.request_change(|membership, host| membership.accept_invite(host, link))
     }
 
-    /// A code for [`Enrolment::Link`] on one new device. This device gives it a place in each of its groups,
-    /// and it asks for one in the user's others.
+    /// A code for [`Enrolment::Link`] on one new device. It works once, for an hour from when it reaches the
+    /// relays, which [`Self::sync`] waits for. This device gives it a place in each of its groups.
     pub fn link_device(&self) -> Result<LinkCode> {
         self.with_membership(|membership, host| Ok(membership.link_device(host)?))
     }
 
+    /// The user's devices, and the link codes that none has used.
     pub fn devices(&self) -> Result<Vec<DeviceInfo>> {
         self.shared.read(|state| Ok(state.device.membership().devices()))
     }
 
-    /// Removes one of the user's devices from every group, for good.
+    /// Whether this device is still one of its user's. A revoked one is also removed from every group.
+    pub fn standing(&self) -> Result<DeviceStanding> {
+        self.shared.read(|state| Ok(state.device.membership().standing()))
+    }
+
+    /// Names this device, in at most 100 bytes. The user's other devices and the relays see the name.
+    pub fn rename_device(&self, name: &str) -> Result<()> {
+        self.with_membership(|membership, host| Ok(membership.rename_device(host, name)?))
+    }
+
+    /// Removes one of the user's devices from every group, for good, or cancels a link code. All that the device
+    /// linked goes with it, but for this device and those that lead to it. [`Self::revoked_with`] lists them.
     pub fn revoke_device(&self, device: DeviceId) -> Result<Pending> {
-        self.request_change(|membership, host| membership.revoke_device(host, device))
+        self.revoke_device_with(device, &Revoking::default())
+    }
+
+    pub fn revoke_device_with(&self, device: DeviceId, how: &Revoking) -> Result<Pending> {
+        self.request_change(|membership, host| membership.revoke_device_with(host, device, how))
+    }
+
+    /// The devices and unused codes that revoking `device` would revoke, itself among them.
+    pub fn revoked_with(&self, device: DeviceId, how: &Revoking) -> Result<Vec<DeviceId>> {
+        self.shared.read(|state| Ok(state.device.membership().revoked_with(device, how)?))
+    }
+
+    /// `new` comes from [`next_recovery_key`]. It works in place of `current` once the change has committed.
+    pub fn replace_recovery_key(&self, current: &RecoveryKey, new: &RecoveryKey) -> Result<Pending> {
+        self.request_change(|membership, host| membership.replace_recovery_key(host, current, new))
+    }
+
+    /// The key of an [`Enrolment::Recover`] is never stored. Pass it again if the client was closed before it
+    /// had joined its groups, or they wait for one of their members.
+    pub fn resume_recovery(&self, key: &RecoveryKey) -> Result<()> {
+        self.with_membership(|membership, host| Ok(membership.resume_recovery(host, key)?))
     }
 
     fn start(core: Core, options: Options) -> Client {

@@ -23,15 +23,16 @@ mod shared;
 mod storage;
 
 pub use board::Board;
-pub use client::{Client, generate_recovery_key};
+pub use client::{Client, generate_recovery_key, next_recovery_key};
 pub use error::{Error, Result};
 pub use group::{Group, Pending};
 pub use link::{Dialer, Socket};
 pub use options::Options;
 pub use storage::{MemoryStorage, SqliteStorage, Storage};
 pub use tessellate_device::membership::{
-    Asked, Change, ChangeId, ChangeInfo, Committed, DeviceInfo, Enrolment, Event as MembershipEvent,
-    GroupInfo, InviteInfo, InviteLink, LinkCode, MemberInfo, RecoveryKey, Refused, Role, Status,
+    Asked, Change, ChangeId, ChangeInfo, Committed, DeviceInfo, DeviceStanding, DeviceState, Enrolment,
+    Event as MembershipEvent, GroupInfo, InviteInfo, InviteLink, LinkCode, MemberInfo, RecoveryKey, Refused,
+    Revoking, Role, Status, check_device_name,
 };
 pub use tessellate_device::{
     Batch, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Event, Store, StoreError,

@@ -6,6 +6,7 @@ use tessellate_group::EpochValue;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{Accept, Certificate, Epoch, EpochPeerMessage, EpochReply, EpochRequest};
 use tessellate_wire::epoch::{Incarnations, Promise, Promised, Trimmed, Value, Voted};
+use tessellate_wire::listing::{Listed, Listing};
 use tessellate_wire::log::{LogId, Records, Run};
 use tessellate_wire::peer::{BatchEntry, PeerMessage};
 use tessellate_wire::receipt::{SavedProof, Stored, Taken};
@@ -31,7 +32,7 @@ pub enum Lie {
     TwoStories,
     /// Flips bits in the records that it passes on.
     Corrupt,
-    /// Answers a lookup with another user's key packages.
+    /// Answers a lookup with another user's key packages, or with a directory from before a revocation.
     SwapKeyPackages,
     /// Hears of no new epoch, and so goes on taking a removed device's edits and signing for them.
     IgnoreRemovals,
@@ -179,12 +180,7 @@ impl Liar {
                 runs.iter_mut().for_each(|run| self.retell(topic, run, is_second_audience))
             }
             ToDevice::Heads { heads, .. } if self.tells(Lie::Withhold) => heads.clear(),
-            ToDevice::Directory { records, .. } => {
-                self.directories.push(records.clone());
-                if self.tells(Lie::SwapKeyPackages) {
-                    *records = self.directories.choose(&mut self.rng).expect("one was just added").clone();
-                }
-            }
+            ToDevice::Directory(listing) => self.relist(listing),
             ToDevice::Epoch { reply: EpochReply::Promise { promise, .. }, .. } => self.hide_votes(promise),
             ToDevice::Epoch { .. } | ToDevice::Witness(_) | ToDevice::Saved(_) | ToDevice::Receipt(_) => {}
             _ => return false,
@@ -192,8 +188,20 @@ impl Liar {
         true
     }
 
+    /// Puts its own signature on an older directory, or another user's.
+    fn relist(&mut self, listing: &mut Listing) {
+        self.directories.push(listing.records.clone());
+        if self.tells(Lie::SwapKeyPackages) {
+            listing.records = self.directories.choose(&mut self.rng).expect("one was just added").clone();
+            let records = Listed::digest_of(&listing.records);
+            listing.signed = self.signer.sign(Listed { records, ..listing.signed.statement });
+            listing.endorsements.clear();
+        }
+    }
+
     fn rewrite_for_peer(&mut self, message: &mut PeerMessage, is_second_audience: bool) -> bool {
         match message {
+            PeerMessage::Listing { listing, .. } => self.relist(listing),
             PeerMessage::Batch(batch) => {
                 let mut digests = Vec::new();
                 for BatchEntry { topic, run, .. } in &mut batch.entries {

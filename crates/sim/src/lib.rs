@@ -22,10 +22,12 @@ mod checks;
 mod liar;
 mod runner;
 mod seeded;
+mod thief;
 mod world;
 
 pub use checks::Skips;
 pub use liar::Lie;
 pub use runner::{Command, Violation, run_seeds};
 pub use seeded::{Outcome, run_seed};
+pub use thief::{Theft, keys_mail};
 pub use world::{Dev, Fate, Message, Packet, Place, Setup, SimDevice, Weather, World, ms, relay};

@@ -9,6 +9,7 @@ use crate::charter::{Charter, Edition};
 use crate::epoch::{EpochReply, EpochRequest};
 use crate::identity::{AdmissionToken, Credential};
 use crate::ids::RELAYS;
+use crate::listing::{Breadth, Listing};
 use crate::log::{Heads, Records, Run};
 use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::time::Dated;
@@ -82,9 +83,11 @@ pub enum Request {
         group: GroupId,
         record: Bytes,
     },
-    /// Answered by [`ToDevice::Directory`].
+    /// Each relay that is asked, reachable and up to date answers with a [`ToDevice::Directory`].
     Lookup {
         user: UserId,
+        nonce: u64,
+        breadth: Breadth,
     },
     Epoch {
         group: GroupId,
@@ -173,10 +176,7 @@ pub enum ToDevice {
         record: Bytes,
     },
     /// The records of the user's `Keys` topic that an adder needs.
-    Directory {
-        user: UserId,
-        records: Records,
-    },
+    Directory(Box<Listing>),
     Epoch {
         group: GroupId,
         reply: EpochReply,
@@ -214,7 +214,7 @@ impl Request {
             | Request::Fetch { topic, .. }
             | Request::AskWitnesses { topic, .. } => *topic,
             Request::Presence { group, .. } | Request::Epoch { group, .. } => Topic::Board(*group),
-            Request::Lookup { user } => Topic::Keys(*user),
+            Request::Lookup { user, .. } => Topic::Keys(*user),
         }
     }
 

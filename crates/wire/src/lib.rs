@@ -13,6 +13,7 @@ pub mod identity;
 pub mod ids;
 pub mod limits;
 pub mod link;
+pub mod listing;
 pub mod log;
 pub mod merkle;
 mod packed;

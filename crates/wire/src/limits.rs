@@ -13,7 +13,7 @@ pub const MAX_PAGE_BYTES: u32 = 256 * 1024;
 /// Begins the stream id of a snapshot's chunks, which relays take even from a group that is over its quota.
 pub const SNAPSHOT_MARK: &[u8] = b"sn";
 pub const MAX_PRESENCE_BYTES: usize = 4 * 1024;
-/// Certificates between a user's key and one of its devices.
+/// Devices in a credential. It may have as many links again for link codes and replaced recovery keys.
 pub const MAX_CREDENTIAL_LINKS: usize = 16;
 
 /// Relays that must have synced an edit before it counts as saved.

@@ -9,11 +9,12 @@ use smallvec::SmallVec;
 use crate::charter::Charter;
 use crate::epoch::EpochPeerMessage;
 use crate::link::{Down, LinkFrame, Pace, Up};
+use crate::listing::{Breadth, Listing};
 use crate::log::{LogId, Run};
 use crate::receipt::{Receipt, Taken, Witness};
 use crate::repair::RepairMessage;
 use crate::time::Dated;
-use crate::{GroupId, Hash, RelaySet, RelaySigned, Topic};
+use crate::{GroupId, Hash, RelaySet, RelaySigned, Topic, UserId};
 
 /// How a frame travels between two nodes. Any frame may be lost when a connection breaks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,6 +75,11 @@ pub enum PeerMessage {
         session: u64,
         dated: RelaySigned<Dated>,
     },
+    AskListing(ListingQuestion),
+    Listing {
+        session: u64,
+        listing: Box<Listing>,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,6 +125,17 @@ pub enum PledgeMessage {
 pub struct Asker {
     pub session: u64,
     pub pace: Pace,
+}
+
+/// A device's lookup, as its relay passes it on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListingQuestion {
+    pub session: u64,
+    pub user: UserId,
+    pub nonce: u64,
+    pub breadth: Breadth,
+    /// The device is that user's, and so has a use for endorsements.
+    pub is_by_user: bool,
 }
 
 /// Records that an origin took from devices. Their digests, in order, are the leaves of a receipt.

@@ -11,7 +11,11 @@ use crate::{Core, Result, to_js, views};
 impl Core {
     /// `forward` gets every update that goes into the board, and must not call the core.
     #[wasm_bindgen(js_name = openBoard)]
-    pub fn open_board(&mut self, group: &str, #[wasm_bindgen(unchecked_param_type = "(update: Uint8Array) => void")] forward: Function) -> Result<()> {
+    pub fn open_board(
+        &mut self,
+        group: &str,
+        #[wasm_bindgen(unchecked_param_type = "(update: Uint8Array) => void")] forward: Function,
+    ) -> Result<()> {
         let group = group.parse()?;
         self.device.with_membership(|membership, host| membership.sync(host, group));
         Ok(self.device.open_board(group, YjsDocument(Some(forward)))?)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde::Deserialize;
-use tessellate_device::membership::{Change, InviteLink};
+use tessellate_device::membership::{Change, DeviceStanding, Host, InviteLink, RecoveryKey, Revoking};
 use tessellate_wire::{DeviceId, UserId};
 use wasm_bindgen::prelude::*;
 
@@ -72,8 +72,11 @@ impl Core {
     }
 
     #[wasm_bindgen(js_name = isAccountSettled)]
-    pub fn is_account_settled(&self) -> bool {
-        self.device.membership().is_account_settled()
+    pub fn is_account_settled(&self) -> Result<bool> {
+        match self.device.membership().standing() {
+            standing if standing.is_turned_down() => Err(standing.into()),
+            _ => Ok(self.device.membership().is_account_settled()),
+        }
     }
 
     #[wasm_bindgen(js_name = createGroup)]
@@ -123,8 +126,70 @@ impl Core {
     }
 
     #[wasm_bindgen(js_name = revokeDevice)]
-    pub fn revoke_device(&mut self, device: &str) -> Result<f64> {
-        let device = device.parse()?;
-        Ok(self.device.with_membership(|membership, host| membership.revoke_device(host, device))?.0 as f64)
+    pub fn revoke_device(
+        &mut self,
+        device: &str,
+        keep: Option<Vec<String>>,
+        key: Option<String>,
+    ) -> Result<f64> {
+        let (device, how) = (device.parse()?, revoking(keep, key)?);
+        Ok(self
+            .device
+            .with_membership(|membership, host| membership.revoke_device_with(host, device, &how))?
+            .0 as f64)
     }
+
+    #[wasm_bindgen(js_name = revokedWith)]
+    pub fn revoked_with(
+        &self,
+        device: &str,
+        keep: Option<Vec<String>>,
+        key: Option<String>,
+    ) -> Result<Vec<String>> {
+        let revoked = self.device.membership().revoked_with(device.parse()?, &revoking(keep, key)?)?;
+        Ok(revoked.iter().map(ToString::to_string).collect())
+    }
+
+    #[wasm_bindgen(js_name = renameDevice)]
+    pub fn rename_device(&mut self, name: &str) -> Result<()> {
+        Ok(self.device.with_membership(|membership, host| membership.rename_device(host, name))?)
+    }
+
+    pub fn standing(&self) -> String {
+        let name = match self.device.membership().standing() {
+            DeviceStanding::Active => "active",
+            DeviceStanding::Linking => "linking",
+            DeviceStanding::Revoked => "revoked",
+            DeviceStanding::CodeUsed => "code-used",
+            DeviceStanding::CodeExpired => "code-expired",
+            DeviceStanding::KeyReplaced => "key-replaced",
+        };
+        name.into()
+    }
+
+    #[wasm_bindgen(js_name = nextRecoveryKey)]
+    pub fn next_recovery_key(&mut self, current: &str) -> Result<String> {
+        let current: RecoveryKey = current.parse()?;
+        Ok(self.device.with_membership(|_, host| current.successor(host.rng()))?.to_string())
+    }
+
+    #[wasm_bindgen(js_name = replaceRecoveryKey)]
+    pub fn replace_recovery_key(&mut self, current: &str, new: &str) -> Result<f64> {
+        let (current, new) = (current.parse()?, new.parse()?);
+        Ok(self
+            .device
+            .with_membership(|membership, host| membership.replace_recovery_key(host, &current, &new))?
+            .0 as f64)
+    }
+
+    #[wasm_bindgen(js_name = resumeRecovery)]
+    pub fn resume_recovery(&mut self, key: &str) -> Result<()> {
+        let key = key.parse()?;
+        Ok(self.device.with_membership(|membership, host| membership.resume_recovery(host, &key))?)
+    }
+}
+
+fn revoking(keep: Option<Vec<String>>, key: Option<String>) -> Result<Revoking> {
+    let keep = keep.iter().flatten().map(|device| device.parse()).collect::<std::result::Result<_, _>>()?;
+    Ok(Revoking { keep, recovery_key: key.map(|key| key.parse()).transpose()? })
 }

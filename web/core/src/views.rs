@@ -33,6 +33,7 @@ enum Output {
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
 enum Event {
     Connectivity,
+    Devices,
     Outcome {
         change: f64,
         refusal: Option<String>,
@@ -122,10 +123,16 @@ pub struct Invite {
 }
 
 #[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
 pub struct Device {
     id: DeviceId,
     current: bool,
     revoked: bool,
+    state: &'static str,
+    name: String,
+    added_at: Option<f64>,
+    expires_at: Option<f64>,
+    linked_by: Option<DeviceId>,
 }
 
 impl Turn {
@@ -168,6 +175,7 @@ impl Event {
         use device::Event::*;
         Some(match event {
             Connectivity(_) => Event::Connectivity,
+            Membership(membership::Event::Devices) => Event::Devices,
             Membership(membership::Event::Outcome { change, result, .. }) => Event::Outcome {
                 change: change.0 as f64,
                 refusal: result.as_ref().err().map(ToString::to_string),
@@ -264,6 +272,22 @@ impl From<InviteInfo> for Invite {
 
 impl From<DeviceInfo> for Device {
     fn from(info: DeviceInfo) -> Device {
-        Device { id: info.device, current: info.is_this_device, revoked: info.is_revoked }
+        let state = match info.state {
+            membership::DeviceState::Active => "active",
+            membership::DeviceState::Revoked => "revoked",
+            membership::DeviceState::UnusedCode => "unused",
+            membership::DeviceState::ExpiredCode => "expired",
+        };
+        let ms = |unix_s: u64| unix_s as f64 * 1e3;
+        Device {
+            id: info.device,
+            current: info.is_this_device,
+            revoked: info.is_revoked,
+            state,
+            name: info.name,
+            added_at: info.added_unix_s.map(ms),
+            expires_at: info.expires_unix_s.map(ms),
+            linked_by: info.linked_by,
+        }
     }
 }

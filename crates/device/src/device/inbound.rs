@@ -131,7 +131,6 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),
             ToDevice::Witness(witness) => {
                 let topic = witness.statement.topic;
-                core.membership.handle_witness(&mut core.context, &witness);
                 if let Topic::Board(group) = topic
                     && let Some(board) = self.boards.get_mut(&group)
                 {
@@ -148,9 +147,7 @@ impl<S: Store, D: Document> Device<S, D> {
                     .for_each(|board| board.handle_presence(core, &record));
             }
             ToDevice::SnapshotWanted { group, confirm } => self.handle_snapshot_wanted(group, confirm),
-            ToDevice::Directory { user, records } => {
-                core.membership.handle_directory(&mut core.context, user, records)
-            }
+            ToDevice::Directory(listing) => core.membership.handle_listing(&mut core.context, *listing),
             ToDevice::Invitations(groups) => {
                 groups
                     .into_iter()

@@ -1,4 +1,4 @@
-//! The device's identity and key packages, and the list of its user's devices.
+//! The device's identity and key packages, and its copy of its user's directory.
 
 use std::time::Duration;
 
@@ -10,11 +10,11 @@ use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{DeviceId, Hash, SecretKey, StreamId, Time, Topic, encode};
 
 use super::changes::Changes;
-use super::{DeviceInfo, Enrolment, Error, Host, LinkCode};
+use super::confirming::Confirming;
+use super::labels::Labels;
+use super::{ChangeId, Enrolment, Error, Host};
 use crate::rows::Table;
 
-/// How long a recovered device keeps the user's key, to get back into groups and revoke the lost devices.
-const USER_KEY_KEPT_S: u64 = 3600;
 /// Joining many groups at once publishes one new list of key packages.
 const REFILL_DELAY: Duration = Duration::from_secs(10);
 
@@ -22,111 +22,129 @@ pub(super) struct Account {
     stored: Stored,
     pub keyring: Keyring,
     pub directory: Directory,
+    pub labels: Labels,
+    pub confirming: Confirming,
+    pub codes: Codes,
+    /// While the device is getting back into its user's groups, with the time at which it began.
+    /// It is never stored, since no browser, and no disk, can be made to forget it.
+    pub recovery_key: Option<(Identity, Time)>,
     refill_at: Option<Time>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Stored {
     identity: Identity,
-    /// With the time of the recovery.
+    /// Releases before 0.4.0 kept the recovery key here.
     user_key: Option<(SecretKey, u64)>,
-    /// Devices that this one has linked. They are in the directory only once they have started.
+    /// The link codes that those releases made. Each is a device, whether or not it has started.
     linked: Vec<DeviceId>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Codes {
+    /// Made here, and waiting for the date from which their hour runs.
+    pub unpublished: Vec<Identity>,
+    /// The one that this device was made from, until it expires.
+    pub used: Option<Identity>,
 }
 
 impl Account {
     pub fn enrol(host: &mut dyn Host, changes: &mut Changes, enrolment: &Enrolment) -> Account {
-        let (identity, unix_s) = (enrolment.identity(host.rng()), host.clock().unix_s);
-        let mut keyring = match enrolment {
-            Enrolment::Link(code) => code.keyring(),
-            _ => Keyring::new(&identity, host.rng()),
+        let identity = enrolment.identity(host.rng());
+        let mut keyring = Keyring::new(&identity, host.rng());
+        keyring.refill(&identity, host.clock().unix_s);
+        let mut account = Account {
+            keyring,
+            directory: Directory::new(identity.user()),
+            labels: Labels::enrol(host, identity.device()),
+            confirming: Confirming::default(),
+            codes: Codes::default(),
+            recovery_key: None,
+            refill_at: None,
+            stored: Stored { identity, user_key: None, linked: Vec::new() },
         };
-        keyring.refill(&identity, unix_s);
-        let directory = Directory::new(identity.user());
-        let stored = Stored { identity, user_key: None, linked: Vec::new() };
-        let mut account = Account { stored, keyring, directory, refill_at: None };
         match enrolment {
-            Enrolment::NewUser(user_key) => {
-                let (_, keyring) = Identity::recovery(&user_key.0);
-                let record = sign_mail(host, account.identity(), account.keys_topic(), &keyring.mail());
-                account.publish(host, changes, record, None);
-            }
-            Enrolment::Recover(user_key) => account.stored.user_key = Some((user_key.0.clone(), unix_s)),
-            Enrolment::Link(_) => {}
+            Enrolment::NewUser(key) => account.publish(host, changes, &key.0.recovery_seat().1.mail(), None),
+            Enrolment::Recover(key) => account.recovery_key = Some((key.0.clone(), host.clock().now)),
+            Enrolment::Link(code) => account.change_codes(host, |codes| codes.used = Some(code.0.clone())),
         }
         host.rows_mut().put(Table::Account.key(), &account.stored);
         account.publish_packages(host, changes);
+        if let Some(handover) = Revocation::of_code(account.identity()) {
+            account.publish_revocation(host, changes, handover, None);
+        }
         account
     }
 
-    pub fn open(host: &dyn Host) -> Result<Account, Error> {
+    pub fn open(host: &mut dyn Host) -> Result<Account, Error> {
         let (rows, missing) = (host.rows(), || Error::damaged("its keys are missing"));
-        let stored: Stored = rows.get(&Table::Account.key()).ok_or_else(missing)?;
+        let mut stored: Stored = rows.get(&Table::Account.key()).ok_or_else(missing)?;
         let keyring = rows.get_bytes(&Table::Keyring.key()).ok_or_else(missing)?;
         let keyring = Keyring::from_bytes(&keyring).map_err(Error::damaged)?;
         let mut directory = Directory::new(stored.identity.user());
-        for record in rows.get::<Vec<Bytes>>(&Table::Directory.key()).ok_or_else(missing)? {
-            directory.insert(&record);
+        // Relays' signatures were checked when the records came.
+        directory.insert(rows.get::<Vec<Bytes>>(&Table::Directory.key()).ok_or_else(missing)?, |_| true);
+        let codes = rows.get(&Table::Codes.key()).unwrap_or_default();
+        let recovery_key = stored.user_key.take().map(|(key, _)| (Identity::of_user(key), host.clock().now));
+        if recovery_key.is_some() {
+            host.rows_mut().put(Table::Account.key(), &stored);
+            host.sync_rows();
         }
-        Ok(Account { stored, keyring, directory, refill_at: None })
+        let (labels, confirming) = (Labels::open(host), Confirming::open(host));
+        Ok(Account { stored, keyring, directory, labels, confirming, codes, recovery_key, refill_at: None })
     }
 
     pub fn identity(&self) -> &Identity {
         &self.stored.identity
     }
 
-    pub fn user_key(&self) -> Option<&SecretKey> {
-        self.stored.user_key.as_ref().map(|(key, _)| key)
-    }
-
     pub fn keys_topic(&self) -> Topic {
         Topic::Keys(self.identity().user())
     }
 
-    pub fn devices(&self) -> Vec<DeviceInfo> {
-        let trusted = self.directory.devices();
-        let mut all: Vec<DeviceId> = self.directory.revocations().iter().map(|known| known.device).collect();
-        all.extend(trusted.iter().chain(&self.stored.linked).chain([&self.identity().device()]));
-        all.sort();
-        all.dedup();
-        let info = |device| DeviceInfo {
-            device,
-            is_this_device: device == self.identity().device(),
-            is_revoked: !trusted.contains(&device) && !self.is_unused_link(device),
+    pub fn is_trusted(&self) -> bool {
+        self.directory.trusts(&self.identity().credential)
+    }
+
+    pub fn is_revoked(&self) -> bool {
+        self.directory.is_disowned(&self.identity().credential)
+    }
+
+    /// Whether the user has other devices, any of which may have revoked another without this one's knowing.
+    pub fn has_siblings(&self) -> bool {
+        self.directory.devices().iter().any(|device| *device != self.identity().device())
+    }
+
+    /// The link codes that this device made before release 0.4.0.
+    pub fn old_codes(&self) -> &[DeviceId] {
+        &self.stored.linked
+    }
+
+    /// A seat that groups may hold for this device to let itself in by.
+    pub fn guest_seat(&self) -> Option<(Identity, Keyring)> {
+        let of_code = || {
+            let code = self.codes.used.as_ref()?;
+            Some(code.code_seat(self.directory.code_package(code.device())?.expires_unix_s))
         };
-        all.into_iter().map(info).collect()
+        self.recovery_key.as_ref().map(|(key, _)| key.recovery_seat()).or_else(of_code)
     }
 
-    pub fn link_device(&mut self, host: &mut dyn Host) -> Result<LinkCode, Error> {
-        let code = LinkCode::issue(self.identity(), host.rng())?;
-        self.stored.linked.push(code.device());
-        host.rows_mut().put(Table::Account.key(), &self.stored);
+    pub fn take_unsent_label(&mut self, host: &mut dyn Host, unix_s: u64) -> Option<Bytes> {
+        self.labels.take_unsent(host, &self.stored.identity, unix_s)
+    }
+
+    pub fn change_codes<T>(&mut self, host: &mut dyn Host, change: impl FnOnce(&mut Codes) -> T) -> T {
+        let result = change(&mut self.codes);
+        host.rows_mut().put(Table::Codes.key(), &self.codes);
         host.sync_rows();
-        Ok(code)
-    }
-
-    /// Spares every other device that is trusted now, since the lost one may have linked them.
-    pub fn revocation_of(&self, device: DeviceId) -> Result<Revocation, Error> {
-        if !self.directory.trusts(&self.identity().credential) {
-            return Err(Error::Invalid("this device has been revoked".into()));
-        }
-        let devices = self.devices();
-        if devices.iter().all(|known| known.device != device) {
-            return Err(Error::UnknownDevice);
-        }
-        let others = devices.iter().filter(|known| known.device != device && !known.is_revoked);
-        let spared = others.map(|known| known.device).collect();
-        Ok(match self.user_key() {
-            Some(user_key) => Revocation::by_user(user_key, device, spared),
-            None => Revocation::by_device(self.identity(), device, spared),
-        })
+        result
     }
 
     /// Takes a record of the user's `Keys` topic, and says whether it was news.
     pub fn learn(&mut self, host: &mut dyn Host, record: &[u8]) -> bool {
-        let is_news = self.directory.insert(record);
+        let is_news = self.directory.insert([record], |endorsement| endorsement.is_valid(host.federation()));
         if is_news {
-            host.rows_mut().put(Table::Directory.key(), &self.directory.records());
+            host.rows_mut().put(Table::Directory.key(), &self.directory.all_records());
         }
         is_news
     }
@@ -134,18 +152,33 @@ impl Account {
     /// Relays have refused a record of this device's, since it is revoked.
     pub fn withdraw(&mut self, host: &mut dyn Host, digest: Hash) {
         self.directory.withdraw(digest);
-        host.rows_mut().put(Table::Directory.key(), &self.directory.records());
+        host.rows_mut().put(Table::Directory.key(), &self.directory.all_records());
     }
 
     pub fn publish(
         &mut self,
         host: &mut dyn Host,
         changes: &mut Changes,
-        record: Bytes,
-        change: Option<super::ChangeId>,
+        mail: &Mail,
+        change: Option<ChangeId>,
     ) {
+        let record = sign_mail(host, self.identity(), self.keys_topic(), mail);
         self.learn(host, &record);
         changes.post(host, self.keys_topic(), record, change);
+    }
+
+    /// The change does not end before a majority of relays have confirmed the revocation.
+    pub fn publish_revocation(
+        &mut self,
+        host: &mut dyn Host,
+        changes: &mut Changes,
+        revocation: Revocation,
+        change: Option<ChangeId>,
+    ) {
+        if self.confirming.start(host, &revocation, change) {
+            change.into_iter().for_each(|change| changes.add_part(host, change));
+        }
+        self.publish(host, changes, &Mail::Revocation(revocation), change);
     }
 
     /// A Welcome has used up a key package.
@@ -158,28 +191,17 @@ impl Account {
         self.refill_at
     }
 
-    /// Refills the key packages, and forgets the user's key once it has had its time.
+    /// Refills the key packages.
     pub fn upkeep(&mut self, host: &mut dyn Host, changes: &mut Changes) {
-        let unix_s = host.clock().unix_s;
         self.refill_at = None;
-        if self.keyring.refill(&self.stored.identity, unix_s) {
+        if self.keyring.refill(&self.stored.identity, host.clock().unix_s) {
             self.publish_packages(host, changes);
-        }
-        if self.stored.user_key.take_if(|(_, since)| unix_s.abs_diff(*since) >= USER_KEY_KEPT_S).is_some() {
-            host.rows_mut().put(Table::Account.key(), &self.stored);
         }
     }
 
     fn publish_packages(&mut self, host: &mut dyn Host, changes: &mut Changes) {
         host.rows_mut().put_bytes(Table::Keyring.key(), self.keyring.to_bytes());
-        let record = sign_mail(host, self.identity(), self.keys_topic(), &self.keyring.mail());
-        self.publish(host, changes, record, None);
-    }
-
-    fn is_unused_link(&self, device: DeviceId) -> bool {
-        let identity = self.identity();
-        self.stored.linked.contains(&device)
-            && self.directory.trusts(&identity.credential.extend(&identity.key, device))
+        self.publish(host, changes, &self.keyring.mail(), None);
     }
 }
 

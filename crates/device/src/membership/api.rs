@@ -71,7 +71,7 @@ pub enum Event {
     Removed { group: GroupId, epoch: u64 },
     /// Relays certified two values for this epoch. The device does nothing more in the group.
     Forked { group: GroupId, epoch: u64 },
-    /// The user's list of devices has changed.
+    /// The user's list of devices has changed, or this device's standing.
     Devices,
 }
 
@@ -149,13 +149,6 @@ pub struct InviteInfo {
     pub invite: DeviceId,
     pub role: Role,
     pub expires_unix_s: u64,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DeviceInfo {
-    pub device: DeviceId,
-    pub is_this_device: bool,
-    pub is_revoked: bool,
 }
 
 /// Whether a device could write in some epoch.

@@ -1,11 +1,11 @@
 //! How a device gets its identity, and the two secrets that a user carries from one device to another.
 
-use rand::SeedableRng;
-use serde::{Deserialize, Serialize};
-use tessellate_group::{Identity, Keyring};
-use tessellate_wire::identity::Credential;
-use tessellate_wire::limits::MAX_CREDENTIAL_LINKS;
-use tessellate_wire::{DeviceId, Hash, Rng, SecretKey, UserId};
+use std::fmt;
+use std::str::FromStr;
+
+use tessellate_group::Identity;
+use tessellate_wire::identity::LinkKind;
+use tessellate_wire::{DeviceId, Malformed, Rng, SecretKey, UserId};
 
 use super::{Error, text};
 
@@ -15,59 +15,97 @@ pub enum Enrolment {
     /// A new user. Make the key with [`RecoveryKey::generate`] and show it to them.
     NewUser(RecoveryKey),
     Link(LinkCode),
-    /// Joins the user's groups. The lost devices stay until they are revoked.
+    /// Joins the user's groups. The lost devices stay until they are revoked. The key is never stored.
     Recover(RecoveryKey),
 }
 
-/// The user's own key. Shown once, and needed only after losing every device.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct RecoveryKey(pub(super) SecretKey);
+/// The user's own key. Shown once, and needed after losing every device, and to replace it.
+#[derive(Debug, Clone)]
+pub struct RecoveryKey(pub(super) Identity);
 
-/// Turns one new device into a device of the same user. As secret as the device itself.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct LinkCode(Identity);
-
-text::secret_text!(RecoveryKey, "recovery");
-text::secret_text!(LinkCode, "device");
+/// A secret that turns one new device into a device of the same user. It works once, for an hour.
+#[derive(Debug, Clone)]
+pub struct LinkCode(pub(super) Identity);
 
 impl Enrolment {
+    /// Every device makes its own key.
     pub(super) fn identity(&self, rng: &mut Rng) -> Identity {
-        match self {
-            Enrolment::Link(code) => code.0.clone(),
-            Enrolment::NewUser(user_key) | Enrolment::Recover(user_key) => {
-                let key = SecretKey::generate(rng);
-                Identity { credential: Credential::issue(&user_key.0, DeviceId(key.public().0)), key }
-            }
-        }
+        let (Enrolment::Link(LinkCode(certifier))
+        | Enrolment::NewUser(RecoveryKey(certifier))
+        | Enrolment::Recover(RecoveryKey(certifier))) = self;
+        certifier.certify(SecretKey::generate(rng), LinkKind::Device)
     }
 }
 
 impl RecoveryKey {
     pub fn generate(rng: &mut Rng) -> RecoveryKey {
-        RecoveryKey(SecretKey::generate(rng))
+        RecoveryKey(Identity::of_user(SecretKey::generate(rng)))
     }
 
     pub fn user(&self) -> UserId {
-        UserId(self.0.public().0)
+        self.0.user()
+    }
+
+    /// A new key that can replace this one.
+    pub fn successor(&self, rng: &mut Rng) -> Result<RecoveryKey, Error> {
+        let next = self.0.certify(SecretKey::generate(rng), LinkKind::RecoveryKey);
+        // The devices that it starts must still be able to link others.
+        match next.credential.is_within_limits(4) {
+            true => Ok(RecoveryKey(next)),
+            false => Err(Error::Invalid("the recovery key has been replaced as often as it can be".into())),
+        }
     }
 }
 
 impl LinkCode {
-    pub fn device(&self) -> DeviceId {
+    /// What the user's list of devices calls the code until it is used.
+    pub fn id(&self) -> DeviceId {
         self.0.device()
     }
 
-    /// Follows from the code, so that the linker can seat the new device before that has started.
-    pub(super) fn keyring(&self) -> Keyring {
-        Keyring::new(&self.0, &mut Rng::from_seed(Hash::of("tessellate linked keyring", &self.0.key).0))
-    }
-
     pub(super) fn issue(linker: &Identity, rng: &mut Rng) -> Result<LinkCode, Error> {
-        if linker.credential.links.len() >= MAX_CREDENTIAL_LINKS {
+        if !linker.credential.is_within_limits(1) {
             return Err(Error::TooManyLinks);
         }
-        let key = SecretKey::generate(rng);
-        let credential = linker.credential.extend(&linker.key, DeviceId(key.public().0));
-        Ok(LinkCode(Identity { key, credential }))
+        Ok(LinkCode(linker.certify(SecretKey::generate(rng), LinkKind::Code)))
+    }
+}
+
+/// A user's first key needs no credential, and one that replaced it does.
+impl fmt::Display for RecoveryKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&match self.0.credential.links.is_empty() {
+            true => text::print("recovery", &self.0.key),
+            false => text::print("recovery", &self.0),
+        })
+    }
+}
+
+impl FromStr for RecoveryKey {
+    type Err = Malformed;
+    fn from_str(text: &str) -> Result<RecoveryKey, Malformed> {
+        let first = text::parse("recovery", text).map(Identity::of_user);
+        first.or_else(|_| parse_holder("recovery", text, LinkKind::RecoveryKey)).map(RecoveryKey)
+    }
+}
+
+impl fmt::Display for LinkCode {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&text::print("device", &self.0))
+    }
+}
+
+impl FromStr for LinkCode {
+    type Err = Malformed;
+    fn from_str(text: &str) -> Result<LinkCode, Malformed> {
+        parse_holder("device", text, LinkKind::Code).map(LinkCode)
+    }
+}
+
+fn parse_holder(name: &str, text: &str, kind: LinkKind) -> Result<Identity, Malformed> {
+    let holder: Identity = text::parse(name, text)?;
+    match holder.credential.verify_as(kind) == Some(holder.device()) {
+        true => Ok(holder),
+        false => Err(Malformed("it is damaged, or was made before release 0.4.0; make a new one".into())),
     }
 }

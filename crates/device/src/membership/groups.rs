@@ -51,6 +51,13 @@ impl Groups {
         self.all.get(&group).map(|entry| &entry.group)
     }
 
+    /// Whether the device is still trying to get into some group for the first time.
+    pub fn is_joining_any(&self) -> bool {
+        self.all
+            .values()
+            .any(|entry| entry.group.info().status == Status::Joining && !entry.group.is_invited_in_vain())
+    }
+
     /// In order of their ids.
     pub fn iter(&self) -> impl Iterator<Item = &Group> {
         let mut groups: Vec<&Group> = self.all.values().map(|entry| &entry.group).collect();

@@ -1,20 +1,20 @@
 //! What the device passes on from its relay.
 
-use tessellate_group::Mail;
+use tessellate_group::{Directory, Mail};
 use tessellate_wire::device::Operation;
 use tessellate_wire::epoch::EpochReply;
-use tessellate_wire::log::Records;
-use tessellate_wire::receipt::Witness;
-use tessellate_wire::{GroupId, Hash, Refusal, Topic, UserId};
+use tessellate_wire::listing::Listing;
+use tessellate_wire::{GroupId, Hash, Refusal, Topic};
 
 use super::group::Group;
-use super::{Event, Host, Membership};
+use super::{Event, Host, Membership, Shared};
 
 impl Membership {
     /// A session has started or restarted, and the host has sent its subscriptions.
-    pub fn handle_connected(&mut self, _host: &mut impl Host) {
+    pub fn handle_connected(&mut self, host: &mut impl Host) {
         self.groups.touch_where(|_| true).for_each(Group::handle_connected);
-        self.shared.lookups.handle_connected();
+        self.shared.lookups.handle_connected(host);
+        self.shared.account.confirming.handle_connected();
     }
 
     pub fn handle_reply(&mut self, host: &mut impl Host, group: GroupId, reply: EpochReply) {
@@ -23,27 +23,33 @@ impl Membership {
         }
     }
 
-    pub fn handle_directory(&mut self, host: &mut impl Host, user: UserId, records: Records) {
-        let Some((groups, directory)) = self.shared.lookups.handle_answer(host, user, &records) else {
-            return;
-        };
+    pub fn handle_listing(&mut self, host: &mut impl Host, mut listing: Listing) {
+        let user = listing.signed.statement.user;
+        for endorsement in std::mem::take(&mut listing.endorsements) {
+            self.handle_endorsement(host, endorsement);
+        }
+        let Some((groups, directory)) = self.shared.lookups.handle_listing(host, &listing) else { return };
         for group in groups {
             if let (Some(group), Some(directory)) = (self.groups.touch(group), &directory) {
-                group.handle_directory(user, directory.clone());
+                group.handle_directory(&mut self.shared.with(host), user, directory.clone());
             }
         }
-    }
-
-    pub fn handle_witness(&mut self, host: &mut impl Host, witness: &Witness) {
-        self.shared.lookups.handle_witness(host, witness);
+        // The device's own relay may have kept some of it back.
+        for record in directory.filter(|_| user == self.identity().user()).iter().flat_map(Directory::records)
+        {
+            self.watch_directory(|shared| shared.account.learn(host, &record));
+        }
     }
 
     /// An encoded record of a followed topic, unchecked. Repeats are fine.
     pub fn handle_mail(&mut self, host: &mut impl Host, topic: Topic, record: &[u8]) {
+        let user = self.identity().user();
         if topic == self.shared.account.keys_topic() {
-            self.handle_keys(host, record);
+            self.watch_directory(|shared| shared.account.learn(host, record));
         } else if let Some(group) = Mail::in_record(record).and_then(|mail| mail.invites(&[])) {
             self.handle_invitation(host, group);
+        } else if self.shared.account.labels.learn(host, user, record) {
+            self.shared.events.push_back(Event::Devices);
         }
     }
 
@@ -54,7 +60,11 @@ impl Membership {
 
     /// The device has all that a majority of relays held of a followed topic.
     pub fn handle_mail_read(&mut self, topic: Topic) {
+        let was_unread = self.shared.unread.contains(&topic);
         self.shared.unread.retain(|unread| *unread != topic);
+        if was_unread && self.shared.unread.is_empty() {
+            self.groups.touch_where(|group| !group.is_seated()).for_each(drop);
+        }
     }
 
     /// A posted record is saved, or was refused and dropped. The host retries refusals that pass with time.
@@ -72,6 +82,7 @@ impl Membership {
             }
             self.groups.touch_where(Group::is_revoking).for_each(drop);
         }
+        self.shared.account.labels.handle_posted(digest);
         let Topic::Intents(group) = topic else {
             return self.shared.events.extend(self.shared.changes.handle_posted(host, digest, result));
         };
@@ -112,18 +123,21 @@ impl Membership {
         }
     }
 
-    fn handle_keys(&mut self, host: &mut dyn Host, record: &[u8]) {
-        let account = &mut self.shared.account;
-        let (devices, revocations) = (account.directory.devices(), account.directory.revocations());
-        if !account.learn(host, record) {
+    /// Follows up on a change to the user's directory. `change` says whether it made one.
+    pub(super) fn watch_directory(&mut self, change: impl FnOnce(&mut Shared) -> bool) {
+        let directory = &self.shared.account.directory;
+        let (holders, revocations) = (directory.holders().count(), directory.revocations());
+        if !change(&mut self.shared) {
             return;
         }
-        let has_revoked = account.directory.revocations() != revocations;
-        if has_revoked || account.directory.devices() != devices {
+        let directory = &self.shared.account.directory;
+        let has_revoked = directory.revocations() != revocations;
+        if has_revoked || directory.holders().count() != holders {
             self.shared.events.push_back(Event::Devices);
         }
         if has_revoked {
             self.groups.touch_where(Group::is_seated).for_each(Group::review);
         }
+        self.report_standing();
     }
 }

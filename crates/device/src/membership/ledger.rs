@@ -40,6 +40,7 @@ pub enum Asked {
     RevokeDevice {
         device: DeviceId,
     },
+    ReplaceRecoveryKey,
 }
 
 impl Membership {

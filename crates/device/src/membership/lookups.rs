@@ -1,4 +1,4 @@
-//! Fetches other users' key packages, many at a time.
+//! Fetches users' directories, many at a time. An answer is all that a majority of relays sign for.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock, Weak};
@@ -9,9 +9,9 @@ use tessellate_group::Directory;
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::limits::SAVED_RELAYS;
+use tessellate_wire::listing::{Breadth, Endorsement, Listed, Listing};
 use tessellate_wire::log::Records;
-use tessellate_wire::receipt::Witness;
-use tessellate_wire::{GroupId, Map, RelayId, RelaySet, Time, Topic, UserId};
+use tessellate_wire::{GroupId, Hash, Map, RelayId, Time, UserId};
 
 use super::Host;
 use super::retry::Retry;
@@ -20,11 +20,11 @@ const MAX_IN_FLIGHT: usize = 512;
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const LONGEST_RETRY: Duration = Duration::from_secs(8);
 const ATTEMPTS_PER_RELAY: u32 = 4;
-/// A new user's keys take a moment to reach every relay, so one empty answer proves nothing.
-const EMPTY_ANSWERS_PER_RELAY: u32 = 4;
-/// About 16 s of them. Only then is a relay that is silent, or that alone claims a record, left out of account.
-const EMPTY_ANSWERS_IN_DOUBT: u32 = 16;
-const EMPTY_ANSWER_WAIT: Duration = Duration::from_millis(400);
+/// A new user's keys take a moment to be saved, so the first empty answers prove nothing.
+const EMPTY_WAIT: Duration = Duration::from_millis(1200);
+/// Saved keys may be at only two relays. Only after this long are two that are silent left out of account.
+const EMPTY_WAIT_IN_DOUBT: Duration = Duration::from_secs(16);
+const EMPTY_ANSWER_RETRY: Duration = Duration::from_millis(400);
 
 /// A user's keys, on their way from the relay. Use it soon: it does not follow later revocations.
 #[derive(Clone)]
@@ -46,17 +46,23 @@ struct Wanters {
     app: Weak<OnceLock<Directory>>,
 }
 
-#[derive(Default)]
 struct InFlight {
     retry: Retry,
-    empty_answers: u32,
-    /// Those from each relay since it signed that it holds a record.
-    empty_while_holding: [u8; RELAYS],
     nonce: u64,
-    /// Relays that have signed for what they hold of the user's keys, and those of them that hold a record.
-    witnesses: RelaySet,
-    holders: RelaySet,
+    breadth: Breadth,
+    /// From every list of records that has come.
+    directory: Directory,
+    /// The digests of those lists.
+    received: Vec<Hash>,
+    /// What each relay has signed for. It counts once a list with that digest has come, from whichever relay.
+    listed: BTreeMap<RelayId, Hash>,
+    /// When a majority first knew no such user, and how often since.
+    empty: Option<(Time, u32)>,
 }
+
+/// A majority's word, and the groups that wanted it. `None` while it is in doubt that the user exists.
+/// The directory of a user who does not exist is empty.
+pub(super) type Answer = (Vec<GroupId>, Option<Directory>);
 
 impl Lookup {
     pub fn is_answered(&self) -> bool {
@@ -86,73 +92,54 @@ impl Lookups {
         })
     }
 
-    /// Whether the relay has answered that it does not know the user, and is being asked again.
+    /// Whether relays have answered that they do not know the user, and are being asked again.
     pub fn is_in_doubt(&self, user: UserId) -> bool {
-        self.in_flight.get(&user).is_some_and(|lookup| lookup.empty_answers > 0)
+        self.in_flight.get(&user).is_some_and(|lookup| lookup.empty.is_some())
     }
 
-    /// The groups that wanted the user, with its directory unless that is still in doubt.
-    /// The directory of a user who does not exist is empty.
-    pub fn handle_answer(
-        &mut self,
-        host: &mut dyn Host,
-        user: UserId,
-        records: &Records,
-    ) -> Option<(Vec<GroupId>, Option<Directory>)> {
+    pub fn handle_listing(&mut self, host: &mut dyn Host, listing: &Listing) -> Option<Answer> {
+        let user = listing.signed.statement.user;
         let lookup = self.in_flight.get_mut(&user)?;
-        let mut directory = Directory::new(user);
-        for record in records.iter() {
-            directory.insert(record);
+        lookup.note(host, listing)?;
+        let vouchers = lookup.vouchers();
+        if vouchers < MAJORITY {
+            if lookup.breadth == Breadth::Nearest && lookup.listed.len() >= MAJORITY {
+                lookup.retry.hasten();
+            }
+            return None;
         }
-        if directory.devices().is_empty() && !lookup.believe_empty(host) {
-            let rounds = lookup.empty_answers.div_ceil(EMPTY_ANSWERS_PER_RELAY);
-            lookup.retry = Retry::after(host, LONGEST_RETRY.min(EMPTY_ANSWER_WAIT * rounds));
-            // Asking for witnesses makes the relay fetch what its peers hold.
-            let relays = RelayId::ALL.into_iter().collect();
-            host.send(Request::AskWitnesses {
-                topic: Topic::Keys(user),
-                nonce: lookup.nonce,
-                relays,
-                is_routine: false,
-            });
+        if lookup.directory.records().is_empty() && !lookup.believe_empty(host, vouchers) {
             return Some((self.wanted_by.get(&user)?.groups.clone(), None));
         }
-        self.in_flight.remove(&user);
+        let directory = self.in_flight.remove(&user)?.directory;
         let Wanters { groups, app } = self.wanted_by.remove(&user)?;
         app.upgrade().into_iter().for_each(|answer| _ = answer.set(directory.clone()));
         Some((groups, Some(directory)))
     }
 
-    pub fn handle_witness(&mut self, host: &dyn Host, witness: &Witness) {
-        if let Topic::Keys(user) = witness.statement.topic
-            && let Some(lookup) = self.in_flight.get_mut(&user)
-            && witness.statement.nonce == lookup.nonce
-            && witness.is_current(host.federation())
-        {
-            lookup.witnesses.insert(witness.relay);
-            if !witness.statement.heads.is_empty() {
-                lookup.holders.insert(witness.relay);
-            }
+    /// What was signed before the break may be long out of date.
+    pub fn handle_connected(&mut self, host: &mut dyn Host) {
+        for (user, lookup) in &mut self.in_flight {
+            *lookup = InFlight { empty: lookup.empty, breadth: lookup.breadth, ..InFlight::new(host, *user) };
         }
-    }
-
-    pub fn handle_connected(&mut self) {
-        self.in_flight.values_mut().for_each(|lookup| lookup.retry = Retry::default());
     }
 
     pub fn advance(&mut self, host: &mut dyn Host) {
         let room = MAX_IN_FLIGHT.saturating_sub(self.in_flight.len()).min(self.queued.len());
-        self.in_flight.extend(
-            self.queued
-                .drain(..room)
-                .map(|user| (user, InFlight { nonce: host.rng().random(), ..InFlight::default() })),
-        );
+        self.in_flight.extend(self.queued.drain(..room).map(|user| (user, InFlight::new(host, user))));
         for (user, lookup) in &mut self.in_flight {
             if lookup.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
                 if lookup.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
                     host.change_relay();
                 }
-                host.send(Request::Lookup { user: *user });
+                if lookup.retry.attempts() > 1 {
+                    lookup.breadth = Breadth::All;
+                }
+                // A relay that knew no such user may by now.
+                if lookup.vouchers() >= MAJORITY {
+                    (lookup.nonce, lookup.listed) = (host.rng().random(), BTreeMap::new());
+                }
+                host.send(Request::Lookup { user: *user, nonce: lookup.nonce, breadth: lookup.breadth });
             }
         }
     }
@@ -163,35 +150,51 @@ impl Lookups {
 }
 
 impl InFlight {
-    /// Counts an empty answer. Saved keys may be at only two relays, while the other three lag.
-    fn believe_empty(&mut self, host: &mut dyn Host) -> bool {
-        self.empty_answers += 1;
-        if let Some(relay) = host.relay().filter(|relay| self.holders.contains(*relay)) {
-            let count = &mut self.empty_while_holding[relay.index()];
-            *count = count.saturating_add(1);
-        }
-        let is_believed = self.is_nothing_saved() || self.is_nothing_usable();
-        let rounds = self.empty_answers / EMPTY_ANSWERS_PER_RELAY;
-        if !is_believed
-            && self.empty_answers.is_multiple_of(EMPTY_ANSWERS_PER_RELAY)
-            && rounds.is_power_of_two()
-        {
-            host.change_relay();
-        }
-        is_believed
-    }
-
-    fn is_nothing_saved(&self) -> bool {
-        let lacking = self.witnesses.len() - self.holders.len();
-        if self.holders.is_empty() && lacking > RELAYS - SAVED_RELAYS {
-            self.empty_answers >= EMPTY_ANSWERS_PER_RELAY
-        } else {
-            self.empty_answers >= EMPTY_ANSWERS_IN_DOUBT && lacking >= MAJORITY && self.holders.len() <= 1
+    fn new(host: &mut dyn Host, user: UserId) -> InFlight {
+        InFlight {
+            retry: Retry::default(),
+            nonce: host.rng().random(),
+            breadth: Breadth::Nearest,
+            directory: Directory::new(user),
+            received: vec![Listed::digest_of(&Records::default())],
+            listed: BTreeMap::new(),
+            empty: None,
         }
     }
 
-    /// A relay's first such answer may have been made before it had the record.
-    fn is_nothing_usable(&self) -> bool {
-        self.empty_while_holding.iter().filter(|count| **count > 1).count() > 1
+    /// `None` for an answer that is late, repeated or forged.
+    fn note(&mut self, host: &dyn Host, Listing { signed, records, .. }: &Listing) -> Option<()> {
+        let (federation, digest) = (host.federation(), signed.statement.records);
+        let is_counted = self.listed.get(&signed.relay).is_some_and(|digest| self.received.contains(digest));
+        (signed.statement.nonce == self.nonce && !is_counted && signed.is_current(federation))
+            .then_some(())?;
+        self.listed.insert(signed.relay, digest);
+        if !self.received.contains(&digest) && Listed::digest_of(records) == digest {
+            self.received.push(digest);
+            self.directory.insert(records.iter(), |by: &Endorsement| by.is_valid(federation));
+        }
+        Some(())
+    }
+
+    fn vouchers(&self) -> usize {
+        self.listed.values().filter(|digest| self.received.contains(digest)).count()
+    }
+
+    /// If not, relays are asked again.
+    fn believe_empty(&mut self, host: &mut dyn Host, vouchers: usize) -> bool {
+        let now = host.clock().now;
+        let (since, rounds) = self.empty.get_or_insert((now, 0));
+        if now - *since >= if vouchers > RELAYS - SAVED_RELAYS { EMPTY_WAIT } else { EMPTY_WAIT_IN_DOUBT } {
+            return true;
+        }
+        if vouchers == MAJORITY {
+            *rounds += 1;
+            // This relay may be keeping back the answers of the two that know the user.
+            if *rounds > ATTEMPTS_PER_RELAY && rounds.is_power_of_two() {
+                host.change_relay();
+            }
+            self.retry = Retry::after(host, EMPTY_ANSWER_RETRY * rounds.div_ceil(ATTEMPTS_PER_RELAY));
+        }
+        false
     }
 }

@@ -6,11 +6,15 @@
 mod account;
 mod api;
 mod changes;
+mod confirming;
+mod device_list;
+mod devices;
 mod enrolment;
 mod group;
 mod groups;
 mod host;
 mod input;
+mod labels;
 mod ledger;
 mod lookups;
 mod operations;
@@ -24,10 +28,13 @@ use std::collections::VecDeque;
 use account::Account;
 pub use api::*;
 use changes::Changes;
+pub use device_list::{DeviceInfo, DeviceStanding, DeviceState};
+pub use devices::Revoking;
 pub use enrolment::{Enrolment, LinkCode, RecoveryKey};
 use group::{Context, Group};
 use groups::Groups;
 pub use host::Host;
+pub use labels::check_device_name;
 pub use ledger::{Asked, ChangeInfo};
 pub use lookups::Lookup;
 use lookups::Lookups;
@@ -41,6 +48,11 @@ pub struct Membership {
     upkeep_at: Time,
     is_connected: bool,
     is_dated: bool,
+    devices_at: Option<Time>,
+    /// The latest date that relays have agreed on since the store was opened.
+    agreed_unix_s: Option<u64>,
+    reported_standing: DeviceStanding,
+    is_following_inbox: bool,
 }
 
 /// What all groups use.
@@ -82,13 +94,14 @@ impl Membership {
         if self.is_connected && self.is_dated && host.clock().now >= self.next_upkeep() {
             self.upkeep(host);
         }
+        self.devices_at = self.advance_devices(host);
         self.groups.advance(&mut self.shared.with(host));
         self.shared.lookups.advance(host);
     }
 
     pub fn deadline(&self) -> Option<Time> {
         let upkeep_at = self.is_dated.then(|| self.next_upkeep());
-        let deadlines = [self.groups.deadline(), self.shared.lookups.deadline(), upkeep_at];
+        let deadlines = [self.groups.deadline(), self.shared.lookups.deadline(), self.devices_at, upkeep_at];
         deadlines.into_iter().flatten().min().filter(|_| self.is_connected)
     }
 
@@ -104,7 +117,7 @@ impl Membership {
         groups: Groups,
     ) -> Membership {
         let unread = vec![account.keys_topic(), Topic::Inbox(account.identity().user())];
-        unread.iter().for_each(|topic| host.follow(*topic));
+        host.follow(account.keys_topic());
         let shared = Shared {
             settings,
             account,
@@ -114,7 +127,19 @@ impl Membership {
             events: VecDeque::new(),
             next_move_for_welcome: Time::default(),
         };
-        Membership { shared, groups, upkeep_at: Time::default(), is_connected: false, is_dated: false }
+        let mut membership = Membership {
+            shared,
+            groups,
+            upkeep_at: Time::default(),
+            is_connected: false,
+            is_dated: false,
+            devices_at: None,
+            agreed_unix_s: None,
+            reported_standing: DeviceStanding::Linking,
+            is_following_inbox: false,
+        };
+        membership.reported_standing = membership.standing();
+        membership
     }
 
     fn next_upkeep(&self) -> Time {

@@ -3,14 +3,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessellate_group::{Action, MAX_SEATS, MAX_TITLE_BYTES, Mail};
+use tessellate_group::{Action, MAX_SEATS, MAX_TITLE_BYTES};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::EpochRequest;
-use tessellate_wire::{DeviceId, GroupId, UserId};
+use tessellate_wire::{GroupId, UserId};
 
-use super::account::sign_mail;
-use super::group::{Context, Goal, Group};
-use super::{Asked, Change, ChangeId, Error, Host, InviteLink, LinkCode, Lookup, Membership, Role, Status};
+use super::group::{Goal, Group};
+use super::{Asked, Change, ChangeId, Error, Host, InviteLink, Lookup, Membership, Role, Status};
 
 impl Membership {
     /// The board can be edited at once. The change ends when the relays have certified the group.
@@ -32,6 +31,9 @@ impl Membership {
         members: &[(Lookup, Role)],
     ) -> Result<(GroupId, ChangeId), Error> {
         check_title(title)?;
+        if self.is_revoked() {
+            return Err(Error::Invalid(self.standing().to_string()));
+        }
         let mut named = BTreeSet::from([self.identity().user()]);
         if members.len() >= MAX_SEATS || !members.iter().all(|(lookup, _)| named.insert(lookup.user)) {
             return Err(Error::Invalid(format!("name fewer than {MAX_SEATS} other users, each once")));
@@ -41,11 +43,19 @@ impl Membership {
         let id = group.id();
         let change = context.changes.start(context.host, Some(id), Asked::CreateGroup);
         group.wish(context, Goal::Create, Some(change));
+        // The add of the user's other devices invites them.
+        match context.account.has_siblings() {
+            true => group.wish(
+                context,
+                Goal::Add { user: context.account.identity().user(), role: Role::Admin },
+                Some(change),
+            ),
+            false => context.invite_own_user(id, Some(change)),
+        }
         if !title.is_empty() {
             group.wish(context, Goal::SetTitle(title.into()), Some(change));
         }
         unseated.into_iter().for_each(|goal| group.wish(context, goal, Some(change)));
-        context.invite_own_user(id, Some(change));
         self.groups.insert(group);
         Ok((id, change))
     }
@@ -116,42 +126,6 @@ impl Membership {
         let context = &mut self.shared.with(host);
         let change = context.changes.start(context.host, Some(link.group), Asked::Join);
         group.wish(context, Goal::Join(link.clone()), Some(change));
-        Ok(change)
-    }
-
-    /// Also seats the new device in this one's groups. Once they are settled, it needs nobody online.
-    pub fn link_device(&mut self, host: &mut impl Host) -> Result<LinkCode, Error> {
-        let code = self.shared.account.link_device(host)?;
-        // The new device is disowned too, and relays may refuse it the invitations.
-        if self.is_revoked() {
-            return Ok(code);
-        }
-        let (context, package) = (&mut self.shared.with(host), code.keyring().last_resort().clone());
-        for group in self.groups.touch_where(Group::is_seated) {
-            group.wish(context, Goal::Act(Action::AddDevice(package.clone())), None);
-        }
-        Ok(code)
-    }
-
-    /// Ends once the device is out of every group that this one is in.
-    /// The user's other devices carry the revocation to any other groups.
-    pub fn revoke_device(&mut self, host: &mut impl Host, device: DeviceId) -> Result<ChangeId, Error> {
-        if device == self.identity().device() {
-            return Err(Error::Invalid(
-                "a device cannot revoke itself; use another of the user's devices".into(),
-            ));
-        }
-        let context = &mut self.shared.with(host);
-        let revocation = context.account.revocation_of(device)?;
-        let change = context.changes.start(context.host, None, Asked::RevokeDevice { device });
-        for group in self.groups.touch_where(Group::is_seated) {
-            group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
-        }
-        let Context { host, account, changes, events, .. } = context;
-        let record =
-            sign_mail(*host, account.identity(), account.keys_topic(), &Mail::Revocation(revocation));
-        account.publish(*host, changes, record, Some(change));
-        events.push_back(super::Event::Devices);
         Ok(change)
     }
 

@@ -6,7 +6,7 @@ use tessellate_group::{Roster, SeatKind, WriteRight};
 use tessellate_wire::{DeviceId, GroupId, Time, UserId};
 
 use super::group::Group;
-use super::{Authority, ContentKey, DeviceInfo, GroupInfo, Host, InviteInfo, MemberInfo, Membership};
+use super::{Authority, ContentKey, GroupInfo, Host, InviteInfo, MemberInfo, Membership, Shared};
 
 impl Membership {
     /// A new device reads the invitations to groups that its user left long ago. Each is listed as
@@ -50,10 +50,6 @@ impl Membership {
             expires_unix_s: terms.expires_unix_s.unwrap_or(u64::MAX),
         });
         described.collect()
-    }
-
-    pub fn devices(&self) -> Vec<DeviceInfo> {
-        self.shared.account.devices()
     }
 
     /// The user of a device that is in the group, or ever could write to it.
@@ -112,14 +108,16 @@ impl Membership {
         held.is_none_or(Group::is_in_step) && changes <= held.map_or(0, Group::lodged_wishes)
     }
 
-    /// Whether one of its user's revocations disowns this device.
-    pub fn is_revoked(&self) -> bool {
-        !self.shared.account.directory.trusts(&self.identity().credential)
-    }
-
-    /// Whether the device has read its user's mail from a majority of relays, and its key packages and revocations are saved.
+    /// Whether the device has read its user's mail from a majority of relays, and its key packages, name, link codes
+    /// and revocations are saved. That never comes about for a device that [is turned down](Self::standing).
     pub fn is_account_settled(&self) -> bool {
-        self.shared.unread.is_empty() && !self.shared.changes.is_posting_to(self.shared.account.keys_topic())
+        let Shared { account, changes, unread, .. } = &self.shared;
+        let is_named = !account.labels.is_waiting(account.identity().device()) || self.is_revoked();
+        unread.is_empty()
+            && is_named
+            && account.codes.unpublished.is_empty()
+            && account.confirming.is_idle()
+            && !changes.is_posting_to(account.keys_topic())
     }
 
     fn roster(&mut self, host: &dyn Host, group: GroupId) -> Option<&Roster> {

@@ -6,24 +6,6 @@ use tessellate_wire::{Hash, Malformed, decode, encode};
 
 const CHECKSUM_BYTES: usize = 4;
 
-macro_rules! secret_text {
-    ($name:ident, $kind:literal) => {
-        impl std::fmt::Display for $name {
-            fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-                f.write_str(&text::print($kind, self))
-            }
-        }
-
-        impl std::str::FromStr for $name {
-            type Err = tessellate_wire::Malformed;
-            fn from_str(text: &str) -> Result<Self, Self::Err> {
-                text::parse($kind, text)
-            }
-        }
-    };
-}
-pub(super) use secret_text;
-
 pub(super) fn print(kind: &str, value: &impl Serialize) -> String {
     let bytes = encode(value);
     format!("tsl1-{kind}-{}{}", hex::encode(&bytes), hex::encode(checksum(kind, &bytes)))

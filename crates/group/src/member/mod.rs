@@ -100,6 +100,10 @@ impl Member {
         &self.roster
     }
 
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
     pub fn epoch(&self) -> u64 {
         self.roster.epoch()
     }

@@ -4,9 +4,12 @@ use tessellate_wire::epoch::LeafProof;
 use tessellate_wire::identity::Credential;
 use tessellate_wire::{DeviceId, UserId};
 
-use super::{Draft, Invite, Seat, SeatKind, Spare, Subject};
+use super::{Access, Draft, Invite, Roster, Seat, SeatKind, Spare, Subject};
 use crate::revocation::chain;
-use crate::{KeyPackage, MAX_SEATS, MAX_SEATS_PER_USER, PackageKind, Reason, Revocation, Role};
+use crate::{
+    Action, Intent, IntentId, KeyPackage, MAX_SEATS, MAX_SEATS_PER_USER, PackageKind, Reason, Revocation,
+    Role,
+};
 
 impl Draft<'_> {
     pub(super) fn seat_founder(&mut self, device: DeviceId, credential: &Credential) {
@@ -26,9 +29,17 @@ impl Draft<'_> {
         if is_new {
             self.check_newcomer(user, known_epoch)?;
             self.give_role(user, role);
+        }
+        if is_new || self.rules >= 3 {
             // Devices lost before the user joined must not be able to seat themselves later.
-            let is_sound =
-                |revocation: &&Revocation| revocation.user() == user && self.roster.honours(revocation);
+            // Taking a seat away is left to `Revoke`, which its holder cannot commit.
+            let is_sound = |revocation: &&Revocation| {
+                revocation.user() == user
+                    && (is_new
+                        || !self.roster.seats_any_disowned_by(revocation)
+                            && self.roster.removal_by_revocation(revocation).is_ok())
+                    && self.roster.honours(revocation)
+            };
             for revocation in revocations.iter().filter(is_sound).collect::<Vec<_>>() {
                 self.roster.revoked.entry(user).or_default().insert(revocation.device, &revocation.spared);
             }
@@ -58,7 +69,41 @@ impl Draft<'_> {
             self.roster.authorise(author, Role::Viewer)?;
         }
         self.roster.role(package.credential.user).ok_or(Reason::NotMember)?;
-        self.seat_member(package).map(drop)
+        let code = self.code_spent_on(package)?;
+        self.seat_member(package)?.invited_by = code;
+        Ok(())
+    }
+
+    pub(super) fn turn_away(&mut self, author: DeviceId, intents: &[IntentId]) -> Result<(), Reason> {
+        if author != self.committer {
+            return Err(Reason::NotAllowed);
+        }
+        self.turned_away.extend(intents);
+        Ok(())
+    }
+
+    pub(super) fn check_not_turned_away(&self, intent: &Intent) -> Result<(), Reason> {
+        let is_refused = self.turned_away.contains(&intent.id()) && self.before.needs_vetting(intent);
+        if is_refused { Err(Reason::Revoked) } else { Ok(()) }
+    }
+
+    pub(super) fn evict_expired_codes(&mut self) {
+        let has_expired = |seat: &Seat| seat.code_expiry().is_some_and(|expiry| self.unix_s >= expiry);
+        let expired = self.roster.seats().filter(|(_, seat)| has_expired(seat));
+        self.unseat(expired.map(|(code, _)| code).collect());
+    }
+
+    /// The committer, if that is a link code. It may seat one device, made from it, while it lasts.
+    fn code_spent_on(&self, package: &KeyPackage) -> Result<Option<DeviceId>, Reason> {
+        let Some(expiry) = self.before.seat(self.committer).and_then(Seat::code_expiry) else {
+            return Ok(None);
+        };
+        let code = Some(self.committer);
+        let is_unspent = self.roster.seats.values().all(|seat| seat.invited_by != code);
+        match package.credential.code() == code && is_unspent && self.unix_s < expiry {
+            true => Ok(code),
+            false => Err(Reason::NotAllowed),
+        }
     }
 
     pub(super) fn join(
@@ -74,6 +119,7 @@ impl Draft<'_> {
             return Err(Reason::ExpiredInvite);
         }
         self.roster.invites.get(&pass.leaf).ok_or(Reason::BadInvite)?;
+        self.code_spent_on(package)?;
         if package.device() != Some(author) {
             return Err(Reason::BadKeyPackage);
         }
@@ -133,9 +179,12 @@ impl Draft<'_> {
     fn seat_member(&mut self, package: &KeyPackage) -> Result<&mut Seat, Reason> {
         match package.kind {
             PackageKind::OneTime | PackageKind::LastResort => self.seat(package, SeatKind::Device),
-            PackageKind::Recovery if package.credential.links.len() == 1 => {
+            PackageKind::Recovery
+                if package.credential.links.len() == 1 || self.rules >= 3 && package.is_of_recovery_key() =>
+            {
                 self.seat(package, SeatKind::Recovery)
             }
+            PackageKind::Code => self.seat(package, SeatKind::Code),
             PackageKind::Recovery | PackageKind::Invite => Err(Reason::BadKeyPackage),
         }
     }
@@ -145,7 +194,12 @@ impl Draft<'_> {
         if self.roster.seats.contains_key(&claimed) {
             return Err(Reason::AlreadyMember);
         }
-        if !self.roster.trusts(package.credential.user, &chain(&package.credential)) {
+        let names = match self.rules {
+            // Links had no kinds, and one with a forged signature can seem to.
+            ..3 => package.credential.links.iter().map(|(device, _)| *device).collect(),
+            _ => chain(&package.credential),
+        };
+        if !self.roster.trusts(package.credential.user, &names) {
             return Err(Reason::Revoked);
         }
         if self.before.seats.contains_key(&claimed) {
@@ -165,7 +219,6 @@ impl Draft<'_> {
     }
 
     fn new_seat(&self, credential: &Credential, kind: SeatKind) -> Seat {
-        let linkers = &credential.links[..credential.links.len().saturating_sub(1)];
         Seat {
             user: credential.user,
             kind,
@@ -173,9 +226,32 @@ impl Draft<'_> {
             keyed_unix_s: self.unix_s,
             is_suspect: false,
             writes_since: None,
-            linked_by: linkers.iter().map(|(device, _)| *device).collect(),
+            linked_by: chain(&credential.certifier()).split_off(1),
             invited_by: None,
             spare: Spare::Published,
+        }
+    }
+}
+
+impl Roster {
+    /// The user whose invite link the device joined by, while that link is open.
+    pub fn inviter_of(&self, device: DeviceId) -> Option<UserId> {
+        let invite = self.invites.get(&self.seat(device)?.invited_by?)?;
+        Some(self.seat(invite.created_by)?.user)
+    }
+
+    /// Whether the intent is about a user's devices, and rests only on its author's credential.
+    pub fn needs_vetting(&self, intent: &Intent) -> bool {
+        matches!(intent.action(), Action::AddDevice(_) | Action::Revoke(_))
+            && self.access(intent.author()) < Access::Read
+    }
+}
+
+impl Seat {
+    pub(super) fn code_expiry(&self) -> Option<u64> {
+        match (&self.spare, self.kind) {
+            (Spare::Package(package), SeatKind::Code) => Some(package.expires_unix_s),
+            _ => None,
         }
     }
 }

@@ -48,6 +48,7 @@ pub struct Draft<'a> {
     /// A reset's cost covers one request of its committer's for a new leaf.
     pub(super) has_rejoined_free: bool,
     intent_bytes: usize,
+    pub(super) turned_away: BTreeSet<IntentId>,
 }
 
 /// A finished draft.
@@ -107,6 +108,7 @@ impl<'a> Draft<'a> {
             charged: BTreeSet::new(),
             has_rejoined_free: false,
             intent_bytes: 0,
+            turned_away: BTreeSet::new(),
         };
         if rules >= 3 {
             draft.roster.standing.extension.get_or_insert_default().rules = rules;
@@ -133,6 +135,7 @@ impl<'a> Draft<'a> {
         require(draft.roster.seat(committer).is_some(), "the committer is not a member")?;
         if draft.is_committer_a_device {
             draft.evict_expired_invites();
+            draft.evict_expired_codes();
         }
         Ok(draft)
     }
@@ -151,11 +154,13 @@ impl<'a> Draft<'a> {
         // A path would replace keys that every holder of the link must be able to derive.
         let only_seats = matches!(intent.action(), Action::Join { .. } | Action::AddDevice(_));
         require(self.is_committer_a_device || only_seats, "a link or recovery key commits only joins")?;
-        require(!self.roster.would_unseat(intent, self.committer), "a device cannot commit its own removal")?;
+        let welcome = self.check_not_turned_away(intent);
+        let is_own_removal = welcome.is_ok() && self.roster.would_unseat(intent, self.committer);
+        require(!is_own_removal, "a device cannot commit its own removal")?;
         self.charge(intent)?;
 
-        let applied = self
-            .check_precedence(intent)
+        let applied = welcome
+            .and_then(|()| self.check_precedence(intent))
             .and_then(|()| self.apply(intent.author(), intent.epoch(), intent.action()));
         let outcome = match applied {
             Ok(left_out) => Outcome::Committed { left_out },
@@ -278,6 +283,7 @@ impl<'a> Draft<'a> {
                 self.roster.title = Some((*epoch, sealed.clone()));
                 self.note_change(Subject::Title);
             }
+            Action::TurnAway(intents) => self.turn_away(author, intents)?,
             Action::Delete => {
                 self.roster.authorise(author, Role::Admin)?;
                 self.roster.standing.is_deleted = true;
@@ -334,7 +340,8 @@ impl<'a> Draft<'a> {
         let seats = old.seats().filter(is_touched).chain(newcomers);
         let changes = seats.filter_map(|(device, seat)| {
             let (before, after) = (old.access(device), new.access(device));
-            let expires_unix_s = new.invites.get(&device).and_then(|invite| invite.expires_unix_s);
+            let expires_unix_s =
+                new.invites.get(&device).and_then(|invite| invite.expires_unix_s).or(seat.code_expiry());
             (before != after).then_some(AccessChange {
                 device,
                 user: seat.user,

@@ -25,7 +25,7 @@ use tessellate_wire::{DeviceId, GroupId, Hash, StreamId, UserId};
 use crate::chapter::Bookmark;
 use crate::history::HistoryDigest;
 use crate::revocation::{Revoked, chain};
-use crate::{Action, EpochValue, INTENT_WINDOW_EPOCHS, Intent, IntentId, Outcome, Reason, Role};
+use crate::{Action, EpochValue, INTENT_WINDOW_EPOCHS, Intent, IntentId, Outcome, Reason, Revocation, Role};
 
 /// The public state of a group at one epoch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +62,7 @@ pub struct Seat {
     /// A reset followed one of its commits. Relays prefer any other committer.
     pub is_suspect: bool,
     writes_since: Option<u64>,
-    /// The devices between the user's key and this one.
+    /// The names of the keys between the user's first recovery key and this one.
     linked_by: Vec<DeviceId>,
     invited_by: Option<DeviceId>,
     pub(crate) spare: Spare,
@@ -80,6 +80,8 @@ pub enum SeatKind {
     Device,
     Recovery,
     Invite,
+    /// A link code, by which one new device of its user lets itself in.
+    Code,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +94,7 @@ pub struct Invite {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Access {
     None,
-    /// An invite link or a recovery key: its holder may fetch epochs and commit, but not read the board.
+    /// An invite link, a link code or a recovery key: its holder may fetch epochs and commit, but not read the board.
     Epochs,
     Read,
     Write,
@@ -191,6 +193,15 @@ impl Roster {
 
     pub fn revoked_devices(&self, user: UserId) -> Vec<DeviceId> {
         self.revoked.get(&user).map_or_else(Vec::new, Revoked::devices)
+    }
+
+    /// Whether committing the revocation would change nothing.
+    pub fn upholds(&self, revocation: &Revocation) -> bool {
+        self.revoked.get(&revocation.user()).is_some_and(|revoked| revoked.covers(revocation))
+    }
+
+    pub fn trusts_signer(&self, revocation: &Revocation) -> bool {
+        self.trusts(revocation.user(), &chain(&revocation.signer))
     }
 
     pub fn users(&self) -> impl Iterator<Item = (UserId, Role)> {

@@ -3,12 +3,11 @@
 use tessellate_wire::{DeviceId, UserId};
 
 use super::{Draft, Roster, Seat, SeatKind, Subject};
-use crate::revocation::{Revoked, chain};
-use crate::{Action, Reason, Revocation, Role};
+use crate::revocation::{Revoked, recovery_name};
+use crate::{Action, MAX_SPARED, Reason, Revocation, Role};
 
 /// Revocations stay in the roster for good, so a user cannot pile them up without end.
 pub(super) const MAX_REVOKED_PER_USER: usize = 256;
-const MAX_SPARED: usize = 128;
 
 /// What an intent would take away. Worked out before it is applied, since the committer must not be in it.
 #[derive(Default)]
@@ -50,9 +49,7 @@ impl Roster {
     }
 
     pub(super) fn honours(&self, revocation: &Revocation) -> bool {
-        revocation.spared.len() <= MAX_SPARED
-            && self.trusts(revocation.user(), &chain(&revocation.signer))
-            && revocation.is_signed()
+        revocation.spared.len() <= MAX_SPARED && self.trusts_signer(revocation) && revocation.is_signed()
     }
 
     fn removal_of_user(&self, user: UserId) -> Result<Removal, Reason> {
@@ -81,15 +78,28 @@ impl Roster {
     ) -> Result<Removal, Reason> {
         let mut revoked = self.revoked.get(&user).cloned().unwrap_or_default();
         revoked.insert(device, spared);
-        let disowned = self
-            .seats_of(user)
-            .filter(|(device, seat)| !revoked.trusts(&[&seat.linked_by[..], &[*device]].concat()));
-        let seats: Vec<_> = disowned.map(|(device, _)| device).collect();
+        let seats = self.seats_disowned(user, &revoked);
         // A thief who fills the list must not be safe from it.
         if seats.is_empty() && revoked.len() > MAX_REVOKED_PER_USER {
             return Err(Reason::TooLarge);
         }
-        Ok(Removal { ends_links: !seats.is_empty(), seats, user: None, revoked: Some((user, revoked)) })
+        // A link code is dropped whenever it has been used, and is shown no invite link.
+        let ends_links =
+            seats.iter().any(|seat| self.seat(*seat).is_some_and(|seat| seat.kind != SeatKind::Code));
+        Ok(Removal { ends_links, seats, user: None, revoked: Some((user, revoked)) })
+    }
+
+    /// Whether any seat is still held that the revocation disowns.
+    pub fn seats_any_disowned_by(&self, revocation: &Revocation) -> bool {
+        !self.seats_disowned(revocation.user(), &Revoked::from_iter([revocation])).is_empty()
+    }
+
+    fn seats_disowned(&self, user: UserId, revoked: &Revoked) -> Vec<DeviceId> {
+        let root = [recovery_name(user.key())];
+        let is_disowned = |(device, seat): &(DeviceId, &Seat)| {
+            !revoked.trusts(&[&root, &seat.linked_by[..], &[*device]].concat())
+        };
+        self.seats_of(user).filter(is_disowned).map(|(device, _)| device).collect()
     }
 
     pub(super) fn seats_of(&self, user: UserId) -> impl Iterator<Item = (DeviceId, &Seat)> {

@@ -8,7 +8,7 @@ use crate::world::*;
 
 fn revoke(world: &World, signer: Who, lost: Who, spared: &[Who]) -> Revocation {
     let spared = spared.iter().map(|who| world.id(*who)).collect();
-    Revocation::by_device(&world.devices[signer].identity, world.id(lost), spared)
+    Revocation::sign(&world.devices[signer].identity, world.id(lost), spared)
 }
 
 #[test]
@@ -107,15 +107,15 @@ fn an_admin_removes_one_device_for_good() {
 fn the_recovery_key_brings_a_user_back_with_nobody_else_online() {
     let mut world = World::with(&[Editor]);
     let user_key = world.user_keys[&world.user(FOUNDER)].clone();
-    let package = Identity::recovery(&user_key).1.last_resort().clone();
+    let package = Identity::of_user(user_key.clone()).recovery_seat().1.last_resort().clone();
     assert_eq!(world.decide(FOUNDER, Action::AddDevice(package)), COMMITTED);
     world.decide(FOUNDER, Action::RemoveUser(world.user(1)));
 
-    let recovery = world.hold(Identity::recovery(&user_key));
+    let recovery = world.hold(Identity::of_user(user_key.clone()).recovery_seat());
     assert_eq!(world.roster().access(world.id(recovery)), Access::Epochs);
     let device = Device::of_user(&user_key, &mut world.rng);
     let device = world.adopt(device);
-    let revocation = Revocation::by_user(&user_key, world.id(FOUNDER), Vec::new());
+    let revocation = Revocation::sign(&Identity::of_user(user_key.clone()), world.id(FOUNDER), Vec::new());
     let intents = [world.add_self(device), world.ask(device, Action::Revoke(revocation))];
     assert_eq!(world.commit(recovery, &intents), [COMMITTED]);
     assert_eq!(world.commit(device, &intents), [COMMITTED]);

@@ -23,7 +23,7 @@ fn publish(world: &mut World, who: Who) -> Vec<u8> {
 
 fn fold<'a>(user: UserId, records: impl IntoIterator<Item = &'a Vec<u8>>) -> Directory {
     let mut directory = Directory::new(user);
-    records.into_iter().for_each(|record| _ = directory.insert(record));
+    directory.insert(records, |_| true);
     directory
 }
 
@@ -38,7 +38,7 @@ fn a_relay_cannot_swap_a_key_package() {
     swapped.mls = claimed.mls.clone();
     for package in [world.package(relay), claimed, swapped] {
         let record = post(forger, user, &Mail::Packages { generation: 9, packages: vec![package] });
-        assert!(!Directory::new(user).insert(&record));
+        assert!(!Directory::new(user).insert([&record], |_| true));
     }
 }
 
@@ -48,14 +48,14 @@ fn the_users_key_settles_a_quarrel_between_devices_in_any_order() {
     let (stolen, kept, user) = (FOUNDER, world.link(FOUNDER), world.user(FOUNDER));
     let mut records = vec![publish(&mut world, stolen), publish(&mut world, kept)];
     let [thief, owner] = [stolen, kept].map(|who| &world.devices[who].identity);
-    records.push(post(
-        thief,
-        user,
-        &Mail::Revocation(Revocation::by_device(thief, owner.device(), Vec::new())),
-    ));
+    records.push(post(thief, user, &Mail::Revocation(Revocation::sign(thief, owner.device(), Vec::new()))));
     assert_eq!(fold(user, &records).devices(), [thief.device()]);
 
-    let settling = Revocation::by_user(&world.user_keys[&user], thief.device(), vec![owner.device()]);
+    let settling = Revocation::sign(
+        &Identity::of_user(world.user_keys[&user].clone()),
+        thief.device(),
+        vec![owner.device()],
+    );
     records.push(post(owner, user, &Mail::Revocation(settling)));
     let directory = fold(user, &records);
     assert_eq!(directory.devices(), [owner.device()]);
@@ -88,7 +88,7 @@ fn a_used_package_is_replaced_and_the_last_resort_outlives_the_others() {
     assert_eq!(world.decide(FOUNDER, action), COMMITTED);
 
     let mut directory = fold(world.user(who), &[publish(&mut world, who)]);
-    assert!(!directory.insert(&old));
+    assert!(!directory.insert([&old], |_| true));
     let late = directory.add(Role::Editor, world.unix_s + 365 * DAY_S, &mut world.rng);
     assert!(matches!(late, Action::Add { packages, .. } if packages == [world.package(who)]));
 }

@@ -173,6 +173,8 @@ impl<S: Store> Owner<S> {
             }
             PeerMessage::AskWitness { asker, topic, nonce } => self.bear_witness(from, asker, topic, nonce),
             PeerMessage::Witness { asker, witness } => self.handle_witness(from, asker, witness),
+            PeerMessage::AskListing(question) => _ = self.start_listing(from, question),
+            PeerMessage::Listing { session, listing } => self.hand_over_listing(session, listing),
             PeerMessage::Presence { group, record, revoked } => {
                 if !self.awaits_revocation(from, &Topic::Board(group), revoked) {
                     self.show_presence(group, record, None)

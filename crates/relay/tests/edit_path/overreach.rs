@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use tessellate_group::{Mail, Revocation};
+use tessellate_group::{Identity, Mail, Revocation};
 use tessellate_relay::{Boot, Limits, Node, NodeConfig, Output};
 use tessellate_storage::{DiskStore, Options};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
 use tessellate_wire::ids::SHARDS;
+use tessellate_wire::listing::Breadth;
 use tessellate_wire::log::Records;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Header, Kind, Record};
@@ -18,6 +19,10 @@ use tessellate_wire::{
 
 use crate::rig;
 use crate::rig::{Rig, inbox, node, user_key};
+
+fn lookup(user: u8) -> Request {
+    Request::Lookup { user: user_id(user), nonce: 0, breadth: Breadth::Nearest }
+}
 
 fn user_id(user: u8) -> UserId {
     UserId(user_key(user).public().0)
@@ -133,13 +138,13 @@ fn lookups_of_a_swollen_directory_wait_and_leave_room_for_others() {
     let (greedy, other) = (rig.connect(node(0, 0), 1), rig.connect(node(0, 0), 2));
     publish(&mut rig, greedy, 1, (0..64).map(|_| vec![0xff; 60_000]));
     publish(&mut rig, other, 2, [vec![0xff; 3_000]].into_iter());
-    (0..50).for_each(|_| rig.request(greedy, Request::Lookup { user: user_id(1) }));
-    rig.request(other, Request::Lookup { user: user_id(2) });
+    (0..50).for_each(|_| rig.request(greedy, lookup(1)));
+    rig.request(other, lookup(2));
     rig.run_ms(5);
     assert!(refusals(&rig, greedy, Operation::Lookup).len() >= 40);
     assert!(matches!(rig.clients[other].got[..], [ToDevice::Directory { .. }]));
 
-    rig.request(other, Request::Lookup { user: user_id(1) });
+    rig.request(other, lookup(1));
     rig.run_ms(5);
     assert!(matches!(rig.clients[other].got[..], [_, ToDevice::Directory { .. }]));
 }
@@ -150,10 +155,14 @@ fn a_directory_that_fits_no_frame_is_refused() {
     let client = rig.connect(node(0, 0), 1);
     let revocation = |index: u8| {
         let spared = vec![DeviceId([0; 32]); 1_900];
-        encode(&Mail::Revocation(Revocation::by_user(&user_key(1), DeviceId([index; 32]), spared)))
+        encode(&Mail::Revocation(Revocation::sign(
+            &Identity::of_user(user_key(1)),
+            DeviceId([index; 32]),
+            spared,
+        )))
     };
     publish(&mut rig, client, 1, (1..140).map(revocation));
-    rig.request(client, Request::Lookup { user: user_id(1) });
+    rig.request(client, lookup(1));
     rig.run_ms(5);
     assert!(matches!(refusals(&rig, client, Operation::Lookup)[..], [Refusal::TooLarge { .. }]));
 }

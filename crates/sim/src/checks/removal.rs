@@ -26,6 +26,10 @@ pub struct Removals {
     handed: BTreeMap<(Dev, GroupId), (u64, Hash)>,
     /// The devices in each epoch, by a member's word.
     seats: Map<(GroupId, u64), Set<DeviceId>>,
+    /// A thief's device, with the epoch from which it is out of each group that existed when it was revoked.
+    theft: Option<(Dev, Map<GroupId, u64>)>,
+    /// That device's key, and those that it has certified.
+    outcasts: Set<DeviceId>,
 }
 
 impl Removals {
@@ -69,7 +73,29 @@ impl Removals {
                 let members = core.with_membership(|groups, host| groups.members(host, group));
                 members.into_iter().flat_map(|member| member.devices).collect()
             });
+            let intruder = self.seats[&(group, epoch)].intersection(&self.outcasts).next();
+            let is_barred =
+                self.theft.as_ref().is_some_and(|(thief, _)| self.barred_from(*thief, group) <= Some(epoch));
+            assert!(
+                !is_barred || intruder.is_none(),
+                "a thief's {intruder:?} has a seat in epoch {epoch} of {group:?}"
+            );
         }
+    }
+
+    pub fn see_theft(&mut self, device: Dev, id: DeviceId, newest: Map<GroupId, u64>) {
+        assert!(self.theft.replace((device, newest)).is_none(), "the checks follow one thief");
+        self.see_outcast(id);
+    }
+
+    pub fn see_outcast(&mut self, id: DeviceId) {
+        self.outcasts.insert(id);
+    }
+
+    /// For a thief's device: the first epoch of the group whose key it must not have.
+    pub fn barred_from(&self, device: Dev, group: GroupId) -> Option<u64> {
+        let (_, newest) = self.theft.as_ref().filter(|(thief, _)| *thief == device)?;
+        Some(newest.get(&group).copied().unwrap_or(0))
     }
 
     /// A member reads the whole board, so a seat in any later epoch excuses it.

@@ -146,7 +146,7 @@ impl Work {
             Task::CreateGroup if self.groups.len() < MAX_GROUPS && world.is_awake(self.founder) => {
                 self.groups.push(world.create_group(self.founder).0);
             }
-            Task::LinkDevice if world.devices().len() < MAX_DEVICES => _ = world.link_device(device),
+            Task::LinkDevice if world.devices().len() < MAX_DEVICES => _ = world.try_link_device(device),
             Task::RevokeDevice => {
                 let is_sibling = |other: &Dev| {
                     world.user(*other) == world.user(device)

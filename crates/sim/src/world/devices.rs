@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::RngExt;
-use tessellate_device::membership::{Enrolment, RecoveryKey};
+use tessellate_device::membership::{self, Enrolment, RecoveryKey};
 use tessellate_device::{Config, Device, Event, Output, YrsDocument};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{DeviceId, GroupId, RelayId, Time, UserId};
@@ -44,10 +44,15 @@ impl World {
     }
 
     /// Starts another device of the same user, without waiting.
+    #[track_caller]
     pub fn link_device(&mut self, device: Dev) -> Dev {
+        self.try_link_device(device).expect("the device can link another")
+    }
+
+    pub fn try_link_device(&mut self, device: Dev) -> Result<Dev, membership::Error> {
         let code =
-            self.act(device, |core| core.with_membership(|membership, host| membership.link_device(host)));
-        self.add_device(Enrolment::Link(code.expect("the device can link another")))
+            self.act(device, |core| core.with_membership(|membership, host| membership.link_device(host)))?;
+        Ok(self.add_device(Enrolment::Link(code)))
     }
 
     pub fn add_device(&mut self, enrolment: Enrolment) -> Dev {
@@ -118,7 +123,7 @@ impl World {
     }
 
     /// Every value that the device has ever stored.
-    pub(crate) fn disk_history(&self, device: Dev) -> &[u8] {
+    pub fn disk_history(&self, device: Dev) -> &[u8] {
         let handset = &self.handsets[device.0];
         &handset.core.as_ref().map_or(&handset.disk, |core| core.store()).history
     }

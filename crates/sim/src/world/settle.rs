@@ -204,6 +204,9 @@ impl World {
                 if self.checks.liars.is_empty() {
                     self.checks.removals.check(device, self.device_id(device), group, newest);
                 }
+                if let Some(barred) = self.checks.removals.barred_from(device, group) {
+                    self.checks.secrecy.probe_removed(device, group, barred, self.disk_history(device));
+                }
                 if let Some(info) = self.group(device, group).filter(|info| info.status == Status::Removed) {
                     let removal =
                         self.checks.secrecy.removal(self.device_id(device), group).unwrap_or(info.epoch + 1);

@@ -1,15 +1,30 @@
 //! A user's several devices: linking, revoking and recovering.
 
-use tessellate_device::membership::{Change, ChangeId, Enrolment, Role, Status};
+use tessellate_device::membership::{Change, ChangeId, Enrolment, LinkCode, Revoking, Role, Status};
 use tessellate_sim::{Dev, World, ms};
 
 use crate::support::{Membership, seconds};
 
 pub fn revoke(world: &mut World, by: Dev, lost: Dev) -> ChangeId {
+    revoke_with(world, by, lost, &Revoking::default())
+}
+
+pub fn revoke_with(world: &mut World, by: Dev, lost: Dev, how: &Revoking) -> ChangeId {
     let lost = world.device_id(lost);
     world
-        .act(by, |core| core.with_membership(|membership, host| membership.revoke_device(host, lost)))
+        .act(by, |core| core.with_membership(|groups, host| groups.revoke_device_with(host, lost, how)))
         .unwrap()
+}
+
+/// A code that has reached the relays, and has its seats.
+pub fn make_code(world: &mut World, linker: Dev) -> LinkCode {
+    let code =
+        world.act(linker, |core| core.with_membership(|groups, host| groups.link_device(host))).unwrap();
+    world.run_until("the code is saved and seated", |world| {
+        let membership = world.device(linker).membership();
+        membership.is_account_settled() && membership.groups().all(|info| membership.is_settled(info.group))
+    });
+    code
 }
 
 #[test]
@@ -18,12 +33,9 @@ fn a_linked_device_joins_old_groups_with_nobody_online_and_new_ones_too() {
     let [ann, bob] = world.add_users();
     let (own, joined) = (world.group_of(ann, &[]), world.group_of(bob, &[ann]));
     [own, joined].into_iter().for_each(|group| world.save(ann, group, "old"));
-    let code = world.act(ann, |core| core.with_membership(|membership, host| membership.link_device(host)));
-    world.run_until("it is seated", |world| {
-        [own, joined].iter().all(|group| world.device(ann).membership().is_settled(*group))
-    });
+    let code = make_code(&mut world, ann);
     [ann, bob].into_iter().for_each(|device| world.kill(device));
-    let phone = world.add_device(Enrolment::Link(code.unwrap()));
+    let phone = world.add_device(Enrolment::Link(code));
     [own, joined].into_iter().for_each(|group| world.await_key(phone, group, "old"));
     world.end_faults();
     let later = world.group_of(bob, &[ann]);
@@ -41,9 +53,11 @@ fn a_revoked_device_is_out_of_every_group_and_can_link_no_other() {
     world.run_until("it has joined", |world| groups.iter().all(|group| world.is_member(kept, *group)));
     world.kill(bob);
 
+    world.deafen(lost);
     let change = revoke(&mut world, kept, lost);
     world.await_outcome(kept, change).unwrap();
     let planted = world.link_device(lost);
+    world.deafen(planted);
     world.start(bob);
     world.run_for(seconds(30));
     for group in groups {

@@ -1,11 +1,14 @@
 //! Two devices of one user revoke each other.
 
-use tessellate_device::membership::Enrolment;
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tessellate_device::membership::{Enrolment, Revoking};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, relay};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
 use tessellate_wire::{GroupId, Refusal, Topic};
 
-use crate::devices::revoke;
+use crate::devices::{revoke, revoke_with};
 use crate::support::{Membership, seconds};
 
 /// Loses those of the devices' requests that are about such topics.
@@ -18,6 +21,22 @@ fn drop_requests(world: &mut World, devices: Vec<Dev>, is_lost: fn(Topic) -> boo
         }
         _ => Fate::Deliver,
     });
+}
+
+/// Neither revocation is confirmed, which would have settled the dispute.
+fn revoke_each_other(world: &mut World, rivals: [Dev; 2]) {
+    let until = Rc::new(Cell::new(true));
+    let is_crossing = until.clone();
+    world.tamper(move |packet| match packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Lookup { .. })) if is_crossing.get() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    revoke(world, rivals[0], rivals[1]);
+    revoke(world, rivals[1], rivals[0]);
+    world.run_until("both are revoked", |world| {
+        rivals.iter().all(|rival| world.device(*rival).membership().is_revoked())
+    });
+    until.set(false);
 }
 
 /// Far apart, so that their revocations cross.
@@ -43,19 +62,18 @@ fn a_device_that_was_seated_by_one_of_two_that_revoke_each_other_finds_its_group
     let (first, key) = world.add_user();
     let [bob] = world.add_users();
     let rivals = [first, world.link_device(first)];
+    world.await_accounts(&rivals);
+    // They are switched off before they have heard of the group.
+    let linked = rivals.map(|rival| world.link_device(rival));
+    world.await_accounts(&linked);
+    linked.into_iter().for_each(|device| world.kill(device));
     let group = world.group_of(bob, &[first]);
     world.assert_members(group, &[rivals[0], rivals[1], bob]);
     world.save(bob, group, "old");
-    // Neither knows of the other's code, so neither spares it.
-    let codes = rivals.map(|rival| {
-        world.act(rival, |core| core.with_membership(|membership, host| membership.link_device(host)))
-    });
     part(&mut world, rivals);
 
-    revoke(&mut world, rivals[0], rivals[1]);
-    revoke(&mut world, rivals[1], rivals[0]);
+    revoke_each_other(&mut world, rivals);
     world.run_for(seconds(10));
-    let linked = codes.map(|code| world.add_device(Enrolment::Link(code.unwrap())));
     world.settle();
     assert!(linked.iter().all(|device| world.device(*device).membership().is_revoked()));
     let winner = usize::from(world.is_member(rivals[1], group));
@@ -70,9 +88,10 @@ fn a_device_that_was_seated_by_one_of_two_that_revoke_each_other_finds_its_group
     assert!(rivals.iter().chain(&linked).all(|device| world.group(*device, during).is_none()));
 
     // The recovery key ends it, and with it the invitations for what the lost device linked.
-    let found = world.add_device(Enrolment::Recover(key));
+    let found = world.add_device(Enrolment::Recover(key.clone()));
     world.await_accounts(&[found]);
-    let change = revoke(&mut world, found, rivals[1]);
+    let change =
+        revoke_with(&mut world, found, rivals[1], &Revoking { keep: Vec::new(), recovery_key: Some(key) });
     world.await_outcome(found, change).unwrap();
     world.run_for(seconds(2));
     assert!(world.group(rivals[0], during).is_some(), "a device that is trusted again reads on at once");
@@ -89,14 +108,16 @@ fn a_revoked_device_that_prevailed_in_a_group_seats_no_device_there() {
 
     // Both revocations reach the directory, and only one the group.
     drop_requests(&mut world, vec![kept], |topic| topic.group().is_some());
-    revoke(&mut world, kept, lost);
-    revoke(&mut world, lost, kept);
+    // It links a device before it learns that it is revoked.
+    let code = world.act(lost, |core| core.with_membership(|membership, host| membership.link_device(host)));
+    revoke_each_other(&mut world, [kept, lost]);
     world.run_until("it has prevailed", |world| !world.members(group).contains(&kept));
     world.stop_tampering();
     world.run_for(seconds(20));
     assert!(world.device(lost).membership().is_revoked() && world.is_member(lost, group));
 
-    let planted = world.link_device(lost);
+    assert!(world.try_link_device(lost).is_err());
+    let planted = world.add_device(Enrolment::Link(code.unwrap()));
     world.run_for(seconds(60));
     world.settle();
     assert_eq!(world.members(group), [lost, bob]);
@@ -137,8 +158,7 @@ fn two_devices_that_are_seated_as_they_revoke_each_other_find_the_group_and_one_
 
     drop_requests(&mut world, rivals.to_vec(), |topic| matches!(topic, Topic::Inbox(_)));
     world.commit(bob, group, world.adding(&[first]));
-    revoke(&mut world, rivals[0], rivals[1]);
-    revoke(&mut world, rivals[1], rivals[0]);
+    revoke_each_other(&mut world, rivals);
     world.run_for(seconds(2));
     world.stop_tampering();
     assert!(rivals.iter().all(|rival| world.device(*rival).membership().is_revoked()));

@@ -11,6 +11,7 @@ fn first_members_are_seated_in_epoch_zero_and_find_the_group_by_themselves() {
     let mut world = World::new(1);
     let [ann, bob, cat] = world.add_users();
     let bobs_phone = world.link_device(bob);
+    world.await_accounts(&[bobs_phone]);
     world.settle();
     let named = [(world.user(bob), Role::Admin), (world.user(cat), Role::Viewer)];
     let members = look_up(&mut world, ann, &named);

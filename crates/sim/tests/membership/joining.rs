@@ -1,37 +1,34 @@
 //! Being added while offline, with key packages that are old, spent or broken.
 
 use rand::{RngExt, SeedableRng};
+use tessellate_device::membership::Host;
 use tessellate_device::membership::{Change, Role, Status};
-use tessellate_group::{Mail, Reason};
+use tessellate_group::{Keyring, Mail, Reason};
 use tessellate_sim::{Dev, Fate, Message, Place, World, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::EpochReply;
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Header, Kind, Record};
-use tessellate_wire::{DeviceId, GroupId, Rng, SecretKey, StreamId, Topic, UserId, decode, encode};
+use tessellate_wire::{DeviceId, GroupId, Rng, SecretKey, StreamId, Topic, UserId, encode};
 
 use crate::support::{DAY_S, Membership, seconds};
 
-/// Makes lookups of the device's user return packages that `spoil` has changed and the device has signed.
+/// The device publishes packages that `spoil` has changed.
 fn spoil_packages(world: &mut World, device: Dev, spoil: fn(&mut Vec<tessellate_group::KeyPackage>)) {
-    let identity = world.device(device).membership().identity().clone();
-    let respell = move |user: UserId, record: &[u8]| match Record::parse(record) {
-        Ok(Record::Authored(authored)) if authored.header.author == identity.device() => {
-            let Ok(Mail::Packages { generation, mut packages }) = decode(authored.body) else {
-                unreachable!()
-            };
+    world.act(device, |core| {
+        core.with_membership(|membership, host| {
+            let (identity, topic) = (membership.identity(), Topic::Keys(membership.identity().user()));
+            let mut keyring = Keyring::new(identity, host.rng());
+            keyring.refill(identity, host.clock().unix_s);
+            let Mail::Packages { mut packages, .. } = keyring.mail() else { unreachable!() };
             spoil(&mut packages);
-            let body = encode(&Mail::Packages { generation, packages });
-            Record::author(&Topic::Keys(user), authored.header, &body, &identity.key)
-        }
-        _ => record.to_vec(),
-    };
-    world.tamper(move |packet| {
-        if let Message::ToDevice(ToDevice::Directory { user, records }) = &mut packet.message {
-            *records = records.iter().map(|record| respell(*user, record)).collect::<Records>();
-        }
-        Fate::Deliver
+            let (author, stream) = (identity.device(), StreamId([0; 8]));
+            let header = Header { kind: Kind::Mail, epoch: 0, author, stream, sequence: 0 };
+            let body = encode(&Mail::Packages { generation: 100, packages });
+            host.post(topic, Record::author(&topic, header, &body, &identity.key).into());
+        })
     });
+    world.run_for(seconds(1));
 }
 
 #[test]
@@ -223,10 +220,10 @@ fn one_relay_cannot_deny_that_a_user_exists() {
     world.prefer_relay(ann, relay(0));
     world.run_for(seconds(2));
     world.tamper(|packet| {
-        if let Message::ToDevice(ToDevice::Directory { records, .. }) = &mut packet.message
+        if let Message::ToDevice(ToDevice::Directory(listing)) = &mut packet.message
             && Place::from(relay(0)).covers(packet.from)
         {
-            *records = Records::default();
+            listing.records = Records::default();
         }
         Fate::Deliver
     });

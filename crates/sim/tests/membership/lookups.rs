@@ -15,7 +15,9 @@ fn add_a_user_whose_keys_are_late(are_witnesses_late_too: bool) {
     world.tamper(move |packet| {
         let is_late = match packet.message {
             Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_)) => true,
-            Message::Peer(PeerMessage::Witness { .. }) => are_witnesses_late_too,
+            Message::Peer(PeerMessage::Witness { .. } | PeerMessage::Listing { .. }) => {
+                are_witnesses_late_too
+            }
             _ => false,
         };
         let crosses = packet.from.relay() >= Some(relay(3)) && packet.to.relay() < Some(relay(3));
@@ -30,7 +32,11 @@ fn add_a_user_whose_keys_are_late(are_witnesses_late_too: bool) {
 
     let add = world.change(ann, group, world.adding(&[bob]));
     world.run_for(seconds(10));
-    assert_eq!(world.outcome(ann, add), None);
+    // The two relays that hold the keys send them with their answers.
+    assert_eq!(
+        world.outcome(ann, add).map(|outcome| outcome.is_ok()),
+        (!are_witnesses_late_too).then_some(true)
+    );
     world.stop_tampering();
     world.await_outcome(ann, add).expect("the user exists");
 }

@@ -1,23 +1,29 @@
 //! Making a user, and managing the user's devices.
 
 use std::fs::OpenOptions;
+use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
+use anyhow::ensure;
 use clap::{Args, Subcommand};
 use serde_json::json;
-use tessellate_sdk::{DeviceId, Enrolment, FederationFile, generate_recovery_key};
+use tessellate_sdk::{DeviceId, DeviceInfo, DeviceState, Enrolment, FederationFile, RecoveryKey, Revoking};
+use tessellate_sdk::{check_device_name, generate_recovery_key, next_recovery_key};
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
 
 use super::output::{self, Format};
-use super::session::{Session, SessionArguments, print_unless_failed, write_private};
+use super::session::{
+    NotConfirmed, Session, SessionArguments, holds_device, print_unless_failed, write_private,
+};
 
 #[derive(Args)]
 pub struct Init {
     #[command(flatten)]
     service: Service,
-    /// Write the recovery key to this new file instead of standard error
-    #[arg(long, value_name = "FILE")]
-    recovery_key_file: Option<PathBuf>,
+    #[command(flatten)]
+    key_output: KeyOutput,
 }
 
 #[derive(Args)]
@@ -30,7 +36,7 @@ pub struct Recover {
 
 #[derive(Subcommand)]
 pub enum DeviceCommand {
-    /// Print a secret code that makes one new device this user's
+    /// Print a secret code that makes one new device this user's. It works once, for an hour
     Link,
     /// Set up this home from a link code, and join the user's groups
     Join {
@@ -39,10 +45,48 @@ pub enum DeviceCommand {
         /// What `device link` printed [default: read from standard input]
         code: Option<String>,
     },
-    /// List the user's devices
-    List(Format),
-    /// Remove a device from every group, for good
-    Revoke { device: DeviceId },
+    /// List the user's devices and unused link codes
+    List {
+        #[command(flatten)]
+        format: Format,
+        /// Also print dates and names, as is done on a terminal
+        #[arg(long)]
+        long: bool,
+    },
+    /// Name this device
+    Rename {
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+    /// Remove a device and all that it linked from every group, for good, and list them
+    Revoke {
+        /// A device, or an unused link code
+        device: DeviceId,
+        /// A device that it linked, and that stays. This device always does
+        #[arg(long, value_name = "DEVICE")]
+        keep: Vec<DeviceId>,
+        /// Read the recovery key from standard input, and also undo the revocations that the device made
+        #[arg(long)]
+        with_recovery_key: bool,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum RecoveryKeyCommand {
+    /// Make a new recovery key, after which the current one is of no use
+    Replace {
+        /// The current key [default: read from standard input]
+        key: Option<String>,
+        #[command(flatten)]
+        key_output: KeyOutput,
+    },
+}
+
+#[derive(Args)]
+pub struct KeyOutput {
+    /// Write the new recovery key to this new file instead of standard error
+    #[arg(long, value_name = "FILE")]
+    recovery_key_file: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -53,6 +97,9 @@ pub struct Service {
     /// The app maker's admission token, if the federation file has none
     #[arg(long)]
     token: Option<String>,
+    /// What the user's list of devices calls this one. Relays see it too
+    #[arg(long, value_parser = parse_name, default_value = "Command line")]
+    name: String,
 }
 
 impl Init {
@@ -60,22 +107,30 @@ impl Init {
         let new_user = || {
             // Before the user exists, since the key cannot be had afterwards.
             let key = generate_recovery_key();
-            match &self.recovery_key_file {
-                Some(path) => write_private(OpenOptions::new().create_new(true), path, &format!("{key}\n"))?,
-                None => eprintln!(
-                    "Recovery key, shown only now. Keep it secret and away from this device:\n{key}"
-                ),
-            }
+            self.key_output.show(&key)?;
             Ok(Enrolment::NewUser(key))
         };
-        Session::enrol(home, arguments, self.service.load()?, new_user, announce).await
+        self.service.enrol(home, arguments, new_user).await
     }
 }
 
 impl Recover {
     pub async fn run(self, home: &Path, arguments: SessionArguments) -> anyhow::Result<()> {
-        let enrolment = Enrolment::Recover(read_secret(self.key, "recovery key")?);
-        Session::enrol(home, arguments, self.service.load()?, || Ok(enrolment), announce).await
+        let key: RecoveryKey = read_secret(self.key, "recovery key")?;
+        let recovered = if holds_device(home, &arguments).await? {
+            let resume = async |session: &Session| {
+                ensure!(session.client.user() == key.user(), "{} already holds a device", home.display());
+                session.client.resume_recovery(&key)?;
+                announce(session).await
+            };
+            Session::resume(home, arguments, resume).await
+        } else {
+            self.service.enrol(home, arguments, || Ok(Enrolment::Recover(key))).await
+        };
+        if recovered.as_ref().is_err_and(|error| error.is::<NotConfirmed>()) {
+            eprintln!("note: the recovery key is not stored; to go on with it, run this command again");
+        }
+        recovered
     }
 }
 
@@ -85,19 +140,75 @@ impl DeviceCommand {
             DeviceCommand::Link => Session::resume(home, arguments, link).await,
             DeviceCommand::Join { service, code } => {
                 let enrolment = Enrolment::Link(read_secret(code, "link code")?);
-                Session::enrol(home, arguments, service.load()?, || Ok(enrolment), announce).await
+                service.enrol(home, arguments, || Ok(enrolment)).await
             }
-            DeviceCommand::List(format) => {
-                Session::resume(home, arguments, async |session| list(session, format).await).await
+            DeviceCommand::List { format, long } => {
+                let is_long = long || std::io::stdout().is_terminal();
+                Session::resume(home, arguments, async |session| list(session, format, is_long).await).await
             }
-            DeviceCommand::Revoke { device } => {
-                Session::resume(home, arguments, async |session| revoke(session, device).await).await
+            DeviceCommand::Rename { name } => {
+                let rename = async |session: &Session| {
+                    session.client.rename_device(&name)?;
+                    session.confirm(session.client.sync()).await
+                };
+                Session::resume(home, arguments, rename).await
+            }
+            DeviceCommand::Revoke { device, keep, with_recovery_key } => {
+                let recovery_key =
+                    with_recovery_key.then(|| read_secret(None, "recovery key")).transpose()?;
+                let how = Revoking { keep, recovery_key };
+                Session::resume(home, arguments, async |session| revoke(session, device, &how).await).await
             }
         }
     }
 }
 
+impl RecoveryKeyCommand {
+    pub async fn run(self, home: &Path, arguments: SessionArguments) -> anyhow::Result<()> {
+        let RecoveryKeyCommand::Replace { key, key_output } = self;
+        let current: RecoveryKey = read_secret(key, "recovery key")?;
+        let replace = async |session: &Session| {
+            // Only the devices and groups that this one knows of carry over.
+            session.prepare_everything().await?;
+            let new = next_recovery_key(&current)?;
+            // Before it is asked for, since the key cannot be had afterwards.
+            key_output.show(&new)?;
+            let replaced = session.confirm(session.client.replace_recovery_key(&current, &new)?).await;
+            if replaced.as_ref().is_err_and(|error| error.is::<NotConfirmed>()) {
+                eprintln!("note: keep both keys until `sync` has succeeded");
+            }
+            replaced.map(drop)
+        };
+        Session::resume(home, arguments, replace).await
+    }
+}
+
+impl KeyOutput {
+    fn show(&self, key: &RecoveryKey) -> anyhow::Result<()> {
+        match &self.recovery_key_file {
+            Some(path) => write_private(OpenOptions::new().create_new(true), path, &format!("{key}\n"))?,
+            None => {
+                eprintln!("Recovery key, shown only now. Keep it secret and away from this device:\n{key}")
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Service {
+    async fn enrol(
+        &self,
+        home: &Path,
+        arguments: SessionArguments,
+        enrolment: impl FnOnce() -> anyhow::Result<Enrolment>,
+    ) -> anyhow::Result<()> {
+        let start = async |session: &Session| {
+            session.client.rename_device(&self.name)?;
+            announce(session).await
+        };
+        Session::enrol(home, arguments, self.load()?, enrolment, start).await
+    }
+
     fn load(&self) -> anyhow::Result<FederationFile> {
         let mut file = FederationFile::load(&self.federation)?;
         if let Some(token) = &self.token {
@@ -127,22 +238,48 @@ async fn link(session: &Session) -> anyhow::Result<()> {
     print_unless_failed(session.sync_everything().await, || output::line(code))
 }
 
-async fn list(session: &Session, format: Format) -> anyhow::Result<()> {
+async fn list(session: &Session, format: Format, is_long: bool) -> anyhow::Result<()> {
     print_unless_failed(session.confirm(session.client.sync()).await, || {
-        let rows = session.client.devices()?.into_iter().map(|info| {
-            let state = match (info.is_revoked, info.is_this_device) {
-                (true, _) => "revoked",
-                (false, true) => "this",
-                (false, false) => "other",
-            };
-            json!({ "device": info.device, "state": state })
-        });
-        format.table(&["device", "state"], rows)
+        let columns = ["device", "state", "date", "name"];
+        format.table(&columns[..if is_long { 4 } else { 2 }], session.client.devices()?.iter().map(describe))
     })
 }
 
-async fn revoke(session: &Session, device: DeviceId) -> anyhow::Result<()> {
+fn describe(info: &DeviceInfo) -> serde_json::Value {
+    let state = match info.state {
+        DeviceState::Active if info.is_this_device => "this",
+        DeviceState::Active => "other",
+        DeviceState::Revoked => "revoked",
+        DeviceState::UnusedCode => "unused",
+        DeviceState::ExpiredCode => "expired",
+    };
+    let moment = info
+        .added_unix_s
+        .or(info.expires_unix_s)
+        .and_then(|at| OffsetDateTime::from_unix_timestamp(at.try_into().ok()?).ok());
+    json!({
+        "device": info.device,
+        "state": state,
+        "name": info.name,
+        "date": moment.and_then(|moment| moment.format(&Rfc3339).ok()).unwrap_or_default(),
+        "added_unix_s": info.added_unix_s,
+        "expires_unix_s": info.expires_unix_s,
+        "linked_by": info.linked_by,
+    })
+}
+
+async fn revoke(session: &Session, device: DeviceId, how: &Revoking) -> anyhow::Result<()> {
     // The device can only be taken out of groups that this one has joined.
     session.prepare_everything().await?;
-    session.confirm(session.client.revoke_device(device)?).await.map(drop)
+    let revoked = || session.client.devices().map(|all| all.into_iter().filter(|info| info.is_revoked));
+    let earlier: Vec<_> = revoked()?.map(|info| info.device).filter(|earlier| *earlier != device).collect();
+    let ended = session.confirm(session.client.revoke_device_with(device, how)?).await;
+    print_unless_failed(ended.map(drop), || {
+        let now = revoked()?.filter(|info| !earlier.contains(&info.device));
+        Format { json: false }.table(&["device", "name"], now.map(|info| describe(&info)))
+    })
+}
+
+fn parse_name(name: &str) -> Result<String, String> {
+    check_device_name(name).map(|()| name.into()).map_err(|error| error.to_string())
 }

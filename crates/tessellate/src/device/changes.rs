@@ -39,6 +39,7 @@ fn describe(asked: &Asked) -> String {
         Asked::CreateGroup => "group create".into(),
         Asked::Join => "invite join".into(),
         Asked::CreateInvite { invite, role, .. } => format!("invite create {invite} {}", output::name(role)),
+        Asked::ReplaceRecoveryKey => "recovery-key replace".into(),
         Asked::RevokeDevice { device, .. } => format!("device revoke {device}"),
         Asked::Change(Change::Add { users, role }) => {
             let users: Vec<_> = users.iter().map(ToString::to_string).collect();

@@ -29,6 +29,8 @@ pub enum Command {
     Changes(WithSession<changes::List>),
     /// Link, list and revoke the user's devices
     Device(Family<account::DeviceCommand>),
+    /// Replace the user's recovery key
+    RecoveryKey(Family<account::RecoveryKeyCommand>),
     /// Create groups and change their members
     Group(Family<group::Command>),
     /// Make and use invite links
@@ -68,6 +70,7 @@ impl Command {
                 Session::resume(&home, session, async |session| command.run(session)).await
             }
             Command::Device(Family { command, session }) => command.run(&home, session).await,
+            Command::RecoveryKey(Family { command, session }) => command.run(&home, session).await,
             Command::Group(Family { command, session }) => {
                 Session::resume(&home, session, async |session| command.run(session).await).await
             }

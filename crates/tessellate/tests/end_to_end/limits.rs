@@ -2,6 +2,7 @@
 
 use tessellate_sdk::{Client, Connectivity, Event, Role};
 use tessellate_wire::device::{Interest, Request, ToRelay};
+use tessellate_wire::listing::Breadth;
 use tessellate_wire::record::Kind;
 use tessellate_wire::{Refusal, Topic, UserId, encode};
 use tokio::sync::broadcast::Receiver;
@@ -124,7 +125,11 @@ async fn a_device_gets_only_so_many_connections_and_subscriptions() {
 async fn a_device_that_asks_too_often_is_told_when_to_try_again() {
     let relays = Relays::start_with(1, |node| node.limits.device_requests_per_s = 1);
     let device = RawDevice::admitted(&relays).await;
-    let lookup = encode(&ToRelay::Request(Request::Lookup { user: device.hello.credential.user }));
+    let lookup = encode(&ToRelay::Request(Request::Lookup {
+        user: device.hello.credential.user,
+        nonce: 0,
+        breadth: Breadth::Nearest,
+    }));
     let refusal = device.refusal_of(lookup.repeat(20)).await;
     assert!(matches!(refusal, Some(Refusal::TooFast { retry_ms: 1..=2_000 })), "{refusal:?}");
 }

@@ -9,6 +9,7 @@ use tessellate_group::{Directory, KeyPackage, Keyring, Mail, Reason};
 use tessellate_sdk::{Board, Client, Role};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::epoch::EpochReply;
+use tessellate_wire::listing::Breadth;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{Rng, StreamId, Topic, decode, encode};
 
@@ -21,11 +22,11 @@ fn published(puppet: &Puppet) -> (u64, Vec<KeyPackage>) {
     let (user, mut directory) = (puppet.user(), None::<Directory>);
     puppet.lock().heard.clear();
     eventually(|| {
-        puppet.send(Request::Lookup { user });
+        puppet.send(Request::Lookup { user, nonce: 0, breadth: Breadth::All });
         for message in &puppet.lock().heard {
-            if let ToDevice::Directory { records, .. } = message {
+            if let ToDevice::Directory(listing) = message {
                 let directory = directory.get_or_insert_with(|| Directory::new(user));
-                records.iter().for_each(|record| _ = directory.insert(record));
+                directory.insert(listing.records.iter(), |_| true);
             }
         }
         directory.is_some()

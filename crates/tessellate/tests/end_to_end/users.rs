@@ -2,12 +2,12 @@
 
 use serde_json::json;
 use tessellate_sdk::{Enrolment, GroupId};
-use tessellate_wire::device::ToDevice;
+use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::{Refusal, Topic, encode};
 
 use crate::harness::{Home, Puppet, Relays, copy_folder, eventually};
 
-fn link(relays: &Relays, old: &Home, name: &str) -> Home {
+pub fn link(relays: &Relays, old: &Home, name: &str) -> Home {
     let (code, mut new) = (old.ok(&["device", "link"]), Home::empty(relays.path(name)));
     new.user = new.ok(&["device", "join", "--federation", &relays.federation(), &code]);
     new
@@ -25,7 +25,7 @@ fn while_online<T: Send>(member: &Home, work: impl FnOnce() -> T + Send) -> T {
 }
 
 /// The ids of the user's devices that `device list` shows in this state.
-fn devices(home: &Home, state: &str) -> Vec<String> {
+pub fn devices(home: &Home, state: &str) -> Vec<String> {
     let list = home.ok(&["device", "list"]);
     list.lines().filter_map(|line| Some(line.strip_suffix(state)?.trim().to_owned())).collect()
 }
@@ -176,6 +176,8 @@ async fn a_revoked_device_and_one_that_it_links_hear_of_no_new_group() {
     let group = bob.group_with(&[&alice]);
     assert_eq!(alice.json(&["group", "list"])[0]["group"], group);
     let (group, inbox): (GroupId, _) = (group.parse().unwrap(), Topic::Inbox(lost.user()));
+    // A device whose code is not confirmed would not ask by itself.
+    planted.send(Request::Fetch { topic: inbox, cursor: Vec::new(), max_bytes: 10_000 });
     for thief in [lost, planted] {
         let is_refusal = |message: &ToDevice| matches!(message, ToDevice::Refused { topic, refusal: Refusal::BadCredential, .. } if *topic == inbox);
         let names_group = |message: &ToDevice| memchr::memmem::find(&encode(message), &group.0).is_some();

@@ -18,7 +18,7 @@ async fn waiting_changes_keep_their_ids_across_a_restart() {
         [new_user(relays.options(0)).await, new_user(relays.options(0)).await].map(|one| one.user());
     let (group, _) = ann.create_group("Plan").unwrap();
     soon(group.add(&[bob], Role::Editor).unwrap()).await.unwrap();
-    let lost = ann.link_device().unwrap().device();
+    let lost = ann.link_device().unwrap().id();
     soon(group.sync()).await.unwrap();
 
     relays.kill(2..5);

@@ -19,6 +19,7 @@ use tessellate_wire::{DeviceId, Federation, GroupId, Hash, SecretKey, Set, Strea
 use super::checkpoint::is_checkpoint_due;
 use super::replica::Replica;
 use super::upkeep::WIDE_GAP_KEYS;
+use super::vetting::{Verdict, Vetting};
 use super::{Context, Group, ask};
 use crate::membership::{Host, Status};
 
@@ -64,6 +65,7 @@ pub(super) struct Committer {
     uploaded: Option<(Choice, Time)>,
     /// An epoch, and the turns in it that ended with the work undone.
     failures: (u64, u32),
+    pub vetting: Vetting,
 }
 
 #[derive(Default)]
@@ -90,6 +92,7 @@ impl Committer {
             unsent: None,
             uploaded: None,
             failures: (0, 0),
+            vetting: Vetting::default(),
         }
     }
 
@@ -100,6 +103,12 @@ impl Committer {
     /// False for the value of a copy of the device.
     pub fn has_offered(&self, value: Hash) -> bool {
         self.offered.as_ref().is_some_and(|(_, offered)| offered.hash() == value)
+    }
+
+    /// A guest needs nobody's word for its own device.
+    pub fn trust_requests_of(&mut self, device: DeviceId, now: Time) {
+        let own = self.turn.iter().flat_map(|turn| &turn.intents).filter(|intent| intent.author() == device);
+        own.for_each(|intent| self.vetting.trust(intent, now));
     }
 
     pub fn has_turn(&self) -> bool {
@@ -187,7 +196,9 @@ impl Committer {
                 Some(Step::Accept(accept)) => self.unsent = Some(accept),
                 Some(Step::Choose) => {
                     self.may_offer_checkpoint = matches!(style, Style::Checkpoint(_));
-                    self.offered = build(host, member, &turn.intents, style).map(|value| (slot, value));
+                    let intents =
+                        self.vetting.select(host, member, &turn.intents, matches!(style, Style::Plain));
+                    self.offered = build(host, member, &intents, style).map(|value| (slot, value));
                     match self.offered.as_ref().map(|(_, value)| proposer.propose(now, slot, value.hash())) {
                         Some(accept) => self.unsent = accept,
                         None => self.decline(host),
@@ -267,9 +278,20 @@ impl Replica {
                 return None;
             }
             // Declining any sooner would leave two admins who remove each other with no committer.
-            let is_powerless = waiting.all(|intent| roster.would_unseat(intent, seat));
+            let vetting = &self.committer.vetting;
+            let possible = waiting.map(|intent| (intent, vetting.verdict(roster, intent, seat))).filter(
+                |(intent, verdict)| match verdict {
+                    Verdict::Commit => !roster.would_unseat(intent, seat),
+                    verdict => *verdict != Verdict::Skip,
+                },
+            );
+            let verdicts: Vec<_> = possible.map(|(_, verdict)| verdict).collect();
+            let is_powerless = verdicts.is_empty();
             if is_powerless || self.member.key(roster.epoch()).is_none() {
                 self.committer.decline(host);
+                return None;
+            }
+            if verdicts.iter().all(|verdict| *verdict == Verdict::Wait) {
                 return None;
             }
         }
@@ -325,6 +347,11 @@ impl Group {
         let checkpoint =
             gathered.or(is_checkpoint_due(roster, roster.epoch() + 1, context.settings).then_some(&[]));
         let style = reset.map(Style::Reset).or(checkpoint.map(Style::Checkpoint)).unwrap_or(Style::Plain);
+        let (group, Replica { committer, member, .. }) = (roster.group(), &mut **self.replica.as_mut()?);
+        let intents = committer.turn.as_ref().map_or(&[][..], |turn| &turn.intents);
+        for user in committer.vetting.open_cases(member.roster(), intents, context.host.clock().now) {
+            context.lookups.want(user, group);
+        }
         self.replica.as_mut()?.commit(context.host, style)
     }
 }

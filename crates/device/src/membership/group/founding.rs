@@ -18,8 +18,8 @@ const LONGEST_RETRY: Duration = Duration::from_secs(4);
 const ATTEMPTS_PER_RELAY: u32 = 4;
 
 impl Group {
-    /// Seats all of the user's devices, its recovery key, and those of `members` that can be seated now.
-    /// Returns an add for each of the rest.
+    /// Seats those of `members` that can be seated now, and returns an add for each of the rest. If the user has
+    /// other devices, they and its recovery key are left to an add too, which asks a majority what is revoked.
     pub fn create(
         context: &mut Context,
         title: &str,
@@ -27,6 +27,11 @@ impl Group {
     ) -> Result<(Group, Vec<Goal>), Error> {
         let (identity, unix_s) = (context.account.identity(), context.host.clock().unix_s);
         let mut actions = vec![context.account.directory.add(Role::Admin, unix_s, context.host.rng())];
+        if let [Action::Add { packages, .. }] = &mut actions[..]
+            && context.account.has_siblings()
+        {
+            packages.clear();
+        }
         let (mut offered, mut bytes) = (Map::default(), 0);
         for (lookup, role) in members {
             if let Some(directory) = lookup.directory.get().filter(|found| !found.devices().is_empty())

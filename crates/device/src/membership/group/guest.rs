@@ -1,6 +1,6 @@
 //! Letting oneself in, with nobody else online.
 //!
-//! An invite link and an admin's recovery key each have a seat whose keys derive from their secret. Its
+//! An invite link, a link code and an admin's recovery key each have a seat whose keys derive from their secret. Its
 //! holder follows the epochs in that seat and commits its own device's add. Nothing here is stored: after
 //! a restart the device either finds its Welcome or starts again.
 
@@ -105,11 +105,16 @@ impl Guest {
             }
             _ if roster.is_deleted() => return Verdict::Refused(Reason::Deleted),
             _ if roster.seat(self.seat.device()).is_none() => return Verdict::Refused(Reason::BadInvite),
+            None if is_invite && context.account.is_revoked() => return Verdict::Refused(Reason::Revoked),
+            None if !context.is_mail_read => return Verdict::Waiting(None),
             None | Some(Progress::Expired) => self.post_intent(context, roster.epoch(), is_invite),
             Some(Progress::Waiting | Progress::Early) => {}
         }
         match self.replica.as_mut().filter(|replica| replica.committer.has_turn()) {
-            Some(replica) => Verdict::Waiting(replica.commit(context.host, Style::Plain)),
+            Some(replica) => {
+                replica.committer.trust_requests_of(device, context.host.clock().now);
+                Verdict::Waiting(replica.commit(context.host, Style::Plain))
+            }
             None => self.ask_once(context.host, EpochRequest::Volunteer { has_own_commit: false, leaf }),
         }
     }

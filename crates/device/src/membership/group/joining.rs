@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tessellate_consensus::is_certified;
-use tessellate_group::{Action, EpochValue, Error, Identity, Intent, InviteLink, Member, Reason};
+use tessellate_group::{Action, EpochValue, Error, Intent, InviteLink, Member, Reason};
 use tessellate_wire::epoch::{Epoch, EpochRequest, Seating};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::record::Record;
@@ -247,7 +247,7 @@ impl Group {
         if seeking.is_urgent || has_link || seeking.guest.as_ref().is_some_and(Guest::is_seated) {
             seeking.retry.answered(context.host, FIRST_URGENT_RETRY, LONGEST_URGENT_RETRY);
         }
-        let is_trusted = context.account.directory.trusts(&context.account.identity().credential);
+        let is_trusted = context.account.is_trusted();
         if let Some(epoch) = epoch.filter(|_| is_first_answer && is_time && is_trusted && !has_link) {
             seeking.knock(context, group, epoch);
         }
@@ -277,9 +277,9 @@ impl Group {
                 ..Seeking::default()
             };
         }
-        if let Some(user_key) = context.account.user_key().filter(|_| seeking.is_admitted()) {
-            let holder = context.account.identity();
-            seeking.guest.get_or_insert_with(|| Guest::new(group, Identity::recovery(user_key), holder));
+        if seeking.is_admitted() && seeking.guest.is_none() {
+            let account = &context.account;
+            seeking.guest = account.guest_seat().map(|seat| Guest::new(group, seat, account.identity()));
         }
         let is_keen =
             seeking.is_urgent || link.is_some() || seeking.guest.as_ref().is_some_and(Guest::is_seated);

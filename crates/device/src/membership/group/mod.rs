@@ -9,16 +9,19 @@ mod founding;
 mod guest;
 mod joining;
 mod leaving;
+mod link_joiners;
 mod lockout;
 mod nudge;
+mod own_devices;
 mod precedence;
 mod replica;
 mod resuming;
 mod signing;
 mod upkeep;
+mod vetting;
 mod wishes;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use catch_up::CatchUp;
 use chapters::Gathering;
@@ -56,6 +59,8 @@ pub(super) struct Group {
     nudge: Option<Nudge>,
     /// Answers to lookups, kept only until the adds or the reset that wanted them have been made.
     directories: BTreeMap<UserId, Directory>,
+    /// Users who have joined by a link of this user's, and have yet to be looked up.
+    unchecked_joiners: BTreeSet<UserId>,
     upkeep: Upkeep,
     lockout: Option<Box<Lockout>>,
     checkpoint: Option<Box<Checkpoint>>,
@@ -101,6 +106,7 @@ impl Group {
             is_leave_lodged: false,
             nudge: None,
             directories: BTreeMap::new(),
+            unchecked_joiners: BTreeSet::new(),
             upkeep: Upkeep::default(),
             lockout: None,
             checkpoint: None,
@@ -157,6 +163,7 @@ impl Group {
                 self.is_current()
                     && !self.has_urgent_wishes()
                     && self.nudge.is_none()
+                    && self.unchecked_joiners.is_empty()
                     && !self.is_committing()
             }
             Status::Joining | Status::Removed => {
@@ -275,7 +282,12 @@ impl Group {
         }
     }
 
-    pub fn handle_directory(&mut self, user: UserId, directory: Directory) {
+    pub fn handle_directory(&mut self, context: &mut Context, user: UserId, directory: Directory) {
+        let now = context.host.clock().now;
+        self.check_joiner(context, user, &directory);
+        self.replica
+            .iter_mut()
+            .for_each(|replica| replica.committer.vetting.handle_directory(user, &directory, now));
         self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.handle_directory(user, &directory));
         self.directories.insert(user, directory);
     }

@@ -78,7 +78,8 @@ impl Group {
                 return Ok(None);
             }
             Wish { goal: Goal::Act(Action::Revoke(revocation)), .. }
-                if !context.account.directory.revocations().contains(revocation) =>
+                if revocation.user() == context.account.identity().user()
+                    && !context.account.directory.upholds(revocation) =>
             {
                 return Err(Reason::BadRevocation.into());
             }

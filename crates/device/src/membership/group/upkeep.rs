@@ -3,13 +3,13 @@
 
 use std::time::Duration;
 
-use tessellate_group::{Action, KeyPackage, Member, Role, Roster, SeatKind};
+use tessellate_group::{Action, Member};
 use tessellate_wire::Time;
 use tessellate_wire::time::EPOCH_DATE_TOLERANCE_S;
 
+use super::own_devices::user_chores;
 use super::{Context, Goal, Group};
 use crate::membership::Status;
-use crate::membership::account::Account;
 use crate::membership::retry::up_to;
 
 /// A tree with many blank nodes makes commits large, and only a device that commits its own key update
@@ -76,8 +76,12 @@ impl Group {
     }
 
     fn find_chores(&mut self, context: &mut Context) {
+        let own = context.account.identity().user();
+        let is_adding_own =
+            self.wishes.values().any(|wish| matches!(wish.goal, Goal::Add { user, .. } if user == own));
         let Some(member) = self.member(context.host, context.account) else { return };
-        let mut chores = user_chores(context.account, member.roster());
+        let mut chores =
+            if is_adding_own { Vec::new() } else { user_chores(context.account, member.roster()) };
         chores.extend(member.missing_links());
 
         for action in chores {
@@ -93,24 +97,4 @@ impl Group {
 
 fn has_wide_gap(member: &Member) -> bool {
     member.widest_gap() > WIDE_GAP_KEYS
-}
-
-/// Removes the user's revoked devices, and seats an admin's recovery key.
-fn user_chores(account: &Account, roster: &Roster) -> Vec<Action> {
-    let (user, directory) = (account.identity().user(), &account.directory);
-    let (mut chores, revocations) = (Vec::new(), directory.revocations());
-    if !revocations.is_empty() {
-        let trusted = directory.devices();
-        let mut own_seats =
-            roster.seats().filter(|(_, seat)| seat.user == user && seat.kind == SeatKind::Device);
-        if own_seats.any(|(device, _)| !trusted.contains(&device)) {
-            chores.extend(revocations.into_iter().map(Action::Revoke));
-        }
-    }
-    if roster.role(user) == Some(Role::Admin) {
-        let is_unseated =
-            |package: &KeyPackage| package.device().is_some_and(|seat| roster.seat(seat).is_none());
-        chores.extend(directory.recovery_package().filter(is_unseated).map(Action::AddDevice));
-    }
-    chores
 }

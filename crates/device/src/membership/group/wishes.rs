@@ -168,10 +168,14 @@ impl Group {
                     continue;
                 }
                 (Some(Progress::Decided(_)), Goal::Act(Action::Revoke(revocation)))
-                    if roster.seat(revocation.device).is_none() =>
+                    if !roster.seats_any_disowned_by(revocation) =>
                 {
                     Part::Done
                 }
+                (
+                    Some(Progress::Decided(Outcome::Refused(Reason::AlreadyMember))),
+                    Goal::Act(Action::AddDevice(_)),
+                ) => Part::Done,
                 (Some(Progress::Decided(Outcome::Refused(reason))), goal) => goal.refused(reason.into()),
                 (Some(Progress::Decided(Outcome::Committed { left_out })), goal) => {
                     match (

@@ -1,13 +1,18 @@
 //! Answering a lookup of a user's devices, and keeping revoked ones out of its inbox.
 //! Folding checks signatures, so it runs as a job.
 
-use tessellate_group::{Directory, InboxAccess, Mail, Revocation};
+use std::sync::Arc;
+
+use tessellate_group::{Directory, InboxAccess, Mail, PackageKind};
 use tessellate_storage::Store;
 use tessellate_wire::device::{Operation, ToDevice};
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::link::Pace;
+use tessellate_wire::listing::{Breadth, Endorsement, Endorses, Listed, Listing};
 use tessellate_wire::log::{Heads, Records, Run};
-use tessellate_wire::{DeviceId, Refusal, Topic, UserId};
+use tessellate_wire::peer::{Lane, ListingQuestion, PeerMessage};
+use tessellate_wire::{DeviceId, Federation, Hash, NodeId, Refusal, RelaySigner, Topic, UserId};
 
 use super::backfill::{Page, read_page};
 use crate::epochs::Caller;
@@ -32,57 +37,115 @@ pub struct RunningLookups {
 
 #[derive(Debug)]
 pub struct Lookup {
-    asked: Asked,
-    runs: Vec<Run>,
-}
-
-#[derive(Debug)]
-pub struct Found {
-    asked: Asked,
-    /// The directory's records, if they were asked for.
-    records: Records,
-    /// The caller's, if it is fetching from the inbox.
-    access: InboxAccess,
-}
-
-#[derive(Debug)]
-struct Asked {
-    caller: Caller,
     user: UserId,
     purpose: Purpose,
+    runs: Vec<Run>,
     read_bytes: usize,
+    federation: Arc<Federation>,
 }
 
 #[derive(Debug)]
 enum Purpose {
-    Directory,
-    InboxFetch { cursor: Heads, max_bytes: u32 },
+    /// `asker` is the node that has the device's session.
+    Listing {
+        asker: NodeId,
+        question: ListingQuestion,
+        signer: Box<RelaySigner>,
+        sends_records: bool,
+        unix_s: u64,
+    },
+    InboxFetch(InboxFetch),
+}
+
+#[derive(Debug)]
+struct InboxFetch {
+    caller: Caller,
+    cursor: Heads,
+    max_bytes: u32,
+}
+
+#[derive(Debug)]
+pub struct Found {
+    answer: Answer,
+    read_bytes: usize,
+}
+
+#[derive(Debug)]
+enum Answer {
+    Listing { asker: NodeId, session: u64, listing: Box<Listing> },
+    InboxFetch(InboxFetch, InboxAccess),
 }
 
 impl Lookup {
     pub fn run(self) -> Found {
-        let records = || self.runs.iter().flat_map(|run| run.records.iter());
-        let fold = || {
-            let mut directory = Directory::new(self.asked.user);
-            records().for_each(|record| _ = directory.insert(record));
-            directory
+        let Lookup { user, purpose, runs, read_bytes, federation } = self;
+        let records: Vec<&[u8]> = runs.iter().flat_map(|run| run.records.iter()).collect();
+        let fold = || fold(user, &records, &federation);
+        let answer = match purpose {
+            Purpose::Listing { asker, question, signer, sends_records, unix_s } => {
+                let directory = fold();
+                let records: Records = directory.records().into_iter().collect();
+                let listed = Listed { user, nonce: question.nonce, records: Listed::digest_of(&records) };
+                let endorsed: Vec<Hash> =
+                    if question.is_by_user { directory.endorsable(unix_s) } else { Vec::new() };
+                let listing = Listing {
+                    signed: signer.sign(listed),
+                    records: if sends_records { records } else { Records::default() },
+                    endorsements: endorsed.into_iter().map(|hash| signer.sign(Endorses(hash))).collect(),
+                };
+                Answer::Listing { asker, session: question.session, listing: Box::new(listing) }
+            }
+            // Only a device's own list shows who linked it. A new one publishes that first, and asks again.
+            Purpose::InboxFetch(fetch) => {
+                let access = match records.iter().any(|record| bears_on_trust(record)) {
+                    true => fold().inbox_access(fetch.caller.device),
+                    false => InboxAccess::Whole,
+                };
+                Answer::InboxFetch(fetch, access)
+            }
         };
-        // Only a device's own list shows who linked it. A new one publishes that first, and asks again.
-        let access = || match records().any(|record| revocation_in(record).is_some()) {
-            true => fold().inbox_access(self.asked.caller.device),
-            false => InboxAccess::Whole,
-        };
-        let (records, access) = match self.asked.purpose {
-            Purpose::Directory => (fold().records().into_iter().collect(), InboxAccess::None),
-            Purpose::InboxFetch { .. } => (Records::default(), access()),
-        };
-        Found { asked: self.asked, records, access }
+        Found { answer, read_bytes }
     }
 }
 
 impl<S: Store> Owner<S> {
-    pub(super) fn look_up(&mut self, caller: Caller, user: UserId) -> Result<(), Refusal> {
-        self.start_lookup(caller, user, Purpose::Directory)
+    pub(super) fn look_up(
+        &mut self,
+        caller: Caller,
+        user: UserId,
+        nonce: u64,
+        breadth: Breadth,
+    ) -> Result<(), Refusal> {
+        let is_by_user = caller.user == user;
+        let question = ListingQuestion { session: caller.session, user, nonce, breadth, is_by_user };
+        let started = self.start_listing(self.cx.id, question);
+        // One that cannot answer for itself still passes on what the others say, if the device insists.
+        if started.is_err() && breadth == Breadth::Nearest {
+            return started;
+        }
+        let shard = Topic::Keys(user).shard();
+        let owners = self.cx.id.relay.others().map(|relay| self.cx.federation.owner(relay, shard));
+        let mut peers: Vec<_> = (owners.filter_map(|owner| Some((owner, self.cx.peers.get(owner)?))))
+            .filter_map(|(owner, peer)| Some((peer.is_busy(), peer.round_trip()?, owner)))
+            .collect();
+        peers.sort();
+        if breadth == Breadth::Nearest {
+            peers.truncate(MAJORITY - 1);
+        }
+        for (.., owner) in peers {
+            self.cx.send(owner, Lane::Live, &PeerMessage::AskListing(question));
+        }
+        started
+    }
+
+    pub(in crate::owner) fn start_listing(
+        &mut self,
+        asker: NodeId,
+        question: ListingQuestion,
+    ) -> Result<(), Refusal> {
+        let (signer, unix_s) = (Box::new(self.cx.signer.clone()), self.cx.clock.unix_s);
+        let sends_records = asker == self.cx.id || question.breadth == Breadth::All;
+        self.start_lookup(question.user, Purpose::Listing { asker, question, signer, sends_records, unix_s })
     }
 
     /// Queues the fetch unless the caller turns out to be revoked.
@@ -92,13 +155,17 @@ impl<S: Store> Owner<S> {
         cursor: Heads,
         max_bytes: u32,
     ) -> Result<(), Refusal> {
-        self.start_lookup(caller, caller.user, Purpose::InboxFetch { cursor, max_bytes })
+        self.start_lookup(caller.user, Purpose::InboxFetch(InboxFetch { caller, cursor, max_bytes }))
     }
 
-    fn start_lookup(&mut self, caller: Caller, user: UserId, purpose: Purpose) -> Result<(), Refusal> {
+    fn start_lookup(&mut self, user: UserId, purpose: Purpose) -> Result<(), Refusal> {
         const LATER: Refusal = Refusal::Later { retry_ms: 500 };
+        let topic = Topic::Keys(user);
         // A node that is still catching up may lack a revocation.
-        if self.lookups.count >= MAX_RUNNING || self.repair.repairing_since.is_some() {
+        let may_lack_some = self.repair.repairing_since.is_some()
+            || self.reserve.has_gap_in(&topic)
+            || !self.cx.owns(topic.shard());
+        if self.lookups.count >= MAX_RUNNING || may_lack_some {
             return Err(LATER);
         }
         let is_crowded = self.lookups.bytes >= CROWDED_BYTES;
@@ -108,45 +175,55 @@ impl<S: Store> Owner<S> {
         }
         self.lookups.count += 1;
         self.lookups.bytes += page.bytes;
-        let lookup =
-            Lookup { asked: Asked { caller, user, purpose, read_bytes: page.bytes }, runs: page.runs };
+        let federation = self.cx.federation.clone();
+        let lookup = Lookup { user, purpose, runs: page.runs, read_bytes: page.bytes, federation };
         self.cx.outputs.push_back(Output::Job(Job(Work::Lookup(lookup))));
         Ok(())
     }
 
-    pub fn handle_found(&mut self, Found { asked, records, access }: Found) {
-        let Asked { caller, user, purpose, read_bytes } = asked;
+    pub fn handle_found(&mut self, Found { answer, read_bytes }: Found) {
         self.lookups.count -= 1;
         self.lookups.bytes -= read_bytes;
-        let (topic, operation, served) = match purpose {
-            Purpose::Directory => {
-                (Topic::Keys(user), Operation::Lookup, self.send_directory(caller.session, user, records))
-            }
-            Purpose::InboxFetch { cursor, max_bytes } => {
-                let topic = Topic::Inbox(user);
+        match answer {
+            Answer::Listing { asker, session, listing } => self.answer_lookup(asker, session, listing),
+            Answer::InboxFetch(InboxFetch { caller, cursor, max_bytes }, access) => {
+                let topic = Topic::Inbox(caller.user);
                 let served = match access {
                     InboxAccess::Whole => self.queue_fetch(caller, topic, cursor, max_bytes),
                     InboxAccess::Before(revoked) => self.send_invitations(caller, &cursor, &revoked),
                     InboxAccess::None => Err(Refusal::BadCredential),
                 };
-                (topic, Operation::Fetch, served)
+                if let Err(refusal) = served {
+                    self.refuse(caller.session, topic, Operation::Fetch, refusal);
+                }
             }
-        };
-        if let Err(refusal) = served {
-            self.refuse(caller.session, topic, operation, refusal);
         }
     }
 
-    fn send_directory(&mut self, session: u64, user: UserId, records: Records) -> Result<(), Refusal> {
-        if records.0.len() > MAX_DIRECTORY_BYTES {
-            return Err(Refusal::TooLarge {
+    fn answer_lookup(&mut self, asker: NodeId, session: u64, listing: Box<Listing>) {
+        if !listing.endorsements.is_empty() && fits_a_frame(&listing) {
+            // An endorsement says that what it rests on is synced.
+            self.when_synced.push(asker, Lane::Live, PeerMessage::Listing { session, listing });
+        } else if asker == self.cx.id {
+            self.hand_over_listing(session, listing);
+        } else if fits_a_frame(&listing) {
+            self.cx.send(asker, Lane::Live, &PeerMessage::Listing { session, listing });
+        }
+    }
+
+    pub(in crate::owner) fn hand_over_listing(&mut self, session: u64, listing: Box<Listing>) {
+        let topic = Topic::Keys(listing.signed.statement.user);
+        let room = match fits_a_frame(&listing) {
+            true => self.audiences.links.check_room(session),
+            false => Err(Refusal::TooLarge {
                 what: "a user's directory".into(),
                 limit: MAX_DIRECTORY_BYTES as u64,
-            });
+            }),
+        };
+        match room {
+            Ok(()) => self.audiences.links.reply(session, Pace::Now, &ToDevice::Directory(listing)),
+            Err(refusal) => self.refuse(session, topic, Operation::Lookup, refusal),
         }
-        self.audiences.links.check_room(session)?;
-        self.audiences.links.reply(session, Pace::Now, &ToDevice::Directory { user, records });
-        Ok(())
     }
 
     /// A page cannot leave records out, so this is a list.
@@ -166,18 +243,19 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    /// Records have no order, so a lost device must not get to revoke the one that revoked it.
+    /// Spares the user's other devices the revocations that a revoked one would send in revenge.
     pub(super) fn check_keys_mail(&mut self, user: UserId, record: &[u8]) -> Result<(), Refusal> {
-        let Some(revocation) = revocation_in(record) else { return Ok(()) };
-        let mut directory = Directory::new(user);
+        let Some(Mail::Revocation(revocation)) = Mail::in_record(record) else { return Ok(()) };
         let runs = self.read_keys(user, usize::MAX).runs;
-        for earlier in
-            runs.iter().flat_map(|run| run.records.iter()).filter(|earlier| revocation_in(earlier).is_some())
-        {
-            directory.insert(earlier);
+        let earlier =
+            runs.iter().flat_map(|run| run.records.iter()).filter(|earlier| bears_on_trust(earlier));
+        let directory = fold(user, &earlier.collect::<Vec<_>>(), &self.cx.federation);
+        let is_resent = directory.revocation(&revocation.hash()).is_some();
+        if is_resent || !directory.is_disowned(&revocation.signer) {
+            Ok(())
+        } else {
+            Err(Refusal::BadCredential)
         }
-        let is_resent = directory.revocations().contains(&revocation);
-        if is_resent || directory.trusts(&revocation.signer) { Ok(()) } else { Err(Refusal::BadCredential) }
     }
 
     fn read_keys(&mut self, user: UserId, max_bytes: usize) -> Page {
@@ -186,6 +264,24 @@ impl<S: Store> Owner<S> {
     }
 }
 
-fn revocation_in(record: &[u8]) -> Option<Revocation> {
-    if let Mail::Revocation(revocation) = Mail::in_record(record)? { Some(revocation) } else { None }
+/// Newest first, so that no signature of a superseded list is checked.
+fn fold(user: UserId, records: &[&[u8]], federation: &Federation) -> Directory {
+    let mut directory = Directory::new(user);
+    directory.insert(records.iter().rev(), |endorsement| endorsement.is_valid(federation));
+    directory
+}
+
+/// Without such a record, every device of the user is trusted.
+fn bears_on_trust(record: &[u8]) -> bool {
+    match Mail::in_record(record) {
+        Some(Mail::Revocation(_) | Mail::Confirmed(..)) => true,
+        Some(Mail::Packages { packages, .. }) => {
+            packages.iter().any(|package| package.kind == PackageKind::Code)
+        }
+        _ => false,
+    }
+}
+
+fn fits_a_frame(listing: &Listing) -> bool {
+    listing.records.0.len() + listing.endorsements.len() * size_of::<Endorsement>() <= MAX_DIRECTORY_BYTES
 }

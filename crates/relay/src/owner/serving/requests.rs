@@ -132,7 +132,7 @@ impl<S: Store> Owner<S> {
                 self.check_access(caller, group, Access::Read)?;
                 self.take_presence(caller.session, group, record)?;
             }
-            Request::Lookup { user } => self.look_up(caller, user)?,
+            Request::Lookup { user, nonce, breadth } => self.look_up(caller, user, nonce, breadth)?,
             Request::Epoch { group, request } => {
                 if matches!(request, EpochRequest::Create(_))
                     && self.topic(&Topic::Board(group)).epoch().is_none()

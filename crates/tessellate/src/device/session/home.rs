@@ -6,14 +6,19 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
-use tessellate_sdk::{Client, Enrolment, Error, FederationFile, Options, RelayId, SqliteStorage, Store};
+use anyhow::{Context, anyhow, bail};
+use tessellate_sdk::{
+    Client, DeviceStanding, Enrolment, Error, FederationFile, Options, RelayId, SqliteStorage, Store,
+};
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use super::{Notices, POLL_INTERVAL, Postponed, Session};
 
 const FEDERATION_FILE: &str = "federation.toml";
+const REVOKED: &str =
+    "this device has been revoked; `recover` or `device join` can set up another in a new home";
+const STANDING_WAIT: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct SessionArguments {
@@ -59,23 +64,40 @@ impl Session {
         }
         write_private(OpenOptions::new().create(true).truncate(true), &home.join(FEDERATION_FILE), &text)?;
         let client = Client::create(storage, options, enrolment()?)?;
-        Session { client, postponed: Postponed::in_home(home), deadline, notices }.run(work).await
+        let result =
+            Session { client, postponed: Postponed::in_home(home), deadline, notices }.run(work).await;
+        if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::TurnedDown(_)))) {
+            // The home is free again for a code or key that works.
+            let mut storage = open_storage(home, deadline).await?;
+            storage.write(storage.scan(&[])?.into_iter().map(|(key, _)| (key, None)).collect())?;
+            std::fs::remove_file(home.join(FEDERATION_FILE))?;
+        }
+        result
     }
 
     async fn run(self, work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>) -> anyhow::Result<()> {
-        let result = work(&self).await;
-        if self
-            .client
-            .devices()
-            .is_ok_and(|all| all.iter().any(|info| info.is_this_device && info.is_revoked))
-        {
-            eprintln!("note: this device has been revoked; `recover` or `device join` can set up another");
+        let mut result = work(&self).await;
+        let is_outside = result.as_ref().is_err_and(|error| error.downcast_ref() == Some(&Error::NotMember));
+        if is_outside {
+            // News of a revocation can come after that of the removal.
+            _ = timeout_at(self.deadline.min(Instant::now() + STANDING_WAIT), self.client.sync()).await;
+        }
+        match self.client.standing() {
+            Ok(DeviceStanding::Revoked) if is_outside => result = Err(anyhow!(REVOKED)),
+            Ok(DeviceStanding::Revoked) => eprintln!("note: {REVOKED}"),
+            Ok(standing) if is_outside && standing.is_turned_down() => result = Err(standing.into()),
+            _ => {}
         }
         // "Kept on the device" is only true once this has succeeded.
         self.client.close().await?;
         self.notices.borrow().report_earlier_refusals(result.as_ref().err());
         result
     }
+}
+
+pub async fn holds_device(home: &Path, arguments: &SessionArguments) -> anyhow::Result<bool> {
+    let deadline = Instant::now() + arguments.timeout;
+    Ok(home.join(FEDERATION_FILE).exists() && !open_storage(home, deadline).await?.scan(&[])?.is_empty())
 }
 
 /// Commands on one home take turns.

@@ -12,7 +12,7 @@ use tessellate_sdk::{Board, Client, Connectivity, Error, Group, GroupId, Pending
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub use self::home::{SessionArguments, parse_seconds, write_private};
+pub use self::home::{SessionArguments, holds_device, parse_seconds, write_private};
 use self::notices::Notices;
 use self::postponed::Postponed;
 

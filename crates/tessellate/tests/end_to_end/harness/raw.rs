@@ -5,6 +5,7 @@ use tessellate_wire::crypto::Seed;
 use tessellate_wire::device::{Hello, Request, ToDevice, ToRelay};
 use tessellate_wire::identity::{Credential, SessionProof};
 use tessellate_wire::limits::PROTOCOL_VERSION;
+use tessellate_wire::listing::Breadth;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{DeviceId, Refusal, SecretKey, StreamId, Topic, codec, encode};
 use tokio_tungstenite::tungstenite::Message;
@@ -42,7 +43,11 @@ impl RawDevice {
     /// Returns once the relay has admitted the device.
     pub async fn admitted(relays: &Relays) -> RawDevice {
         let mut device = RawDevice::connect(relays).await;
-        let lookup = ToRelay::Request(Request::Lookup { user: device.hello.credential.user });
+        let lookup = ToRelay::Request(Request::Lookup {
+            user: device.hello.credential.user,
+            nonce: 0,
+            breadth: Breadth::Nearest,
+        });
         device.socket.send(Message::binary([device.greeting(), encode(&lookup)].concat())).await.unwrap();
         loop {
             let frame = soon(device.socket.next()).await.unwrap().unwrap().into_data();

@@ -1,0 +1,109 @@
+//! Having this device's revocations confirmed: it gathers a majority's endorsements, and publishes them.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tessellate_group::{Directory, Mail, Revocation};
+use tessellate_wire::device::Request;
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::listing::{Breadth, Endorsement};
+use tessellate_wire::{Hash, Time, UserId};
+
+use super::retry::Retry;
+use super::{ChangeId, Host};
+use crate::rows::Table;
+
+/// Most rounds that fail do so because a relay has yet to get the revocation.
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+const LONGEST_RETRY: Duration = Duration::from_secs(8);
+const ATTEMPTS_PER_RELAY: u32 = 5;
+
+#[derive(Default)]
+pub(super) struct Confirming {
+    /// By the revocation's hash. Each is a part of its change, if it has one.
+    awaited: BTreeMap<Hash, Option<ChangeId>>,
+    endorsements: BTreeMap<Hash, Vec<Endorsement>>,
+    retry: Retry,
+}
+
+pub(super) enum Ending {
+    Confirmed(Revocation),
+    /// Its signer is revoked, or another handover stands in its way.
+    Overtaken,
+}
+
+impl Confirming {
+    pub fn open(host: &dyn Host) -> Confirming {
+        Confirming { awaited: host.rows().all(Table::Awaited).into_iter().collect(), ..Confirming::default() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.awaited.is_empty()
+    }
+
+    /// Returns false if it is awaited already.
+    pub fn start(&mut self, host: &mut dyn Host, revocation: &Revocation, change: Option<ChangeId>) -> bool {
+        let hash = revocation.hash();
+        let is_new = !self.awaited.contains_key(&hash);
+        if is_new {
+            host.rows_mut().put(Table::Awaited.of(&hash), &change);
+            self.awaited.insert(hash, change);
+            self.retry = Retry::default();
+        }
+        is_new
+    }
+
+    /// The mail that confirms a revocation, if this endorsement completes a majority. Other devices'
+    /// revocations are confirmed on the way, but not their handovers, which they may have given up.
+    pub fn handle_endorsement(
+        &mut self,
+        host: &dyn Host,
+        directory: &Directory,
+        by: Endorsement,
+    ) -> Option<Mail> {
+        let hash = by.statement.0;
+        let (revocation, is_confirmed) = directory.revocation(&hash)?;
+        let is_wanted = !is_confirmed && (self.awaited.contains_key(&hash) || !revocation.is_handover());
+        let gathered = is_wanted.then(|| self.endorsements.entry(hash).or_default())?;
+        if gathered.iter().all(|known| known.relay != by.relay) && by.is_current(host.federation()) {
+            gathered.push(by);
+        }
+        let is_majority = gathered.len() >= MAJORITY;
+        Some(Mail::Confirmed(revocation.clone(), is_majority.then(|| self.endorsements.remove(&hash))??))
+    }
+
+    /// The change that a revocation is awaited for.
+    pub fn change_of(&self, revocation: &Hash) -> Option<ChangeId> {
+        *self.awaited.get(revocation)?
+    }
+
+    /// Removes a revocation that is confirmed or never will be.
+    pub fn poll(&mut self, host: &mut dyn Host, directory: &Directory) -> Option<(Option<ChangeId>, Ending)> {
+        let ending = |hash: &Hash| match directory.revocation(hash) {
+            Some((revocation, true)) => Some(Ending::Confirmed(revocation.clone())),
+            Some((revocation, _)) if revocation.is_handover() && directory.is_contested(revocation) => {
+                Some(Ending::Overtaken)
+            }
+            Some((revocation, _)) if !directory.is_disowned(&revocation.signer) => None,
+            _ => Some(Ending::Overtaken),
+        };
+        let (hash, ending) = self.awaited.keys().find_map(|hash| Some((*hash, ending(hash)?)))?;
+        host.rows_mut().delete(Table::Awaited.of(&hash));
+        Some((self.awaited.remove(&hash)?, ending))
+    }
+
+    pub fn handle_connected(&mut self) {
+        self.retry.repeat();
+    }
+
+    /// Asks for endorsements if that is due, and returns when it next is.
+    pub fn ask(&mut self, host: &mut dyn Host, user: UserId) -> Option<Time> {
+        if !self.is_idle() && self.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
+            if self.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
+                host.change_relay();
+            }
+            host.send(Request::Lookup { user, nonce: 0, breadth: Breadth::All });
+        }
+        (!self.is_idle()).then(|| self.retry.at())
+    }
+}

@@ -1,0 +1,28 @@
+//! Keeping a group's seats in line with the directory of this device's user.
+
+use tessellate_group::{Action, KeyPackage, Revocation, Role, Roster};
+
+use crate::membership::account::Account;
+
+/// Brings every revocation that the roster lacks, whether or not it takes a seat away, so that none is
+/// given later. Seats the devices whose codes' seats go with that, and an admin's recovery key.
+pub(super) fn user_chores(account: &Account, roster: &Roster) -> Vec<Action> {
+    let (identity, directory) = (account.identity(), &account.directory);
+    let is_unseated = |package: &KeyPackage| package.device().is_some_and(|seat| roster.seat(seat).is_none());
+    let mut chores = Vec::new();
+    for revocation in directory.revocations().into_iter().filter(|known| !roster.upholds(known)) {
+        if revocation.is_handover() && roster.seat(revocation.device).is_some() && account.is_trusted() {
+            let is_heir =
+                |package: &KeyPackage| package.credential == revocation.signer && is_unseated(package);
+            chores.extend(directory.last_resort_packages().into_iter().find(is_heir).map(Action::AddDevice));
+        }
+        // The roster may have heard first that its signer was revoked later.
+        let needs_restating = !roster.trusts_signer(&revocation) && account.is_trusted();
+        let restate = |revocation: Revocation| revocation.restated_by(identity);
+        chores.push(Action::Revoke(if needs_restating { restate(revocation) } else { revocation }));
+    }
+    if roster.role(identity.user()) == Some(Role::Admin) {
+        chores.extend(directory.recovery_package().filter(is_unseated).map(Action::AddDevice));
+    }
+    chores
+}

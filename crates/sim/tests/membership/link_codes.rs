@@ -1,0 +1,158 @@
+//! A link code works once, for an hour, and is no device's key.
+
+use rand::SeedableRng;
+use tessellate_device::membership::{DeviceStanding, DeviceState, Enrolment, Role};
+use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::{DeviceId, Rng};
+
+use crate::devices::make_code;
+use crate::invites::invite;
+use crate::revoking::{is_seated, linked};
+use crate::support::{DAY_S, Membership, seconds};
+
+fn standing(world: &World, device: Dev) -> DeviceStanding {
+    world.device(device).membership().standing()
+}
+
+fn state_of(world: &World, viewer: Dev, id: DeviceId) -> Option<DeviceState> {
+    world
+        .device(viewer)
+        .membership()
+        .devices()
+        .into_iter()
+        .find(|info| info.device == id)
+        .map(|info| info.state)
+}
+
+fn let_time_pass(world: &mut World, span_s: i64) {
+    world.places().into_iter().for_each(|place| world.jump_clock(place, span_s, seconds(0)));
+    world.run_for(seconds(10));
+}
+
+#[test]
+fn a_code_works_once_and_shows_as_unused_until_then() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let (group, laptop) = (world.group_of(ann, &[bob]), linked(&mut world, ann));
+    invite(&mut world, ann, group, Role::Viewer);
+    let code = make_code(&mut world, ann);
+    world.run_for(seconds(2));
+    assert_eq!(state_of(&world, laptop, code.id()), Some(DeviceState::UnusedCode));
+
+    let phone = world.add_device(Enrolment::Link(code.clone()));
+    world.assert_members(group, &[ann, laptop, phone, bob]);
+    assert_ne!(world.device_id(phone), code.id());
+    let second = world.add_device(Enrolment::Link(code.clone()));
+    world.run_for(seconds(20));
+    assert_eq!(
+        [phone, second].map(|device| standing(&world, device)),
+        [DeviceStanding::Active, DeviceStanding::CodeUsed]
+    );
+    let listed =
+        [code.id(), world.device_id(phone), world.device_id(second)].map(|id| state_of(&world, laptop, id));
+    assert_eq!(listed, [None, Some(DeviceState::Active), None]);
+    let open =
+        world.act(ann, |core| core.with_membership(|membership, host| membership.invites(host, group)));
+    assert_eq!(open.len(), 1, "linking a device ends no invite link");
+    world.settle();
+    assert_eq!(world.members(group), [ann, bob, laptop, phone]);
+}
+
+#[test]
+fn of_two_devices_that_race_for_a_code_at_most_one_gets_it() {
+    let mut winners = 0;
+    for head_start in (0..1200).step_by(150) {
+        let mut world = World::new(head_start);
+        let [ann] = world.add_users();
+        let group = world.group_of(ann, &[]);
+        let code = make_code(&mut world, ann);
+        world.kill(ann);
+        let first = world.add_device(Enrolment::Link(code.clone()));
+        world.run_for(tessellate_sim::ms(head_start));
+        let rivals = [first, world.add_device(Enrolment::Link(code))];
+        world.run_for(seconds(20));
+        let active: Vec<_> =
+            rivals.into_iter().filter(|rival| standing(&world, *rival) != DeviceStanding::CodeUsed).collect();
+        assert!(active.len() <= 1);
+        world.settle();
+        assert_eq!(world.members(group), [&[ann][..], &active].concat());
+        winners += active.len();
+    }
+    assert!(winners > 0);
+}
+
+#[test]
+fn a_code_expires_by_the_relays_date_whatever_one_clock_says() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(bob, &[ann]);
+    // A linker that is a year fast makes no code last longer, and a fast relay and newcomer end none early.
+    world.jump_clock(ann, 365 * DAY_S, seconds(0));
+    world.jump_clock(relay(2), 8 * DAY_S, seconds(0));
+    let [used, unused] = [(); 2].map(|()| make_code(&mut world, ann));
+    let_time_pass(&mut world, 3000);
+    let phone = world.add_device(Enrolment::Link(used));
+    world.jump_clock(phone, 30 * DAY_S, seconds(0));
+    world.prefer_relay(phone, relay(2));
+    world.assert_members(group, &[ann, phone, bob]);
+
+    // Nor do a slow relay and newcomer revive one.
+    let_time_pass(&mut world, 700);
+    world.jump_clock(relay(2), -20 * DAY_S, seconds(0));
+    let late = world.add_device(Enrolment::Link(unused.clone()));
+    world.jump_clock(late, -DAY_S, seconds(0));
+    world.prefer_relay(late, relay(2));
+    world.run_for(seconds(30));
+    assert_eq!(standing(&world, late), DeviceStanding::CodeExpired);
+    assert_eq!(state_of(&world, ann, unused.id()), Some(DeviceState::ExpiredCode));
+
+    // One that ignores all that gets no endorsement, and no seat.
+    let thief = world.add_device(Enrolment::Link(unused));
+    world.deafen(thief);
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Directory(listing)) = &packet.message {
+            assert!(listing.endorsements.is_empty(), "a relay endorsed an expired code");
+        }
+        Fate::Deliver
+    });
+    world.run_for(seconds(20));
+    world.attempt_theft(thief, group, tessellate_sim::Theft::Knock, &mut Rng::seed_from_u64(1));
+    world.run_for(seconds(20));
+    assert!(!is_seated(&mut world, bob, group, thief));
+}
+
+#[test]
+fn a_code_can_be_cancelled() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let code = make_code(&mut world, ann);
+    let change =
+        world.act(ann, |core| core.with_membership(|groups, host| groups.revoke_device(host, code.id())));
+    world.await_outcome(ann, change.unwrap()).unwrap();
+    let late = world.add_device(Enrolment::Link(code));
+    world.run_for(seconds(20));
+    assert_eq!(standing(&world, late), DeviceStanding::CodeUsed);
+    world.settle();
+    assert_eq!(world.members(group), [ann]);
+}
+
+#[test]
+fn linking_survives_restarts_and_two_relays_down() {
+    for delay in (0..2400).step_by(300) {
+        let mut world = World::new(delay);
+        let [ann] = world.add_users();
+        let group = world.group_of(ann, &[]);
+        world.save(ann, group, "old");
+        (3..5).for_each(|seat| world.kill(relay(seat)));
+        world.run_for(seconds(6));
+        let code = make_code(&mut world, ann);
+        world.kill(ann);
+        let phone = world.add_device(Enrolment::Link(code));
+        world.run_for(tessellate_sim::ms(delay));
+        world.restart(phone);
+        world.await_key(phone, group, "old");
+        world.settle();
+    }
+}

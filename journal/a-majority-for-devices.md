@@ -1,0 +1,40 @@
+# Link codes, revocations and recovery keys on a majority's word
+
+## The problem
+
+A user's directory was an unordered set of records, read from one relay. Simulator cases showed that the relay could hide a revocation, and that a
+roster heard of one only if it took a seat away, so a revoked device seated itself in later groups. A link code was the new device's private key, and the recovery key was the user's id.
+"Once" and "first" need an order, and the directory had none.
+
+## Options
+
+Only the chosen ones were built. The others were argued through, and have no figures.
+
+| Question | Option | Outcome |
+|---|---|---|
+| Order | A Paxos log for each user | It gives all of it, but every user pays for a group, and old users need a migration. |
+| | Relays endorse a revocation while they hold nothing against it | Chosen. Three endorsements confirm it. Relays keep no new state, since the records are the votes. Two claims that cross can both fail. |
+| Lookup | Send the whole log, and check it against the witnesses' heads | The log grows by a list of packages with every join. |
+| | Three relays each send their records | Three times the bytes in every add. |
+| | The own relay sends records, and the two nearest sign a digest | Chosen. On a mismatch or after a second, all five send theirs and the device takes the union. |
+| Link code | The linker stays online and certifies the new key | `device link \| device join` and linking with nobody online would stop working. |
+| | The code is a key in the chain, which the new device revokes, sparing itself | Chosen. Rosters need no new state. Linking takes three epochs in each group in place of one. |
+| Recovery key | Any device may replace it | The thief of a device would lock its user out. |
+| | The old key revokes itself, sparing the new one and today's devices | Chosen. It is the same handover as a code's. The key's text grows by 200 characters each time. |
+| Erasing it | Overwrite the row | SQLite can, but IndexedDB keeps old values until it compacts. |
+| | Never write it | Chosen. A recovery that is cut short needs the key again. |
+
+A link's kind is kept in the three top bits of its signature, which Ed25519 leaves zero, so that stored credentials keep their bytes.
+
+## Wrong guesses
+
+- We meant to have gateways refuse revoked devices. A thief can send the same intent and commit through a session of any new user, so that stops nobody.
+  Committers now look up a device that asks for a seat, and a link's maker looks up those who joined by it.
+- Carrying revocations one intent at a time loses some. If A revoked B after B had revoked C, a roster that takes A's first refuses B's. A device now signs such a one again.
+- A founder's own directory can be stale, or kept so by its relay. A founder with other devices now seats none in epoch 0.
+- A replacement that was abandoned would have blocked every later one. A new attempt names those that it supersedes.
+
+## What is left
+
+Acceptors do not read directories, so changed code with an invite link can still join under a revoked device's user until the link's maker is online.
+If a device gathers three endorsements for a new recovery key, is cut off before publishing them, and the user replaces the key elsewhere, both new keys end up void.
