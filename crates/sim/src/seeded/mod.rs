@@ -3,6 +3,7 @@
 mod faults;
 mod mischief;
 mod plan;
+mod theft;
 mod work;
 
 use std::time::Duration;
@@ -14,6 +15,7 @@ use tessellate_wire::Rng;
 use self::faults::{Fault, Faults};
 use self::mischief::Mischief;
 pub use self::plan::Plan;
+use self::theft::Thief;
 use self::work::Work;
 use crate::{Setup, Skips, World, ms};
 
@@ -34,6 +36,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let plan = Plan::of(seed);
     let mut world = build_world(&plan, seed, is_tracing, rng);
     let mut work = Work::begin(&plan, &mut world);
+    let mut thief = Thief::begin(seed, work.founder, &mut world);
     let mut mischief = Mischief::begin(seed, work.founder, work.groups[0], &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
     let longest_gap_ms = pick(rng, &[30, 150, 400]);
@@ -44,6 +47,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
         faults.step(&mut world, rng);
         work.step(&mut world, rng);
         mischief.step(&mut world);
+        thief.iter_mut().for_each(|thief| thief.step(&mut world));
         world.run_for(ms(if rng.random_ratio(1, 3) { 0 } else { rng.random_range(0..longest_gap_ms) }));
     }
     world.note(format_args!("FAULT the faults end"));
