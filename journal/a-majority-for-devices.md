@@ -38,3 +38,15 @@ A link's kind is kept in the three top bits of its signature, which Ed25519 leav
 
 Acceptors do not read directories, so changed code with an invite link can still join under a revoked device's user until the link's maker is online.
 If a device gathers three endorsements for a new recovery key, is cut off before publishing them, and the user replaces the key elsewhere, both new keys end up void.
+
+## What revoking costs
+
+`cargo run -p tessellate-sim --example revoking 250 1000 3000`, in a debug build on a busy machine. The simulator gives processors no time.
+
+| Groups | Submits | Accepts | Lookups | Simulated time | Time to simulate everything |
+|---|---|---|---|---|---|
+| 250 | 252 | 250 | 1 | 0.5 s | 0.7 s |
+| 1,000 | 1,002 | 1,000 | 1 | 0.4 s | 3.5 s |
+| 3,000 | 3,002 | 3,000 | 1 | 0.5 s | 19.4 s |
+
+So the protocol is linear: two requests for each group, and no repeats while answers are prompt.
