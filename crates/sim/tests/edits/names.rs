@@ -153,11 +153,11 @@ fn a_newcomer_does_not_read_what_a_snapshot_covers_under_another_name() {
     let ([ann], group) = team(&mut world);
     tell_stories(&mut world, group, &[(0, 1, &"a".repeat(100)), (1, 1, "xyz")]);
     world.run_for(Duration::from_secs(60));
-    // A relay waits for up to half as many records again, by the group's id.
+    // A relay waits for up to half as many records again, by the group's id, and may not have counted the stories.
     let questions = meter(&mut world, move |packet| {
         matches!(message_to(packet, ann), Some(ToDevice::SnapshotWanted { .. })).into()
     });
-    (0..125).take_while(|_| questions.get() == 0).for_each(|_| write(&mut world, ann, group, 1));
+    (0..226).take_while(|_| questions.get() == 0).for_each(|_| write(&mut world, ann, group, 1));
     world.run_until("relay 0 has trimmed", |world| trimmed_at(world, relay(0), group) > 0);
     let cat = add_member(&mut world, ann, group, 1, Role::Viewer);
     assert!(paged_on_moving(&mut world, cat, group, 1) < 20);
