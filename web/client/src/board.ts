@@ -62,6 +62,11 @@ export class Board {
     return this.change('delete');
   }
 
+  /** Erases a board that was left or deleted from this device, refused edits included, and from the list. */
+  clear(): Promise<void> {
+    return this.client.tab.call('clearBoard', this.id);
+  }
+
   /** A secret for {@link Tessellate.join}. In a URL put it after the `#`, which is not sent to servers. */
   createInvite(role: Role, validForSeconds = WEEK_S): Promise<string> {
     return this.client.tab.call('createInvite', this.id, role, validForSeconds);
@@ -69,6 +74,11 @@ export class Board {
 
   invites(): Promise<Invite[]> {
     return this.client.tab.call('invites', this.id);
+  }
+
+  /** The secret of an invite that this device made, while the invite is open or waiting to be. */
+  inviteSecret(id: string): Promise<string | undefined> {
+    return this.client.tab.call('inviteSecret', this.id, id);
   }
 
   /** Those who have joined by it stay. */

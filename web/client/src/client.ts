@@ -6,13 +6,24 @@ import { TessellateError, errorOf } from './errors.js';
 import { platform } from './platform/index.js';
 import type { News, Welcome } from './protocol.js';
 import { DEFAULT_NAME, Tab } from './tab.js';
-import type { BoardId, BoardInfo, Connectivity, Device, DeviceId, Options, UserId } from './types.js';
+import type {
+  BoardId,
+  BoardInfo,
+  ChangeInfo,
+  Connectivity,
+  Device,
+  DeviceId,
+  Options,
+  UserId,
+} from './types.js';
 
 const CLOSE_WAIT_MS = 2000;
 
 export interface ClientEvents {
   /** The list of boards changed, or the members, title or invites of one. */
   boards: (boards: BoardInfo[]) => void;
+  /** A change was asked for, in any tab, or has ended. */
+  changes: (changes: ChangeInfo[]) => void;
   connectivity: (connectivity: Connectivity) => void;
   /** A board that no tab has open has new edits. */
   changed: (board: BoardId) => void;
@@ -35,6 +46,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   /** Why the device is gone, once it is. Every call then rejects with this. */
   stopped: TessellateError | undefined;
   boards: BoardInfo[];
+  /** This device's changes that are waiting, and the latest 64 that have ended. Oldest first. */
+  changes: ChangeInfo[];
   connectivity: Connectivity;
 
   /** Resumes this browser's device, or sets one up. It does not wait for the network. */
@@ -69,6 +82,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     this.device = welcome.device;
     this.recoveryKey = welcome.recoveryKey;
     this.boards = welcome.boards;
+    this.changes = welcome.changes;
     this.connectivity = welcome.connectivity;
   }
 
@@ -84,6 +98,11 @@ export class Tessellate extends ObservableV2<ClientEvents> {
 
   board(id: BoardId): Board {
     return new Board(this, id);
+  }
+
+  /** Drops a change that has ended from {@link changes}, as when the user has seen its refusal. */
+  dismissChange(id: number): Promise<void> {
+    return this.tab.call('dismissChange', id);
   }
 
   /** Resolves once others can add this user by id, and the device has read its invitations. */
@@ -132,7 +151,12 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   }
 
   private receive(news: News): void {
-    if ('boards' in news) this.emit('boards', [(this.boards = news.boards)]);
+    if ('boards' in news) {
+      // Both are set first, so that no listener sees a change end without its effect.
+      ({ boards: this.boards, changes: this.changes } = news);
+      this.emit('boards', [this.boards]);
+      this.emit('changes', [this.changes]);
+    }
     if ('connectivity' in news) this.emit('connectivity', [(this.connectivity = news.connectivity)]);
     if (news.type === 'changed') this.emit('changed', [news.board]);
     if (news.type === 'delayed') this.emit('delayed', [news.reason]);

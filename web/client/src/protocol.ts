@@ -1,7 +1,16 @@
 // What tabs and the host say to each other. The host is the one worker that runs the device.
 
 import type { Failure } from './errors.js';
-import type { BoardId, BoardInfo, Connectivity, DeviceId, Options, SaveState, UserId } from './types.js';
+import type {
+  BoardId,
+  BoardInfo,
+  ChangeInfo,
+  Connectivity,
+  DeviceId,
+  Options,
+  SaveState,
+  UserId,
+} from './types.js';
 import type { Calls } from './worker/calls.js';
 
 /** Tabs of different releases can be open at once. */
@@ -51,6 +60,7 @@ export type ToView = { view: string } & (
 
 export interface ViewState {
   synced: boolean;
+  caughtUp: boolean;
   writable: boolean;
   saveState: SaveState;
   /** The last of the view's edits that `saveState` covers. */
@@ -75,12 +85,13 @@ export interface Welcome {
   device: DeviceId;
   recoveryKey: string | undefined;
   boards: BoardInfo[];
+  changes: ChangeInfo[];
   connectivity: Connectivity;
 }
 
 export type News =
   | Welcome
-  | { type: 'boards'; boards: BoardInfo[] }
+  | { type: 'boards'; boards: BoardInfo[]; changes: ChangeInfo[] }
   | { type: 'connectivity'; connectivity: Connectivity }
   | { type: 'changed'; board: BoardId }
   | { type: 'delayed'; reason: string }

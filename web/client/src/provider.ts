@@ -18,6 +18,7 @@ export interface ProviderEvents {
   synced: (synced: boolean) => void;
   /** The same as `synced`, under its other usual name. */
   sync: (synced: boolean) => void;
+  'caught-up': (caughtUp: boolean) => void;
   'save-state': (state: SaveState) => void;
   'cut-off': (cutOff: boolean) => void;
   access: (access: Access) => void;
@@ -34,6 +35,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   status: Status = 'disconnected';
   /** The document has everything that a majority of relays held when the device connected. */
   synced = false;
+  /** The document has everything that the device's own relay held. Unlike `synced`, it needs no majority. */
+  caughtUp = false;
   /** `saved` covers the edits of all this device's tabs. */
   saveState: SaveState = 'saving';
   /** No relay in reach has a majority. Edits go on, but a removal could go unheard. */
@@ -234,10 +237,11 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   /** Brings every public property up to date before telling listeners of any. */
   private readonly refresh = () => {
-    const { status, synced, saveState, cutOff, access, writable } = this;
+    const { status, synced, caughtUp, saveState, cutOff, access, writable } = this;
     const link = this.client.connectivity.state;
     this.status = !this.view ? 'disconnected' : this.state && link !== 'offline' ? 'connected' : 'connecting';
     this.synced = this.status === 'connected' && this.state?.synced === true;
+    this.caughtUp = this.status === 'connected' && this.state?.caughtUp === true;
     this.cutOff = link === 'cut-off';
     this.access = this.board.info?.access ?? 'joining';
     this.saveState = this.currentSaveState();
@@ -248,6 +252,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     if (this.access !== access) this.emit('access', [this.access]);
     if (this.writable !== writable) this.emit('writable', [this.writable]);
     if (this.saveState !== saveState) this.emit('save-state', [this.saveState]);
+    if (this.caughtUp !== caughtUp) this.emit('caught-up', [this.caughtUp]);
     if (this.synced !== synced) {
       this.emit('synced', [this.synced]);
       this.emit('sync', [this.synced]);

@@ -14,6 +14,9 @@ export const DEFAULT_NAME = 'tessellate';
 const QUESTIONS = new Set<keyof Calls>([
   'members',
   'invites',
+  'inviteSecret',
+  'dismissChange',
+  'clearBoard',
   'devices',
   'published',
   'attachment',

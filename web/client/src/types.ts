@@ -66,6 +66,31 @@ export interface Invite {
   expiresAt: number;
 }
 
+/** The call that started a change. `unknown` was asked of a release that kept no description. */
+export type Asked =
+  | { type: 'createBoard' | 'join' | 'rotateKeys' | 'leave' | 'delete' | 'unknown' }
+  | { type: 'add'; users: UserId[]; role: Role }
+  | { type: 'remove'; user: UserId }
+  | { type: 'setRole'; user: UserId; role: Role }
+  | { type: 'rename'; title: string }
+  | { type: 'createInvite'; invite: string; role: Role; validForSeconds: number }
+  | { type: 'revokeInvite'; invite: string }
+  | { type: 'revokeDevice'; device: DeviceId };
+
+export interface ChangeInfo {
+  /** Stays the same across reloads. Later changes have higher ids. */
+  id: number;
+  /** Missing for a change to the user's devices. */
+  board?: BoardId;
+  asked: Asked;
+  /** In milliseconds, as for `Date`. */
+  askedAt: number;
+  state: 'waiting' | 'committed' | 'refused';
+  refusal?: string;
+  /** The invites that stopped working because of it. */
+  endedInvites: string[];
+}
+
 export interface Device {
   id: DeviceId;
   current: boolean;

@@ -33,6 +33,7 @@ impl Core {
         let status = self.device.board_status(group);
         to_js(&views::BoardStatus {
             synced: status.is_synced,
+            caught_up: status.is_caught_up,
             unsaved: status.unsaved + status.unsaved_attachments,
             writable: self.device.check_writable(group).is_ok(),
         })

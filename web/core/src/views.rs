@@ -82,8 +82,10 @@ struct Relay {
 }
 
 #[derive(Serialize)]
+#[serde(rename_all = "camelCase")]
 pub struct BoardStatus {
     pub synced: bool,
+    pub caught_up: bool,
     pub unsaved: usize,
     pub writable: bool,
 }

@@ -11,6 +11,7 @@ export type Calls = ReturnType<typeof makeCalls>;
 export function makeCalls(
   driver: Driver,
   openBoard: (id: BoardId) => OpenBoard,
+  dropBoard: (id: BoardId) => void,
   tellAll: (news: News) => void,
 ) {
   const stored = async <T>(call: (core: Core) => T) => {
@@ -47,6 +48,14 @@ export function makeCalls(
       driver.outcome(driver.act((core) => core.change(board, change))),
     createInvite: (board: BoardId, role: Role, validForS: number) =>
       committed((core) => core.createInvite(board, role, validForS)),
+    inviteSecret: (board: BoardId, id: string) => driver.act((core) => core.inviteSecret(board, id)),
+    dismissChange: (id: number) => stored((core) => core.dismissChange(id)),
+    clearBoard: (board: BoardId) =>
+      stored((core) => {
+        core.clearGroup(board);
+        dropBoard(board);
+        driver.disk.dropLateEdits(board);
+      }),
     exportBoard: (board: BoardId) => openBoard(board).export(),
 
     addAttachment: (board: BoardId, content: Uint8Array) =>

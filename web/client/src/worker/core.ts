@@ -45,6 +45,7 @@ export type CoreEvent =
 
 export interface BoardStatus {
   synced: boolean;
+  caughtUp: boolean;
   unsaved: number;
   writable: boolean;
 }

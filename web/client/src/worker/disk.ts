@@ -17,6 +17,7 @@ export interface Database {
   readLateEdits(): Promise<LateEdit[]>;
   /** Writes all or nothing, and resolves once that is durable. */
   commit(writes: Write[], late: LateEdit[]): Promise<void>;
+  replaceLateEdits(late: LateEdit[]): Promise<void>;
   erase(): Promise<void>;
 }
 
@@ -31,7 +32,7 @@ export class Disk {
 
   constructor(
     private readonly database: Database,
-    private readonly late: LateEdit[],
+    private late: LateEdit[],
   ) {}
 
   write(writes: Write[]): void {
@@ -47,6 +48,15 @@ export class Disk {
     this.late.push({ board, update });
     this.unwrittenLate.push({ board, update });
     this.plan();
+  }
+
+  dropLateEdits(board: BoardId): void {
+    if (this.lateEdits(board).length === 0) return;
+    this.late = this.late.filter((edit) => edit.board !== board);
+    this.last = this.last.then(() => {
+      this.unwrittenLate = [];
+      return this.database.replaceLateEdits(this.late);
+    });
   }
 
   /** Resolves once everything written so far is durable. After one failure nothing more is written. */

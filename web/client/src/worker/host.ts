@@ -3,7 +3,7 @@
 import { failureOf, messageOf, storageCleared } from '../errors.js';
 import { OTHER_RELEASE, PROTOCOL_VERSION, names } from '../protocol.js';
 import type { FromView, Hello, News, Request, Start, Term, ToEveryone, ToHost, ToTab } from '../protocol.js';
-import type { BoardId, BoardInfo, Connectivity } from '../types.js';
+import type { BoardId, BoardInfo, ChangeInfo, Connectivity } from '../types.js';
 import { type Calls, makeCalls } from './calls.js';
 import { Core, type CoreEvent, rethrowTrap } from './core.js';
 import { type Database, Disk } from './disk.js';
@@ -46,6 +46,7 @@ export class Host {
     this.calls = makeCalls(
       this.driver,
       (id) => this.openBoard(id),
+      (id) => this.dropBoard(id),
       (news) => this.tellAll(news),
     );
   }
@@ -77,7 +78,7 @@ export class Host {
       user: this.core.user(),
       device: this.core.device(),
       recoveryKey: this.core.unkeptRecoveryKey(),
-      boards: this.core.groups() as BoardInfo[],
+      ...this.lists(),
       connectivity: this.core.connectivity() as Connectivity,
     });
   }
@@ -129,6 +130,17 @@ export class Host {
     return board;
   }
 
+  /** The core has closed the board. Its views start again, and find it empty. */
+  private dropBoard(id: BoardId): void {
+    const board = this.boards.get(id);
+    this.boards.delete(id);
+    for (const tab of this.tabs.values()) {
+      for (const [view, viewed] of tab.views) {
+        if (viewed === board && tab.views.delete(view)) tab.tell({ type: 'reset', view });
+      }
+    }
+  }
+
   private closeView(tab: Guest, view: string): void {
     const board = tab.views.get(view);
     tab.views.delete(view);
@@ -155,9 +167,12 @@ export class Host {
         this.boards.get(event.board)?.handleEvent(event);
       }
     }
-    if (this.core.haveGroupsChanged())
-      this.tellAll({ type: 'boards', boards: this.core.groups() as BoardInfo[] });
+    if (this.core.haveGroupsChanged()) this.tellAll({ type: 'boards', ...this.lists() });
     for (const board of this.boards.values()) board.endTurn();
+  }
+
+  private lists() {
+    return { boards: this.core.groups() as BoardInfo[], changes: this.core.changes() as ChangeInfo[] };
   }
 
   private tellAll(news: News): void {

@@ -86,6 +86,10 @@ export class IndexedDb implements Database {
     this.hasRows = true;
   }
 
+  async replaceLateEdits(edits: LateEdit[]): Promise<void> {
+    await this.transact((_rows, late) => [late.clear(), ...edits.map((edit) => late.add(edit))]);
+  }
+
   async erase(): Promise<void> {
     await this.transact((rows, late) => [rows.clear(), late.clear()]);
   }

@@ -199,9 +199,15 @@ export class OpenBoard {
 
   private stateOf(
     { taken, stored, told, isRefused }: View,
-    { synced, writable, unsaved }: BoardStatus,
+    { synced, caughtUp, writable, unsaved }: BoardStatus,
   ): ViewState {
-    const state = (saveState: SaveState, through: number) => ({ synced, writable, saveState, through });
+    const state = (saveState: SaveState, through: number) => ({
+      synced,
+      caughtUp,
+      writable,
+      saveState,
+      through,
+    });
     if (isRefused || (this.hasRefused && !writable)) return state('refused', stored);
     if (unsaved === 0) return state('saved', taken);
     // A page that is ahead of the disk knows that it is saving, and every message costs its main thread.
