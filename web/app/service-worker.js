@@ -1,12 +1,15 @@
-// Lets the app load with no network. The server's copy wins whenever the server answers.
-/* global FILES, self, caches, fetch */
+// Lets the app load when the network is down, or takes requests and never answers.
+/* global FILES, self, caches, fetch, setTimeout */
 
 const CACHE = 'tessellate-app';
+/** These change under the same name, so the server's copy wins if it comes in time. */
+const CHANGING = ['/', '/federation.toml'];
+const PATIENCE_MS = 1000;
 
 self.addEventListener('install', (event) => {
   const refill = async () => {
     const cache = await caches.open(CACHE);
-    const wanted = ['/', '/federation.toml', ...FILES];
+    const wanted = [...CHANGING, ...FILES];
     await cache.addAll(wanted);
     for (const request of await cache.keys()) {
       if (!wanted.some((path) => request.url === self.origin + path)) await cache.delete(request);
@@ -22,18 +25,19 @@ self.addEventListener('fetch', (event) => {
   const { request } = event;
   if (request.method !== 'GET' || !request.url.startsWith(`${self.origin}/`)) return;
   // An invite is in the fragment, which must not be stored.
-  const key = request.mode === 'navigate' ? '/' : request;
+  const path = request.mode === 'navigate' ? '/' : request.url.slice(self.origin.length);
   const answer = async () => {
     const cache = await caches.open(CACHE);
-    try {
-      const response = await fetch(request);
-      if (response.ok && key !== '/') event.waitUntil(cache.put(key, response.clone()));
+    const kept = await cache.match(path, { ignoreVary: true });
+    if (kept && !CHANGING.includes(path)) return kept;
+    const fetched = fetch(request).then(async (response) => {
+      // The kept page stays that of the kept scripts. Either way this waits for the whole body.
+      if (response.ok) await (path === '/' ? response.clone().blob() : cache.put(path, response.clone()));
       return response;
-    } catch (error) {
-      const kept = await cache.match(key, { ignoreVary: true });
-      if (kept) return kept;
-      throw error;
-    }
+    });
+    if (!kept) return fetched;
+    const fresh = fetched.then((response) => (response.status < 400 ? response : kept)).catch(() => kept);
+    return Promise.race([fresh, new Promise((resolve) => setTimeout(resolve, PATIENCE_MS, kept))]);
   };
   event.respondWith(answer());
 });

@@ -2,52 +2,66 @@ import { Suspense, lazy, useEffect, useState } from 'react';
 import type { Tessellate } from 'tessellate-sync';
 
 import { Home } from './Home';
-import { useHash } from './hooks';
-import { Notice, Problem } from './parts';
-import { Relays } from './Relays';
-import { type Session, messageOf } from './session';
+import { useHash, useLive } from './hooks';
+import { Join } from './Join';
+import { Notice } from './parts';
+import { RecoveryKey } from './RecoveryKey';
+import type { Session } from './session';
 import { Welcome } from './Welcome';
+import { explain } from './words';
 
-const BoardPage = lazy(() => import('./board/BoardPage'));
+const BoardPage = lazy(() =>
+  import('./board/BoardPage').catch((error: unknown) => ({ default: () => <Failure error={error} /> })),
+);
 
 export function App({ federation, resumed }: { federation: string; resumed: Session | undefined }) {
   const [session, setSession] = useState(resumed);
   const [, screen, argument = ''] = useHash().split('/');
-  if (!session) return <Welcome federation={federation} isInvited={screen === 'join'} onStart={setSession} />;
+  const stopped = useStopped(session?.client);
+  if (!session || stopped) {
+    const wasCleared = !!stopped && stopped.code !== 'signed-out';
+    return (
+      <Welcome
+        federation={federation}
+        isInvited={screen === 'join'}
+        wasCleared={wasCleared}
+        onStart={setSession}
+      />
+    );
+  }
+  const { client } = session;
+  if (client.recoveryKey) return <RecoveryKey client={client} onKept={() => setSession({ ...session })} />;
   return (
     <>
       {screen === 'join' ? (
-        <Join key={argument} client={session.client} invite={argument} />
+        <Join key={argument} client={client} invite={argument} />
       ) : screen === 'board' ? (
-        <Suspense>
+        <Suspense fallback={<p className="blank">Loading the board…</p>}>
           <BoardPage key={argument} session={session} id={argument} />
         </Suspense>
       ) : (
         <Home session={session} />
       )}
-      <Trouble client={session.client} />
+      <Trouble client={client} />
     </>
   );
 }
 
-function Join({ client, invite }: { client: Tessellate; invite: string }) {
-  const [error, setError] = useState('');
-  useEffect(() => {
-    let isShown = true;
-    // Replacing the address keeps the secret out of the history.
-    const enter = (board: string) => isShown && location.replace(`#/board/${board}`);
-    const joined = client.boards.find(({ id, access }) => invite.startsWith(id) && access === 'member');
-    if (joined) enter(joined.id);
-    else client.join(invite).then(enter, (error: unknown) => setError(messageOf(error)));
-    return () => void (isShown = false);
-  }, [client, invite]);
+export function Failure({ error }: { error: unknown }) {
   return (
-    <Notice title={error ? 'This link does not work' : 'Joining the board…'}>
-      <Problem>{error}</Problem>
-      {error ? <p>Ask whoever sent it for a new one.</p> : <Relays client={client} />}
-      <a href="#/">Your boards</a>
+    <Notice title="Tessellate could not start">
+      <p>{explain(error)}</p>
+      <button className="primary" onClick={() => location.reload()}>
+        Reload
+      </button>
     </Notice>
   );
+}
+
+const NO_CLIENT = { on() {}, off() {} };
+
+function useStopped(client: Tessellate | undefined) {
+  return useLive(client ?? NO_CLIENT, 'stopped', () => client?.stopped);
 }
 
 function Trouble({ client }: { client: Tessellate }) {
@@ -55,7 +69,7 @@ function Trouble({ client }: { client: Tessellate }) {
   useEffect(() => {
     let timer: number;
     const show = (trouble: string | Error) => {
-      setMessage(messageOf(trouble));
+      setMessage(explain(trouble));
       clearTimeout(timer);
       timer = window.setTimeout(() => setMessage(''), 5000);
     };

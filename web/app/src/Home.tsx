@@ -1,21 +1,25 @@
-import { type SubmitEvent, useCallback, useEffect, useState } from 'react';
+import { type SubmitEvent, useEffect, useState } from 'react';
 import type { BoardInfo, Tessellate } from 'tessellate-sync';
 
+import { Changes, useWaiting } from './Changes';
 import { colourOf } from './colours';
-import { useAction, useAnswer, useBoards } from './hooks';
-import { Avatar, Confirm, Copyable, Dialog, Logo, Problem } from './parts';
+import { Devices } from './Devices';
+import { useAction, useBoards } from './hooks';
+import { Avatar, Confirm, Logo, Problem } from './parts';
 import { Relays } from './Relays';
 import type { Session } from './session';
+import { ROLES, titleOf } from './words';
 
 const STANDING = {
-  joining: 'Waiting for the keys',
+  creating: 'Only on this device so far',
+  joining: 'Waiting to be let in',
   removed: 'No longer a member',
   deleted: 'Deleted',
   forked: 'Stopped',
 };
-const ROLES = { admin: 'Admin', editor: 'Can edit', viewer: 'Can view' };
 
-export function Home({ session: { client, name } }: { session: Session }) {
+export function Home({ session }: { session: Session }) {
+  const { client, name } = session;
   const boards = useBoards(client).toSorted(
     (a, b) => Number(!a.role) - Number(!b.role) || a.title.localeCompare(b.title),
   );
@@ -26,7 +30,11 @@ export function Home({ session: { client, name } }: { session: Session }) {
 
   const create = (event: SubmitEvent) => {
     event.preventDefault();
-    run(async () => (location.hash = `#/board/${await client.createBoard(title.trim())}`));
+    run(async () => {
+      location.hash = `#/board/${await client.createBoard(title.trim())}`;
+      // Until this page has gone, one more Enter would make a second board.
+      await new Promise((resolve) => addEventListener('hashchange', resolve, { once: true }));
+    });
   };
 
   return (
@@ -35,8 +43,8 @@ export function Home({ session: { client, name } }: { session: Session }) {
         <Logo />
         <strong className="grow">Tessellate</strong>
         <Relays client={client} />
-        <button className="quiet row" onClick={() => setShowsDevices(true)} aria-label="Your devices">
-          <Avatar user={client.user} name={name} /> {name}
+        <button className="quiet row account" onClick={() => setShowsDevices(true)} aria-label="Your devices">
+          <Avatar user={client.user} name={name} /> <span>{name}</span>
         </button>
       </header>
       <main className="home">
@@ -54,64 +62,39 @@ export function Home({ session: { client, name } }: { session: Session }) {
           </form>
         </div>
         <Problem>{error}</Problem>
+        <Changes client={client} about={({ board }) => !showsDevices || !!board} />
         {boards.length === 0 && <p className="empty">No boards yet. Make one, or open an invite link.</p>}
         <div className="boards">
           {boards.map((board) => (
-            <a key={board.id} href={`#/board/${board.id}`} className={board.role ? '' : 'former'}>
-              <span className="cover" style={{ backgroundColor: colourOf(board.id) }} />
-              <strong>{board.title || 'Untitled board'}</strong>
-              <small>{standingOf(board)}</small>
-            </a>
+            <Card key={board.id} client={client} board={board} />
           ))}
         </div>
       </main>
-      {showsDevices && <Devices client={client} onClose={() => setShowsDevices(false)} />}
+      {showsDevices && <Devices session={session} onClose={() => setShowsDevices(false)} />}
     </>
   );
 }
 
-function standingOf({ access, role, leaving }: BoardInfo): string {
-  if (leaving) return 'Leaving once another member is online';
-  if (access === 'creating') return 'Only on this device so far';
-  return access === 'member' ? ROLES[role ?? 'viewer'] : STANDING[access];
-}
-
-function Devices({ client, onClose }: { client: Tessellate; onClose: () => void }) {
-  const { run, isWaiting, error } = useAction();
-  const [code, setCode] = useState('');
-  const [revoked, setRevoked] = useState<string[]>([]);
-  const devices = useAnswer(
-    client,
-    useCallback(() => client.devices(), [client]),
-  );
-  const revoke = (id: string) => run(() => client.revokeDevice(id).then(() => setRevoked([...revoked, id])));
+function Card({ client, board }: { client: Tessellate; board: BoardInfo }) {
+  const { id, access, role, leaving } = board;
+  const isDeleting = useWaiting(client, id).some(({ type }) => type === 'delete');
+  const { run, error } = useAction();
+  const standing = access === 'member' ? ROLES[role ?? 'viewer'] : STANDING[access];
   return (
-    <Dialog title="Your devices" onClose={onClose}>
-      <ul>
-        {devices
-          .filter((device) => !device.revoked && !revoked.includes(device.id))
-          .map(({ id, current }) => (
-            <li key={id}>
-              <span className="grow">
-                {current ? 'This browser' : 'Another device'} <code>{id.slice(0, 8)}</code>
-              </span>
-              {!current && (
-                <Confirm label="Revoke" question="Revoke for good?" onConfirm={() => revoke(id)} />
-              )}
-            </li>
-          ))}
-      </ul>
-      {code ? (
-        <>
-          <p>On the new device choose “I already use Tessellate elsewhere” and paste this. Keep it secret.</p>
-          <Copyable label="Device code" text={code} />
-        </>
-      ) : (
-        <button disabled={isWaiting} onClick={() => run(() => client.linkDevice().then(setCode))}>
-          Add a device
-        </button>
+    <article className={role ? '' : 'former'}>
+      <a href={`#/board/${id}`}>
+        <span className="cover" style={{ backgroundColor: colourOf(id) }} />
+        <strong>{titleOf(board)}</strong>
+        <small>{leaving ? 'Not left yet' : isDeleting ? 'Not deleted yet' : standing}</small>
+      </a>
+      {(access === 'removed' || access === 'deleted') && (
+        <Confirm
+          label="Clear"
+          question="Erase this copy?"
+          onConfirm={() => run(() => client.board(id).clear())}
+        />
       )}
       <Problem>{error}</Problem>
-    </Dialog>
+    </article>
   );
 }

@@ -1,8 +1,9 @@
 import type { Tessellate } from 'tessellate-sync';
 
-import { useLive } from './hooks';
+import { useConnection, useLive } from './hooks';
 
 const MEANING = {
+  connecting: 'Looking for the nearest relay.',
   online: 'An edit is saved once two relays have it. Changing members takes three.',
   'cut-off':
     'Fewer than three relays are in reach. Edits go on, but members cannot be changed, and a removal could go unheard.',
@@ -10,15 +11,22 @@ const MEANING = {
 };
 
 export function Relays({ client }: { client: Tessellate }) {
-  const { state, relays } = useLive(client, 'connectivity', () => client.connectivity);
+  const { relays } = useLive(client, 'connectivity', () => client.connectivity);
+  const state = useConnection(client);
   const count = `${relays.filter(({ reachable }) => reachable).length} of ${relays.length} relays`;
+  const summary = {
+    online: count,
+    connecting: 'Connecting…',
+    'cut-off': `Cut off: ${count}`,
+    offline: 'Offline',
+  }[state];
   return (
     <>
-      <button className={`quiet relays ${state}`} popoverTarget="relays">
+      <button className={`quiet relays ${state}`} popoverTarget="relays" aria-label={summary}>
         {relays.map(({ name, reachable }) => (
           <i key={name} className={reachable ? 'dot up' : 'dot'} />
         ))}
-        <span>{{ online: count, 'cut-off': `Cut off: ${count}`, offline: 'Offline' }[state]}</span>
+        <span>{summary}</span>
       </button>
       <div id="relays" popover="auto" className={state}>
         <ul>

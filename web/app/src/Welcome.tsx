@@ -1,46 +1,36 @@
 import { type SubmitEvent, useState } from 'react';
 
 import { useAction } from './hooks';
-import { Copyable, Notice, Problem } from './parts';
+import { Notice, Problem } from './parts';
 import { type Session, startSession } from './session';
 
 interface Props {
   federation: string;
   isInvited: boolean;
+  /** The browser erased the device while the app was open. */
+  wasCleared: boolean;
   onStart: (session: Session) => void;
 }
 
-export function Welcome({ federation, isInvited, onStart }: Props) {
+export function Welcome({ federation, isInvited, wasCleared, onStart }: Props) {
   const [name, setName] = useState('');
-  const [secret, setSecret] = useState<string>();
-  const [made, setMade] = useState<Session>();
+  const [secret, setSecret] = useState(wasCleared ? '' : undefined);
   const { run, isWaiting, error } = useAction();
 
   const submit = (event: SubmitEvent) => {
     event.preventDefault();
-    run(async () => {
-      const session = await startSession(federation, name.trim(), secret?.trim());
-      (session.client.recoveryKey ? setMade : onStart)(session);
-    });
+    run(() => startSession(federation, name.trim(), secret?.trim()).then(onStart));
   };
 
-  if (made?.client.recoveryKey) {
-    return (
-      <Notice key="recovery" title="Keep your recovery key">
-        <p>
-          Only this browser can open your boards. If its data is ever cleared, this key gets them back. It is
-          shown once.
-        </p>
-        <Copyable label="Recovery key" text={made.client.recoveryKey} />
-        <button className="primary" autoFocus onClick={() => onStart(made)}>
-          Continue
-        </button>
-      </Notice>
-    );
-  }
   return (
     <Notice title={isInvited ? 'You are invited to a board' : 'Welcome to Tessellate'}>
       <p>Whiteboards that only their members can read, kept by five independent relays.</p>
+      {wasCleared && (
+        <Problem>
+          This browser’s data was cleared. Get your boards back with your recovery key, or with a code from
+          another of your devices.
+        </Problem>
+      )}
       <form onSubmit={submit}>
         <label>
           Your name

@@ -1,7 +1,10 @@
-import { useCallback, useEffect, useState, useSyncExternalStore } from 'react';
-import type { Tessellate } from 'tessellate-sync';
+import { useCallback, useEffect, useRef, useState, useSyncExternalStore } from 'react';
+import type { Connectivity, Tessellate } from 'tessellate-sync';
 
-import { messageOf } from './session';
+import { explain } from './words';
+
+/** Starting up and changing relay both take a moment, which is not worth telling. */
+export const BLIP_MS = 1500;
 
 interface Emitter<Name> {
   on(name: Name, listener: () => void): unknown;
@@ -28,28 +31,56 @@ export function useBoards(client: Tessellate) {
   return useLive(client, 'boards', () => client.boards);
 }
 
-/** Asks the device again whenever a board's membership changes. `ask` must be stable. */
-export function useAnswer<T>(client: Tessellate, ask: () => Promise<T[]>): T[] {
-  const boards = useBoards(client);
-  const [answer, setAnswer] = useState<T[]>([]);
+/** The device's connection, which is `connecting` for the first moment of any trouble. */
+export function useConnection(client: Tessellate): Connectivity['state'] | 'connecting' {
+  const state = useLive(client, 'connectivity', () => client.connectivity.state);
+  const hasLasted = useLasting(state !== 'online', BLIP_MS);
+  return state === 'online' || hasLasted ? state : 'connecting';
+}
+
+/** Asks the device again at each such event. `ask` must be stable. */
+export function useAnswer<T>(client: Tessellate, event: 'boards', ask: () => Promise<T>): T | undefined {
+  const [answer, setAnswer] = useState<T>();
   useEffect(() => {
-    ask().then(setAnswer, console.warn);
-  }, [ask, boards]);
+    const update = () => void ask().then(setAnswer, console.warn);
+    update();
+    client.on(event, update);
+    return () => client.off(event, update);
+  }, [client, event, ask]);
   return answer;
 }
 
-/** Runs what the user asked for, and remembers whether it is still waiting or why it failed. */
+/** True while `flag` is, and for `ms` afterwards. */
+export function useLingering(flag: boolean, ms: number, wasJustTrue = false): boolean {
+  const [lingers, setLingers] = useState(wasJustTrue);
+  if (flag && !lingers) setLingers(true);
+  useEffect(() => {
+    if (flag) return;
+    const timer = setTimeout(() => setLingers(false), ms);
+    return () => clearTimeout(timer);
+  }, [flag, ms]);
+  return flag || lingers;
+}
+
+/** True once `flag` has been true for `ms`. */
+export function useLasting(flag: boolean, ms: number): boolean {
+  return !useLingering(!flag, ms, true);
+}
+
+/** Runs one thing at a time for the user, and remembers whether it is still running or why it failed. */
 export function useAction() {
-  const [waiting, setWaiting] = useState(0);
+  const isRunning = useRef(false);
+  const [isWaiting, setWaiting] = useState(false);
   const [error, setError] = useState('');
   const run = useCallback((action: () => Promise<unknown>) => {
-    setWaiting((count) => count + 1);
+    if (isRunning.current) return;
+    setWaiting((isRunning.current = true));
     setError('');
     action()
-      .catch((error: unknown) => setError(messageOf(error)))
-      .finally(() => setWaiting((count) => count - 1));
+      .catch((error: unknown) => setError(explain(error)))
+      .finally(() => setWaiting((isRunning.current = false)));
   }, []);
-  return { run, isWaiting: waiting > 0, error };
+  return { run, isWaiting, error };
 }
 
 export function useHash(): string {

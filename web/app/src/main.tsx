@@ -3,9 +3,9 @@ import './styles.css';
 import { StrictMode } from 'react';
 import { createRoot } from 'react-dom/client';
 
-import { App } from './App';
-import { Notice } from './parts';
-import { messageOf, resumeSession } from './session';
+import { App, Failure } from './App';
+import { ignoreDoubleClicks } from './parts';
+import { resumeSession } from './session';
 
 declare global {
   interface Window {
@@ -15,6 +15,7 @@ declare global {
 
 window.EXCALIDRAW_ASSET_PATH = '/';
 if (isSecureContext) navigator.serviceWorker.register('/service-worker.js').catch(console.warn);
+ignoreDoubleClicks();
 
 const root = createRoot(document.getElementById('root') as HTMLElement);
 try {
@@ -28,5 +29,5 @@ try {
     </StrictMode>,
   );
 } catch (error) {
-  root.render(<Notice title="Tessellate could not start">{messageOf(error)}</Notice>);
+  root.render(<Failure error={error} />);
 }

@@ -1,8 +1,14 @@
 // Small pieces that several screens use.
 
-import { type ReactNode, useEffect, useRef, useState } from 'react';
+import { type MouseEvent, type ReactNode, useEffect, useRef, useState } from 'react';
+import type { Role } from 'tessellate-sync';
 
 import { colourOf } from './colours';
+import { useLasting } from './hooks';
+import { ROLES } from './words';
+
+const READING_MS = 500;
+const COPIED_MS = 2000;
 
 export function Logo() {
   return <img className="logo" src="/logo.svg" alt="" />;
@@ -47,8 +53,14 @@ export function Dialog({
 }) {
   const dialog = useRef<HTMLDialogElement>(null);
   useEffect(() => dialog.current?.showModal(), []);
+  const closeIfOutside = ({ target, currentTarget, clientX: x, clientY: y, detail }: MouseEvent) => {
+    const { left, right, top, bottom } = currentTarget.getBoundingClientRect();
+    // The second half of a double click that opened the dialog lands outside it.
+    if (target === currentTarget && detail === 1 && (x < left || x > right || y < top || y > bottom))
+      onClose();
+  };
   return (
-    <dialog ref={dialog} onClose={onClose} closedby="any" aria-label={title}>
+    <dialog ref={dialog} onClose={onClose} onMouseDown={closeIfOutside} aria-label={title}>
       <header>
         <h2>{title}</h2>
         <button className="quiet" onClick={onClose} aria-label="Close">
@@ -61,8 +73,6 @@ export function Dialog({
 }
 
 export function Copyable({ label, text }: { label: string; text: string }) {
-  const [copied, setCopied] = useState('');
-  const copy = () => void navigator.clipboard.writeText(text).then(() => setCopied(text), console.warn);
   return (
     <div className="row">
       <input
@@ -72,12 +82,45 @@ export function Copyable({ label, text }: { label: string; text: string }) {
         value={text}
         onFocus={(event) => event.target.select()}
       />
-      <button onClick={copy}>{copied === text ? 'Copied' : 'Copy'}</button>
+      <CopyButton text={text} />
     </div>
   );
 }
 
-/** Asks a second time, in place. */
+export function CopyButton({ text }: { text: string }) {
+  const [copied, setCopied] = useState('');
+  const copy = () =>
+    void navigator.clipboard.writeText(text).then(
+      () => {
+        setCopied(text);
+        setTimeout(setCopied, COPIED_MS, '');
+      },
+      () => prompt('The browser did not allow copying. Copy it from here:', text),
+    );
+  return <button onClick={copy}>{copied === text ? 'Copied' : 'Copy'}</button>;
+}
+
+export function RolePicker({
+  label,
+  role,
+  onPick,
+}: {
+  label: string;
+  role: Role;
+  onPick: (role: Role) => void;
+}) {
+  return (
+    <select aria-label={label} value={role} onChange={(event) => onPick(event.target.value as Role)}>
+      {Object.entries(ROLES).map(([value, text]) => (
+        <option key={value} value={value}>
+          {text}
+        </option>
+      ))}
+    </select>
+  );
+}
+
+/** Asks a second time, in place, and takes no answer before the question can have been read. */
 export function Confirm({
   label,
   question,
@@ -88,13 +131,31 @@ export function Confirm({
   onConfirm: () => void;
 }) {
   const [isAsking, setAsking] = useState(false);
+  const isRead = useLasting(isAsking, READING_MS);
   const click = () => {
-    if (isAsking) onConfirm();
-    setAsking(!isAsking);
+    if (isRead) onConfirm();
+    setAsking(!isRead);
   };
   return (
-    <button className={isAsking ? 'danger' : 'quiet'} onClick={click} onBlur={() => setAsking(false)}>
+    <button
+      className={isAsking ? 'danger' : 'quiet'}
+      aria-disabled={isAsking && !isRead}
+      onClick={click}
+      onBlur={() => setAsking(false)}
+    >
       {isAsking ? question : label}
     </button>
   );
+}
+
+/** A double click, or Enter held down, presses one of the app's buttons once, and none that takes its place. */
+export function ignoreDoubleClicks(): void {
+  const ignore = (event: Event) => {
+    if (!(event.target instanceof Element) || event.target.closest('.excalidraw')) return;
+    if (!event.target.closest('button')) return;
+    event.preventDefault();
+    event.stopPropagation();
+  };
+  addEventListener('click', (event) => event.detail > 1 && ignore(event), true);
+  addEventListener('keydown', (event) => event.repeat && event.key === 'Enter' && ignore(event), true);
 }

@@ -18,14 +18,8 @@ export async function startSession(federation: string, name: string, secret = ''
   if (secret) options[secret.includes('recovery') ? 'recoveryKey' : 'linkCode'] = secret;
   const client = await Tessellate.open(options);
   localStorage.setItem(storeName(federation), name);
-  // Otherwise the browser may clear the device's keys to make room.
-  void navigator.storage.persist();
+  client.on('stopped', () => localStorage.removeItem(storeName(federation)));
   return { client, name };
-}
-
-export function messageOf(error: unknown): string {
-  const message = error instanceof Error ? error.message : String(error);
-  return message.charAt(0).toUpperCase() + message.slice(1);
 }
 
 /** A device belongs to one federation, and each new local cluster is another. */

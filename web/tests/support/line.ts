@@ -2,7 +2,7 @@ import { once } from 'node:events';
 import { type AddressInfo, type Server, type Socket, connect, createServer } from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
 
-/** One person's connection to the local servers, which a test can slow down or cut. */
+/** One person's connection to the local servers, which a test can slow down, hang or cut. */
 export class Line {
   /** Added in each direction. */
   delayMs = 0;
@@ -10,6 +10,7 @@ export class Line {
   private readonly servers: Server[] = [];
   private readonly sockets = new Set<Socket>();
   private isCut = false;
+  private stall: { ended: Promise<void>; end: () => void } | undefined;
 
   /** Returns the text with every loopback URL replaced by one that goes through this line. */
   async reroute(text: string): Promise<string> {
@@ -24,7 +25,15 @@ export class Line {
     for (const socket of this.sockets) socket.destroy();
   }
 
+  /** Takes connections and requests, and passes nothing on until it is mended. */
+  hang(): void {
+    let end = () => {};
+    this.stall = { ended: new Promise((resolve) => (end = resolve)), end };
+  }
+
   mend(): void {
+    this.stall?.end();
+    this.stall = undefined;
     this.isCut = false;
   }
 
@@ -49,7 +58,7 @@ export class Line {
     this.sockets.add(from);
     let queue: Promise<unknown> = Promise.resolve();
     const pass = (deliver: () => unknown) => {
-      queue = Promise.all([queue, this.delayMs > 0 && sleep(this.delayMs)]).then(deliver);
+      queue = Promise.all([queue, this.stall?.ended, this.delayMs > 0 && sleep(this.delayMs)]).then(deliver);
     };
     from.on('data', (chunk) => {
       this.bytes[direction] += chunk.length;

@@ -1,11 +1,12 @@
-import { useCallback, useState } from 'react';
-import type { Board, BoardInfo, Role, Tessellate } from 'tessellate-sync';
+import { useCallback } from 'react';
+import type { Board, BoardInfo, Tessellate } from 'tessellate-sync';
 
-import { useAction, useAnswer, useLive } from '../hooks';
-import { Avatar, Confirm, Copyable, Dialog, Problem } from '../parts';
+import { Changes, ofType, useAsking, useWaiting } from '../Changes';
+import { useAnswer } from '../hooks';
+import { Avatar, Confirm, Dialog, Problem, RolePicker } from '../parts';
+import { ROLES } from '../words';
+import { Links } from './Links';
 import type { People } from './people';
-
-const ROLES = { viewer: 'Can view', editor: 'Can edit', admin: 'Admin' };
 
 interface Props {
   client: Tessellate;
@@ -16,57 +17,46 @@ interface Props {
 }
 
 export function Share({ client, board, info, people, onClose }: Props) {
-  const members = useAnswer(
-    client,
-    useCallback(() => board.members(), [board]),
-  );
-  const isOnline = useLive(client, 'connectivity', () => client.connectivity.state === 'online');
-  const { run, isWaiting, error } = useAction();
-  const [isLeaving, setLeaving] = useState(false);
+  const read = useCallback(() => board.members(), [board]);
+  const members = useAnswer(client, 'boards', read) ?? [];
+  const waiting = useWaiting(client, board.id);
+  const { ask, error } = useAsking(client);
   const isAdmin = info.role === 'admin';
+  const isEnding = waiting.some(({ type }) => type === 'leave' || type === 'delete');
   const rank = (user: string) => (user === client.user ? '' : people.nameOf(user));
-  const waitingFor = isOnline
-    ? 'Waiting for the change to be confirmed…'
-    : 'This will happen once three relays are in reach.';
-  const leave = () => {
-    setLeaving(true);
-    run(() =>
-      board
-        .leave()
-        .then(() => (location.hash = '#/'))
-        .finally(() => setLeaving(false)),
-    );
-  };
-  const remove = () => run(() => board.delete().then(() => (location.hash = '#/')));
 
   return (
     <Dialog title="Share this board" onClose={onClose}>
-      {isAdmin ? <Links client={client} board={board} run={run} /> : <p>Only admins can invite people.</p>}
+      {isAdmin ? <Links client={client} board={board} ask={ask} /> : <p>Only admins can invite people.</p>}
       <h3>Members</h3>
       <ul>
         {members
           .toSorted((a, b) => rank(a.user).localeCompare(rank(b.user)))
           .map(({ user, role }) => {
             const [name, isSelf] = [people.nameOf(user), user === client.user];
+            const nextRole = ofType(waiting, 'setRole').find((asked) => asked.user === user)?.role;
             return (
               <li key={user}>
                 <Avatar user={user} name={name} />
                 <span className="grow">
                   <bdi>{name}</bdi> {isSelf && '(you)'} <code title={user}>{user.slice(0, 8)}</code>
+                  {nextRole && nextRole !== role && <small className="waiting">Still “{ROLES[role]}”</small>}
                 </span>
-                {isAdmin && !isSelf ? (
-                  <>
+                {ofType(waiting, 'remove').some((asked) => asked.user === user) ? (
+                  <small className="waiting">Not removed yet</small>
+                ) : isAdmin && !isSelf ? (
+                  <span className="row controls">
                     <RolePicker
                       label={`Role of ${name}`}
-                      role={role}
-                      onPick={(role) => run(() => board.setRole(user, role))}
+                      role={nextRole ?? role}
+                      onPick={(role) => ask(board.setRole(user, role))}
                     />
                     <Confirm
                       label="Remove"
                       question="Really remove?"
-                      onConfirm={() => run(() => board.remove(user))}
+                      onConfirm={() => ask(board.remove(user))}
                     />
-                  </>
+                  </span>
                 ) : (
                   <small>{ROLES[role]}</small>
                 )}
@@ -75,80 +65,21 @@ export function Share({ client, board, info, people, onClose }: Props) {
           })}
       </ul>
       <Problem>{error}</Problem>
-      <footer className="row">
-        <small className="grow">
-          {isLeaving ? 'You will be out once another member is online.' : isWaiting && waitingFor}
-        </small>
-        {members.length > 1 && <Confirm label="Leave" question="Really leave?" onConfirm={leave} />}
-        {isAdmin && <Confirm label="Delete board" question="Delete for everyone?" onConfirm={remove} />}
-      </footer>
-    </Dialog>
-  );
-}
-
-function Links({
-  client,
-  board,
-  run,
-}: {
-  client: Tessellate;
-  board: Board;
-  run: (action: () => Promise<unknown>) => void;
-}) {
-  const invites = useAnswer(
-    client,
-    useCallback(() => board.invites(), [board]),
-  );
-  const [role, setRole] = useState<Role>('editor');
-  const [link, setLink] = useState('');
-  const pick = (role: Role) => {
-    setRole(role);
-    setLink('');
-  };
-  const create = async () => setLink(`${location.origin}/#/join/${await board.createInvite(role)}`);
-  const revoke = (id: string) => run(() => board.revokeInvite(id).then(() => setLink('')));
-  return (
-    <>
-      <div className="row">
-        <span className="grow">Anyone with the link</span>
-        <RolePicker label="Role for the link" role={role} onPick={pick} />
-        <button className="primary" onClick={() => run(create)}>
-          Create link
-        </button>
-      </div>
-      {link && <Copyable label="Invite link" text={link} />}
-      {link && (
-        <small>To try it yourself, open it in a private window. Tabs of this browser are all you.</small>
+      <Changes client={client} about={(change) => change.board === board.id} nameOf={people.nameOf} />
+      {!isEnding && (
+        <footer className="row">
+          {members.length > 1 && (
+            <Confirm label="Leave" question="Really leave?" onConfirm={() => ask(board.leave())} />
+          )}
+          {isAdmin && (
+            <Confirm
+              label="Delete board"
+              question="Delete for everyone?"
+              onConfirm={() => ask(board.delete())}
+            />
+          )}
+        </footer>
       )}
-      {invites.length > 0 && <h3>Open links</h3>}
-      <ul>
-        {invites.map(({ id, role, expiresAt }) => (
-          <li key={id}>
-            <span className="grow">
-              {ROLES[role]}{' '}
-              <small>
-                until{' '}
-                {new Date(expiresAt).toLocaleString(undefined, { dateStyle: 'medium', timeStyle: 'short' })}
-              </small>
-            </span>
-            <button className="quiet" onClick={() => revoke(id)}>
-              Revoke
-            </button>
-          </li>
-        ))}
-      </ul>
-    </>
-  );
-}
-
-function RolePicker({ label, role, onPick }: { label: string; role: Role; onPick: (role: Role) => void }) {
-  return (
-    <select aria-label={label} value={role} onChange={(event) => onPick(event.target.value as Role)}>
-      {Object.entries(ROLES).map(([value, text]) => (
-        <option key={value} value={value}>
-          {text}
-        </option>
-      ))}
-    </select>
+    </Dialog>
   );
 }

@@ -5,7 +5,7 @@ import * as encoding from 'lib0/encoding';
 
 import { messageOf } from '../errors.js';
 import type { FromView, ToView, ViewState } from '../protocol.js';
-import type { BoardId, SaveState, UserId } from '../types.js';
+import type { BoardId, BoardInfo, SaveState, UserId } from '../types.js';
 import { type BoardEvent, type BoardStatus, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
 
@@ -185,6 +185,9 @@ export class OpenBoard {
 
   /** A refused edit may have gone out since, or another member may have made the same change. */
   private lacksRefusedEdits(): boolean {
+    // A former member's copy is never rebuilt, so it still holds them.
+    if (!(this.driver.core.groups() as BoardInfo[]).some(({ id, role }) => id === this.id && role))
+      return true;
     try {
       return this.driver.core.newsIn(this.id, this.export()) !== undefined;
     } catch (error) {

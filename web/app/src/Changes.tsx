@@ -1,0 +1,113 @@
+// Changes to members, links, titles and devices. The device keeps the list, so it outlasts dialogs and reloads.
+
+import { useCallback, useState } from 'react';
+import type { Asked, BoardId, ChangeInfo, Tessellate, UserId } from 'tessellate-sync';
+
+import { BLIP_MS, useConnection, useLasting, useLive } from './hooks';
+import { ROLES, explain, titleOf } from './words';
+
+export function useChanges(client: Tessellate): ChangeInfo[] {
+  return useLive(client, 'changes', () => client.changes);
+}
+
+/** What is waiting for one board, or without one for the user's devices. Newest first. */
+export function useWaiting(client: Tessellate, board?: BoardId): Asked[] {
+  const waiting = useChanges(client).filter((change) => change.board === board && change.state === 'waiting');
+  return waiting.map(({ asked }) => asked).reverse();
+}
+
+export function ofType<T extends Asked['type']>(list: Asked[], type: T) {
+  return list.filter((asked): asked is Asked & { type: T } => asked.type === type);
+}
+
+/** Starts changes. {@link Changes} shows what becomes of them, so `error` is only for one that never started. */
+export function useAsking(client: Tessellate) {
+  const [error, setError] = useState('');
+  const ask = useCallback(
+    (change: Promise<unknown>) => {
+      const before = client.changes.at(-1)?.id ?? 0;
+      setError('');
+      change.catch((error: unknown) => {
+        if (!client.changes.some(({ id }) => id > before)) setError(explain(error));
+      });
+    },
+    [client],
+  );
+  return { ask, error };
+}
+
+interface Props {
+  client: Tessellate;
+  /** Picks the changes to show. */
+  about: (change: ChangeInfo) => boolean;
+  /** Without it, each line names its board. */
+  nameOf?: (user: UserId) => string;
+}
+
+/** Lists the changes that are slow to commit, and those that were refused until the user has seen that. */
+export function Changes({ client, about, nameOf }: Props) {
+  const changes = useChanges(client).filter(about);
+  const connection = useConnection(client);
+  const isOnline = connection === 'online' || connection === 'connecting';
+  const waiting = changes.filter(({ state }) => state === 'waiting');
+  const isSlow = useLasting(waiting.length > 0, BLIP_MS) || (waiting.length > 0 && !isOnline);
+  const refused = changes.filter(({ state }) => state === 'refused');
+  const line = ({ asked, board }: ChangeInfo) => {
+    const info = nameOf ? undefined : client.boards.find(({ id }) => id === board);
+    return (
+      describe(asked, nameOf ?? ((user) => `member ${user.slice(0, 8)}`)) +
+      (info ? ` (${titleOf(info)})` : '')
+    );
+  };
+  return (
+    <>
+      {isSlow && (
+        <section className="changes" aria-label="Waiting changes">
+          <strong>{isOnline ? 'Not done yet' : 'Not done until three relays are in reach'}</strong>
+          <ul>
+            {waiting.map((change) => (
+              <li key={change.id}>{line(change)}</li>
+            ))}
+          </ul>
+        </section>
+      )}
+      {refused.map((change) => (
+        <section key={change.id} className="changes refused row" role="alert">
+          <span className="grow">
+            <strong>Not done: {line(change)}.</strong> {explain(change.refusal)}
+          </span>
+          <button onClick={() => void client.dismissChange(change.id)}>Dismiss</button>
+        </section>
+      ))}
+    </>
+  );
+}
+
+function describe(asked: Asked, nameOf: (user: UserId) => string): string {
+  switch (asked.type) {
+    case 'createBoard':
+      return 'Send the new board to the relays';
+    case 'join':
+      return 'Join a board by its link';
+    case 'add':
+      return `Add ${asked.users.map(nameOf).join(', ')}`;
+    case 'remove':
+      return `Remove ${nameOf(asked.user)}`;
+    case 'setRole':
+      return `Change ${nameOf(asked.user)} to “${ROLES[asked.role]}”`;
+    case 'rename':
+      return `Rename the board to “${titleOf(asked)}”`;
+    case 'leave':
+      return 'Leave the board, which needs another member online';
+    case 'delete':
+      return 'Delete the board';
+    case 'createInvite':
+      return `Create a “${ROLES[asked.role]}” link`;
+    case 'revokeInvite':
+      return 'Revoke a link';
+    case 'revokeDevice':
+      return `Revoke device ${asked.device.slice(0, 8)}`;
+    default:
+      return 'Update the board’s keys or members';
+  }
+}

@@ -1,0 +1,64 @@
+// What the user reads, where the package speaks of groups, devices and tokens.
+
+import type { Role } from 'tessellate-sync';
+
+export const ROLES: Record<Role, string> = { viewer: 'Can view', editor: 'Can edit', admin: 'Admin' };
+
+/** The first pattern that matches the package's message gives the wording. */
+const EXPLANATIONS: [RegExp, string][] = [
+  [/without an admin/, 'A board needs an admin. Make someone else an admin first, or delete the board.'],
+  [/does not allow it|may read/, 'Your role on this board does not allow that.'],
+  [/is not a member/, 'You are no longer a member of this board.'],
+  [/already a member/, 'They are a member already.'],
+  [/no such member/, 'That member or link is gone already.'],
+  [/changed after this was asked/, 'The board changed in the meantime, and this would have undone that.'],
+  [/invite link has expired/, 'The link has expired.'],
+  [/invite link is unknown/, 'The link has expired or was ended, or the board is gone.'],
+  [/group has been deleted/, 'The board was deleted.'],
+  [/group's size/, 'The board is full.'],
+  [/away too long/, 'This browser was away too long to learn whether it happened.'],
+  [/two histories/, 'The relays gave two different histories of this board, so it cannot be changed.'],
+  [/has been revoked/, 'This browser was revoked from another of your devices.'],
+  [
+    /too many devices were linked/,
+    'Add the device from one of your older devices, or use your recovery key.',
+  ],
+  [
+    /mistyped|cut short|malformed message|not an invite|starts with tsl/,
+    'It is incomplete or mistyped. Copy all of it again.',
+  ],
+  [/admission token/, 'The relays do not accept this copy of the app. Reload the page to get a newer one.'],
+  [
+    /protocol version|different release|newer release/,
+    'Tessellate has been updated. Close its other tabs and reload.',
+  ],
+  [/rate limit|busy or catching up|shutting down/, 'The relays are busy. Your changes will follow shortly.'],
+  [/relay's disk is full/, 'A relay is out of space. Your changes wait on this device for another.'],
+  [/over the limit on|larger than the limit/, 'That is more than a board can hold.'],
+  [/QuotaExceeded|quota|store failed/i, 'This browser cannot store any more. Free some disk space.'],
+  [/device restarted/, 'Another tab closed just then. Check whether it happened before you try again.'],
+  [/a device here already/, 'This browser has a Tessellate user already. Choose “I am new here” to open it.'],
+  [/HTTPS/, 'This page works only at an address that starts with https://.'],
+  [
+    /fetch|federation file|could not be loaded/i,
+    'Part of the app could not be loaded. Check your connection and reload.',
+  ],
+];
+
+export function explain(error: unknown): string {
+  const message = error instanceof Error ? error.message : String(error);
+  const known = EXPLANATIONS.find(([pattern]) => pattern.test(message));
+  return known?.[1] ?? `Something went wrong (${message}).`;
+}
+
+export function titleOf(board: { title: string } | undefined): string {
+  return board?.title.trim() ? board.title : 'Untitled board';
+}
+
+export function dateOf(ms: number): string {
+  return new Date(ms).toLocaleString(undefined, { dateStyle: 'medium', timeStyle: 'short' });
+}
+
+export function count(number: number, noun: string): string {
+  return `${number} ${noun}${number === 1 ? '' : 's'}`;
+}
