@@ -14,6 +14,8 @@ import type {
   Device,
   DeviceId,
   Options,
+  Revoking,
+  Standing,
   UserId,
 } from './types.js';
 
@@ -25,6 +27,8 @@ export interface ClientEvents {
   /** A change was asked for, in any tab, or has ended. */
   changes: (changes: ChangeInfo[]) => void;
   connectivity: (connectivity: Connectivity) => void;
+  /** The user's devices have changed, or this one's standing. */
+  devices: () => void;
   /** A board that no tab has open has new edits. */
   changed: (board: BoardId) => void;
   /** A relay turned the device away for now, as for a quota or an expired token. It tries again. */
@@ -114,14 +118,44 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     return this.tab.call('devices');
   }
 
-  /** A secret for {@link Options.linkCode} on one new device. */
+  /** A secret for {@link Options.linkCode} on one new device. It works once, for an hour. */
   linkDevice(): Promise<string> {
     return this.tab.call('linkDevice');
   }
 
-  /** Removes another of the user's devices from every board, for good. */
-  revokeDevice(device: DeviceId): Promise<void> {
-    return this.tab.call('revokeDevice', device);
+  standing(): Promise<Standing> {
+    return this.tab.call('standing');
+  }
+
+  /** Names this device, in at most 100 bytes. The user's other devices and the relays see the name. */
+  renameDevice(name: string): Promise<void> {
+    return this.tab.call('renameDevice', name);
+  }
+
+  /** Removes another of the user's devices and all that it linked from every board, for good, and lists them. */
+  revokeDevice(device: DeviceId, how: Revoking = {}): Promise<DeviceId[]> {
+    return this.tab.call('revokeDevice', device, how);
+  }
+
+  /** What {@link revokeDevice} would revoke. */
+  revokedWith(device: DeviceId, how: Revoking = {}): Promise<DeviceId[]> {
+    return this.tab.call('revokedWith', device, how);
+  }
+
+  /** A key for {@link replaceRecoveryKey}. Show it to the user first: the device does not keep it. */
+  nextRecoveryKey(current: string): Promise<string> {
+    return this.tab.call('nextRecoveryKey', current);
+  }
+
+  /** Resolves once `next` works and `current` is of no use. */
+  async replaceRecoveryKey(current: string, next: string): Promise<void> {
+    await this.tab.call('replaceRecoveryKey', current, next);
+    await this.confirmRecoveryKeyKept();
+  }
+
+  /** The key of a recovery is never stored. Pass it again if the page closed before the boards were joined. */
+  resumeRecovery(key: string): Promise<void> {
+    return this.tab.call('resumeRecovery', key);
   }
 
   /** Says that the user has the recovery key somewhere safe. The device erases its copy. */
@@ -159,6 +193,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     }
     if ('connectivity' in news) this.emit('connectivity', [(this.connectivity = news.connectivity)]);
     if (news.type === 'changed') this.emit('changed', [news.board]);
+    if (news.type === 'devices') this.emit('devices', []);
     if (news.type === 'delayed') this.emit('delayed', [news.reason]);
     if (news.type === 'recovery-key-kept' || (news.type === 'welcome' && !news.recoveryKey))
       this.recoveryKey = undefined;

@@ -95,6 +95,7 @@ export type News =
   | { type: 'connectivity'; connectivity: Connectivity }
   | { type: 'changed'; board: BoardId }
   | { type: 'delayed'; reason: string }
+  | { type: 'devices' }
   | { type: 'recovery-key-kept' }
   | ({ type: 'failed' } & Failure);
 

@@ -95,6 +95,25 @@ export interface Device {
   id: DeviceId;
   current: boolean;
   revoked: boolean;
+  /** The last two are link codes that no device has used. */
+  state: 'active' | 'revoked' | 'unused' | 'expired';
+  /** Chosen by that device, and empty if it has none: show it as text. */
+  name: string;
+  /** In milliseconds, as for `Date`. Devices from before release 0.4.0 have none. */
+  addedAt?: number;
+  /** For a link code. */
+  expiresAt?: number;
+  linkedBy?: DeviceId;
+}
+
+/** Whether this device is one of its user's. `linking` waits for relays to accept its link code or recovery key. */
+export type Standing = 'active' | 'linking' | 'revoked' | 'code-used' | 'code-expired' | 'key-replaced';
+
+export interface Revoking {
+  /** Devices that the revoked one linked, and that stay. This device always does. */
+  keep?: DeviceId[];
+  /** Also undoes the revocations that the revoked device made. */
+  recoveryKey?: string;
 }
 
 export interface Connectivity {

@@ -1,7 +1,17 @@
 // What a tab can ask of the device.
 
 import type { News } from '../protocol.js';
-import type { AttachmentId, BoardId, Device, DeviceId, Invite, Member, Role } from '../types.js';
+import type {
+  AttachmentId,
+  BoardId,
+  Device,
+  DeviceId,
+  Invite,
+  Member,
+  Revoking,
+  Role,
+  Standing,
+} from '../types.js';
 import type { Change, Core, Started } from './core.js';
 import type { Driver } from './driver.js';
 import type { OpenBoard } from './open-board.js';
@@ -36,9 +46,20 @@ export function makeCalls(
     },
     devices: () => driver.act((core) => core.devices() as Device[]),
     linkDevice: () => stored((core) => core.linkDevice()),
-    revokeDevice: async (device: DeviceId) => {
-      await driver.outcome(driver.act((core) => core.revokeDevice(device)));
+    standing: () => driver.act((core) => core.standing() as Standing),
+    renameDevice: (name: string) => stored((core) => core.renameDevice(name)),
+    revokedWith: (device: DeviceId, { keep, recoveryKey }: Revoking) =>
+      driver.act((core) => core.revokedWith(device, keep, recoveryKey)),
+    revokeDevice: async (device: DeviceId, { keep, recoveryKey }: Revoking) => {
+      const revoked = driver.act((core) => core.revokedWith(device, keep, recoveryKey));
+      await driver.outcome(driver.act((core) => core.revokeDevice(device, keep, recoveryKey)));
+      return revoked;
     },
+    nextRecoveryKey: (current: string) => driver.act((core) => core.nextRecoveryKey(current)),
+    replaceRecoveryKey: async (current: string, next: string) => {
+      await driver.outcome(driver.act((core) => core.replaceRecoveryKey(current, next)));
+    },
+    resumeRecovery: (key: string) => driver.act((core) => core.resumeRecovery(key)),
 
     createBoard: (title: string) => stored((core) => core.createGroup(title)),
     join: (invite: string) => committed((core) => core.join(invite)),

@@ -39,6 +39,7 @@ export type CoreEvent =
   | Outcome
   | BoardEvent
   | { type: 'connectivity' }
+  | { type: 'devices' }
   | { type: 'changed'; board: BoardId }
   | { type: 'delayed'; reason: string }
   | { type: 'failed'; reason: string };

@@ -161,7 +161,7 @@ export class Host {
       if (event.type === 'failed') throw new Error(event.reason);
       if (event.type === 'connectivity') {
         this.tellAll({ type: 'connectivity', connectivity: this.core.connectivity() as Connectivity });
-      } else if (event.type === 'delayed' || event.type === 'changed') {
+      } else if (event.type === 'delayed' || event.type === 'changed' || event.type === 'devices') {
         this.tellAll(event);
       } else if ('board' in event) {
         this.boards.get(event.board)?.handleEvent(event);
