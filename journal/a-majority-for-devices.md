@@ -50,3 +50,10 @@ If a device gathers three endorsements for a new recovery key, is cut off before
 | 3,000 | 3,002 | 3,000 | 1 | 0.5 s | 19.4 s |
 
 So the protocol is linear: two requests for each group, and no repeats while answers are prompt.
+
+On a real local cluster it is not. The lab, with one team of three devices and a `revoke` event, in a debug build on a shared machine, took 1.1 s at 250 groups.
+At 3,000 it had not ended when the run did, after a phase of 25 s and its drain, and neither had release 0.3.0. The checker reported members that still lacked epochs and edits.
+About half of all samples were Ed25519 verification, most of it outside the devices' threads.
+
+Our guess, not tested: all 3,000 commits start at once, answers take longer than the timers of half a second to a second, and every repeat is checked again.
+The next thing to try is to have only about 256 groups' revocations under way at a time.
