@@ -270,7 +270,13 @@ test('bad input is refused with a reason, and the device carries on', async () =
   await refuses(() => client.join('nonsense'), /not an invite link/);
   await refuses(() => provider.board.rename('x'.repeat(100_000)), /title/);
   await refuses(() => provider.board.createInvite('owner' as 'admin'), /owner/);
-  await refuses(() => provider.board.attachment('00'.repeat(16)), /no relay has/);
+  await refuses(async () => {
+    const id = await provider.board.addAttachment(new Uint8Array(10));
+    await provider.whenSaved();
+    await provider.board.removeAttachment(id);
+    await provider.whenSaved();
+    await provider.board.attachment(id);
+  }, /has been removed/);
   await refuses(async () => {
     const link = await provider.board.createInvite('editor');
     for (const { id } of await provider.board.invites()) await provider.board.revokeInvite(id);
@@ -366,4 +372,46 @@ test('everything called saved outlives its authors, though two relays die under 
     return map.size;
   }, link);
   assert.equal(size, 2 * edits);
+});
+
+test('an attachment is waited for when the edit that names it arrives first', async () => {
+  const [ada, bo] = await pair();
+  ada.line.cut();
+  const id = await ada.page.evaluate(() => provider.board.addAttachment(new Uint8Array(200_000).fill(7)));
+  const bytes = bo.page.evaluate((id) => provider.board.attachment(id).then(({ length }) => length), id);
+  // Longer than a download of anything else is tried.
+  await bo.page.waitForTimeout(20_000);
+  ada.line.mend();
+  assert.equal(await bytes, 200_000);
+});
+
+test('a board whose stored bytes have changed is fetched again', async () => {
+  const [ada, bo, board] = await pair();
+  await save(ada.page, 'amount', 'one thousand');
+  await shows(bo.page, { amount: 'one thousand' });
+  await save(bo.page, 'own', 'edit');
+  await bo.page.evaluate(() => client.close());
+  await bo.page.reload();
+  const changed = await bo.page.evaluate(async () => {
+    const request = indexedDB.open('tessellate');
+    await new Promise((resolve) => (request.onsuccess = resolve));
+    const transaction = request.result.transaction('rows', 'readwrite');
+    const rows = transaction.objectStore('rows').openCursor();
+    let changed = 0;
+    rows.onsuccess = () => {
+      const value = rows.result?.value as Uint8Array | undefined;
+      const at = value ? String.fromCharCode(...value).indexOf('thousand') : -1;
+      if (value && at >= 0) {
+        rows.result?.update(value.fill(88, at, at + 1));
+        changed++;
+      }
+      rows.result?.continue();
+    };
+    await new Promise((resolve) => (transaction.oncomplete = resolve));
+    request.result.close();
+    return changed;
+  });
+  assert.ok(changed > 0);
+  await becomes(await resume(bo.page, board), () => provider.synced, true);
+  assert.deepEqual(await bo.page.evaluate(() => map.toJSON()), { amount: 'one thousand', own: 'edit' });
 });

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessellate_wire::log::Run;
 use tessellate_wire::record::Kind;
-use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Refusal, StreamId, Topic};
+use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Refusal, StreamId, Topic, encode};
 
 use crate::Store;
 use crate::context::{Context, Core, Errand};
@@ -18,7 +18,7 @@ use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 
 /// The largest attachment, edit or snapshot.
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
-/// Useless answers in a row after which a blob is taken not to exist.
+/// Useless answers in a row after which a blob is taken not to exist. An attachment is waited for instead.
 const PATIENCE: u32 = 12;
 pub(crate) const ABSENT_FOR: Duration = Duration::from_secs(30);
 
@@ -36,7 +36,7 @@ pub(crate) fn chunks(content: &Bytes) -> impl Iterator<Item = (u64, u64, Bytes)>
     })
 }
 
-/// A blob's own row, beside its numbered chunks, says that all of them are there.
+/// A blob's own row, beside its numbered chunks, says that all of them are there, and since format 3 how many.
 pub(crate) fn is_stored<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
     rows.get_bytes(&Table::Chunk.of_topic(topic)).is_some()
 }
@@ -54,9 +54,14 @@ pub(crate) enum Availability {
 
 /// Reads the blob from the store, or has it fetched. Its board is attended to when that ends.
 pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Availability {
-    if is_stored(&context.rows, topic) {
-        let chunks = context.rows.scan_bytes(&Table::Chunk.of_topic(topic));
-        return Availability::Stored(chunks.iter().map(|(_, data)| &data[..]).collect::<Vec<_>>().concat());
+    let (key, left_out) = (Table::Chunk.of_topic(topic), context.rows.left_out());
+    if let Some(count) = context.rows.get_bytes(&key) {
+        let rows = context.rows.scan_bytes(&key);
+        let chunks: Vec<&[u8]> = rows.iter().filter(|row| row.0 != key).map(|(_, data)| &data[..]).collect();
+        if context.rows.left_out() == left_out && (count.is_empty() || count == encode(&chunks.len())) {
+            return Availability::Stored(chunks.concat());
+        }
+        delete(&mut context.rows, topic);
     }
     let now = context.now();
     context.absent_blobs.retain(|_, until| *until > now);
@@ -70,7 +75,7 @@ pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Avail
 pub(crate) fn store<S: Store>(rows: &mut Rows<S>, topic: Topic, content: &Bytes) {
     chunks(content)
         .for_each(|(index, _, data)| rows.put_bytes(Table::Chunk.numbered(topic, index), data.into()));
-    rows.put(Table::Chunk.of_topic(topic), &());
+    rows.put(Table::Chunk.of_topic(topic), &chunks(content).count());
 }
 
 pub(crate) fn delete<S: Store>(rows: &mut Rows<S>, topic: Topic) {
@@ -86,6 +91,8 @@ pub(crate) struct Download {
     count: Option<u64>,
     failures: u32,
     has_seen_forgery: bool,
+    /// The last answer said that this device will not get the blob.
+    is_denied: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -105,6 +112,7 @@ impl Download {
             count,
             failures: 0,
             has_seen_forgery: false,
+            is_denied: false,
         }
     }
 
@@ -133,13 +141,20 @@ impl Download {
         if !has_helped && std::mem::take(&mut self.has_seen_forgery) {
             core.context.leave_relay();
         }
-        self.feed.end_fetch(&mut core.context, has_helped, None);
+        self.is_denied = false;
+        if self.is_awaited() && self.is_overdue() && !has_helped {
+            // A second relay has no more of it either, so its author has yet to upload the rest.
+            self.feed.postpone_fetch(&mut core.context);
+        } else {
+            self.feed.end_fetch(&mut core.context, has_helped, None);
+        }
         let progress = (self.feed.cursor.heads(), &self.held, self.count);
         core.context.rows.put(Table::Cursor.of_topic(self.feed.topic), &progress);
     }
 
     pub fn handle_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
-        self.failures += u32::from(matches!(refusal, Refusal::NotMember { .. }));
+        self.is_denied = matches!(refusal, Refusal::NotMember { .. } | Refusal::Gone);
+        self.failures += u32::from(self.is_denied);
         self.feed.end_fetch(context, false, Some(refusal));
     }
 
@@ -148,9 +163,9 @@ impl Download {
         if self.is_deleted(&context.rows) {
             Progress::NotFound
         } else if self.count == Some(self.held.len() as u64) {
-            context.rows.put(Table::Chunk.of_topic(topic), &());
+            context.rows.put(Table::Chunk.of_topic(topic), &self.held.len());
             Progress::Stored
-        } else if self.failures >= PATIENCE {
+        } else if self.is_overdue() && !self.is_awaited() {
             delete(&mut context.rows, topic);
             context.absent_blobs.insert(topic, context.clock.now + ABSENT_FOR);
             Progress::NotFound
@@ -158,6 +173,16 @@ impl Download {
             self.feed.fetch(context, None);
             Progress::Fetching
         }
+    }
+
+    /// Whether two relays have had their chance to supply more of it.
+    fn is_overdue(&self) -> bool {
+        self.failures >= PATIENCE
+    }
+
+    /// The edit that names an attachment may arrive long before the attachment does.
+    fn is_awaited(&self) -> bool {
+        self.is_attachment && !self.is_denied
     }
 
     /// Whether the chunks so far have gone from the store. The rest must not pass for the whole.

@@ -12,7 +12,7 @@ pub enum Error {
     TooLarge { what: &'static str, limit: usize },
     #[error("this device has no record of making that edit")]
     UnknownEdit,
-    #[error("no relay has this attachment; it was removed, or its author has yet to upload it")]
+    #[error("this attachment has been removed, or this device may no longer read it")]
     NoSuchAttachment,
     #[error("the store already holds a device")]
     AlreadySetUp,

@@ -1,11 +1,16 @@
 //! The store as the rest of the device sees it: typed rows, written as one batch a turn.
+//!
+//! Each value ends in a checksum of its row. A damaged row is left out if its content can be had again,
+//! and stops the device if not.
+
+use std::cell::Cell;
 
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessellate_wire::{GroupId, StreamId, Topic, decode, encode};
 
-use crate::{Batch, Store, StoreError};
+use crate::{Batch, Pair, Store, StoreError};
 
 /// The first byte of a row's key. Upper-case letters belong to membership, whose keys are made by [`Table::of`].
 #[derive(Debug, Clone, Copy)]
@@ -50,6 +55,8 @@ pub(crate) enum Table {
     Fetched = b'e',
     /// The first own edit that waits for what it builds on, by group.
     Gate = b'g',
+    /// By group: which rows make up the stored board, so that a missing one is noticed.
+    Extent = b'i',
     /// Merged records that few relays may hold, by group and number.
     Kept = b'k',
     /// By group: the kept records that begin with edits which count without them, and where the rest start.
@@ -74,6 +81,20 @@ pub(crate) enum Table {
 }
 
 impl Table {
+    /// What relays can supply again, or the device can do without.
+    const REPLACEABLE: [Table; 10] = [
+        Table::Journal,
+        Table::Cursor,
+        Table::Chunk,
+        Table::Fetched,
+        Table::Extent,
+        Table::Kept,
+        Table::Overlaps,
+        Table::Distances,
+        Table::Waiting,
+        Table::Tainted,
+    ];
+
     pub fn key(self) -> Vec<u8> {
         vec![self as u8]
     }
@@ -117,29 +138,74 @@ pub struct Rows<S: ?Sized> {
     syncing: Option<Ticket>,
     durable: Ticket,
     failure: std::cell::OnceCell<StoreError>,
+    left_out: Cell<u64>,
     pub(crate) store: S,
 }
 
 impl<S: Store> Rows<S> {
     pub(crate) fn new(store: S) -> Rows<S> {
         // What an earlier process wrote may still be in the page cache, so it is the first batch.
-        let (unwritten, failure) = Default::default();
-        Rows { store, unwritten, written: 1, wanted: 0, syncing: None, durable: 0, failure }
+        let (unwritten, failure, left_out) = Default::default();
+        Rows { store, unwritten, written: 1, wanted: 0, syncing: None, durable: 0, failure, left_out }
     }
 }
 
 impl<S: Store + ?Sized> Rows<S> {
     pub fn get_bytes(&self, key: &[u8]) -> Option<Bytes> {
         let value = self.unwritten.get(key).cloned().unwrap_or_else(|| self.latch(self.store.get(key))?);
-        value.map(Bytes::from)
+        self.verified(key, value?)
     }
 
     pub fn scan_bytes(&self, prefix: &[u8]) -> Vec<(Bytes, Bytes)> {
+        let verified = |(key, value): Pair| self.verified(&key, value).map(|value| (key.into(), value));
+        self.scan_unverified(prefix).filter_map(verified).collect()
+    }
+
+    /// How many damaged rows reads have left out so far.
+    pub(crate) fn left_out(&self) -> u64 {
+        self.left_out.get()
+    }
+
+    /// The store's format. Its row has no checksum, so that every release can read it.
+    pub(crate) fn version(&self) -> Option<u32> {
+        self.decode(&self.latch(self.store.get(&Table::Version.key()))??)
+    }
+
+    pub(crate) fn set_version(&mut self, version: u32) {
+        self.unwritten.insert(Table::Version.key(), Some(encode(&version)));
+    }
+
+    /// For a store of format 1 or 2, whose rows have none.
+    pub(crate) fn add_checksums(&mut self) {
+        self.scan_unverified(&[]).for_each(|(key, value)| self.put_bytes(key, value));
+    }
+
+    fn scan_unverified(&self, prefix: &[u8]) -> impl Iterator<Item = Pair> + use<S> {
         let stored = self.latch(self.store.scan(prefix)).unwrap_or_default();
         let mut rows: Batch = stored.into_iter().map(|(key, value)| (key, Some(value))).collect();
         let newer = self.unwritten.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix));
         rows.extend(newer.map(|(key, value)| (key.clone(), value.clone())));
-        rows.into_iter().filter_map(|(key, value)| Some((key.into(), value?.into()))).collect()
+        rows.into_iter().filter_map(|(key, value)| Some((key, value?)))
+    }
+
+    fn verified(&self, key: &[u8], mut value: Vec<u8>) -> Option<Bytes> {
+        match value.split_last_chunk() {
+            Some((content, sum)) if *sum == checksum(key, content) => {
+                value.truncate(content.len());
+                return Some(value.into());
+            }
+            _ if Table::REPLACEABLE.iter().any(|table| key.first() == Some(&(*table as u8))) => {
+                tracing::warn!("leaving out a damaged row of the device's store");
+                self.left_out.update(|count| count + 1);
+            }
+            _ => self.report_damage(),
+        }
+        None
+    }
+
+    /// Stops the device, since something that cannot be had again is damaged.
+    pub(crate) fn report_damage(&self) {
+        self.failure.get_or_init(|| StoreError("a row is damaged; set this device up again".into()));
     }
 
     pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Option<T> {
@@ -161,7 +227,8 @@ impl<S: Store + ?Sized> Rows<S> {
         rows.filter_map(|(key, value)| Some((self.decode(&key[1..])?, self.decode(&value)?))).collect()
     }
 
-    pub fn put_bytes(&mut self, key: Vec<u8>, value: Vec<u8>) {
+    pub fn put_bytes(&mut self, key: Vec<u8>, mut value: Vec<u8>) {
+        value.extend(checksum(&key, &value));
         self.unwritten.insert(key, Some(value));
     }
 
@@ -174,8 +241,8 @@ impl<S: Store + ?Sized> Rows<S> {
     }
 
     pub fn delete_all(&mut self, prefix: &[u8]) {
-        for (key, _) in self.scan_bytes(prefix) {
-            self.delete(key.into());
+        for (key, _) in self.scan_unverified(prefix) {
+            self.delete(key);
         }
     }
 
@@ -218,6 +285,13 @@ impl<S: Store + ?Sized> Rows<S> {
     fn latch<T>(&self, result: Result<T, StoreError>) -> Option<T> {
         result.map_err(|error| self.failure.get_or_init(|| error)).ok()
     }
+}
+
+fn checksum(key: &[u8], value: &[u8]) -> [u8; 4] {
+    let mut sum = crc32fast::Hasher::new();
+    sum.update(key);
+    sum.update(value);
+    sum.finalize().to_le_bytes()
 }
 
 /// For the last field of a row, which earlier releases did not write.

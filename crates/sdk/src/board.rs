@@ -119,7 +119,8 @@ impl Board {
         })
     }
 
-    /// An attachment's content, downloaded first if the device lacks it.
+    /// An attachment's content, downloaded first if the device lacks it. Waits while its author is still
+    /// uploading, and fails if it has been removed.
     pub async fn attachment(&self, blob: BlobId) -> Result<Vec<u8>> {
         match self.shared().act(|state| Ok(state.device.attachment(self.id(), blob)?))? {
             Some(content) => Ok(content),

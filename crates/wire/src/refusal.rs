@@ -29,4 +29,6 @@ pub enum Refusal {
     DiskFull,
     #[error("the node is shutting down; connect to another")]
     Draining,
+    #[error("it has been removed")]
+    Gone,
 }

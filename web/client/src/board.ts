@@ -91,7 +91,7 @@ export class Board {
     return this.client.tab.call('addAttachment', this.id, content);
   }
 
-  /** Downloads it if need be. Rejects if no relay has it, as when its author is still uploading. */
+  /** Downloads it if need be, and waits while its author is still uploading. Rejects if it has been removed. */
   attachment(id: AttachmentId): Promise<Uint8Array<ArrayBuffer>> {
     return this.client.tab.call('attachment', this.id, id);
   }

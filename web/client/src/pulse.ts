@@ -13,7 +13,10 @@ export function answerProbes(device: string, until?: AbortSignal): void {
   if (until?.aborted) return;
   const channel = new BroadcastChannel(names.pulse(device));
   const answer = () => channel.postMessage('alive' satisfies Beat);
-  channel.onmessage = ({ data }: MessageEvent<Beat>) => data === 'probe' && answer();
+  // Chromium still delivers broadcasts to a frozen tab, but runs none of its timers.
+  channel.onmessage = ({ data }: MessageEvent<Beat>) => {
+    if (data === 'probe') setTimeout(() => until?.aborted || answer());
+  };
   until?.addEventListener('abort', () => channel.close());
   // Other tabs may be about to give up on the last host too.
   answer();

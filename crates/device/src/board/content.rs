@@ -71,8 +71,17 @@ impl<D: Document> Content<D> {
         group: GroupId,
         document: D,
     ) -> (Content<D>, Cursor) {
-        let (journal, cursor, replica, updates) = Journal::load(&core.context.rows, group);
-        let kept = Kept::load(core, group, &cursor);
+        let left_out = core.context.rows.left_out();
+        let is_tainted = core.context.rows.get_bytes(&Table::Tainted.of_group(group)).is_some();
+        let stored = Journal::load(&core.context.rows, group)
+            .map(|stored| (Kept::load(core, group, &stored.1), stored));
+        let Some((kept, (journal, cursor, replica, updates))) =
+            stored.filter(|_| core.context.rows.left_out() == left_out)
+        else {
+            tracing::warn!(?group, "the stored board is damaged, and will be fetched again");
+            Journal::erase(&mut core.context.rows, group);
+            return Content::load(core, outbox, group, document);
+        };
         let mut content = Content {
             group,
             state: BoardState::default(),
@@ -80,7 +89,7 @@ impl<D: Document> Content<D> {
             replica,
             premises: Premises::new(&kept, outbox.held_back(group)),
             kept,
-            is_tainted: core.context.rows.get_bytes(&Table::Tainted.of_group(group)).is_some(),
+            is_tainted,
             skipped: Cursor::default(),
             is_caught_up: false,
             has_broken_document: false,

@@ -25,6 +25,14 @@ pub(super) struct Journal {
     first_row_bytes: usize,
     later_bytes: usize,
     stored_cursor: Heads,
+    extent: Extent,
+}
+
+/// A row whose key is damaged is not found at all, and only this shows that it should be.
+#[derive(Default, Clone, PartialEq, Serialize, Deserialize)]
+struct Extent {
+    rows: u64,
+    has_pending: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -34,8 +42,8 @@ struct Row {
 }
 
 impl Journal {
-    /// Also returns the stored updates, oldest first.
-    pub fn load<S: Store>(rows: &Rows<S>, group: GroupId) -> (Journal, Cursor, Replica, Vec<Bytes>) {
+    /// Also returns the stored updates, oldest first. `None` if a row is missing.
+    pub fn load<S: Store>(rows: &Rows<S>, group: GroupId) -> Option<(Journal, Cursor, Replica, Vec<Bytes>)> {
         let stored_cursor: Heads = rows.get(&Table::Cursor.of_group(group)).unwrap_or_default();
         let cursor = Cursor::at(stored_cursor.clone(), true);
         let mut journal = Journal {
@@ -45,24 +53,35 @@ impl Journal {
             first_row_bytes: 0,
             later_bytes: 0,
             stored_cursor,
+            extent: Extent::default(),
         };
         let mut replica = Replica::new(group);
-        replica.pending = rows.get(&Table::Waiting.of_group(group)).unwrap_or_default();
+        let pending = rows.get(&Table::Waiting.of_group(group));
+        journal.extent.has_pending = pending.is_some();
+        replica.pending = pending.unwrap_or_default();
         replica.forget_unread(&cursor);
         let mut updates = Vec::new();
         for (_, number, row) in rows.scan::<Row>(&Table::Journal.of_group(group)) {
             journal.count(number, row.updates.iter().map(Bytes::len).sum());
+            journal.extent.rows += 1;
             replica.streams.extend(row.streams);
             updates.extend(row.updates);
         }
         replica.streams.retain(|_, next| *next > 0);
-        (journal, cursor, replica, updates)
+        let is_whole = rows.get(&Table::Extent.of_group(group)).is_none_or(|extent| journal.extent == extent);
+        is_whole.then_some((journal, cursor, replica, updates))
     }
 
     pub fn erase<S: Store>(rows: &mut Rows<S>, group: GroupId) {
-        for table in
-            [Table::Journal, Table::Cursor, Table::Waiting, Table::Kept, Table::Overlaps, Table::Tainted]
-        {
+        for table in [
+            Table::Journal,
+            Table::Extent,
+            Table::Cursor,
+            Table::Waiting,
+            Table::Kept,
+            Table::Overlaps,
+            Table::Tainted,
+        ] {
             rows.delete_all(&table.of_group(group));
         }
     }
@@ -100,8 +119,15 @@ impl Journal {
             self.count(number, row.len());
             rows.put_bytes(Table::Journal.numbered(topic, number), row);
         }
+        let mut extent = self.extent.clone();
         if std::mem::take(&mut replica.has_pending_changed) {
+            extent.has_pending = true;
             rows.put(Table::Waiting.of_topic(topic), &replica.pending);
+        }
+        extent.rows = self.rows.end - self.rows.start;
+        if extent != self.extent {
+            rows.put(Table::Extent.of_topic(topic), &extent);
+            self.extent = extent;
         }
         let confirmed = cursor.confirmed();
         if confirmed != self.stored_cursor {

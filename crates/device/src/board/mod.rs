@@ -84,6 +84,11 @@ impl<D: Document> Board<D> {
         self.full.iter_mut().for_each(|full| full.content.show_afresh(core));
     }
 
+    /// Whether an edit that the board has merged says that the blob is no longer used.
+    pub fn has_released(&self, blob: BlobId) -> bool {
+        self.full.as_ref().is_some_and(|full| full.content.replica.pending.spent.contains(&blob))
+    }
+
     pub fn is_synced(&self) -> bool {
         self.is_synced
     }

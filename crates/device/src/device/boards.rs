@@ -183,9 +183,13 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// The attachment, if the device has it. If not, it is fetched and
-    /// [`Event::AttachmentReady`](crate::Event::AttachmentReady) follows.
+    /// [`Event::AttachmentReady`](crate::Event::AttachmentReady) follows, however long its author takes to upload it.
     pub fn attachment(&mut self, group: GroupId, blob: BlobId) -> Result<Option<Vec<u8>>, Error> {
         let topic = Topic::Blob(group, blob);
+        if self.boards.get(&group).is_some_and(|board| board.has_released(blob)) {
+            self.downloads.remove(&topic);
+            return Err(Error::NoSuchAttachment);
+        }
         if !self.downloads.contains_key(&topic) {
             let availability = blob::request(&mut self.core.context, topic);
             self.core.context.rows.check()?;

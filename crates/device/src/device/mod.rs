@@ -27,7 +27,7 @@ use crate::reading::subscriptions::Subscriptions;
 use crate::rows::{Rows, Table};
 use crate::{Config, Connectivity, Document, Error, Store};
 
-/// Each version only adds to the last, which an older release would misread. So opening a store marks it as this one's.
+/// An older release would misread a later version. So opening a store marks it as this one's.
 const STORE_VERSION: u32 = 3;
 
 pub struct Device<S, D> {
@@ -52,7 +52,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if version.is_some() {
             return Err(Error::AlreadySetUp);
         }
-        context.rows.put(Table::Version.key(), &STORE_VERSION);
+        context.rows.set_version(STORE_VERSION);
         let settings = context.config.membership.clone();
         let membership = Membership::enrol(&mut context, settings, enrolment);
         context.rows.ticket();
@@ -64,7 +64,10 @@ impl<S: Store, D: Document> Device<S, D> {
         let (mut context, version) = Self::start(config, store, clock)?;
         match version.ok_or(Error::NotSetUp)? {
             STORE_VERSION => {}
-            1..STORE_VERSION => context.rows.put(Table::Version.key(), &STORE_VERSION),
+            1..STORE_VERSION => {
+                context.rows.add_checksums();
+                context.rows.set_version(STORE_VERSION);
+            }
             found => return Err(Error::StoreVersion { found, supported: STORE_VERSION }),
         }
         let settings = context.config.membership.clone();
@@ -134,7 +137,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn start(config: Config, store: S, clock: Clock) -> Result<(Context<S>, Option<u32>), Error> {
         let rows = Rows::new(store);
-        let version = rows.get(&Table::Version.key());
+        let version = rows.version();
         rows.check()?;
         let mut rng = Rng::from_seed(config.seed);
         let context = Context {

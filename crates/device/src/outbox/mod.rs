@@ -66,7 +66,11 @@ impl Outbox {
             if let Cargo::Chunk { index, data, .. } = &mut cargo
                 && data.is_empty()
             {
+                let left_out = context.rows.left_out();
                 let Some(stored) = context.rows.get_bytes(&Table::Chunk.numbered(topic, *index)) else {
+                    if context.rows.left_out() > left_out {
+                        context.rows.report_damage();
+                    }
                     // The attachment was removed before its upload ended.
                     context.rows.delete(Table::Outbox.numbered(topic, row));
                     continue;

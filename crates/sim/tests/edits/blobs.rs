@@ -96,9 +96,12 @@ fn an_oversized_edits_blob_is_not_reported_as_an_attachment() {
     let blob = watch_uploads(&mut world, ann);
     let large = world.set(ann, group, "key", &"x".repeat(200_000));
     world.run_until("it is saved", |world| world.is_saved(large));
+    // An open board would know that this is no attachment.
+    world.close(ann, group);
     world.run_until("it is downloaded", |world| {
         world.act(ann, |core| core.attachment(group, blob.get().unwrap())).unwrap().is_some()
     });
+    world.open(ann, group);
     world.run_for(Duration::from_secs(2));
     world.restart(ann);
     world.run_for(Duration::from_secs(10));
@@ -174,15 +177,32 @@ fn an_attachment_that_is_removed_while_it_downloads_is_never_returned_in_part() 
 }
 
 #[test]
-fn an_attachment_that_nobody_has_ends_in_an_error() {
+fn an_attachment_whose_author_is_away_is_waited_for_without_a_fuss() {
     let mut world = World::new(4);
-    let ([ann], group) = team(&mut world);
-    let ask = |world: &mut World| {
-        world.run_for(Duration::from_secs(1));
-        world.act(ann, |core| core.attachment(group, BlobId([7; 16])))
+    let ([ann, bob], group) = team(&mut world);
+    world.isolate(ann);
+    let blob = world.act(ann, |core| core.add_attachment(group, &[7; 100_000])).unwrap();
+    let wait_a_minute = |world: &mut World| {
+        for _ in 0..60 {
+            assert_eq!(world.act(bob, |core| core.attachment(group, blob)), Ok(None));
+            world.run_for(Duration::from_secs(1));
+        }
     };
-    let answer = (0..60).map(|_| ask(&mut world)).find(|answer| *answer != Ok(None));
-    assert_eq!(answer, Some(Err(Error::NoSuchAttachment)));
+    (0..3).for_each(|_| wait_a_minute(&mut world));
+    let moves =
+        |world: &World| crate::count_events(world, bob, |event| matches!(event, Event::Connectivity(_)));
+    let fetches = meter(&mut world, move |packet| {
+        matches!(crate::request_from(packet, bob), Some(Request::Fetch { topic: Topic::Blob(..), .. })).into()
+    });
+    let moves_before = moves(&world);
+    wait_a_minute(&mut world);
+    assert_eq!(moves(&world), moves_before);
+    assert!(fetches.get() <= 40, "{} fetches in a minute", fetches.get());
+
+    world.heal();
+    let is_ready = |event: &Event| matches!(event, Event::AttachmentReady { .. });
+    world.run_until("it has come", |world| crate::count_events(world, bob, is_ready) > 0);
+    assert_eq!(world.act(bob, |core| core.attachment(group, blob)), Ok(Some(vec![7; 100_000])));
 }
 
 #[test]

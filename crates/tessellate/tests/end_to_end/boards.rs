@@ -81,7 +81,9 @@ fn attachments_are_added_fetched_and_removed() {
         alice.json(&["attachment", "list", &group]),
         json!([{ "attachment": ids[1].0, "name": "photo.png" }])
     );
-    bob.refused(&["attachment", "get", &group, &"5a".repeat(16)], "attachment");
+    alice.refused(&["attachment", "get", &group, &ids[0].0], "removed");
+    // Its author may have yet to upload it.
+    bob.unconfirmed(&["attachment", "get", &group, &"5a".repeat(16)]);
 }
 
 #[test]

@@ -75,8 +75,13 @@ fn the_recovery_key_is_not_stored_and_can_be_replaced() {
     // Release 0.3.0 kept it in the account's row, with a date, ahead of an empty list.
     let mut store = SqliteStorage::open(&found.path).unwrap();
     let row = store.get(b"A").unwrap().unwrap();
-    let old = [&row[..row.len() - 2], &[1], &secret, &[7, 0]].concat();
-    store.write([(b"A".to_vec(), Some(old))].into()).unwrap();
+    // Its rows had no checksums.
+    let rows = store.scan(&[]).unwrap().into_iter().filter(|(key, _)| key != b"v");
+    let mut old: tessellate_device::Batch =
+        rows.map(|(key, value)| (key, Some(value[..value.len() - 4].to_vec()))).collect();
+    old.insert(b"A".to_vec(), Some([&row[..row.len() - 6], &[1], &secret, &[7, 0]].concat()));
+    old.insert(b"v".to_vec(), Some(vec![2]));
+    store.write(old).unwrap();
     drop(store);
     assert!(is_on_disk(&found, &secret[1..]));
     found.ok(&["whoami"]);

@@ -7,6 +7,7 @@ mod bad_input;
 mod boards;
 mod catching_up;
 mod commands;
+mod damaged_stores;
 mod devices;
 mod durability;
 mod failing_disks;

@@ -91,6 +91,9 @@ impl<S: Store> Owner<S> {
         cursor: Heads,
         max_bytes: u32,
     ) -> Result<(), Refusal> {
+        if matches!(topic, Topic::Blob(..)) && self.topic(&topic).is_gone() {
+            return Err(Refusal::Gone);
+        }
         let unread = |span: &LogSpan| span.head.position.saturating_sub(head_of(&cursor, span.log).position);
         let behind: u64 = self.topic(&topic).logs.iter().map(unread).sum();
         let Backfill { gaps, urgent, gateways, .. } = &mut self.backfill;

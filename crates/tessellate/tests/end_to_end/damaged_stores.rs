@@ -1,0 +1,58 @@
+//! A byte changes in a device's store.
+
+use serde_json::json;
+use tessellate_device::{Batch, Store};
+use tessellate_sdk::SqliteStorage;
+
+use crate::harness::{Home, Relays, copy_folder};
+
+fn change_rows(home: &Home, batch: Batch) {
+    SqliteStorage::open(&home.path).unwrap().write(batch).unwrap();
+}
+
+fn flipped(bytes: &[u8], index: usize) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    bytes[index] ^= 1;
+    bytes
+}
+
+#[test]
+fn a_changed_byte_in_any_row_never_changes_what_is_shown() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    let (file, content) = (relays.path("file"), "0123456789".repeat(12_000));
+    std::fs::write(&file, &content).unwrap();
+    let attachment = alice.ok(&["attachment", "add", &group, file.to_str().unwrap()]);
+    let (first, second) = ("a".repeat(200), "b".repeat(200));
+    for (key, value) in [("first", &first), ("second", &second)] {
+        alice.set(&group, key, value);
+        bob.board(&group);
+    }
+    let get = ["attachment", "get", &group, &attachment];
+    assert!(bob.ok(&get) == content);
+
+    let (copy, mut refetched, mut stopped) = (Home::empty(relays.path("copy")), 0, 0);
+    let rows = SqliteStorage::open(&bob.path).unwrap().scan(&[]).unwrap();
+    for (key, value) in rows {
+        // The board's and the attachment's rows, which relays can supply again.
+        let is_replaceable = b"bcdikw".contains(&key[0]);
+        let in_value = Batch::from([(key.clone(), Some(flipped(&value, value.len() / 2)))]);
+        let in_key = Batch::from([(key.clone(), None), (flipped(&key, key.len() / 2), Some(value))]);
+        for damage in [Some(in_value), Some(in_key).filter(|_| is_replaceable)].into_iter().flatten() {
+            copy_folder(&bob.path, &copy.path);
+            change_rows(&copy, damage);
+            let shown = copy.command(&["board", "show", &group, "--json"]).output().unwrap();
+            if shown.status.success() || is_replaceable {
+                assert_eq!(copy.board(&group), json!({ "first": first, "second": second }), "row {key:?}");
+                assert!(copy.ok(&get) == content, "row {key:?}");
+                refetched += usize::from(is_replaceable);
+            } else {
+                let cause = String::from_utf8(shown.stderr).unwrap();
+                assert!(cause.contains("damaged") || (key == b"v" && cause.contains("store")), "{cause}");
+                stopped += 1;
+            }
+        }
+    }
+    assert!(refetched >= 12 && stopped >= 3, "{refetched} fetched again, {stopped} stopped");
+}

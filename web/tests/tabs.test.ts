@@ -1,0 +1,156 @@
+// What only a browser does to a device: it freezes tabs, and clears storage.
+
+import assert from 'node:assert/strict';
+import { after, afterEach, test } from 'node:test';
+
+import type { CDPSession, Page } from 'playwright-core';
+
+import { buildHarness, createBoard, invite, newUser, resume, save, shows } from './support/harness.js';
+import { World, becomes, eventually, openTab } from './support/world.js';
+
+const world = await World.start();
+const root = await buildHarness(world);
+afterEach(() => Promise.all(world.browser.contexts().map((context) => context.close())));
+after(() => world.stop());
+
+/** Ada's first tab runs her device. */
+async function twoTabsAndAPeer() {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  const board = await createBoard(ada);
+  await invite(ada, bo, 'editor');
+  const second = await resume(await openTab(ada), board);
+  await becomes(second, () => provider.synced, true);
+  return { ada, bo, board, second };
+}
+
+const devtools = (page: Page) => page.context().newCDPSession(page);
+
+const clearings: Record<string, (page: Page) => Promise<unknown>> = {
+  'the site’s data is cleared': async (page) =>
+    (await devtools(page)).send('Storage.clearDataForOrigin', {
+      origin: new URL(page.url()).origin,
+      storageTypes: 'all',
+    }),
+  'the database is deleted': (page) => page.evaluate(() => void indexedDB.deleteDatabase('tessellate')),
+  'its rows are emptied': async (page) => {
+    await (
+      await devtools(page)
+    ).send('IndexedDB.clearObjectStore', {
+      securityOrigin: new URL(page.url()).origin,
+      databaseName: 'tessellate',
+      objectStoreName: 'rows',
+    });
+    await page.evaluate(() => void map.set('next', 'write'));
+  },
+};
+
+for (const [what, clear] of Object.entries(clearings)) {
+  test(`every tab stops and says why when ${what}`, async () => {
+    const { ada, second } = await twoTabsAndAPeer();
+    await clear(second);
+    for (const page of [ada.page, second]) {
+      await becomes(page, () => [client.stopped?.code, provider.synced], ['storage-cleared', false]);
+      await assert.rejects(
+        page.evaluate(() => client.createBoard()),
+        /cleared/,
+      );
+    }
+    assert.notEqual(await second.evaluate(() => lib.start()), ada.id);
+    assert.ok(await second.evaluate(() => client.recoveryKey));
+  });
+}
+
+test('the package asks for persistent storage and reports the answer', async () => {
+  const answers = [];
+  for (const setting of ['denied', 'granted'] as const) {
+    const visitor = await world.visitor(root);
+    const page = await openTab(visitor);
+    const session = await devtools(page);
+    const { browserContextId } = (await session.send('Target.getTargetInfo')).targetInfo;
+    await session.send('Browser.setPermission', {
+      permission: { name: 'persistent-storage' },
+      setting,
+      browserContextId,
+    });
+    answers.push(await page.evaluate(() => lib.start().then(() => client.persistent)));
+  }
+  assert.deepEqual(answers, [false, true]);
+});
+
+test('another tab takes over from a frozen one under load, which loses nothing when it thaws', async (context) => {
+  const { ada, bo, board, second } = await twoTabsAndAPeer();
+  const edits = 200;
+  const writing = [ada.page, second].map((page, tab) =>
+    page.evaluate(
+      async ({ tab, edits }) => {
+        for (let index = 0; index < edits; index++) {
+          map.set(`${tab}/${index}`, index);
+          await new Promise((resolve) => setTimeout(resolve, 5));
+        }
+        await provider.whenSaved();
+      },
+      { tab, edits },
+    ),
+  );
+  await second.waitForFunction(() => map.size >= 50, 0, { polling: 5 });
+  const thaw = await freeze(ada.page);
+  const frozenAt = Date.now();
+  await writing[1];
+  context.diagnostic(`saved ${Date.now() - frozenAt} ms after the freeze`);
+  assert.equal(second.workers().length, 1);
+  await second.evaluate(() => provider.board.rotateKeys());
+
+  await thaw();
+  await writing[0];
+  await ada.page.evaluate(() => provider.board.rename('Thawed'));
+  await eventually(() => Promise.resolve(assert.equal(ada.page.workers().length, 0)));
+  await becomes(bo.page, () => [map.size, provider.board.info?.title], [2 * edits, 'Thawed']);
+
+  await Promise.all([ada.page.close(), second.close()]);
+  const third = await resume(await openTab(ada), board);
+  await save(third, 'after', 'a restart');
+  await becomes(bo.page, () => map.size, 2 * edits + 1);
+});
+
+test('a host that does not know that it was replaced can write nothing', async () => {
+  const { ada, bo, second } = await twoTabsAndAPeer();
+  // The page would stop its worker on losing the lock, so this keeps it from that.
+  await ada.page.evaluate(() => void (Worker.prototype.terminate = () => undefined));
+  const [stale] = ada.page.workers();
+  assert.ok(stale);
+  const ended = new Promise((resolve) => stale.once('close', resolve));
+  await second.evaluate(() =>
+    navigator.locks.request('tessellate/tessellate/host', { steal: true }, () => 0),
+  );
+  await becomes(second, () => provider.board.rename('Second').then(() => true), true);
+  await stale.evaluate(() => void dispatchEvent(new Event('online'))).catch(() => undefined);
+  await save(bo.page, 'news', 'for both hosts');
+  await ended;
+  await save(ada.page, 'still', 'one device');
+  await shows(second, { news: 'for both hosts', still: 'one device' });
+});
+
+test('a host whose worker is busy for long is left alone', async () => {
+  const { ada, second } = await twoTabsAndAPeer();
+  await ada.page.workers()[0]?.evaluate(() => {
+    for (const until = Date.now() + 6000; Date.now() < until;);
+  });
+  await save(second, 'same', 'host');
+  assert.deepEqual([ada.page.workers().length, second.workers().length], [1, 0]);
+});
+
+interface Driven {
+  _connection: { toImpl(page: Page): { delegate: { _mainFrameSession: { _client: CDPSession } } } };
+}
+
+/** Stops the tab's page and worker, as a browser does in the background. Returns the call that undoes it. */
+async function freeze(page: Page): Promise<() => Promise<unknown>> {
+  // Playwright keeps every page in the foreground, and only its own session can undo that.
+  const session = (page as unknown as Driven)._connection.toImpl(page).delegate._mainFrameSession._client;
+  await session.send('Emulation.setFocusEmulationEnabled', { enabled: false });
+  await session.send('Page.setWebLifecycleState', { state: 'frozen' });
+  return async () => {
+    await session.send('Page.setWebLifecycleState', { state: 'active' });
+    await session.send('Emulation.setFocusEmulationEnabled', { enabled: true });
+  };
+}
