@@ -18,7 +18,7 @@ export type Access = 'creating' | 'joining' | 'member' | 'removed' | 'deleted' |
  * - `saving`: some edit is only in this page's memory.
  * - `local`: all edits are on this device's disk, and some are not yet saved.
  * - `saved`: two relays have every edit and attachment on disk, and the device has checked their receipts.
- * - `refused`: the user lost the right to write before some edits were saved. They can be exported.
+ * - `refused`: some edits will not be saved, since the user may not write or they cannot be synced.
  */
 export type SaveState = 'saving' | 'local' | 'saved' | 'refused';
 

@@ -1,0 +1,36 @@
+# A differential test for boards
+
+## Problem
+
+The simulator never mixed Yjs with yrs, so ordinary content lost saved edits while every seed passed.
+
+## The test
+
+`web/tests/differential.test.ts` has three editing tabs of two users, a viewer, two native editors and two newcomers share a board through real relays.
+They make 70 random steps with every Yjs type and kind of value, undo, both `gc` settings and cut lines. Then only one side stays online until a newcomer
+can start from its snapshot.
+
+The oracle is plain Yjs, given each update as its author's document emitted it. It must apply them in one transaction, before any root type is asked for.
+Otherwise it tidies formats too, and becomes one more opinion. Boards are compared as text in which a value's type, digits and order of keys all show.
+
+Two inputs are left out because plain Yjs itself does not converge on them: half a surrogate pair outside JSON, which the author keeps and the wire
+replaces, and a format that changes nothing but splits a pair in the author's document alone.
+
+## At release 0.3.0
+
+| Inputs | Equal boards | What `whenSaved()` covered reached a newcomer |
+|---|---|---|
+| All | 1 of 8 histories | 1 of 8 |
+| Without hooks, half pairs, large numbers and values nested 130 or 400 deep | 2 of 12 | 8 of 12 |
+
+The second row was a check of the oracle: the browsers then matched it, but for one viewer that was `refused`. It also showed what yrs changes beyond the known
+cases: it turns a `BigInt` into a number and -0 into 0, reorders an object's keys, and drops a subdocument's `meta`.
+
+## Two seeds
+
+Seed 7040024 called a board synced without a saved edit. The edit built on a removed writer's unsaved one, which a reader looks for only once it has
+caught up with its relay. But *synced* is judged against the witnesses, and the relay was ahead of those. Two guesses were wrong: that a second round of witnesses
+skipped the search, for which we wrote a fix and a script that passed without it, and that yrs misreported what it lacked. The board now stays unsynced until the search has run.
+
+Seed 7068785 was slow, not stuck. Its reader had pages of 300 bytes and a round trip of 295 ms, and 60 edits had become about 400 records: each resend is stored
+again, and each of a liar's two further stories is read from its start.
