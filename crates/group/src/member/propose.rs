@@ -109,6 +109,14 @@ impl Member {
         Ok(self.offer(built))
     }
 
+    /// Such an intent is left to others. This member lacks its root, and would make the path from the old one.
+    pub fn is_rotation_of_copy(&self, intent: &Intent) -> bool {
+        intent.author() == self.identity.device()
+            && matches!(intent.action(), Action::Rotate { standby, .. }
+                if self.root_of(&Spare::Standby(standby.clone().into())).is_err())
+            && !self.is_only_device()
+    }
+
     /// The seed of this member's last key update among the intents.
     fn fresh_root<'a>(&self, intents: impl DoubleEndedIterator<Item = &'a Intent>) -> Root {
         intents.rev().filter(|intent| intent.author() == self.identity.device()).find_map(|intent| {
@@ -155,7 +163,8 @@ impl Member {
         let trees = [previous.as_ref().unwrap_or(&leaves), &leaves];
         let (decided, mut decision) = quickly(|| {
             let mut draft = Draft::new(&self.roster, trees, &basis, committer, unix_s, RULES_VERSION)?;
-            let decided: Vec<_> = intents.iter().filter(|intent| draft.decide(intent).is_ok()).collect();
+            let possible = intents.iter().filter(|intent| !self.is_rotation_of_copy(intent));
+            let decided: Vec<_> = possible.filter(|intent| draft.decide(intent).is_ok()).collect();
             if decided.is_empty() && matches!(basis, Basis::Previous) {
                 return Err(Error::NothingToCommit);
             }

@@ -115,10 +115,23 @@ impl Draft<'_> {
         let link = self.before.invites.get(&pass.leaf).zip(self.before.seat(pass.leaf));
         let (invite, link) =
             link.filter(|_| pass.is_valid(self.before.group, author)).ok_or(Reason::BadInvite)?;
+        let joined = self.seat_guest(author, (pass.leaf, invite, link), package);
+        if joined.is_err() && self.before.seat(author).is_none() {
+            self.charge_refused_join(link.user);
+        }
+        joined
+    }
+
+    fn seat_guest(
+        &mut self,
+        author: DeviceId,
+        (id, invite, link): (DeviceId, &Invite, &Seat),
+        package: &KeyPackage,
+    ) -> Result<(), Reason> {
         if invite.has_expired(self.unix_s) {
             return Err(Reason::ExpiredInvite);
         }
-        self.roster.invites.get(&pass.leaf).ok_or(Reason::BadInvite)?;
+        self.roster.invites.get(&id).ok_or(Reason::BadInvite)?;
         self.code_spent_on(package)?;
         if package.device() != Some(author) {
             return Err(Reason::BadKeyPackage);
@@ -127,8 +140,10 @@ impl Draft<'_> {
         if self.roster.role(user).is_none() {
             // The link's maker knew the epoch before the one that created it, at best.
             self.check_newcomer(user, link.joined.saturating_sub(1))?;
+        } else {
+            self.check_room_for_device(package)?;
         }
-        self.seat_member(package)?.invited_by = Some(pass.leaf);
+        self.seat_member(package)?.invited_by = Some(id);
         self.give_role(user, self.roster.role(user).unwrap_or(invite.role));
         Ok(())
     }
@@ -238,6 +253,11 @@ impl Roster {
     pub fn inviter_of(&self, device: DeviceId) -> Option<UserId> {
         let invite = self.invites.get(&self.seat(device)?.invited_by?)?;
         Some(self.seat(invite.created_by)?.user)
+    }
+
+    /// When the seat of an invite link or a link code ends.
+    pub fn expiry_of(&self, seat: DeviceId) -> Option<u64> {
+        self.invites.get(&seat).map_or_else(|| self.seat(seat)?.code_expiry(), |invite| invite.expires_unix_s)
     }
 
     /// Whether the intent is about a user's devices, and rests only on its author's credential.

@@ -67,9 +67,11 @@ impl Roster {
     }
 
     /// Such an intent never waits, or a thief could put off its own revocation by spending its user's allowance.
-    /// There can be no more of them than there were adds.
+    /// There can be no more of them than there were adds, so one that is going to be refused does not count.
     pub fn frees_a_seat(&self, intent: &Intent) -> bool {
         matches!(self.removal(intent.author(), intent.action()), Some(Ok(removal)) if !removal.seats.is_empty())
+            && !self.needs_vetting(intent)
+            && !self.supersedes(intent)
     }
 
     fn payer_of(&self, user: UserId) -> Payer {
@@ -98,13 +100,21 @@ impl Draft<'_> {
         }
         let payer = self.before.payer(intent);
         if !(payer.asks_in_bulk && self.charged.contains(&payer)) {
-            require(
-                self.roster.wait_s(payer, intent, self.unix_s) == 0,
-                "a user changes the group too often",
-            )?;
+            let wait_s = match self.check_not_turned_away(intent) {
+                Ok(()) => self.roster.wait_s(payer, intent, self.unix_s),
+                Err(_) => self.roster.overdraft_s(payer, self.unix_s),
+            };
+            require(wait_s == 0, "a user changes the group too often")?;
             self.spend(payer, payer.cost_s());
         }
         Ok(())
+    }
+
+    /// Seats bound the joins that succeed. Nothing else would bound the outcomes of those that do not.
+    pub(super) fn charge_refused_join(&mut self, link: UserId) {
+        let payer = Payer { user: link, asks_in_bulk: true };
+        self.spend(payer, INTENT_COST_S);
+        self.charged.remove(&payer);
     }
 
     pub(super) fn charge_reset(&mut self) -> Result<(), Error> {

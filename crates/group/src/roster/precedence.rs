@@ -80,19 +80,19 @@ impl Roster {
     pub fn remembers(&self, known: u64) -> bool {
         known.saturating_add(1) >= self.oldest_open_epoch()
     }
+
+    /// An author who lacks the right is left to be refused for that.
+    pub(super) fn supersedes(&self, intent: &Intent) -> bool {
+        let action = intent.action();
+        let asker = action.needed_role().and_then(|role| self.authorise(intent.author(), role).ok());
+        let subjects = asker.map(|asker| action.gives_way_to(asker));
+        subjects.into_iter().flatten().any(|subject| self.has_changed_since(subject, intent.epoch()))
+    }
 }
 
 impl Draft<'_> {
-    /// An author who lacks the right is left to be refused for that.
     pub(super) fn check_precedence(&self, intent: &Intent) -> Result<(), Reason> {
-        let (roster, action) = (&self.roster, intent.action());
-        let asker = action.needed_role().and_then(|role| roster.authorise(intent.author(), role).ok());
-        let subjects = asker.filter(|_| self.rules >= 3).map(|asker| action.gives_way_to(asker));
-        match subjects.into_iter().flatten().any(|subject| roster.has_changed_since(subject, intent.epoch()))
-        {
-            true => Err(Reason::Superseded),
-            false => Ok(()),
-        }
+        if self.rules >= 3 && self.roster.supersedes(intent) { Err(Reason::Superseded) } else { Ok(()) }
     }
 
     pub(super) fn note_change(&mut self, subject: Subject) {

@@ -76,6 +76,9 @@ impl Draft<'_> {
             self.updated.insert(author, (leaf, update.clone()));
             self.mark_keyed(author, self.unix_s);
         }
+        if self.rules >= 3 {
+            self.date_keys(author, self.unix_s);
+        }
         self.set_spare(author, spare);
         Ok(())
     }
@@ -105,7 +108,6 @@ impl Draft<'_> {
             self.is_committer_updating = true;
         } else {
             self.replace_leaf(author, rejoin.standby.leaf(user, author).ok_or(Reason::BadKeyPackage)?)?;
-            self.mark_keyed(author, self.unix_s);
         }
         self.set_spare(author, Spare::Standby(rejoin.standby.clone().into()));
         self.handovers.extend(rejoin.handover.map(|(_, sealed)| (author, sealed)));
@@ -126,7 +128,7 @@ impl Draft<'_> {
             }
             let is_seated = device != self.committer && self.rekey_from_spare(device, None).is_ok();
             if is_seated && seat.kind != SeatKind::Device {
-                self.mark_keyed(device, 0);
+                self.date_keys(device, 0);
             }
         }
         for package in brought {
@@ -134,7 +136,7 @@ impl Draft<'_> {
             let may_use =
                 self.rules < 3 || self.roster.seat(device).is_some_and(|seat| seat.spare == Spare::Published);
             if may_use && !self.added.contains_key(&device) && self.rekey(device, package).is_ok() {
-                self.mark_keyed(device, 0);
+                self.date_keys(device, 0);
             }
         }
         let blamed = before.last_committer.filter(|blamed| *blamed != self.committer);
@@ -160,7 +162,14 @@ impl Draft<'_> {
         }
     }
 
+    /// Earlier rules took any new leaf for a rotation, and so put off the next, though a thief can follow most.
     pub(super) fn mark_keyed(&mut self, device: DeviceId, unix_s: u64) {
+        if self.rules < 3 {
+            self.date_keys(device, unix_s);
+        }
+    }
+
+    fn date_keys(&mut self, device: DeviceId, unix_s: u64) {
         if let Some(seat) = self.roster.seats.get_mut(&device) {
             seat.keyed_unix_s = unix_s;
         }

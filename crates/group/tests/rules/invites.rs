@@ -7,13 +7,13 @@ use tessellate_wire::epoch::LeafProof;
 
 use crate::world::*;
 
-fn invite(world: &mut World, maker: Who, expires_unix_s: Option<u64>) -> InviteLink {
+pub fn invite(world: &mut World, maker: Who, expires_unix_s: Option<u64>) -> InviteLink {
     let (link, action) = InviteLink::create(world.group(), Viewer, expires_unix_s, &mut world.rng);
     assert_eq!(world.decide(maker, action), COMMITTED);
     link.to_string().parse().unwrap()
 }
 
-fn join(world: &World, link: &InviteLink, who: Who) -> Action {
+pub fn join(world: &World, link: &InviteLink, who: Who) -> Action {
     Action::Join {
         pass: LeafProof::new(&link.seat().0.key, link.group, world.id(who)),
         package: world.package(who),

@@ -7,6 +7,7 @@ mod devices;
 mod epochs;
 mod faulty;
 mod invites;
+mod limits;
 mod mailbox;
 mod platforms;
 mod random;

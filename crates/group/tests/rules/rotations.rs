@@ -116,3 +116,44 @@ fn a_device_that_rotated_without_a_standby_is_not_seated_from_its_published_pack
     assert_eq!(commit(&mut world, &rejoins), [Outcome::Refused(Reason::BadKeyPackage), COMMITTED]);
     assert_only_the_thief_is_out(&world, theft);
 }
+
+/// The schedule goes by that date, and none of these draws a key that the thief lacks.
+#[test]
+fn only_a_rotation_makes_a_devices_keys_count_as_new() {
+    let mut world = World::with(&[Editor, Viewer]);
+    let keyed = |world: &World| world.roster().seat(world.id(VICTIM)).unwrap().keyed_unix_s;
+    let backup = copy(&mut world, VICTIM);
+    let (rotation, rotated) = (world.update(VICTIM), world.unix_s);
+    let value = world.propose(VICTIM, &[rotation]).unwrap();
+    world.choose(&value);
+    assert_eq!(keyed(&world), rotated);
+    let thief = copy(&mut world, VICTIM);
+
+    let update = world.update(VIEWER);
+    let value = world.propose(VICTIM, &[update]).unwrap();
+    world.choose(&value);
+    assert_eq!(keyed(&world), rotated, "it has committed");
+    reset(&mut world, VICTIM, &[]).unwrap();
+    assert_eq!(keyed(&world), rotated, "it has reset the group");
+    for who in [VICTIM, backup] {
+        let rejoin = world.rejoin(who);
+        assert_eq!(commit(&mut world, &[rejoin]), [COMMITTED]);
+        assert_eq!(keyed(&world), rotated, "it has rejoined");
+    }
+    assert!(world.member(thief).key(world.roster().epoch()).is_some());
+}
+
+#[test]
+fn a_running_copy_leaves_its_twins_rotation_to_others() {
+    let mut world = World::with(&[Editor, Viewer]);
+    let twin = copy(&mut world, VICTIM);
+    let (thief, healed_in) = (copy(&mut world, VICTIM), world.roster().epoch() + 2);
+    let intents = [world.update(VICTIM), world.update(VIEWER)];
+    let value = world.propose(twin, &intents).unwrap();
+    assert_eq!(world.choose(&value).outcomes, [(intents[1].id(), COMMITTED)]);
+    let value = world.propose(VICTIM, &intents).unwrap();
+    world.choose(&value);
+    let rejoin = world.rejoin(twin);
+    assert_eq!(commit(&mut world, &[rejoin]), [COMMITTED]);
+    assert_only_the_thief_is_out(&world, (thief, healed_in));
+}

@@ -65,10 +65,8 @@ impl<H: Host> Group<'_, H> {
 fn seat_rows(roster: &Roster, known: Vec<DeviceId>) -> BTreeMap<DeviceId, SeatRow> {
     let gone = SeatRow { access: Access::None, since: roster.epoch() - 1, expires_unix_s: None };
     let past = known.into_iter().chain(roster.lost_rights().map(|(device, _)| device));
-    let expiries: BTreeMap<_, _> =
-        roster.invites().map(|(link, invite)| (link, invite.expires_unix_s)).collect();
     let present = roster.seats().map(|(device, seat)| {
-        let expires_unix_s = expiries.get(&device).copied().flatten();
+        let expires_unix_s = roster.expiry_of(device);
         (device, SeatRow { access: roster.access(device), since: seat.joined, expires_unix_s })
     });
     let mut seats: BTreeMap<_, _> = past.map(|device| (device, gone)).collect();

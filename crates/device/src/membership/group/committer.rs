@@ -281,7 +281,9 @@ impl Replica {
             let vetting = &self.committer.vetting;
             let possible = waiting.map(|intent| (intent, vetting.verdict(roster, intent, seat))).filter(
                 |(intent, verdict)| match verdict {
-                    Verdict::Commit => !roster.would_unseat(intent, seat),
+                    Verdict::Commit => {
+                        !roster.would_unseat(intent, seat) && !self.member.is_rotation_of_copy(intent)
+                    }
                     verdict => *verdict != Verdict::Skip,
                 },
             );

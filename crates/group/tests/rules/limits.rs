@@ -1,0 +1,100 @@
+//! No member, and no holder of a link, gets round the limits on what it can add to a roster.
+
+use tessellate_group::Outcome::Refused;
+use tessellate_group::Role::*;
+use tessellate_group::*;
+use tessellate_wire::DeviceId;
+
+use crate::invites::{invite, join};
+use crate::world::*;
+
+const VIEWER: Who = 1;
+/// What a viewer may ask at once.
+const ALLOWANCE: usize = 60;
+
+fn frozen_world() -> World {
+    World { epoch_length_s: 0, ..World::with(&[Viewer]) }
+}
+
+fn revoking(world: &World, signer: Who, lost: DeviceId) -> Action {
+    Action::Revoke(Revocation::sign(&world.devices[signer].identity, lost, Vec::new()))
+}
+
+#[test]
+fn a_leave_that_is_sure_to_be_refused_is_not_free() {
+    let mut world = frozen_world();
+    let (identity, group) = (world.devices[VIEWER].identity.clone(), world.group());
+    let stale: Vec<_> =
+        (0..200).map(|_| Intent::sign(&identity, group, 0, Action::Leave, &mut world.rng)).collect();
+    assert_eq!(world.commit(FOUNDER, &stale), vec![Refused(Reason::Superseded); ALLOWANCE]);
+    assert_eq!(world.decide(VIEWER, Action::Leave), COMMITTED);
+}
+
+#[test]
+fn a_revocation_that_is_turned_away_is_not_free() {
+    for is_seated_first in [false, true] {
+        let mut world = frozen_world();
+        let (target, outsider) = (world.link(VIEWER), world.link(VIEWER));
+        world.decide(target, Action::AddDevice(world.package(target)));
+        let revocation = revoking(&world, outsider, world.id(target));
+        let junk: Vec<_> = (0..200).map(|_| world.ask(outsider, revocation.clone())).collect();
+        let mut intents = vec![world.ask(VIEWER, Action::TurnAway(junk.iter().map(Intent::id).collect()))];
+        intents.extend(is_seated_first.then(|| world.add_self(outsider)));
+        let others = intents.len();
+        intents.extend(junk);
+        assert_eq!(world.commit(VIEWER, &intents)[others..], vec![Refused(Reason::Revoked); ALLOWANCE]);
+    }
+}
+
+#[test]
+fn a_links_refused_joins_cost_what_a_viewers_changes_do() {
+    let mut world = frozen_world();
+    let link = invite(&mut world, FOUNDER, None);
+    let (holder, guest) = (world.hold(link.seat()), world.new_user());
+    let Action::Join { pass, .. } = join(&world, &link, guest) else { panic!("not a join") };
+    let junk = Action::Join { pass, package: world.package(VIEWER) };
+    let junk: Vec<_> = (0..200).map(|_| world.ask(guest, junk.clone())).collect();
+    let outcomes = world.commit(holder, &junk);
+    assert!(outcomes.len() <= ALLOWANCE, "{} outcomes", outcomes.len());
+
+    world.unix_s += 20;
+    assert_eq!(world.decide(guest, join(&world, &link, guest)), COMMITTED);
+}
+
+#[test]
+fn a_user_takes_only_so_many_seats_by_asking_or_by_a_link() {
+    let mut world = World::new(1);
+    let link = invite(&mut world, FOUNDER, None);
+    let mut ask_for_seat = |_| {
+        let device = world.link(FOUNDER);
+        let intent = world.add_self(device);
+        world.devices.pop();
+        intent
+    };
+    let intents: Vec<_> = (0..MAX_SEATS_PER_USER).map(&mut ask_for_seat).collect();
+    let mut expected = vec![COMMITTED; MAX_SEATS_PER_USER - 1];
+    expected.push(Refused(Reason::TooLarge));
+    assert_eq!(world.commit(FOUNDER, &intents), expected);
+
+    let another = world.link(FOUNDER);
+    assert_eq!(world.decide(another, join(&world, &link, another)), Refused(Reason::TooLarge));
+}
+
+#[test]
+fn a_full_list_of_revoked_devices_takes_only_those_that_have_a_seat() {
+    let mut world = World { epoch_length_s: 600, ..World::with(&[Viewer]) };
+    let [lost, late] = [(); 2].map(|()| world.link(VIEWER));
+    world.decide(lost, Action::AddDevice(world.package(lost)));
+    let made_up: Vec<_> = (0..=u8::MAX).map(|byte| revoking(&world, lost, DeviceId([byte; 32]))).collect();
+    for batch in made_up.chunks(ALLOWANCE - 10) {
+        let intents: Vec<_> = batch.iter().map(|action| world.ask(lost, action.clone())).collect();
+        assert_eq!(world.commit(FOUNDER, &intents), vec![COMMITTED; batch.len()]);
+    }
+    assert_eq!(world.decide(lost, revoking(&world, lost, world.id(late))), Refused(Reason::TooLarge));
+    assert_eq!(world.decide(VIEWER, revoking(&world, VIEWER, world.id(lost))), COMMITTED);
+    assert_eq!(world.roster().access(world.id(lost)), Access::None);
+
+    assert_eq!(world.decide(late, Action::AddDevice(world.package(late))), Refused(Reason::TooLarge));
+    let by_admin = world.add(late, Viewer);
+    assert_eq!(world.commit(FOUNDER, &[by_admin]), [COMMITTED]);
+}
