@@ -65,6 +65,8 @@ pub enum Action {
     /// The committer. Refuses these later intents of the epoch, if they are requests about a user's devices from
     /// authors without a seat. The user's directory may disown a device that the roster has not heard of.
     TurnAway(Vec<IntentId>),
+    /// Any member, for its own user. Made by [`crate::Member::set_name`].
+    SetName { epoch: u64, sealed: Bytes },
 }
 
 /// Asks for a leaf from a new standby, since the author lacks the keys of its seat's.

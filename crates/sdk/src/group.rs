@@ -124,6 +124,11 @@ impl Group {
         self.change(Change::SetTitle { title: title.into() })
     }
 
+    /// Gives this user a name in [`Group::members`]. Any member may, and relays cannot read it.
+    pub fn set_name(&self, name: &str) -> Result<Pending> {
+        self.change(Change::SetName { name: name.into() })
+    }
+
     /// Replaces this device's keys in the group. That also happens on a schedule.
     /// After a theft, revoke the device instead: a copy of its store can ask to be let back in.
     pub fn rotate(&self) -> Result<Pending> {

@@ -29,7 +29,9 @@ enum Asked<'a> {
     Remove { user: UserId },
     SetRole { user: UserId, role: Role },
     Rename { title: &'a str },
+    SetName { name: &'a str },
     RotateKeys,
+    ReplaceRecoveryKey,
     Leave,
     Delete,
     CreateInvite { invite: DeviceId, role: Role, valid_for_seconds: f64 },
@@ -75,6 +77,7 @@ impl<'a> From<&'a membership::Asked> for Asked<'a> {
     fn from(asked: &'a membership::Asked) -> Asked<'a> {
         match *asked {
             membership::Asked::CreateGroup => Asked::CreateBoard,
+            membership::Asked::ReplaceRecoveryKey => Asked::ReplaceRecoveryKey,
             membership::Asked::Join => Asked::Join,
             membership::Asked::CreateInvite { invite, role, valid_for_s } => {
                 Asked::CreateInvite { invite, role: role.into(), valid_for_seconds: valid_for_s as f64 }
@@ -85,6 +88,7 @@ impl<'a> From<&'a membership::Asked> for Asked<'a> {
                 Change::Remove { user } | Change::RemoveKeepingLinks { user } => Asked::Remove { user },
                 Change::SetRole { user, role } => Asked::SetRole { user, role: role.into() },
                 Change::SetTitle { ref title } => Asked::Rename { title },
+                Change::SetName { ref name } => Asked::SetName { name },
                 Change::Rotate => Asked::RotateKeys,
                 Change::RevokeInvite { invite } => Asked::RevokeInvite { invite },
                 Change::Leave => Asked::Leave,

@@ -114,6 +114,7 @@ pub struct Member {
     user: UserId,
     role: Role,
     devices: Vec<DeviceId>,
+    name: String,
 }
 
 #[derive(Serialize)]
@@ -261,8 +262,8 @@ impl From<&GroupInfo> for Group {
 }
 
 impl From<MemberInfo> for Member {
-    fn from(MemberInfo { user, role, devices }: MemberInfo) -> Member {
-        Member { user, role: role.into(), devices }
+    fn from(MemberInfo { user, role, devices, name }: MemberInfo) -> Member {
+        Member { user, role: role.into(), devices, name }
     }
 }
 

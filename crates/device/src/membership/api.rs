@@ -51,6 +51,10 @@ pub enum Change {
     RemoveKeepingLinks {
         user: UserId,
     },
+    /// Gives this user a name in the group, which only members can read.
+    SetName {
+        name: String,
+    },
 }
 
 /// Names a change until its [`Event::Outcome`], across restarts.
@@ -142,6 +146,8 @@ pub struct MemberInfo {
     pub user: UserId,
     pub role: Role,
     pub devices: Vec<DeviceId>,
+    /// Chosen by that user, and empty if it has chosen none.
+    pub name: String,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessellate_group::{Action, MAX_SEATS, MAX_TITLE_BYTES};
+use tessellate_group::{Action, MAX_NAME_BYTES, MAX_SEATS, MAX_TITLE_BYTES};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::{GroupId, UserId};
@@ -93,6 +93,10 @@ impl Membership {
             Change::Remove { user } => Goal::Act(Action::RemoveUser(user)),
             Change::SetRole { user, role } => Goal::Act(Action::SetRole { user, role }),
             Change::SetTitle { title } => check_title(&title).map(|()| Goal::SetTitle(title))?,
+            Change::SetName { name } if name.len() > MAX_NAME_BYTES => {
+                return Err(Error::Invalid(format!("a name may be {MAX_NAME_BYTES} bytes long at most")));
+            }
+            Change::SetName { name } => Goal::SetName(name),
             Change::Rotate => Goal::Rotate,
             Change::RevokeInvite { invite } => Goal::Act(Action::RevokeInvite(invite)),
             Change::Leave => Goal::Act(Action::Leave),

@@ -25,10 +25,12 @@ impl Membership {
     }
 
     pub fn members(&mut self, host: &mut impl Host, group: GroupId) -> Vec<MemberInfo> {
-        let Some(roster) = self.roster(host, group) else { return Vec::new() };
+        let member = self.groups.consult(group).and_then(|group| group.member(host, &self.shared.account));
+        let Some(member) = member else { return Vec::new() };
+        let (roster, name_of) = (member.roster(), |user| member.name_of(user).unwrap_or_default());
         let mut members: BTreeMap<UserId, MemberInfo> = roster
             .users()
-            .map(|(user, role)| (user, MemberInfo { user, role, devices: Vec::new() }))
+            .map(|(user, role)| (user, MemberInfo { user, role, devices: Vec::new(), name: name_of(user) }))
             .collect();
         for (device, seat) in roster.seats().filter(|(_, seat)| seat.kind == SeatKind::Device) {
             members.entry(seat.user).and_modify(|member| member.devices.push(device));

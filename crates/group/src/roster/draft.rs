@@ -283,6 +283,12 @@ impl<'a> Draft<'a> {
                 self.roster.title = Some((*epoch, sealed.clone()));
                 self.note_change(Subject::Title);
             }
+            Action::SetName { epoch, sealed } => {
+                let user = self.roster.authorise(author, Role::Viewer)?;
+                crate::names::check_size(sealed)?;
+                let extension = self.roster.standing.extension.as_mut().ok_or(Reason::NotAllowed)?;
+                extension.names.insert(user, (*epoch, sealed.clone()));
+            }
             Action::TurnAway(intents) => self.turn_away(author, intents)?,
             Action::Delete => {
                 self.roster.authorise(author, Role::Admin)?;

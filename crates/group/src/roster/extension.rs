@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::UserId;
 
@@ -28,6 +29,8 @@ pub(crate) struct Extension {
     pub changed_in: BTreeMap<Subject, u64>,
     /// The date up to which each user has spent its allowance of changes.
     pub spent_until: BTreeMap<UserId, u64>,
+    /// Each sealed with the content key of this epoch.
+    pub names: BTreeMap<UserId, (u64, Bytes)>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -332,6 +332,10 @@ impl Roster {
         self.standing.extension.iter_mut().for_each(|extension| extension.bookmark = bookmark);
     }
 
+    pub(crate) fn sealed_name(&self, user: UserId) -> Option<&(u64, Bytes)> {
+        self.extension()?.names.get(&user)
+    }
+
     fn extension(&self) -> Option<&Extension> {
         self.standing.extension.as_ref()
     }

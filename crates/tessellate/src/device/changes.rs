@@ -50,6 +50,7 @@ fn describe(asked: &Asked) -> String {
         }
         Asked::Change(Change::SetRole { user, role }) => format!("group role {user} {}", output::name(role)),
         Asked::Change(Change::SetTitle { title }) => format!("group rename {title}"),
+        Asked::Change(Change::SetName { name }) => format!("group name {name}"),
         Asked::Change(Change::Rotate) => "group rotate".into(),
         Asked::Change(Change::RevokeInvite { invite }) => format!("invite revoke {invite}"),
         Asked::Change(Change::Leave) => "group leave".into(),

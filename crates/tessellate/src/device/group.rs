@@ -39,6 +39,8 @@ pub enum Command {
     Role { group: GroupId, user: UserId, role: RoleName },
     /// Change the title
     Rename { group: GroupId, title: String },
+    /// Give this user a name that the group's members see
+    Name { group: GroupId, name: String },
     /// Replace this device's keys in the group
     Rotate { group: GroupId },
     /// Take this user out of the group
@@ -86,6 +88,7 @@ impl Command {
                 session.commit(group, |group| group.set_role(user, role.into())).await
             }
             Command::Rename { group, title } => session.commit(group, |group| group.set_title(&title)).await,
+            Command::Name { group, name } => session.commit(group, |group| group.set_name(&name)).await,
             Command::Rotate { group } => session.commit(group, Group::rotate).await,
             Command::Leave { group } => leave(session, group).await,
             Command::Delete { group } => session.commit(group, Group::delete).await,
@@ -185,12 +188,15 @@ fn print_status(group: &Group, format: Format) -> anyhow::Result<()> {
     let (info, members) = (group.info()?, group.members()?);
     let info = info.as_ref().filter(|info| info.status != Status::Joining);
     let roles = members.iter().map(|member| (member.user.to_string(), json!(output::name(member.role))));
+    let named = members.iter().filter(|member| !member.name.is_empty());
+    let names = named.map(|member| (member.user.to_string(), json!(member.name)));
     let status = json!({
         "title": info.map(|info| &info.title),
         "epoch": info.map(|info| info.epoch),
         "fingerprint": info.map(|info| info.fingerprint),
         "members": members.iter().map(|member| member.user).collect::<Vec<_>>(),
         "roles": roles.collect::<serde_json::Map<_, _>>(),
+        "names": names.collect::<serde_json::Map<_, _>>(),
         "devices": members.iter().map(|member| member.devices.len()).sum::<usize>(),
     });
     if format.json {

@@ -102,3 +102,19 @@ fn a_former_group_is_cleared_from_the_list_and_the_disk() {
     assert_eq!(traces(&bob), [false; 3]);
     assert_eq!(bob.board(&kept), json!({ "key": "other words" }));
 }
+
+#[test]
+fn a_viewer_names_itself_with_nobody_online_and_relays_cannot_read_the_name() {
+    let relays = Relays::start();
+    let [ann, bob] = ["ann", "bob"].map(|name| relays.user(name));
+    let group = ann.group_with(&[]);
+    bob.ok(&["invite", "join", &ann.ok(&["invite", "create", &group, "--role", "viewer"])]);
+    bob.refused(&["group", "name", &group, &"x".repeat(161)], "160 bytes");
+    bob.ok(&["group", "name", &group, "Robert the Viewer"]);
+    assert_eq!(ann.status(&group)["names"], json!({ &bob.user: "Robert the Viewer" }));
+    assert!(!holds(&relays.node(0).data_dir(), b"Robert the Viewer"));
+
+    ann.ok(&["group", "remove", &group, &bob.user]);
+    ann.ok(&["group", "add", &group, &bob.user]);
+    assert_eq!(ann.status(&group)["names"], json!({}));
+}

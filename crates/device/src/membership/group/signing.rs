@@ -15,6 +15,7 @@ enum Lane {
     User(UserId),
     Invites,
     Title,
+    Name,
     Keys,
     /// The user's own rights, on which every other wish depends.
     Everything,
@@ -103,6 +104,12 @@ impl Group {
                 return Ok(Some(directory.add(*role, unix_s, context.host.rng())));
             }
             _ if self.summary.key.is_none() => return Ok(None),
+            Wish { goal: Goal::SetName(name), .. } => {
+                let name = name.clone();
+                let Some(member) = self.member(context.host, context.account) else { return Ok(None) };
+                let action = member.set_name(&name, context.host.rng());
+                return action.map(Some).map_err(|error| Refused(error.to_string()));
+            }
             Wish { goal: Goal::SetTitle(title), .. } => Some(title.clone()),
             Wish { goal: Goal::Rotate, .. } => None,
         };
@@ -153,6 +160,7 @@ impl Goal {
                 Lane::Invites
             }
             Goal::SetTitle(_) => Lane::Title,
+            Goal::SetName(_) => Lane::Name,
             Goal::Rotate => Lane::Keys,
             Goal::Create | Goal::Join(_) | Goal::Act(_) => return None,
         })

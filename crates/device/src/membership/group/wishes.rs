@@ -39,6 +39,7 @@ pub(in crate::membership) enum Goal {
         action: Action,
         valid_for_s: u64,
     },
+    SetName(String),
 }
 
 #[derive(Serialize, Deserialize)]
