@@ -49,3 +49,14 @@ recovery-key screen, or the confirmation. One listener drops every click with a 
 
 The service worker asked the network first and used its cache only on an error, so a network that hangs gave a blank page. Files with a hash in their name now come from the cache. The page and the
 federation file get one second. Serving those from the cache too would be quicker, but a new release would then delete the old page's scripts while that page is running.
+
+## A viewer's name
+
+Names lived in presence, which nobody stores, and in the document, which a viewer cannot write. A viewer who came and went while no editor was online stayed "Unnamed". A name beside the
+user's key packages would be readable by relays. Mail to the admins would need a new kind of mail, and an admin online to copy it into the document. The roster is the one thing that a viewer can change
+alone and that only members can read, so the name goes there, sealed like the title. It costs an intent, and the name's bytes in every Welcome. So the app does it for viewers only. The other two were not built.
+
+## What the tests found
+
+The test of a removed user showed that a removed member's refused edits became `saved` after a reload. The worker dropped the refusal when the stored board already held those edits, and
+a former member's board always does, since it is never rebuilt. On a phone, the first layout put Share on a third line of the bar and pushed the list of boards off the screen. Only screenshots showed either.

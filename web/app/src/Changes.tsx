@@ -97,6 +97,10 @@ function describe(asked: Asked, nameOf: (user: UserId) => string): string {
       return `Change ${nameOf(asked.user)} to “${ROLES[asked.role]}”`;
     case 'rename':
       return `Rename the board to “${titleOf(asked)}”`;
+    case 'setName':
+      return 'Tell the members your name';
+    case 'replaceRecoveryKey':
+      return 'Replace your recovery key';
     case 'leave':
       return 'Leave the board, which needs another member online';
     case 'delete':

@@ -1,53 +1,137 @@
 import { useCallback, useState } from 'react';
+import type { Device, Tessellate } from 'tessellate-sync';
 
 import { Changes, ofType, useAsking, useWaiting } from './Changes';
 import { useAction, useAnswer } from './hooks';
 import { Confirm, Copyable, Dialog, Problem } from './parts';
-import type { Session } from './session';
+import { ReplaceKey } from './RecoveryKey';
+import { count, dateOf } from './words';
 
-export function Devices({ session: { client }, onClose }: { session: Session; onClose: () => void }) {
+export function Devices({ client, onClose }: { client: Tessellate; onClose: () => void }) {
+  const read = useCallback(() => readDevices(client), [client]);
+  const devices = useAnswer(client, 'devices', read) ?? [];
+  const readPersistent = useCallback(() => client.persistent, [client]);
+  const mayBeCleared = useAnswer(client, 'devices', readPersistent) === false;
   const { run, isWaiting, error } = useAction();
   const asking = useAsking(client);
-  const [code, setCode] = useState('');
+  const [code, setCode] = useState<{ secret: string; id: string | undefined }>();
   const revoking = ofType(useWaiting(client), 'revokeDevice').map(({ device }) => device);
-  const read = useCallback(() => client.devices(), [client]);
-  const devices = useAnswer(client, 'boards', read) ?? [];
+  const isRevoking = ({ id }: Device) => revoking.includes(id);
+  const showsCode = devices.some(({ id, state }) => id === code?.id && state === 'unused');
+  const link = async () => {
+    const secret = await client.linkDevice();
+    const added = (await client.devices()).find(({ id }) => devices.every((known) => known.id !== id));
+    setCode({ secret, id: added?.id });
+  };
   return (
     <Dialog title="Your devices" onClose={onClose}>
       <ul>
         {devices
-          .filter((device) => !device.revoked || revoking.includes(device.id))
-          .map(({ id, current }) => (
-            <li key={id}>
+          .filter((device) => device.state === 'active' || device.state === 'unused' || isRevoking(device))
+          .map((device) => (
+            <li key={device.id}>
               <span className="grow">
-                {current ? 'This browser' : 'Another device'} <code>{id.slice(0, 8)}</code>
+                {device.current ? (
+                  <input
+                    key={device.name}
+                    aria-label="Name of this device"
+                    title="Your other devices and the relays see this name."
+                    maxLength={25}
+                    defaultValue={device.name}
+                    onKeyDown={(event) => event.key === 'Enter' && event.currentTarget.blur()}
+                    onBlur={({ target: { value } }) =>
+                      value !== device.name && run(() => client.renameDevice(value))
+                    }
+                  />
+                ) : (
+                  <bdi>{nameOf(device)}</bdi>
+                )}
+                <small className="detail">
+                  {detailsOf(device)} <code>{device.id.slice(0, 8)}</code>
+                </small>
+                {device.alsoRevokes.length > 0 && (
+                  <small className="detail">
+                    Revoking it also revokes the {count(device.alsoRevokes.length, 'device')} that it added.
+                  </small>
+                )}
               </span>
-              {revoking.includes(id) ? (
+              {isRevoking(device) ? (
                 <small className="waiting">Not revoked yet</small>
               ) : (
-                !current && (
+                !device.current && (
                   <Confirm
                     label="Revoke"
                     question="Revoke for good?"
-                    onConfirm={() => asking.ask(client.revokeDevice(id))}
+                    onConfirm={() => asking.ask(client.revokeDevice(device.id))}
                   />
                 )
               )}
             </li>
           ))}
       </ul>
-      {code ? (
+      {code && showsCode ? (
         <>
-          <p>On the new device choose “I already use Tessellate elsewhere” and paste this. Keep it secret.</p>
-          <Copyable label="Device code" text={code} />
+          <p>
+            On the new device choose “I already use Tessellate elsewhere” and paste this. It works once, for
+            an hour. Keep it secret.
+          </p>
+          <Copyable label="Device code" text={code.secret} />
         </>
       ) : (
-        <button disabled={isWaiting} onClick={() => run(() => client.linkDevice().then(setCode))}>
+        <button disabled={isWaiting} onClick={() => run(link)}>
           Add a device
         </button>
       )}
       <Problem>{error || asking.error}</Problem>
       <Changes client={client} about={({ board }) => !board} />
+      {mayBeCleared && (
+        <small>
+          This browser may clear its data to make room. Keep your recovery key, or a second device.
+        </small>
+      )}
+      <ReplaceKey client={client} />
+      <SignOut client={client} />
     </Dialog>
   );
+}
+
+function SignOut({ client }: { client: Tessellate }) {
+  const { run, error } = useAction();
+  return (
+    <>
+      <footer className="row wrap">
+        <small className="grow lead">
+          Signing out erases your boards here. Getting back in takes another device or your recovery key.
+        </small>
+        <Confirm
+          label="Sign out"
+          question="Erase and sign out?"
+          onConfirm={() => run(() => client.signOut())}
+        />
+      </footer>
+      <Problem>{error}</Problem>
+    </>
+  );
+}
+
+async function readDevices(client: Tessellate) {
+  const devices = (await client.devices()).toSorted(
+    (a, b) => Number(b.current) - Number(a.current) || (a.addedAt ?? 0) - (b.addedAt ?? 0),
+  );
+  const isActive = (id: string) => devices.some((device) => device.id === id && device.state === 'active');
+  return Promise.all(
+    devices.map(async (device) => {
+      const revoked = isActive(device.id) && !device.current ? await client.revokedWith(device.id) : [];
+      return { ...device, alsoRevokes: revoked.filter((id) => id !== device.id && isActive(id)) };
+    }),
+  );
+}
+
+function nameOf({ name, state }: Device): string {
+  return state === 'unused' ? 'Unused device code' : name || 'Unnamed device';
+}
+
+function detailsOf({ current, state, addedAt, expiresAt }: Device): string {
+  if (state === 'unused') return expiresAt ? `Works until ${dateOf(expiresAt)}` : '';
+  return [current && 'This browser', addedAt && `Added ${dateOf(addedAt)}`].filter(Boolean).join(' · ');
 }

@@ -8,6 +8,7 @@ import { useAction, useBoards } from './hooks';
 import { Avatar, Confirm, Logo, Problem } from './parts';
 import { Relays } from './Relays';
 import type { Session } from './session';
+import { ShutOut, isShutOut, useStanding } from './Standing';
 import { ROLES, titleOf } from './words';
 
 const STANDING = {
@@ -26,7 +27,9 @@ export function Home({ session }: { session: Session }) {
   const [title, setTitle] = useState('');
   const [showsDevices, setShowsDevices] = useState(false);
   const { run, error } = useAction();
+  const standing = useStanding(client);
   useEffect(() => void (document.title = 'Tessellate'), []);
+  if (standing && isShutOut(standing)) return <ShutOut client={client} standing={standing} />;
 
   const create = (event: SubmitEvent) => {
     event.preventDefault();
@@ -63,14 +66,20 @@ export function Home({ session }: { session: Session }) {
         </div>
         <Problem>{error}</Problem>
         <Changes client={client} about={({ board }) => !showsDevices || !!board} />
-        {boards.length === 0 && <p className="empty">No boards yet. Make one, or open an invite link.</p>}
+        {boards.length === 0 && standing && (
+          <p className="empty">
+            {standing === 'linking'
+              ? 'Waiting for the relays to accept this device…'
+              : 'No boards yet. Make one, or open an invite link.'}
+          </p>
+        )}
         <div className="boards">
           {boards.map((board) => (
             <Card key={board.id} client={client} board={board} />
           ))}
         </div>
       </main>
-      {showsDevices && <Devices session={session} onClose={() => setShowsDevices(false)} />}
+      {showsDevices && <Devices client={client} onClose={() => setShowsDevices(false)} />}
     </>
   );
 }

@@ -39,7 +39,11 @@ export function useConnection(client: Tessellate): Connectivity['state'] | 'conn
 }
 
 /** Asks the device again at each such event. `ask` must be stable. */
-export function useAnswer<T>(client: Tessellate, event: 'boards', ask: () => Promise<T>): T | undefined {
+export function useAnswer<T>(
+  client: Tessellate,
+  event: 'boards' | 'devices',
+  ask: () => Promise<T>,
+): T | undefined {
   const [answer, setAnswer] = useState<T>();
   useEffect(() => {
     const update = () => void ask().then(setAnswer, console.warn);

@@ -47,6 +47,11 @@ export class Board {
     return this.change({ rename: title });
   }
 
+  /** Gives this user a name in {@link members}, of at most 160 bytes. Viewers may too. Relays cannot read it. */
+  setName(name: string): Promise<void> {
+    return this.change({ setName: name });
+  }
+
   /** Replaces this device's keys. That also happens every week. */
   rotateKeys(): Promise<void> {
     return this.change('rotate');

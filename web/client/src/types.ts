@@ -57,6 +57,8 @@ export interface Member {
   user: UserId;
   role: Role;
   devices: DeviceId[];
+  /** From {@link Board.setName}, or empty. Show it as text. */
+  name: string;
 }
 
 export interface Invite {
@@ -68,11 +70,12 @@ export interface Invite {
 
 /** The call that started a change. `unknown` was asked of a release that kept no description. */
 export type Asked =
-  | { type: 'createBoard' | 'join' | 'rotateKeys' | 'leave' | 'delete' | 'unknown' }
+  | { type: 'createBoard' | 'join' | 'rotateKeys' | 'replaceRecoveryKey' | 'leave' | 'delete' | 'unknown' }
   | { type: 'add'; users: UserId[]; role: Role }
   | { type: 'remove'; user: UserId }
   | { type: 'setRole'; user: UserId; role: Role }
   | { type: 'rename'; title: string }
+  | { type: 'setName'; name: string }
   | { type: 'createInvite'; invite: string; role: Role; validForSeconds: number }
   | { type: 'revokeInvite'; invite: string }
   | { type: 'revokeDevice'; device: DeviceId };

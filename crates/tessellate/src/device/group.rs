@@ -188,17 +188,17 @@ fn print_status(group: &Group, format: Format) -> anyhow::Result<()> {
     let (info, members) = (group.info()?, group.members()?);
     let info = info.as_ref().filter(|info| info.status != Status::Joining);
     let roles = members.iter().map(|member| (member.user.to_string(), json!(output::name(member.role))));
-    let named = members.iter().filter(|member| !member.name.is_empty());
-    let names = named.map(|member| (member.user.to_string(), json!(member.name)));
-    let status = json!({
+    let mut status = json!({
         "title": info.map(|info| &info.title),
         "epoch": info.map(|info| info.epoch),
         "fingerprint": info.map(|info| info.fingerprint),
         "members": members.iter().map(|member| member.user).collect::<Vec<_>>(),
         "roles": roles.collect::<serde_json::Map<_, _>>(),
-        "names": names.collect::<serde_json::Map<_, _>>(),
         "devices": members.iter().map(|member| member.devices.len()).sum::<usize>(),
     });
+    for member in members.iter().filter(|member| !member.name.is_empty()) {
+        status["names"][member.user.to_string()] = json!(member.name);
+    }
     if format.json {
         return output::line(status);
     }

@@ -116,5 +116,5 @@ fn a_viewer_names_itself_with_nobody_online_and_relays_cannot_read_the_name() {
 
     ann.ok(&["group", "remove", &group, &bob.user]);
     ann.ok(&["group", "add", &group, &bob.user]);
-    assert_eq!(ann.status(&group)["names"], json!({}));
+    assert_eq!(ann.status(&group)["names"], json!(null));
 }

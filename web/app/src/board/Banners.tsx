@@ -1,9 +1,10 @@
 // Says why a board is not as usual, and offers what can be done about it.
 
-import type { BoardInfo, TessellateProvider } from 'tessellate-sync';
+import type { BoardInfo, Tessellate, TessellateProvider } from 'tessellate-sync';
 
 import { useAction, useLive } from '../hooks';
 import { Confirm, Problem } from '../parts';
+import { isShutOut, useStanding } from '../Standing';
 import { titleOf } from '../words';
 import { downloadCopy } from './download';
 import type { Freshness } from './Indicator';
@@ -30,15 +31,19 @@ export function hasEnded({ access }: BoardInfo): boolean {
 }
 
 interface Props {
+  client: Tessellate;
   provider: TessellateProvider;
   info: BoardInfo;
   freshness: Freshness;
 }
 
-export function Banners({ provider, info, freshness }: Props) {
+export function Banners({ client, provider, info, freshness }: Props) {
   const hasRefused = useLive(provider, 'save-state', () => provider.saveState === 'refused');
   const { run, error } = useAction();
-  const ending = ENDINGS[info.access];
+  const isRevoked = isShutOut(useStanding(client));
+  const ending = isRevoked
+    ? 'This browser was revoked from another of your devices. This is its last copy of the board.'
+    : ENDINGS[info.access];
   const gap =
     GAPS[freshness] ??
     (info.access === 'joining' && 'Another member has to come online to let this device in.');
@@ -53,7 +58,8 @@ export function Banners({ provider, info, freshness }: Props) {
             {hasRefused && ' Some of your changes were not saved; the download has them.'}
           </span>
           <button onClick={() => run(() => downloadCopy(provider, titleOf(info)))}>Download my copy</button>
-          {(info.access === 'removed' || info.access === 'deleted') && (
+          {isRevoked && <a href="#/">Start again</a>}
+          {!isRevoked && (info.access === 'removed' || info.access === 'deleted') && (
             <Confirm label="Clear from this device" question="Erase this copy?" onConfirm={clear} />
           )}
         </div>

@@ -1,5 +1,5 @@
 import { type MouseEvent, useEffect, useState } from 'react';
-import { type BoardId, type BoardInfo, type Tessellate, TessellateProvider } from 'tessellate-sync';
+import { type BoardId, type BoardInfo, TessellateProvider } from 'tessellate-sync';
 import * as Y from 'yjs';
 
 import { Changes, ofType, useAsking, useWaiting } from '../Changes';
@@ -13,7 +13,7 @@ import { titleOf } from '../words';
 import { Banners, Blank, hasEnded } from './Banners';
 import { Indicator, useFreshness } from './Indicator';
 import { Notes } from './Notes';
-import { usePeople } from './people';
+import { useOwnName, usePeople } from './people';
 import { Share } from './Share';
 
 export default function BoardPage({ session, id }: { session: Session; id: BoardId }) {
@@ -31,7 +31,7 @@ export default function BoardPage({ session, id }: { session: Session; id: Board
       </Notice>
     );
   }
-  return provider && <OpenBoard key={provider.doc.guid} client={client} info={info} provider={provider} />;
+  return provider && <OpenBoard key={provider.doc.guid} session={session} info={info} provider={provider} />;
 }
 
 function useProvider({ client, name }: Session, id: BoardId | undefined) {
@@ -55,15 +55,16 @@ function useProvider({ client, name }: Session, id: BoardId | undefined) {
 }
 
 interface Props {
-  client: Tessellate;
+  session: Session;
   info: BoardInfo;
   provider: TessellateProvider;
 }
 
-function OpenBoard({ client, info, provider }: Props) {
+function OpenBoard({ session: { client, name }, info, provider }: Props) {
   const writable = useLive(provider, 'writable', () => provider.writable);
   const freshness = useFreshness(client, provider, info);
-  const people = usePeople(provider);
+  const people = usePeople(client, provider);
+  useOwnName(client, info, name);
   const [isSharing, setSharing] = useState(false);
   const [showsNotes, setShowsNotes] = useState(innerWidth > 1000);
   const [isStoring, setStoring] = useState(false);
@@ -122,7 +123,7 @@ function OpenBoard({ client, info, provider }: Props) {
         {showsNotes && <Notes provider={provider} writable={writable} />}
       </main>
       {/* Below the canvas, which would otherwise move under a pen when one appears. */}
-      <Banners provider={provider} info={info} freshness={freshness} />
+      <Banners client={client} provider={provider} info={info} freshness={freshness} />
       {isSharing && !isOver ? (
         <Share
           client={client}

@@ -1,7 +1,10 @@
-// Names. Relays and rosters know users only by key, so names travel in presence and in the document.
+// Names. Relays know users only by key, so names travel in presence and in the document.
+// A viewer cannot write there, and puts its name in the list of members.
 
-import { useEffect, useState } from 'react';
-import type { TessellateProvider, UserId } from 'tessellate-sync';
+import { useCallback, useEffect, useState } from 'react';
+import type { BoardInfo, Tessellate, TessellateProvider, UserId } from 'tessellate-sync';
+
+import { useAnswer } from '../hooks';
 
 const MAX_NAME_LENGTH = 40;
 
@@ -16,14 +19,35 @@ export function nameIn(person: unknown): string {
   return typeof name === 'string' ? name.slice(0, MAX_NAME_LENGTH) : '';
 }
 
-export function usePeople(provider: TessellateProvider): People {
+export function useOwnName(client: Tessellate, { id, role }: BoardInfo, name: string): void {
+  useEffect(() => {
+    if (role !== 'viewer') return;
+    const tell = async () => {
+      const isNamed = (await client.board(id).members()).some(
+        (member) => member.user === client.user && member.name,
+      );
+      const isAsked = client.changes.some(
+        ({ board, asked, state }) => board === id && asked.type === 'setName' && state === 'waiting',
+      );
+      if (!isNamed && !isAsked) await client.board(id).setName(name);
+    };
+    tell().catch(console.warn);
+  }, [client, id, role, name]);
+}
+
+export function usePeople(client: Tessellate, provider: TessellateProvider): People {
+  const readMembers = useCallback(
+    async () => new Map((await provider.board.members()).map((member) => [member.user, nameIn(member)])),
+    [provider],
+  );
+  const ownNames = useAnswer(client, 'boards', readMembers);
   const [people, setPeople] = useState<People>({ nameOf: () => '', present: [] });
   useEffect(() => {
     const recorded = provider.doc.getMap('people');
     let shown = '';
     const update = () => {
       const present = presentNames(provider);
-      // Viewers cannot write, so whoever can records the names of those it meets.
+      // Whoever can write records the names of those it meets.
       if (provider.writable && provider.synced) {
         for (const [user, name] of present) if (!recorded.has(user)) recorded.set(user, { name });
       }
@@ -31,7 +55,8 @@ export function usePeople(provider: TessellateProvider): People {
       if (summary === shown) return;
       shown = summary;
       setPeople({
-        nameOf: (user) => present.get(user) ?? (nameIn(recorded.get(user)) || 'Unnamed'),
+        nameOf: (user) =>
+          present.get(user) ?? (ownNames?.get(user) || nameIn(recorded.get(user)) || 'Unnamed'),
         present: [...present.keys()],
       });
     };
@@ -44,7 +69,7 @@ export function usePeople(provider: TessellateProvider): People {
       provider.off('synced', update);
       recorded.unobserve(update);
     };
-  }, [provider]);
+  }, [provider, ownNames]);
   return people;
 }
 

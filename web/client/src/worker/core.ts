@@ -62,6 +62,7 @@ export type Change =
   | { removeKeepingInvites: UserId }
   | { setRole: [UserId, Role] }
   | { rename: string }
+  | { setName: string }
   | { revokeInvite: string }
   | 'rotate'
   | 'leave'

@@ -1,0 +1,65 @@
+// Whether this browser is still one of its user's devices.
+
+import { useCallback } from 'react';
+import type { Standing, Tessellate } from 'tessellate-sync';
+
+import { useAction, useAnswer, useBoards } from './hooks';
+import { Confirm, Notice, Problem } from './parts';
+import { titleOf } from './words';
+
+const SHUT_OUT: Partial<Record<Standing, [title: string, advice: string]>> = {
+  revoked: [
+    'This browser was revoked',
+    'One of your other devices shut it out. You still have your boards there, and can add this browser again with a new device code.',
+  ],
+  'code-used': [
+    'That device code was used already',
+    'A code works once. Make a new one on your other device, and revoke any device there that you do not know.',
+  ],
+  'code-expired': [
+    'That device code has expired',
+    'A code works for an hour. Make a new one on your other device.',
+  ],
+  'key-replaced': ['That recovery key was replaced', 'Only your newest recovery key works.'],
+};
+
+export function useStanding(client: Tessellate): Standing | undefined {
+  const read = useCallback(() => client.standing(), [client]);
+  return useAnswer(client, 'devices', read);
+}
+
+export function isShutOut(standing: Standing | undefined): boolean {
+  return !!standing && standing in SHUT_OUT;
+}
+
+export function ShutOut({ client, standing }: { client: Tessellate; standing: Standing }) {
+  const [title = '', advice] = SHUT_OUT[standing] ?? [];
+  const copies = useBoards(client).filter(({ access }) => access !== 'joining');
+  const { run, error } = useAction();
+  const startAgain = () => run(() => client.signOut({ discardUnsaved: true }));
+  return (
+    <Notice title={title}>
+      <p>{advice}</p>
+      {copies.length > 0 && (
+        <>
+          <p>Starting again erases this browser’s last copies. Open one to download it first:</p>
+          <ul>
+            {copies.map((board) => (
+              <li key={board.id}>
+                <a href={`#/board/${board.id}`}>{titleOf(board)}</a>
+              </li>
+            ))}
+          </ul>
+        </>
+      )}
+      <Problem>{error}</Problem>
+      {copies.length > 0 ? (
+        <Confirm label="Start again" question="Erase and start again?" onConfirm={startAgain} />
+      ) : (
+        <button className="primary" onClick={startAgain}>
+          Start again
+        </button>
+      )}
+    </Notice>
+  );
+}
