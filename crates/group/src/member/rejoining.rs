@@ -8,15 +8,15 @@ use tessellate_wire::Rng;
 use tessellate_wire::crypto::{Seed, random_bytes};
 
 use super::{Member, Root};
-use crate::mls::Handover;
+use crate::mls::{Handover, NewLeaf};
 use crate::roster::Spare;
-use crate::{Action, Error, FreshRejoin, Keyring, Standby};
+use crate::{Action, Error, FreshRejoin, KeyPackage, Keyring, Standby};
 
 impl Member {
     /// What a member that is locked out asks for, also in its own reset. Store it before sending the intent.
     pub fn rejoin(&mut self, keyring: &Keyring, rng: &mut Rng) -> Result<Action, Error> {
         let spare = self.spare()?;
-        if self.root_of(&spare).is_ok() {
+        if self.can_rejoin_from(&spare, keyring.last_resort()) {
             return Ok(Action::Rejoin(keyring.last_resort().clone()));
         }
         let root = Seed(random_bytes(rng));
@@ -26,12 +26,25 @@ impl Member {
         Ok(Action::RejoinAfresh(Box::new(FreshRejoin { standby, handover })))
     }
 
-    /// Whether what [`Member::rejoin`] gave has become useless, since a copy has changed the seat's standby.
+    /// Whether what [`Member::rejoin`] gave has become useless, as when a copy has changed the seat's standby.
     pub fn is_outdated(&self, rejoin: &Action) -> bool {
         self.spare().is_ok_and(|spare| match rejoin {
             Action::RejoinAfresh(rejoin) => rejoin.replaces() != spare.init_key(),
-            _ => self.root_of(&spare).is_err(),
+            Action::Rejoin(last_resort) => !self.can_rejoin_from(&spare, last_resort),
+            _ => false,
         })
+    }
+
+    /// No two leaves may share a key, and any member can put the spare's public one in its own.
+    fn can_rejoin_from(&self, spare: &Spare, last_resort: &KeyPackage) -> bool {
+        let (user, device) = (self.identity.user(), self.identity.device());
+        let leaf = match spare {
+            Spare::Standby(standby) => standby.leaf(user, device),
+            Spare::Package(package) => NewLeaf::from_package(package, device),
+            Spare::Published | Spare::Lacking => NewLeaf::from_package(last_resort, device),
+        };
+        let owner = leaf.and_then(|leaf| self.leaves().ok()?.owner(&leaf.encryption_key));
+        self.root_of(spare).is_ok() && owner.is_none_or(|owner| owner == device)
     }
 
     /// The root that a seat with this spare must be keyed from.

@@ -103,6 +103,15 @@ impl Member {
         Member { root: older.root, ..self.clone() }
     }
 
+    /// A rotation whose standby has the keys of `other`'s. Nothing proves that a leaf's owner holds its key.
+    #[cfg(feature = "faults")]
+    pub fn update_key_copying(&mut self, other: &Member, rng: &mut Rng) -> Result<Action, Error> {
+        let Action::Rotate { update, .. } = self.update_key(rng)? else { unreachable!("it is a rotation") };
+        let seed = standby_seed(&other.identity, self.roster.group(), other.root);
+        let copied = Keyring::derived(&self.identity, PackageKind::LastResort, seed);
+        Ok(Action::Rotate { update, standby: Box::new(Standby::of(copied.last_resort())) })
+    }
+
     pub(super) fn update_seed(&self, update: &KeyUpdate) -> Option<Seed> {
         self.pending.update(update).or_else(|| Some(self.derived_update_seed(update.0.last_chunk()?)))
     }
@@ -135,5 +144,9 @@ impl Member {
 }
 
 pub fn standby(identity: &Identity, group: GroupId, root: Root) -> Keyring {
-    Keyring::derived(identity, PackageKind::LastResort, identity.secret("tessellate standby", &(root, group)))
+    Keyring::derived(identity, PackageKind::LastResort, standby_seed(identity, group, root))
+}
+
+fn standby_seed(identity: &Identity, group: GroupId, root: Root) -> Seed {
+    identity.secret("tessellate standby", &(root, group))
 }

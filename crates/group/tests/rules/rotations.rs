@@ -157,3 +157,22 @@ fn a_running_copy_leaves_its_twins_rotation_to_others() {
     assert_eq!(commit(&mut world, &[rejoin]), [COMMITTED]);
     assert_only_the_thief_is_out(&world, (thief, healed_in));
 }
+
+#[test]
+fn a_member_who_takes_the_key_of_anothers_standby_does_not_keep_it_locked_out() {
+    let mut world = World::with(&[Editor, Viewer]);
+    let update = world.update(VICTIM);
+    world.commit(FOUNDER, &[update]);
+    let victim = world.member(VICTIM).clone();
+    let copying = world.with_member(VIEWER, |member, rng| member.update_key_copying(&victim, rng));
+    for action in [copying.unwrap(), Action::Rejoin(world.package(VIEWER))] {
+        let intent = world.ask(VIEWER, action);
+        assert_eq!(commit(&mut world, &[intent]), [COMMITTED]);
+    }
+    let update = world.update(FOUNDER);
+    let value = world.propose(FOUNDER, &[update]).unwrap();
+    world.choose(&value.with_unusable_commit(&world.devices[FOUNDER].identity).unwrap());
+    let rejoin = world.rejoin(VICTIM);
+    assert_eq!(commit(&mut world, &[rejoin]), [COMMITTED]);
+    assert!(world.member(VICTIM).key(world.roster().epoch()).is_some());
+}

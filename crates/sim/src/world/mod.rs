@@ -46,6 +46,8 @@ pub struct World {
     /// What nodes start with. Changes apply from a node's next start.
     pub limits: Limits,
     pub weather: Weather,
+    /// The app maker's key, which signs admission tokens.
+    pub maker: SecretKey,
     pub(crate) slowest_rest: Duration,
     now: Time,
     agenda: BTreeMap<(Time, u64), Step>,
@@ -153,6 +155,7 @@ impl World {
             checks: Checks::new(federation.clone()),
             rng,
             device_config,
+            maker,
             limits: setup.limits,
             weather: Weather::default(),
             slowest_rest: Duration::ZERO,

@@ -6,6 +6,7 @@ use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
 use tessellate_wire::RelayId;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
+use tessellate_wire::identity::{AdmissionToken, Grant};
 
 use crate::invites::{accept, invite};
 use crate::support::{DAY_S, Membership, epoch_request, seconds};
@@ -161,4 +162,24 @@ fn one_fast_relay_drops_no_epoch() {
         world.jump_clock(relay(0), 3_650 * DAY_S, ms(0));
     }
     assert!(world.nodes().into_iter().all(|node| world.status(node).unwrap().epochs_dropped == 0));
+}
+
+#[test]
+fn a_token_expires_by_the_agreed_date_at_a_relay_whose_clock_is_wrong() {
+    for error_s in ERRORS_S {
+        let mut world = World::new(1);
+        let [ann] = world.add_users();
+        let right = date(&mut world, ann).unwrap();
+        world.jump_clock(relay(0), error_s, ms(0));
+        world.run_for(seconds(5));
+        for (expiry, is_admitted) in [(right + 3600, true), (right - 3600, false)] {
+            let grant = Grant { user: None, expires_unix_s: Some(expiry) };
+            world.device_config.token = Some(AdmissionToken::issue(&world.maker, grant));
+            world.prefer_relay(ann, relay(0));
+            world.restart(ann);
+            world.run_for(seconds(5));
+            let used = world.act(ann, |core| core.with_membership(|_, host| host.relay()));
+            assert_eq!(used, is_admitted.then_some(relay(0)), "{error_s} s");
+        }
+    }
 }

@@ -9,7 +9,7 @@ use tessellate_device::membership::{self, Change, Identity};
 use tessellate_group::{EpochValue, Error, Intent, Observer};
 use tessellate_sim::{Dev, Fate, Lie, Message, Place, World, ms, relay};
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::epoch::{EpochReply, EpochRequest};
+use tessellate_wire::epoch::{Denial, EpochReply, EpochRequest};
 use tessellate_wire::{GroupId, Hash};
 
 use crate::copies::only_listen;
@@ -256,4 +256,30 @@ fn a_device_carries_a_removal_to_a_relay_that_is_cut_off() {
     (0..4).for_each(|seat| world.cut(ann, relay(seat)));
     world.run_until("the cut-off relay holds the epoch", |_| holds.get());
     assert!(enforces(&mut world));
+}
+
+/// The roster would refuse this value too, but not in a group that has only had epochs under older rules.
+#[test]
+fn acceptors_object_to_a_new_epoch_under_older_rules() {
+    let (mut world, group, [ann, .., eve]) = group_of_four(1);
+    spoil_commits(&mut world, eve, |value, identity| {
+        let mut older = value.clone();
+        older.header.rules -= 1;
+        Ok(older.signed_again(identity))
+    });
+    let has_objected = Rc::new(Cell::new(false));
+    let seen = has_objected.clone();
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Epoch {
+            reply: EpochReply::Denied(Denial::Invalid { reason, .. }),
+            ..
+        }) = &packet.message
+        {
+            seen.set(seen.get() || reason.contains("outdated rules"));
+        }
+        Fate::Deliver
+    });
+    let before = world.epoch(ann, group);
+    assert_eq!(world.commit(eve, group, Change::Rotate).epoch, before + 1);
+    assert!(has_objected.get());
 }
