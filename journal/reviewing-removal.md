@@ -22,8 +22,8 @@ Each has a test in `crates/group/tests/rules` that failed first, but for the las
 
 Free refusals matter because the roster keeps each outcome for 256 epochs. At 4,096 intents an epoch and about 20 bytes each, that is 21 MB by arithmetic, and a Welcome must fit 8 MiB.
 
-The review also added tests for four rules that had none, and that held: both limits on a user's devices, a token's expiry at a relay with a wrong clock, and acceptors'
-objection to older rules. Unsigned changes after a skip to a checkpoint still have no test.
+The review also added tests for rules that had none, and that held: both limits on a user's own requests for devices, a token's expiry at a relay with a wrong clock, acceptors'
+objection to older rules, and unsigned changes after a skip to a checkpoint.
 
 ## Not fixed
 

@@ -368,6 +368,35 @@ fn a_device_that_was_away_learns_that_the_group_is_deleted() {
     assert!(is_trimmed(&mut world, group));
 }
 
+#[test]
+fn a_change_asked_before_a_skip_to_a_checkpoint_undoes_nothing_that_was_skipped() {
+    for is_past_window in [false, true] {
+        let mut world = world_with_checkpoints(1);
+        let [ann, bob, cat, dan] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        world.promote(ann, group, bob);
+        rotate(&mut world, bob, group, 1);
+        world.isolate(bob);
+        let [stale, harmless] = [cat, dan].map(|user| world.change(bob, group, world.adding(&[user])));
+        world.run_for(seconds(1));
+        world.kill(bob);
+        world.heal();
+        world.commit(ann, group, world.adding(&[cat]));
+        world.commit(ann, group, world.removing(cat));
+        let removed_in = world.epoch(ann, group);
+        while is_past_window && world.epoch(ann, group) <= removed_in + INTENT_WINDOW_EPOCHS {
+            world.commit(ann, group, Change::Rotate);
+        }
+        age(&mut world, ann, group);
+        world.start(bob);
+        assert!(world.await_outcome(bob, stale).is_err());
+        let outcome = world.await_outcome(bob, harmless);
+        assert!(world.skips().devices_resumed > 0);
+        assert_eq!(outcome.is_err(), is_past_window, "{outcome:?}");
+        world.assert_members(group, &[ann, bob, dan][..if is_past_window { 2 } else { 3 }]);
+    }
+}
+
 fn is_trimmed(world: &mut World, group: GroupId) -> bool {
     let first_certificate = [b"C", &group.0[..], &[0]].concat();
     world.nodes().into_iter().all(|node| world.store(node).get(&first_certificate).is_none())
