@@ -6,7 +6,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from common import KILLED, Event, read_events
+from common import CANARY, KILLED, Event, read_events
 from history import SPREAD, History, TeamHistory, is_final, is_within, name
 from leaks import TOLD
 from stalls import plays, print_table
@@ -168,7 +168,9 @@ def faults_cost_only_time(_: History, team: TeamHistory) -> Problems:
 
 def rights_are_enforced(_: History, team: TeamHistory) -> Problems:
     """Other rules would see the effect, as a value that nobody wrote or as a wrong member."""
-    yield from (f"{name(call)} was allowed: {call['what']}" for call in team.of("forbidden") if call["exit"] == 0)
+    for call in team.of("forbidden"):
+        if call["exit"] == 0 or CANARY in call["out"]:
+            yield f"{name(call)} was allowed: {call['what']}"
 
 
 def attachments_are_kept(_: History, team: TeamHistory) -> Problems:

@@ -31,8 +31,11 @@ class Setting:
 
 
 class Device:
-    def __init__(self, setting: Setting, name: str, team: int, birth: list[str] | None = None) -> None:
-        """A new user, unless its home exists or `birth` is another command that sets one up."""
+    def __init__(self, setting: Setting, name: str, team: int, birth: list[str] | None = None, what: str = "") -> None:
+        """A new user, unless its home exists or `birth` is another command that sets one up.
+
+        `what` says why that command must be refused.
+        """
         self.setting, self.name, self.team = setting, name, team
         self.random = random.Random(name)
         self.phase = "setup"
@@ -44,7 +47,8 @@ class Device:
         self.recovery_key = setting.homes / f"{name}.key"
         birth = birth or ["init", "--recovery-key-file", str(self.recovery_key)]
         is_copy = (setting.homes / name).exists()
-        made = self.call("init", ["whoami"] if is_copy else [*birth, "--federation", str(setting.federation)])
+        self.birth = ["whoami"] if is_copy else [*birth, "--federation", str(setting.federation)]
+        made = self.call("forbidden", self.birth, what=what) if what else self.call("init", self.birth)
         self.user: str = made["out"]
         self.is_published: bool = made["exit"] == 0
 
@@ -97,8 +101,8 @@ class Device:
     def export(self, group: str) -> Event:
         return self.call("export", ["board", "export", group])
 
-    def change(self, op: str, group: str, user: str | None = None) -> Event:
-        return self.call(op, ["group", op, group, *([user] if user else [])], user=user or "")
+    def change(self, op: str, group: str, user: str | None = None, *options: str) -> Event:
+        return self.call(op, ["group", op, group, *([user] if user else []), *options], user=user or "")
 
     def start_watching(self, group: str) -> None:
         command = self._command(["board", "watch", group, *self._options(self._pick_relay())])

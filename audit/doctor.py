@@ -5,7 +5,7 @@ import math
 from collections.abc import Callable, Iterator
 
 from check import check, events_from_arguments
-from common import Event
+from common import CANARY, Event
 from history import SPREAD, History, TeamHistory, is_final
 from leaks import leaks
 from scene import Scene
@@ -127,6 +127,10 @@ def rights_are_enforced(scene: Scene) -> None:
     scene.forbidden["exit"] = 0
 
 
+def intruder_reads(scene: Scene) -> None:
+    scene.forbidden |= {"exit": 3, "out": CANARY}
+
+
 def attachments_are_kept(scene: Scene) -> None:
     scene.attach["digest"] = "other"
 
@@ -223,7 +227,7 @@ def main() -> None:
     forgeries: list[tuple[str, Forgery]] = [(rule, globals()[rule]) for rule in honest]
     forgeries += [(lab_finds_nothing.__name__, forge) for forge in (void_run, leak_after_heal)]
     forgeries += [(changes_hold.__name__, final_members_are_wrong), (one_board.__name__, value_nobody_wrote)]
-    forgeries += [(removed_read_nothing.__name__, revoked_reads)]
+    forgeries += [(removed_read_nothing.__name__, revoked_reads), (rights_are_enforced.__name__, intruder_reads)]
     forgeries += [(removed_write_nothing.__name__, forge) for forge in NEAR_MISSES]
     forgeries += [(answers_are_complete.__name__, forge) for forge in STALE_READS]
     missed = [forge.__name__ for rule, forge in forgeries if problems(forge)[rule] <= honest[rule]]

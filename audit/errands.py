@@ -28,7 +28,7 @@ class TeamWithErrands(Team):
         return [*super().jobs(), self.run_errands]
 
     def run_errands(self) -> None:
-        errands = [self.lose_a_phone, self.come_by_link, self.look_on, self.recover_and_leave]
+        errands = [self.lose_a_phone, self.come_by_link, self.look_on, self.recover_and_leave, self.replace_key]
         for count in itertools.takewhile(lambda n: n < len(errands) or time.time() < self.end, itertools.count()):
             self.attach(count)
             if user := self.welcome(f"{self.steward.name}-user{count}"):
@@ -38,14 +38,49 @@ class TeamWithErrands(Team):
     def lose_a_phone(self, user: Device) -> None:
         if not self.admit(user):
             return
-        link = user.call("link", ["device", "link"])
-        if self.settle(user, link) and (phone := self.welcome(f"{user.name}-phone", ["device", "join", link["out"]])):
+        if phone := self.link(user, "phone"):
             devices = json.loads(phone.call("list", ["device", "list", "--json"])["out"])
             [lost] = (entry["device"] for entry in devices if entry["state"] == "this")
-            self.read_board(phone)
-            revoke = partial(user.call, "revoke", ["device", "revoke", lost], lost=phone.name)
+            tablet = self.link(phone, "tablet")
+            facts = {"lost": phone.name} | ({"linked": tablet.name} if tablet else {})
+            revoke = partial(user.call, "revoke", ["device", "revoke", lost], **facts)
             self.visit(phone, lambda: self.settle(user, revoke()))
+            if tablet:
+                tablet.edit(self.group, CANARY)
+                tablet.show(self.group)
+                tablet.export(self.group)
+                self.keep_out(user, [phone, tablet])
         self.commit(self.steward, "remove", user)
+
+    def link(self, maker: Device, kind: str) -> Device | None:
+        """Another device of the same user. Its code is then tried once more."""
+        code = maker.call("link", ["device", "link"])
+        join = ["device", "join", code["out"]]
+        device = self.welcome(f"{maker.name}-{kind}", join) if self.settle(maker, code) else None
+        if device and self.read_board(device):
+            self.intrude(f"{device.name}-double", "a link code makes a second device", join)
+        return device
+
+    def keep_out(self, user: Device, revoked: list[Device]) -> None:
+        created = user.call("create", ["group", "create", "--title", CANARY])
+        if self.settle(user, created):
+            user.call("aside", ["board", "set", created["out"], "secret", CANARY])
+            for device in revoked:
+                device.call("forbidden", ["board", "show", created["out"]], what="a revoked device reads a new group")
+
+    def replace_key(self, user: Device) -> None:
+        if not self.admit(user):
+            return
+        old = user.recovery_key.read_text().strip()
+        words = ["recovery-key", "replace", old, "--recovery-key-file", f"{user.recovery_key}.new"]
+        replaced = user.call("replace", words)
+        if self.settle(user, replaced) and replaced["exit"] == 0:
+            self.intrude(f"{user.name}-finder", "a replaced recovery key makes a device", ["recover", old])
+        self.commit(self.steward, "remove", user)
+
+    def intrude(self, name: str, what: str, birth: list[str]) -> None:
+        intruder = Device(self.setting, name, self.number, birth, what)
+        intruder.call("forbidden", ["board", "show", self.group], what=what)
 
     def come_by_link(self, user: Device) -> None:
         link = self.steward.call("invite", ["invite", "create", self.group])
@@ -57,7 +92,14 @@ class TeamWithErrands(Team):
         self.forbid(user, "an editor removes a member", ["group", "remove", self.group, self.reader.user])
         if self.revoke_links() and (stranger := self.welcome(f"{user.name}-stranger")):
             self.forbid(stranger, "a stranger uses a revoked link", join)
-        self.visit(user, partial(self.commit, self.steward, "remove", user))
+        self.visit(user, partial(self.remove_with_a_link_out, user))
+
+    def remove_with_a_link_out(self, user: Device) -> bool:
+        link = self.steward.call("invite", ["invite", "create", self.group])
+        is_out, is_removed = self.settle(self.steward, link), self.commit(self.steward, "remove", user)
+        if is_out and is_removed and (friend := self.welcome(f"{user.name}-friend")):
+            self.forbid(friend, "a stranger uses a link that a removal ended", ["invite", "join", link["out"]])
+        return is_removed
 
     def look_on(self, user: Device) -> None:
         if self.admit(user, "viewer"):

@@ -42,15 +42,17 @@ class TeamHistory:
             visit = self.visits[call["user"]]
             visit.removal_asked, visit.removed = call["start"], self._confirmation(call)
         self.revocations = {
-            call["lost"]: Visit(removal_asked=call["start"], removed=self._settlement(call))
+            call[device]: Visit(removal_asked=call["start"], removed=self._settlement(call))
             for call in self.of("revoke")
+            for device in ("lost", "linked")
+            if device in call
         }
 
     def of(self, *ops: str) -> list[Event]:
         return [call for call in self.calls if call["op"] in ops]
 
     def visit(self, call: Event) -> Visit:
-        return self.revocations.get(call["device"]) or self.visits.get(self.users[call["device"]], Visit())
+        return self.revocations.get(call["device"]) or self.visits.get(self.users.get(call["device"], ""), Visit())
 
     def boards(self) -> Iterator[tuple[Event, Board]]:
         """Each printed board in turn. A board is valid until the next is yielded."""

@@ -36,7 +36,7 @@ class Scene:
         self.phone_export = self._call("export", "phone", changed={}, gone=[])
         self.status = self._call("status", member, status=copy.deepcopy(last_status))
         self.member_read = self._call("show", member, changed={}, gone=[], phase="final")
-        self.forbidden = self._call("forbidden", member, exit=1)
+        self.forbidden = self._call("forbidden", member, exit=1, out="")
         self.attach = self._call("attach", member, out="file", digest="same")
         self._call("fetch", member, attachment="file", digest="same")
 

@@ -89,11 +89,14 @@ class Team:
         guest = Device(self.setting, name, self.number, birth)
         guest.phase = "guest"
         self.guests.append(guest)
-        return guest if guest.is_published or until(partial(guest.call, "sync", ["sync"]), self.end) else None
+        # A recovery key is never stored, so only the same command can go on.
+        again = guest.birth if guest.birth[0] == "recover" else ["sync"]
+        return guest if guest.is_published or until(partial(guest.call, "sync", again), self.end) else None
 
     def host(self, admin: Device, guest: Device) -> None:
+        """These removals keep the invite links, so that a link which another job has out must work."""
         if self.commit(admin, "add", guest):
-            self.visit(guest, partial(self.commit, admin, "remove", guest))
+            self.visit(guest, partial(self.commit, admin, "remove", guest, "--keep-invites"))
 
     def visit(self, guest: Device, remove: Callable[[], bool]) -> None:
         """A guest reads from nothing, writes, is removed while watching or away, and then tries again."""
@@ -111,9 +114,9 @@ class Team:
             guest.export(self.group)
         guest.stop_watching()
 
-    def commit(self, admin: Device, op: str, guest: Device) -> bool:
+    def commit(self, admin: Device, op: str, guest: Device, *options: str) -> bool:
         """Asks once. An unconfirmed change has to go out by itself."""
-        return self.confirm(admin.change(op, self.group, guest.user), admin)
+        return self.confirm(admin.change(op, self.group, guest.user, *options), admin)
 
     def confirm(self, change: Event, member: Device) -> bool:
         code = change["exit"]
