@@ -68,7 +68,7 @@ def main() -> None:
     parser.add_argument("--drop-epochs", action="store_true", help="keep no epoch longer than needed")
     parser.add_argument("--fragile", action="store_true", help="kill and copy devices too")
     args = parser.parse_args()
-    args.program, args.dir = args.program.resolve(), args.dir.resolve()
+    args.program, args.lab, args.dir = args.program.resolve(), args.lab.resolve(), args.dir.resolve()
     operators = Operators(args.program, args.dir, Apart(args.hosts, args.index, args.port))
     if args.step == "run":
         operators.form(TRIM_OFTEN * args.trim + DROP_EPOCHS * args.drop_epochs)

@@ -29,7 +29,7 @@ class Scene:
         self.removal = self._call("remove", member, user="guest", checker=member)
         self.late_edit = self._edit("guest", "late", 1)
         self._call("init", "phone", out="phone")
-        self._call("revoke", member, lost="phone")
+        self._call("revoke", member, lost="phone", linked="phone")
         self.secret = self._edit(member, "secret", KILLED)
         self.rival = self._edit(member, self.saved_key, KILLED)
         self.guest_export = self._call("export", "guest", changed={}, gone=[])
