@@ -1,4 +1,4 @@
-//! The loopback HTTP listener: `/status`, `/ready` and `/metrics`.
+//! The HTTP listeners for `/status`, `/ready` and `/metrics`.
 
 use std::time::Duration;
 
@@ -16,28 +16,38 @@ const REQUESTS_AT_ONCE: usize = 32;
 const REQUEST_BYTES: u64 = 16 << 10;
 const TIMEOUT: Duration = Duration::from_secs(3);
 
-pub async fn serve(listener: TcpListener, mailbox: Mailbox) {
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reach {
+    ThisMachine,
+    /// It is not shown `/status`.
+    PrivateNetwork,
+}
+
+pub async fn serve(listener: TcpListener, reach: Reach, mailbox: Mailbox) {
     let mut requests = JoinSet::new();
     loop {
         if requests.len() == REQUESTS_AT_ONCE {
             requests.join_next().await;
         }
-        requests.spawn(tokio::time::timeout(TIMEOUT, answer(accept(&listener).await, mailbox.clone())));
+        requests
+            .spawn(tokio::time::timeout(TIMEOUT, answer(accept(&listener).await, reach, mailbox.clone())));
     }
 }
 
-async fn answer(mut socket: TcpStream, mailbox: Mailbox) -> anyhow::Result<()> {
+async fn answer(mut socket: TcpStream, reach: Reach, mailbox: Mailbox) -> anyhow::Result<()> {
     let path = read_path(&mut socket).await?;
     let (reply, report) = oneshot::channel();
     mailbox.post(Input::Report(reply));
     let report = report.await?;
     const TEXT: &str = "text/plain; version=0.0.4";
     let (status, content_type, body) = match path.split('?').next() {
-        Some("/status") => ("200 OK", "application/json", serde_json::to_string(&report)?),
+        Some("/status") if reach == Reach::ThisMachine => {
+            ("200 OK", "application/json", serde_json::to_string(&report)?)
+        }
         Some("/metrics") => ("200 OK", TEXT, metrics::render(&report)),
         Some("/ready") if report.is_ready() => ("200 OK", TEXT, "ready\n".into()),
         Some("/ready") => ("503 Service Unavailable", TEXT, "not ready\n".into()),
-        _ => ("404 Not Found", TEXT, "try /status, /ready or /metrics\n".into()),
+        _ => ("404 Not Found", TEXT, "try /ready or /metrics, or /status on the admin listener\n".into()),
     };
     let head = format!("HTTP/1.0 {status}\r\nContent-Type: {content_type}\r\nContent-Length: {}", body.len());
     Ok(socket.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await?)

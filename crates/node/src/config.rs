@@ -1,7 +1,7 @@
 //! `node.toml`, and the files around it.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Deserializer, Serialize};
@@ -54,6 +54,9 @@ pub struct Listen {
     /// Status, readiness and metrics, over plain HTTP.
     #[serde(deserialize_with = "loopback_only")]
     pub admin: SocketAddr,
+    /// Readiness and metrics alone, for a scraper on another machine.
+    #[serde(default, deserialize_with = "private_only")]
+    pub metrics: Option<SocketAddr>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -171,6 +174,40 @@ fn loopback_only<'de, D: Deserializer<'de>>(deserializer: D) -> Result<SocketAdd
     Ok(address)
 }
 
+fn private_only<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<SocketAddr>, D::Error> {
+    let address = SocketAddr::deserialize(deserializer)?;
+    let is_private = match address.ip().to_canonical() {
+        // Overlay networks and some clouds number their machines from 100.64.0.0/10.
+        IpAddr::V4(ip) => ip.is_private() || ip.is_loopback() || matches!(ip.octets(), [100, 64..128, ..]),
+        IpAddr::V6(ip) => ip.is_unique_local() || ip.is_loopback(),
+    };
+    if !is_private {
+        return Err(serde::de::Error::custom(
+            "the metrics listener has no password, so it must be on one private address, such as 10.0.0.7:9400",
+        ));
+    }
+    Ok(Some(address))
+}
+
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn metrics_are_served_only_on_a_private_address() {
+        let is_taken = |host: &str| {
+            let text = format!("trunks = '0.0.0.0:1'\nadmin = '127.0.0.1:2'\nmetrics = '{host}:3'");
+            toml::from_str::<Listen>(&text).is_ok()
+        };
+        assert!(
+            ["10.0.0.7", "192.168.1.1", "100.100.0.1", "127.0.0.1", "[fd00::1]"].into_iter().all(is_taken)
+        );
+        assert!(
+            !["0.0.0.0", "[::]", "203.0.113.9", "100.128.0.1", "[2001:db8::1]"].into_iter().any(is_taken)
+        );
+    }
 }

@@ -2,6 +2,8 @@
 
 use std::fmt::Write;
 
+use tessellate_relay::Histogram;
+
 use crate::Report;
 
 pub fn render(report: &Report) -> String {
@@ -28,6 +30,11 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("sessions", "Connected devices.", core.sessions as u64),
         ("cached_topics", "Topics held in memory.", core.cached_topics as u64),
         ("topics_to_repair", "Topics known to be behind a peer.", core.topics_to_repair as u64),
+        (
+            "snapshots_overdue",
+            "Boards whose writers have been asked for a snapshot in vain.",
+            core.snapshots_overdue as u64,
+        ),
         ("stored_bytes", "Size of the store's table.", report.stored_bytes),
         ("disk_free_bytes", "Free space on the data disk.", report.disk_free_bytes),
         ("records_taken_total", "Records taken from devices.", core.records_taken),
@@ -52,6 +59,16 @@ fn describe_node(page: &mut Page, report: &Report) {
     states.into_iter().for_each(|(name, help, value)| page.single(name, help, value.into()));
     counts.into_iter().for_each(|(name, help, value)| page.single(name, help, value as f64));
     times.into_iter().for_each(|(name, help, value)| page.single(name, help, value.as_secs_f64()));
+    page.histogram(
+        "save_seconds",
+        "Time until two relays had signed for a device's records.",
+        &core.time_to_save,
+    );
+    page.histogram(
+        "commit_seconds",
+        "Time until an epoch decided a membership change.",
+        &core.time_to_commit,
+    );
 }
 
 fn describe_peers(page: &mut Page, report: &Report) {
@@ -100,8 +117,29 @@ impl Page {
         self.family(name, help, samples);
     }
 
+    fn histogram(&mut self, name: &str, help: &str, waits: &Histogram) {
+        let count = waits.count() as f64;
+        let buckets = waits.buckets().map(|(bound, count)| (bound.as_secs_f64().to_string(), count as f64));
+        let buckets = buckets
+            .chain([("+Inf".into(), count)])
+            .map(|(bound, count)| (format!("_bucket{{le=\"{bound}\"}}"), count));
+        let totals = [("_sum".into(), waits.sum.as_secs_f64()), ("_count".into(), count)];
+        self.write(name, help, "histogram", buckets.chain(totals));
+    }
+
     fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, f64)>) {
         let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        self.write(name, help, kind, samples);
+    }
+
+    /// Each sample has what follows the family's name, and a value.
+    fn write(
+        &mut self,
+        name: &str,
+        help: &str,
+        kind: &str,
+        samples: impl IntoIterator<Item = (String, f64)>,
+    ) {
         let _ = writeln!(self.0, "# HELP tessellate_{name} {help}\n# TYPE tessellate_{name} {kind}");
         for (labels, value) in samples {
             let _ = writeln!(self.0, "tessellate_{name}{labels} {value}");

@@ -8,6 +8,7 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 
+use crate::admin::Reach;
 use crate::devices::listener::{self, Tls};
 use crate::mailbox::{Input, Mailbox};
 use crate::{Home, admin};
@@ -37,7 +38,10 @@ pub fn start(home: &Home, browser_tls: Option<Tls>, mailbox: &Mailbox) -> anyhow
     for (address, tls) in devices.into_iter().chain(browsers) {
         runtime.spawn(listener::serve(bind(address)?, tls, descriptors.clone(), mailbox.clone()));
     }
-    runtime.spawn(admin::serve(bind(config.listen.admin)?, mailbox.clone()));
+    runtime.spawn(admin::serve(bind(config.listen.admin)?, Reach::ThisMachine, mailbox.clone()));
+    if let Some(address) = config.listen.metrics {
+        runtime.spawn(admin::serve(bind(address)?, Reach::PrivateNetwork, mailbox.clone()));
+    }
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         let (mut signals, mailbox) = (signal(kind)?, mailbox.clone());
         runtime.spawn(async move {

@@ -13,6 +13,7 @@ mod config;
 mod context;
 pub mod epochs;
 mod gateway;
+mod histogram;
 mod job;
 mod link_end;
 mod node;
@@ -22,6 +23,7 @@ mod rows;
 mod status;
 
 pub use config::{Boot, Limits, NodeConfig};
+pub use histogram::Histogram;
 pub use job::{Job, JobDone};
 pub use node::{Node, Output, SessionId};
 pub use status::{PeerStatus, Status};

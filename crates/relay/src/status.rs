@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use tessellate_wire::NodeId;
 
+use crate::Histogram;
+
 #[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
 pub struct Status {
     pub can_vote: bool,
@@ -24,6 +26,15 @@ pub struct Status {
     pub refusals: u64,
     /// From peers, and too late for their batches to be taken.
     pub late_frames: u64,
+    /// From sending a device's records to the peers until two relays had signed for them.
+    #[serde(default)]
+    pub time_to_save: Histogram,
+    /// From first holding an intent until an epoch decided it.
+    #[serde(default)]
+    pub time_to_commit: Histogram,
+    /// Boards whose writers have been asked for a snapshot more than once.
+    #[serde(default)]
+    pub snapshots_overdue: usize,
     pub peers: Vec<PeerStatus>,
 }
 

@@ -135,7 +135,8 @@ impl Place {
     pub fn config(&self, number: u16) -> NodeFile {
         let ip = if self.is_local() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
         let address = SocketAddr::from((ip, self.port));
-        let listen = Listen { devices: Some(address), trunks: address, admin: loopback(self.port + 1) };
+        let listen =
+            Listen { devices: Some(address), trunks: address, admin: loopback(self.port + 1), metrics: None };
         let federation = Path::new("../..").join(files::FEDERATION);
         NodeFile { browsers: self.browsers(), ..NodeFile::new(number, federation, listen) }
     }

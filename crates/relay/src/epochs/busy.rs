@@ -22,6 +22,7 @@ use super::serving::Audience;
 use super::turns::Turns;
 use super::voting::Voter;
 use super::{Host, Learned};
+use crate::Histogram;
 
 /// How long a group stays in memory after the last message about it.
 const LINGER: Duration = Duration::from_secs(4);
@@ -54,6 +55,7 @@ pub struct Group<'a, H> {
     pub budgets: &'a mut PageBudgets,
     pub learned: &'a mut VecDeque<Learned>,
     pub dropped: &'a mut u64,
+    pub time_to_commit: &'a mut Histogram,
     pub busy: &'a mut Busy,
 }
 

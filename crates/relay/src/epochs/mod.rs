@@ -38,6 +38,8 @@ use tessellate_wire::record::Authored;
 use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time};
 use voting::Via;
 
+use crate::Histogram;
+
 use crate::Boot;
 
 /// Beyond this many busy groups, a question about one more is not passed on to the peers.
@@ -52,6 +54,7 @@ pub struct Epochs {
     timers: BTreeSet<(Time, GroupId)>,
     learned: VecDeque<Learned>,
     dropped: u64,
+    pub time_to_commit: Histogram,
 }
 
 /// The little that the edit path needs of a group. The node caches it beside the board's logs.
@@ -93,6 +96,7 @@ impl Epochs {
             timers: BTreeSet::new(),
             learned: VecDeque::new(),
             dropped: 0,
+            time_to_commit: Histogram::default(),
         };
         for (group, first) in rows::WITHHELD.across_groups(host.store(), &[], usize::MAX) {
             epochs.visit_lazily(host, group, |group| group.resume_withholding(first));
@@ -358,6 +362,7 @@ impl Epochs {
             budgets: &mut self.budgets,
             learned: &mut self.learned,
             dropped: &mut self.dropped,
+            time_to_commit: &mut self.time_to_commit,
             busy: &mut busy,
         };
         let result = act(&mut group);

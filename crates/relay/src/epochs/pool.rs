@@ -55,6 +55,8 @@ struct Entry {
     /// `None` until a roster has been consulted.
     payer: Option<Payer>,
     is_held: bool,
+    /// When it came, or its hold ended. Unlike `since`, it stays when a committer is replaced.
+    ready_at: Time,
     since: Time,
     epochs_missed: u32,
     is_prompted: bool,
@@ -62,7 +64,15 @@ struct Entry {
 
 impl Entry {
     fn new(intent: Intent, since: Time) -> Entry {
-        Entry { intent, payer: None, is_held: false, since, epochs_missed: 0, is_prompted: false }
+        Entry {
+            intent,
+            payer: None,
+            is_held: false,
+            ready_at: since,
+            since,
+            epochs_missed: 0,
+            is_prompted: false,
+        }
     }
 
     fn can_be_in(&self, slot: u64) -> bool {
@@ -222,6 +232,7 @@ impl<H: Host> Group<'_, H> {
         for (place, mut entry) in pool.entries {
             if !self.assess(&mut entry) {
                 rows::INTENTS.delete(self.host.store(), self.id, &entry.intent.id());
+                self.time_to_commit.record(self.now - entry.ready_at);
                 self.note_decided(entry.intent.author());
                 continue;
             }
@@ -244,6 +255,7 @@ impl<H: Host> Group<'_, H> {
         entry.payer = Some(payer);
         if std::mem::replace(&mut entry.is_held, wait_s > 0) || entry.is_held {
             (entry.since, entry.epochs_missed, entry.is_prompted) = (self.now, 0, false);
+            entry.ready_at = self.now;
         }
         if entry.is_held {
             let end = self.now + Duration::from_secs(wait_s);

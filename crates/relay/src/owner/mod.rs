@@ -318,6 +318,7 @@ impl<S: Store> Owner<S> {
             is_repaired: self.is_repaired(),
             cached_topics: self.topics.len(),
             busy_groups: self.epochs.busy_groups(),
+            time_to_commit: self.epochs.time_to_commit.clone(),
             epochs_dropped: self.epochs.epochs_dropped(),
             topics_to_repair: self.repair.backlog(),
             peers: peers.collect(),

@@ -179,6 +179,7 @@ fn init_node(paths: SeatFiles, number: u16, dir: &Path, is_first_boot: bool) -> 
         devices: node.device_address.as_deref().map(listen_address).transpose()?,
         trunks,
         admin: (Ipv4Addr::LOCALHOST, trunks.port().wrapping_add(1)).into(),
+        metrics: None,
     };
     NodeFile { keys, ..NodeFile::new(number, federation, listen) }.save(&path)?;
     if is_first_boot {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde_json::json;
 use tessellate_sdk::{Client, EditState, Event, SqliteStorage};
 
-use crate::harness::{Home, Relays, contents, copy_folder, set, soon, team};
+use crate::harness::{Home, Relays, contents, copy_folder, eventually, set, soon, team};
 
 #[test]
 fn every_relay_is_killed_and_restarted() {
@@ -175,4 +175,44 @@ async fn an_edit_reported_local_survives_a_crash_and_a_copied_device_loses_nothi
     for home in [&alice, &copy, &bob] {
         assert_eq!(home.board(&group), json!({ "unsent": "1", "copy": "2", "original": "3" }));
     }
+}
+
+/// Every relay goes back to before `late` was set and the keys were rotated.
+fn restore_every_relay(has_rebooted: bool) -> (Relays, [Home; 2], String) {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    alice.set(&group, "early", "yes");
+    let backup = |relays: &Relays, node: usize| relays.path(&format!("backup-{node}"));
+    relays.kill(0..5);
+    (0..5).for_each(|node| copy_folder(&relays.node(node).data_dir(), &backup(&relays, node)));
+    relays.restart(0..5);
+    alice.set(&group, "late", "yes");
+    alice.ok(&["group", "rotate", &group]);
+
+    relays.kill(0..5);
+    (0..5).for_each(|node| copy_folder(&backup(&relays, node), &relays.node(node).data_dir()));
+    (0..5).filter(|_| has_rebooted).for_each(|node| relays.forget_memory(node));
+    relays.restart(0..5);
+    (relays, [alice, bob], group)
+}
+
+#[test]
+fn relays_that_all_know_their_disks_are_old_save_edits_and_commit_nothing() {
+    let (relays, [_, bob], group) = restore_every_relay(false);
+    bob.set(&group, "after", "yes");
+    assert_eq!(bob.board(&group), json!({ "early": "yes", "after": "yes" }));
+    bob.unconfirmed(&["group", "rotate", &group]);
+    assert_eq!(
+        relays.node(0).report().map(|report| (report.is_ready(), report.boot)).unwrap(),
+        (false, "lost".into())
+    );
+}
+
+#[test]
+fn a_device_that_is_ahead_of_restored_relays_stops_if_they_have_moved_on() {
+    let (_relays, [alice, bob], group) = restore_every_relay(true);
+    assert_eq!(bob.board(&group), json!({ "early": "yes" }));
+    (0..2).for_each(|_| drop(bob.ok(&["group", "rotate", &group])));
+    eventually(|| alice.run(&["board", "show", &group]).stderr.contains("two histories"));
 }

@@ -95,6 +95,31 @@ fn readiness_and_metrics_follow_the_node() {
 }
 
 #[test]
+fn a_scraper_on_the_private_network_gets_every_metric_that_an_alert_names() {
+    let relays = Relays::start_with(1, |node| {
+        node.listen.metrics = Some(SocketAddr::new([127, 0, 0, 2].into(), node.listen.admin.port()));
+    });
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    alice.set(&group, "a", "1");
+    alice.ok(&["group", "rotate", &group]);
+    let scrape = |node: usize, path| get(relays.node(node).config.listen.metrics.unwrap(), path);
+    assert!(scrape(0, "/status").starts_with("HTTP/1.0 404"));
+    for histogram in ["save", "commit"] {
+        let count = |node| {
+            let name = format!("tessellate_{histogram}_seconds_bucket{{le=\"30\"}} ");
+            scrape(node, "/metrics").lines().find_map(|line| line.strip_prefix(&name)?.parse::<u64>().ok())
+        };
+        eventually(|| (0..5).any(|node| count(node) > Some(0)));
+    }
+    let (metrics, alerts) = (scrape(0, "/metrics"), include_str!("../../../../deploy/alerts.yml"));
+    let words = alerts.split(|letter: char| !letter.is_ascii_lowercase() && letter != '_');
+    for name in words.filter(|word| word.starts_with("tessellate_")) {
+        assert!(metrics.contains(&format!(" {} ", name.trim_end_matches("_bucket"))), "{name}");
+    }
+}
+
+#[test]
 fn a_node_knows_what_has_happened_to_its_disk() {
     let mut relays = Relays::start();
     let alice = relays.user("alice");

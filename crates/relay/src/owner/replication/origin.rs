@@ -151,8 +151,7 @@ impl<S: Store> Owner<S> {
                 self.note_covered(from.relay, &root);
             }
             let Some(batch) = self.origin.sent.get_mut(&root) else { return };
-            let is_awaited = batch.authors.iter().any(|author| author.signers < SAVED_RELAYS);
-            let haste = if is_awaited { Haste::Hurried } else { Haste::Unhurried };
+            let haste = if batch.unsaved_authors() > 0 { Haste::Hurried } else { Haste::Unhurried };
             let own = batch.back(&receipt, &self.cx.federation).map(|own| self.cx.signer.sign(own));
             let is_kept = self.keep_receipt(&receipt);
             if let Some(own) = own {
@@ -178,7 +177,9 @@ impl<S: Store> Owner<S> {
         {
             batch.receipts.retain(|earlier| earlier.relay != receipt.relay);
             batch.receipts.push(receipt);
+            let (unsaved, waited) = (batch.unsaved_authors(), self.cx.now() - batch.sent_at);
             batch.tell_authors(&mut self.audiences.links);
+            (batch.unsaved_authors()..unsaved).for_each(|_| self.cx.counters.time_to_save.record(waited));
         }
         let is_awaited = |(peer, _): &(NodeId, Time)| self.cx.peers.round_trip(*peer).is_some();
         if batch.authors.is_empty() && !batch.unanswered.iter().any(is_awaited) {
@@ -188,9 +189,11 @@ impl<S: Store> Owner<S> {
 
     pub(in crate::owner) fn resend_batches(&mut self) {
         let now = self.cx.now();
-        while let Some((_, root)) =
+        while let Some((sent, root)) =
             self.origin.sent_order.pop_front_if(|(sent, _)| now - *sent > GIVE_UP_AFTER)
         {
+            let unsaved = self.origin.sent.get(&root).map_or(0, SentBatch::unsaved_authors);
+            (0..unsaved).for_each(|_| self.cx.counters.time_to_save.record(now - sent));
             self.origin.forget(&root);
         }
         self.origin.answers.retain(|_, answer| now - answer.at < RESEND_AFTER);
@@ -297,6 +300,10 @@ impl<S: Store> Owner<S> {
 }
 
 impl SentBatch {
+    fn unsaved_authors(&self) -> usize {
+        self.authors.iter().filter(|author| author.signers < SAVED_RELAYS).count()
+    }
+
     /// The origin's own statement, if a peer's receipt lets it cover more. It signs only for what another has
     /// signed for too, so that it can show an edit to be saved if that other relay denies it.
     fn back(&mut self, receipt: &Receipt, federation: &Federation) -> Option<Stored> {

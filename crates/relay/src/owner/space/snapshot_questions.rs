@@ -160,6 +160,9 @@ impl<S: Store> Owner<S> {
         while let Some(&(_, group)) = self.snapshot_questions.timers.first().filter(|(at, _)| *at <= now) {
             self.repeat_question(group);
         }
+        let is_repeated = |question: &&Question| matches!(question.stage, Stage::Asked(2..));
+        self.cx.counters.snapshots_overdue =
+            self.snapshot_questions.open.values().filter(is_repeated).count();
     }
 
     /// To confirm, a writer with the board closed will now do. With nobody to ask, the next subscriber prompts a look.

@@ -69,6 +69,21 @@ fn a_writer_that_never_answers_is_asked_less_and_less_often() {
 }
 
 #[test]
+fn a_board_counts_as_overdue_from_the_second_question_until_it_has_a_snapshot() {
+    let (mut world, [ann, _], group) = pair(2);
+    let owner = world.federation().owner(relay(0), group.shard());
+    let overdue = |world: &World| world.status(owner).unwrap().snapshots_overdue;
+    lose(&mut world, Asks::ToTake, 0..2);
+    write(&mut world, ann, group, 32);
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(overdue(&world), 0);
+    world.run_for(Duration::from_secs(40));
+    assert_eq!(overdue(&world), 1);
+    await_trim(&mut world, group);
+    assert_eq!(overdue(&world), 0);
+}
+
+#[test]
 fn a_writer_with_the_board_closed_is_asked_to_confirm() {
     let (mut world, [ann, bob], group) = pair(3);
     world.close(bob, group);

@@ -1,0 +1,79 @@
+# Prometheus alert rules for a relay's nodes. They expect a scrape job named "tessellate".
+groups:
+  - name: tessellate
+    rules:
+      - alert: TessellateNodeDown
+        expr: up{job="tessellate"} == 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The node does not answer. Other relays are serving its shards.
+
+      - alert: TessellateCannotVote
+        expr: tessellate_ready == 0
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: The relay has no vote for this node's shards.
+
+      - alert: TessellateDiskNearlyFull
+        expr: tessellate_disk_nearly_full == 1
+        labels: { severity: page }
+        annotations:
+          summary: The node is refusing edits. Free some space.
+
+      - alert: TessellateSavingIsSlow
+        expr: histogram_quantile(0.99, rate(tessellate_save_seconds_bucket[5m])) > 1
+        for: 5m
+        labels: { severity: page }
+        annotations:
+          summary: One edit in a hundred takes over a second to be saved. Check the disk and the peers.
+
+      - alert: TessellateCommittingIsSlow
+        expr: histogram_quantile(0.9, rate(tessellate_commit_seconds_bucket[15m])) > 5
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: One membership change in ten takes over five seconds.
+
+      - alert: TessellateSnapshotsOverdue
+        expr: tessellate_snapshots_overdue > 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: Some boards are not getting snapshots, so they take ever more disk and ever longer to open.
+
+      - alert: TessellatePeerDown
+        expr: tessellate_peer_up == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.peer }} or the link to it is down. Put off any restart."
+
+      - alert: TessellatePeerAhead
+        expr: tessellate_peer_lag_seconds > 30 and tessellate_peer_up == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The node is not keeping up with what {{ $labels.peer }} holds.
+
+      - alert: TessellateNodeBusy
+        expr: rate(tessellate_busy_seconds_total[1m]) > 0.7
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The main thread is nearly saturated. Add a node.
+
+      - alert: TessellateShortOfTime
+        expr: rate(tessellate_late_frames_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The node lacks processor time, and leaves other relays' edits to repair.
+
+      - alert: TessellateTrunkFull
+        expr: rate(tessellate_trunk_dropped_frames_total[5m]) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The link to {{ $labels.peer }} carries less than the load.
