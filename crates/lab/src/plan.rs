@@ -125,6 +125,10 @@ impl TeamPlan {
         }
     }
 
+    pub fn edits_per_writer_s(&self, class: &TeamClass, weights: &Weights) -> f64 {
+        class.edits_per_s * weights.total() / self.writers.min(self.founders) as f64
+    }
+
     pub fn is_full(&self, group: usize, device: usize) -> bool {
         self.groups[group].is_full && self.full_devices.binary_search(&device).is_ok()
     }

@@ -1,32 +1,26 @@
-//! A closed-loop workload played against NATS JetStream, as a yardstick.
+//! A workload played against NATS JetStream, as a yardstick.
 //!
-//! Five servers hold five streams, each with five replicas and a sync before every acknowledgement.
-//! NATS is spared TLS, signatures and access checks, and its readers use plain subscriptions.
+//! NATS is spared signatures, access checks, membership changes, delay on links and TLS between its servers.
+//! Its readers use plain subscriptions.
 
+mod closed_loop;
 mod connection;
+mod open_loop;
+mod protocol;
+mod servers;
 
 use std::path::Path;
-use std::process::Stdio;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use rand::SeedableRng;
-use rand::rngs::SmallRng;
+use anyhow::Result;
 use serde::Serialize;
-use serde_json::json;
-use tempfile::TempDir;
-use tessellate_node::cluster::free_places;
-use tessellate_wire::ids::RELAYS;
+use serde_json::Value;
 
-use self::connection::Connection;
-use crate::plan::{self, Share, Weights};
-use crate::process::{self, Process};
+use self::protocol::Delivery;
+use self::servers::Servers;
 use crate::workload::Workload;
-
-const STREAMS: usize = 5;
-const START_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The same keys as in the report.
 #[derive(Debug, Serialize)]
@@ -37,6 +31,9 @@ pub struct Figures {
     pub relay_rss_mib: u64,
     /// Publications that JetStream answered with an error.
     pub refused: u64,
+    /// Only where edits are made at a rate. With no delay on links, all of a wait is excess.
+    pub seen_excess_ms: Option<Value>,
+    pub saved_excess_ms: Option<Value>,
 }
 
 #[derive(Default)]
@@ -47,64 +44,24 @@ struct Counters {
     is_over: AtomicBool,
 }
 
-/// Plays the workload's first team.
-pub fn play(server: &Path, workload: &Workload, seed: u64, cpus: Option<&str>) -> Result<Figures> {
-    let team = plan::teams(workload, seed, Share { index: 0, count: 1 }).into_iter().next();
-    let team = team.context("the workload has no team")?;
-    let class = &workload.teams[team.class];
-    let window = class.window.context("only a workload with a `window` can be played against NATS")?;
-    let (weights, payload) = (Weights::new(&team.groups), vec![0; class.mix.paste_bytes]);
-    let subjects: Vec<_> =
-        (0..team.groups.len()).map(|group| format!("edits.{}.{group}", group % STREAMS)).collect();
-
-    let dir = TempDir::with_prefix("tessellate-lab-")?;
-    let ports: Vec<u16> = free_places(RELAYS)?.iter().map(|place| place.port).collect();
-    let servers = ports.iter().map(|port| start_server(server, *port, &ports, dir.path(), cpus));
-    let servers = servers.collect::<Result<Vec<_>>>()?;
-    (0..STREAMS).try_for_each(|stream| create_stream(ports[0], stream))?;
-
-    let counters = Counters::default();
-    let play_device = |device: usize| {
-        let port = ports[team.regions[device].index()];
-        if device >= team.writers {
-            let mut connection = Connection::open(port, "edits.>".into())?;
-            while !counters.is_over.load(Relaxed) {
-                connection.receive()?;
-                counters.delivered.fetch_add(1, Relaxed);
-            }
-            return Ok(());
-        }
-        let mut connection = Connection::open(port, format!("saved.{device}"))?;
-        let mut rng = SmallRng::seed_from_u64(plan::derive_seed(team.seed, "edits", device));
-        for sent in (1..).take_while(|_| !counters.is_over.load(Relaxed)) {
-            connection.publish(&subjects[weights.pick(&mut rng)], &payload)?;
-            if sent >= window {
-                let outcomes =
-                    if connection.receive_outcome()? { &counters.saved } else { &counters.refused };
-                outcomes.fetch_add(1, Relaxed);
-            }
-        }
-        anyhow::Ok(())
-    };
-    thread::scope(|scope| {
-        let (play_device, counters) = (&play_device, &counters);
-        let devices = (0..team.regions.len()).map(|device| {
-            // Once the writers stop, a reader's wait times out.
-            scope.spawn(move || play_device(device).err().filter(|_| !counters.is_over.load(Relaxed)))
-        });
-        let devices: Vec<_> = devices.collect();
-        let figures = measure(workload, &servers, counters);
-        counters.is_over.store(true, Relaxed);
-        match devices.into_iter().find_map(|device| device.join().expect("a client does not panic")) {
-            Some(error) => bail!("a NATS client failed: {error:#}"),
-            None => figures,
-        }
-    })
+pub fn play(program: &Path, workload: &Workload, seed: u64, cpus: Option<&str>) -> Result<Figures> {
+    let servers = Servers::start(program, cpus)?;
+    match workload.teams.first().and_then(|class| class.window) {
+        Some(window) => closed_loop::play(&servers, workload, seed, window),
+        None => open_loop::play(&servers, workload, seed),
+    }
 }
 
-fn measure(workload: &Workload, servers: &[Process], counters: &Counters) -> Result<Figures> {
+impl Counters {
+    fn count_outcome(&self, answer: &Delivery) {
+        (if answer.is_success() { &self.saved } else { &self.refused }).fetch_add(1, Relaxed);
+    }
+}
+
+/// Lasts as long as the workload's phases.
+fn measure(workload: &Workload, servers: &Servers, counters: &Counters) -> Result<Figures> {
     let read = || {
-        let cpu_us = servers.iter().map(|server| Ok(server.usage()?.cpu_us)).sum::<Result<u64>>()?;
+        let cpu_us = servers.total(|usage| usage.cpu_us)?;
         anyhow::Ok([counters.saved.load(Relaxed), counters.delivered.load(Relaxed), cpu_us])
     };
     let (mut totals, mut seconds) = ([0.0; 3], 0.0);
@@ -123,43 +80,9 @@ fn measure(workload: &Workload, servers: &[Process], counters: &Counters) -> Res
         edits_per_s: (saved / seconds).round(),
         deliveries_per_s: (delivered / seconds).round(),
         relay_cpu_us_per_edit: cpu_us / saved,
-        relay_rss_mib: servers
-            .iter()
-            .map(|server| Ok(server.usage()?.rss_kib / 1024))
-            .sum::<Result<u64>>()?,
+        relay_rss_mib: servers.total(|usage| usage.rss_kib)? / 1024,
         refused: counters.refused.load(Relaxed),
+        seen_excess_ms: None,
+        saved_excess_ms: None,
     })
-}
-
-fn start_server(program: &Path, port: u16, ports: &[u16], dir: &Path, cpus: Option<&str>) -> Result<Process> {
-    let routes: Vec<_> = ports.iter().map(|port| format!("nats://127.0.0.1:{}", port + 1)).collect();
-    let config = json!({
-        "server_name": format!("server-{port}"),
-        "listen": format!("127.0.0.1:{port}"),
-        "jetstream": { "store_dir": dir.join(port.to_string()), "sync_interval": "always" },
-        "cluster": { "name": "lab", "listen": format!("127.0.0.1:{}", port + 1), "routes": routes },
-    });
-    let path = dir.join(format!("{port}.conf"));
-    std::fs::write(&path, serde_json::to_string_pretty(&config)?)?;
-    Process::spawn(process::pinned(program, cpus).arg("--config").arg(path).stderr(Stdio::null()))
-}
-
-/// Tries until the servers have elected a leader.
-fn create_stream(port: u16, stream: usize) -> Result<()> {
-    let name = format!("edits{stream}");
-    let config = json!({ "name": name, "subjects": [format!("edits.{stream}.*")], "num_replicas": RELAYS });
-    let create = || {
-        let mut connection = Connection::open(port, "created".into())?;
-        connection.publish(&format!("$JS.API.STREAM.CREATE.{name}"), config.to_string().as_bytes())?;
-        connection.receive_outcome()
-    };
-    let began = Instant::now();
-    while !create().unwrap_or(false) {
-        ensure!(
-            began.elapsed() < START_TIMEOUT,
-            "JetStream did not start; `sync_interval` needs version 2.10"
-        );
-        thread::sleep(Duration::from_millis(500));
-    }
-    Ok(())
 }

@@ -12,7 +12,7 @@ use crate::time::{Micros, NEVER, Span};
 use crate::workload::{Region, Timeline};
 
 /// What a record adds to its update at the least: header, nonce, tag, signature and lengths.
-const RECORD_OVERHEAD_BYTES: u64 = 142;
+pub const RECORD_OVERHEAD_BYTES: u64 = 142;
 
 pub struct Measurer<'a> {
     pub timeline: &'a Timeline,

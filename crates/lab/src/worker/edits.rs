@@ -177,7 +177,7 @@ impl EditKind {
         }
     }
 
-    fn bytes(self) -> usize {
+    pub fn bytes(self) -> usize {
         match self {
             EditKind::Type => KEYSTROKE_BYTES,
             EditKind::Drag => MOVE_BYTES,

@@ -20,6 +20,7 @@ use tessellate_sdk::{Config, FederationFile, Options};
 use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::task::JoinSet;
 
+pub use self::edits::EditKind;
 use self::gate::Gate;
 use self::recorder::Recorder;
 use crate::check::{self, Promise, Violation};

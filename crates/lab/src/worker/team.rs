@@ -94,7 +94,7 @@ impl Team {
     }
 
     pub fn edits_per_writer_s(&self) -> f64 {
-        self.class().edits_per_s * self.weights.total() / self.plan.writers.min(self.plan.founders) as f64
+        self.plan.edits_per_writer_s(self.class(), &self.weights)
     }
 
     pub fn opening(&self, group: usize, device: usize) -> Opening {
