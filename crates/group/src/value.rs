@@ -10,7 +10,7 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Signable, Signature, decode, enco
 use crate::chapter::Bookmark;
 use crate::error::require;
 use crate::history::History;
-use crate::{Action, Chapter, Chapters, Error, KeyLink, KeyPackage, RULES_VERSION, Roster};
+use crate::{Action, Chapter, Chapters, Error, Intent, KeyLink, KeyPackage, RULES_VERSION, Roster};
 
 /// Signed as a whole, since MLS's own signature leaves a commit's tags open to tampering.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -215,6 +215,15 @@ impl EpochValue {
         let value = EpochValue::without_body(&seating.header, &seating.welcome)?;
         require(value.hash() == seating.certificate.choice.value, "the certificate is for another value")?;
         Ok(value)
+    }
+
+    /// Whether it holds the committer's own request for a new root. That is how a copy which was left behind returns.
+    pub fn rejoins_committer_afresh(&self) -> bool {
+        let EpochHeader { group, committer, .. } = self.header;
+        let records = Body::from_bytes(&self.body).into_iter().flat_map(|body| body.intents);
+        let mut intents = records.filter_map(|record| Intent::parse(group, &record).ok());
+        intents
+            .any(|intent| intent.author() == committer && matches!(intent.action(), Action::RejoinAfresh(_)))
     }
 
     /// Unchecked, and without the cost of hashing the body.

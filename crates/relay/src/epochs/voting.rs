@@ -173,11 +173,15 @@ impl<H: Host> Group<'_, H> {
     }
 
     /// This holds back a proposal and never judges a value, since validity must not depend on a clock.
+    ///
+    /// Copies of a store that a rotation has left behind each need a reset of their own, if no other member is
+    /// there. Only their user's allowance of changes paces those.
     fn resets_too_soon(&mut self, device: DeviceId, value: &Value) -> bool {
         let unix_s = self.host.clock().unix_s;
         let last = rows::RESETS.get(self.host.store(), self.id, &device);
         last.is_some_and(|last| last.abs_diff(unix_s) < RESET_INTERVAL_S)
-            && EpochValue::from_wire(value).is_ok_and(|value| value.header.is_reset)
+            && EpochValue::from_wire(value)
+                .is_ok_and(|value| value.header.is_reset && !value.rejoins_committer_afresh())
     }
 
     fn deny_value(&mut self, session: u64, slot: u64, reason: &str) {

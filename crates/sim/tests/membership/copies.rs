@@ -3,7 +3,7 @@
 use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::epoch::EpochRequest;
+use tessellate_wire::epoch::{EpochReply, EpochRequest};
 
 use crate::support::{Membership, seconds};
 
@@ -59,6 +59,33 @@ fn with_nobody_else_online_a_copy_that_was_left_behind_gets_back_in_through_its_
     world.run_for(seconds(60));
     assert_eq!(copies.map(|device| world.epoch(device, group)), [epoch; 2]);
     world.settle();
+}
+
+/// No other member can commit their rejoins, so each resets the group, which outdates the others' requests.
+#[test]
+fn many_copies_that_were_left_behind_get_back_in_without_a_wait_between_them() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.destroy(bob);
+    let copies = [(); 6].map(|()| world.copy_device(ann));
+    world.commit(ann, group, Change::Rotate);
+    world.save(ann, group, "key");
+    let all_read =
+        |world: &mut World| copies.iter().all(|copy| world.board(*copy, group).contains_key("key"));
+    assert!(world.run_within(seconds(40), all_read));
+    world.settle();
+    world.run_for(seconds(30));
+
+    world.tamper(|packet| {
+        let is_prompt = matches!(
+            packet.message,
+            Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { .. }, .. })
+        );
+        assert!(!is_prompt, "an outdated rejoin still waits");
+        Fate::Deliver
+    });
+    world.run_for(seconds(30));
 }
 
 #[test]

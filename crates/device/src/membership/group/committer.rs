@@ -152,6 +152,7 @@ impl Committer {
     fn handle_prompt(
         &mut self,
         host: &mut dyn Host,
+        member: &Member,
         epoch: u64,
         claim: Option<Claim>,
         intents: &Records,
@@ -171,7 +172,17 @@ impl Committer {
         let room = MAX_PROMPTED_INTENTS.saturating_sub(turn.intents.len());
         for intent in intents.iter().take(room).filter_map(|record| Intent::parse(self.group, record).ok()) {
             // A copy of this device is locked out. Committed here, its request would change no leaf.
-            if intent.author() == seat && intent.action().is_rejoin() && !own.contains(&&intent) {
+            // One that is outdated is only refused, and must not wait for good in a group of copies.
+            let is_outdated = || {
+                matches!(intent.action(), Action::RejoinAfresh(_))
+                    && intent.epoch() <= member.epoch()
+                    && member.is_outdated(intent.action())
+            };
+            if intent.author() == seat
+                && intent.action().is_rejoin()
+                && !own.contains(&&intent)
+                && !is_outdated()
+            {
                 turn.has_skipped = true;
             } else if turn.known.insert(intent.id()) {
                 turn.intents.push(intent);
@@ -324,7 +335,9 @@ impl Group {
         let wishes = std::mem::take(&mut self.wishes);
         let own = wishes.values().filter_map(|wish| wish.intent.as_ref()).collect();
         match self.acting_replica().filter(|_| may_commit) {
-            Some(replica) => replica.committer.handle_prompt(context.host, epoch, claim, intents, own),
+            Some(replica) => {
+                replica.committer.handle_prompt(context.host, &replica.member, epoch, claim, intents, own)
+            }
             None => ask(context.host, self.id(), EpochRequest::Decline),
         }
         self.wishes = wishes;
