@@ -26,6 +26,13 @@ replaces, and a format that changes nothing but splits a pair in the author's do
 The second row was a check of the oracle: the browsers then matched it, but for one viewer that was `refused`. It also showed what yrs changes beyond the known
 cases: it turns a `BigInt` into a number and -0 into 0, reorders an object's keys, and drops a subdocument's `meta`.
 
+## What it found in the new merger
+
+The first long run, on an overloaded machine, failed 69 of about 300 histories, after 8 had passed. In nearly all, half a surrogate pair had become U+FFFD.
+A yrs transaction's update starts from the document's state vector, which stops at the first gap in a client's ids. So a native edit repeated whatever the document held past such a
+gap, as yrs's mended copy under the original's id. The test's native peer recorded its edits the same way, which spoiled the oracle too. Both now keep only the editor's own insertions.
+One other history never got its board trimmed by the natives, at a load of 126 on 32 cores, and was not traced.
+
 ## Two seeds
 
 Seed 7040024 called a board synced without a saved edit. The edit built on a removed writer's unsaved one, which a reader looks for only once it has
