@@ -9,10 +9,27 @@ import { WEB } from '../../scripts/cluster.js';
 import type { Line } from './line.js';
 import { type World, eventually, openTab } from './world.js';
 
-type Point = [x: number, y: number];
+export type Point = [x: number, y: number];
+
+export interface Shape extends Record<'x' | 'y' | 'width' | 'height', number> {
+  id: string;
+  type: string;
+  backgroundColor: string;
+  boundElements: { id: string }[] | null;
+  points?: Point[];
+  fileId?: string;
+  originalText?: string;
+  containerId?: string | null;
+}
 
 interface Scene {
-  shapes: { id: string; type: string; x: number; points?: Point[]; fileId?: string }[];
+  shapes: Shape[];
+  selected: string[];
+  /** The text that is open for typing. */
+  editing?: string;
+  /** Where the canvas's (0, 0) is on the screen. */
+  origin: Point;
+  zoom: number;
   files: Record<string, { dataURL: string }>;
   cursors: string[];
 }
@@ -101,7 +118,12 @@ export class Person {
         stateNode: {
           getSceneElements?: () => Scene['shapes'];
           files: Scene['files'];
-          state: { collaborators: Map<string, { username: string }> };
+          state: Record<'scrollX' | 'scrollY' | 'offsetLeft' | 'offsetTop', number> & {
+            collaborators: Map<string, { username: string }>;
+            selectedElementIds: object;
+            editingTextElement: Shape | null;
+            zoom: { value: number };
+          };
         } | null;
       }
       const properties = Object.entries(document.querySelector('.excalidraw') ?? {});
@@ -109,7 +131,11 @@ export class Person {
       while (!fiber.stateNode?.getSceneElements) fiber = fiber.return;
       const { files, state } = fiber.stateNode;
       const cursors = [...state.collaborators.values()].map(({ username }) => username);
-      return { shapes: fiber.stateNode.getSceneElements(), files, cursors };
+      const zoom = state.zoom.value;
+      const origin: Point = [state.offsetLeft + state.scrollX * zoom, state.offsetTop + state.scrollY * zoom];
+      const editing = state.editingTextElement?.id;
+      const selected = Object.keys(state.selectedElementIds);
+      return { shapes: fiber.stateNode.getSceneElements(), files, cursors, selected, editing, origin, zoom };
     });
   }
 

@@ -1,0 +1,57 @@
+// Two people change the notes at once, on lines with delay.
+
+import assert from 'node:assert/strict';
+import { after, beforeEach, test } from 'node:test';
+
+import { agree, apart, arrive, newBoard, press } from './support/canvas.js';
+import { World } from './support/world.js';
+
+const world = await World.start();
+after(() => world.stop());
+const [ada, bo] = [await arrive(world, 'Ada'), await arrive(world, 'Bo')];
+const both = [ada, bo];
+beforeEach(() => newBoard(ada, bo));
+
+const CHANGES = [
+  { name: 'made a heading', keys: ['#', ' '], notes: '# One. More.\nTwo.' },
+  { name: 'made a list', keys: ['-', ' '], notes: '- One. More.\nTwo.' },
+  { name: 'joined to the next', keys: ['End', 'Delete'], notes: 'One. More.Two.' },
+];
+for (const { name, keys, notes } of CHANGES) {
+  test(`a sentence added offline stands when its line is ${name}`, async () => {
+    await ada.type('One.\nTwo.');
+    const board = await apart(both, async () => {
+      for (const person of both) await person.notes.focus();
+      await press(bo, 'Control+Home', 'End');
+      await bo.page.keyboard.type(' More.');
+      await press(ada, 'Control+Home', ...keys);
+    });
+    assert.equal(board.notes, notes);
+  });
+}
+
+test('Undo of a list leaves the items that someone else added, and Redo brings it back', async () => {
+  await ada.type('- Milk');
+  await agree(both);
+  await bo.type('\nEggs\nTea');
+  assert.equal((await agree(both)).notes, '- Milk\n- Eggs\n- Tea');
+  const [undos, redos] = ['Control+z', 'Control+y'].map((key) => Array<string>(8).fill(key));
+  await press(ada, ...(undos ?? []));
+  assert.equal((await agree(both)).notes, '\n- Eggs\n- Tea');
+  await press(ada, ...(redos ?? []));
+  assert.equal((await agree(both)).notes, '- Milk\n- Eggs\n- Tea');
+});
+
+test('bold made and unmade by key, and pasted Windows lines, are the same for both', async () => {
+  await ada.type('Word');
+  await press(ada, 'Shift+Home', 'Control+b', 'Control+i', 'Control+i');
+  await agree(both);
+  await bo.type(' ');
+  await bo.notes.evaluate((notes) => {
+    const clipboardData = new DataTransfer();
+    clipboardData.setData('text/plain', 'a\r\n<b>b</b>');
+    notes.dispatchEvent(new ClipboardEvent('paste', { clipboardData, bubbles: true }));
+  });
+  await bo.type('!');
+  assert.equal((await agree(both)).notes, '**Word** a\n<b>b</b>!');
+});
