@@ -242,9 +242,13 @@ impl Offers {
 
     fn worth<D>(&self, notice: &SnapshotNotice, content: &Content<D>, feed: &Feed) -> Worth {
         let saves = feed.cursor.distance_to(&reach(&notice.covers, &self.trimmed, feed).0);
+        // A record may stand for an oversized edit, so a count says little where the snapshot frees blobs.
+        let saves_blobs = !notice.releases.is_empty()
+            && saves > 0
+            && feed.cursor.heads().iter().all(|(_, head)| head.position == 0);
         if (feed.cursor.distance_to(&self.trimmed) > 0 && saves > 0) || content.replica.lacks_blob {
             Worth::Needed
-        } else if saves.saturating_mul(BYTES_PER_RECORD) > notice.bytes {
+        } else if saves_blobs || saves.saturating_mul(BYTES_PER_RECORD) > notice.bytes {
             Worth::Quicker
         } else {
             Worth::Nothing

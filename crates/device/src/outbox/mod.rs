@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tessellate_wire::limits::SAVED_RELAYS;
-use tessellate_wire::limits::SNAPSHOT_MARK;
+use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_MARK};
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::Record;
 use tessellate_wire::{BlobId, GroupId, Hash, Map, Set, StreamId, Topic};
@@ -103,7 +103,7 @@ impl Outbox {
         group: GroupId,
         update: Bytes,
     ) -> (Edits, Option<BlobId>) {
-        let blob = (update.len() > PLAINTEXT_BYTES).then(|| self.push_blob(core, group, &update));
+        let blob = (update.len() > PLAINTEXT_BYTES).then(|| self.push_blob(core, group, EDIT_MARK, &update));
         (self.push_in_stream(core, group, update, blob), blob)
     }
 
@@ -141,14 +141,19 @@ impl Outbox {
         self.push_chunks(core, group, stream, content, ChunkHome::Blob)
     }
 
-    fn push_blob<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
-        let stream = core.context.new_stream();
-        self.push_chunks(core, group, stream, content, ChunkHome::Outbox)
+    pub fn push_snapshot<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
+        self.push_blob(core, group, SNAPSHOT_MARK, content)
     }
 
-    pub fn push_snapshot<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, content: &Bytes) -> BlobId {
+    fn push_blob<S: Store>(
+        &mut self,
+        core: &mut Core<S>,
+        group: GroupId,
+        mark: &[u8],
+        content: &Bytes,
+    ) -> BlobId {
         let mut stream = core.context.new_stream();
-        stream.0[..SNAPSHOT_MARK.len()].copy_from_slice(SNAPSHOT_MARK);
+        stream.0[..mark.len()].copy_from_slice(mark);
         self.push_chunks(core, group, stream, content, ChunkHome::Outbox)
     }
 

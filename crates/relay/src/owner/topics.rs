@@ -11,7 +11,6 @@ use super::Owner;
 use super::replication::parked::Parked;
 use super::serving::backfill::LOOKUP_BYTES;
 use super::space::snapshot_questions::SnapshotWatch;
-use super::space::usage::is_of_snapshot;
 use crate::budget::Budget;
 use crate::epochs::{Access, Standing};
 
@@ -181,7 +180,9 @@ impl<S: Store> Owner<S> {
                     Ok(Record::Cut(_)) => self.cuts.note_appended(group, bytes),
                     _ => {}
                 },
-                Topic::Blob(group, _) if is_of_snapshot(bytes) => self.handle_snapshot_chunk(group),
+                Topic::Blob(group, _) => {
+                    Header::of(bytes).inspect(|header| self.inspect_chunk(group, header, bytes.len()));
+                }
                 _ => break,
             }
         }

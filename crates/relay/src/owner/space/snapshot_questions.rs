@@ -8,9 +8,10 @@ use rand::seq::IndexedRandom;
 use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::ids::RELAYS;
+use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_MARK};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{Heads, head_of};
-use tessellate_wire::record::Kind;
+use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{GroupId, Map, Time, Topic};
 
 use super::snapshots::{Snapshot, Snapshots};
@@ -127,8 +128,20 @@ impl<S: Store> Owner<S> {
         }
     }
 
+    pub(in crate::owner) fn inspect_chunk(&mut self, group: GroupId, header: &Header, bytes: usize) {
+        if header.stream.0.starts_with(EDIT_MARK) {
+            self.count_oversized_edit(group, header.sequence, bytes as u64);
+            self.topic(&Topic::Board(group)).snapshots.look_again();
+        } else if header.stream.0.starts_with(SNAPSHOT_MARK) {
+            if header.sequence == 0 {
+                self.forget_oversized_edits(group);
+            }
+            self.handle_snapshot_chunk(group);
+        }
+    }
+
     /// So one is being made, whichever relay asked. A chunk that comes after its notice delays no confirmation.
-    pub(in crate::owner) fn handle_snapshot_chunk(&mut self, group: GroupId) {
+    fn handle_snapshot_chunk(&mut self, group: GroupId) {
         if self.snapshot_questions.open.get(&group).is_none_or(|question| question.stage != Stage::Proposed)
             && !self.audiences.listeners(&Topic::Board(group)).is_empty()
         {
@@ -194,7 +207,12 @@ impl<S: Store> Owner<S> {
             heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position)).sum()
         };
         let (total, is_over_quota) = (since(&Heads::new()), self.is_over_quota(group));
-        let is_young = total < least / weight && !is_over_quota;
+        // An oversized edit is one small record, whatever a reader must download for it. A snapshot may well be as
+        // large as the largest, so only the others are a saving.
+        let edits = self.oversized_edits(group);
+        let oversized = edits.bytes - edits.largest;
+        let fewest_bytes = least.saturating_mul(TYPICAL_RECORD_BYTES / 2).max(edits.largest);
+        let is_young = total < least / weight && oversized <= fewest_bytes && !is_over_quota;
         let snapshots = if is_young { Snapshots::default() } else { self.snapshots_of(group) };
         let uncovered =
             snapshots.standing().map(|snapshot| since(&snapshot.notice.covers)).min().unwrap_or(total);
@@ -211,10 +229,14 @@ impl<S: Store> Owner<S> {
             wanted.saturating_sub(later)
         };
         let first = if is_over_quota { 0 } else { threshold(least).saturating_sub(total) };
+        let ignored = snapshots.0.iter().rev().take_while(|one| !one.is_confirmed).count();
         let credible = snapshots.0.into_iter().filter(|one| one.is_confirmed || !one.signers.is_empty());
         let best =
             credible.max_by_key(|one| (remaining(one), Reverse(since(&one.notice.covers)), one.is_confirmed));
-        let left = best.as_ref().map_or(first, remaining);
+        let enough = best.as_ref().map_or(0, |one| one.notice.bytes).max(fewest_bytes);
+        let enough =
+            enough.saturating_add(enough / 16 * rank).saturating_mul(1 << ignored.saturating_sub(1).min(16));
+        let left = if oversized > enough { 0 } else { best.as_ref().map_or(first, remaining) };
         let later = best.as_ref().map_or(0, |one| since(&one.notice.covers));
         Need { left, unconfirmed: best.filter(|one| !one.is_confirmed).map(|one| (one, later)) }
     }

@@ -1,5 +1,6 @@
 //! How much disk each group takes, and giving it back.
 
+use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
 use tessellate_wire::limits::SNAPSHOT_MARK;
 use tessellate_wire::log::Records;
@@ -14,6 +15,14 @@ pub const COUNTING_STEP_BYTES: u64 = 256 * 1024;
 /// Less than this is not worth a write when a topic leaves the cache.
 pub const NEGLIGIBLE_BYTES: u64 = 16 * 1024;
 const MAX_KEYS_RECORDS: u64 = 200_000;
+
+/// A board's edits that have come as blobs since a snapshot was last begun.
+#[derive(Default, Serialize, Deserialize)]
+pub struct OversizedEdits {
+    pub bytes: u64,
+    /// Roughly, the bytes of the largest one.
+    pub largest: u64,
+}
 
 impl<S: Store> Owner<S> {
     pub(in crate::owner) fn count_usage(&mut self, topic: &Topic, bytes: usize) {
@@ -68,6 +77,23 @@ impl<S: Store> Owner<S> {
         Table::Usage.get(&self.store, &topic.key()).unwrap_or(0)
     }
 
+    pub(super) fn oversized_edits(&self, group: GroupId) -> OversizedEdits {
+        Table::Usage.get(&self.store, &oversized_edits_key(group)).unwrap_or_default()
+    }
+
+    pub(super) fn count_oversized_edit(&mut self, group: GroupId, chunk: u64, bytes: u64) {
+        let mut edits = self.oversized_edits(group);
+        edits.bytes += bytes;
+        edits.largest = edits.largest.max(chunk.saturating_add(1).saturating_mul(bytes).min(edits.bytes));
+        Table::Usage.put(&mut self.store, &oversized_edits_key(group), &edits);
+    }
+
+    pub(super) fn forget_oversized_edits(&mut self, group: GroupId) {
+        if self.oversized_edits(group).bytes > 0 {
+            Table::Usage.delete(&mut self.store, &oversized_edits_key(group));
+        }
+    }
+
     fn group_usage(&self, group: GroupId) -> u64 {
         Table::Usage.get(&self.store, &group.0).unwrap_or(0)
     }
@@ -109,6 +135,7 @@ impl<S: Store> Owner<S> {
         }
         Table::Snapshots.delete(&mut self.store, &group.0);
         Table::Cuts.delete(&mut self.store, &group.0);
+        self.forget_oversized_edits(group);
     }
 
     fn erase(&mut self, topic: Topic) {
@@ -118,7 +145,12 @@ impl<S: Store> Owner<S> {
     }
 }
 
-pub fn is_of_snapshot(record: &[u8]) -> bool {
+/// No topic's key has this length.
+fn oversized_edits_key(group: GroupId) -> Vec<u8> {
+    [&group.0[..], b"edits"].concat()
+}
+
+fn is_of_snapshot(record: &[u8]) -> bool {
     let Ok(Record::Authored(Authored { header, .. })) = Record::parse(record) else { return false };
     header.kind == Kind::Snapshot
         || (header.kind == Kind::Chunk && header.stream.0.starts_with(SNAPSHOT_MARK))

@@ -60,6 +60,21 @@ fn a_quiet_board_is_trimmed_although_questions_are_lost() {
 }
 
 #[test]
+fn a_few_oversized_edits_call_for_a_snapshot_and_then_no_more_are_asked_for() {
+    let (mut world, [ann, _], group) = pair(1);
+    let asked = lose(&mut world, Asks::ToTake, 0..0);
+    for letter in ["a", "b", "c", "d"] {
+        world.set(ann, group, "large", &letter.repeat(100_000));
+        world.run_for(Duration::from_secs(1));
+    }
+    await_trim(&mut world, group);
+    let count = asked.get();
+    assert!((1..=3).contains(&count), "{count}");
+    world.run_for(Duration::from_secs(300));
+    assert_eq!(asked.get(), count);
+}
+
+#[test]
 fn a_writer_that_never_answers_is_asked_less_and_less_often() {
     let (mut world, [ann, _], group) = pair(2);
     let asked = lose(&mut world, Asks::ToTake, 0..usize::MAX);
