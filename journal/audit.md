@@ -574,3 +574,35 @@ That failed the twelve outside faults, with silences that nobody had applied, an
 and the others followed at 248.46 s. The add had been asked for at 247.77 s and committed in that epoch. Counting the device's own entry would mend this, but loosens a check, and nobody was free to review that.
 
 A second model checked the new `doctor.py`. Nobody but the auditor has checked `rig.py`, `away.py` or the choice of ports. No rule in `check.py` changed.
+
+## The audit of 0.4.0
+
+This is model-labelled, by a model that wrote none of the release. Every run was on one shared machine.
+
+**One wrong answer, on a2cb20d.** A phone was linked while two relays were down. Then only those two were up, and `device revoke` of the phone,
+on the device that had made its code, exited after 2 s with 1 and "the user has no such device". The right answer is 3. The phone stayed in.
+`revoke_device_with` judges the id by the device's own list, though no majority has confirmed that list. The audit still fails on this, whenever a run meets it.
+
+**The audit was wrong about links.** Its first local run on a2cb20d failed, because one admin's removal ended a link that another had out, as removals now must.
+Excusing such refusals would have hidden real ones. So guests are removed with `--keep-invites`, a link must still always work, and a new errand requires that a plain removal ends one.
+A recovery that exits with 3 is now run again, as the manual says. Promises 40 to 42 are new, and their errands were in the second run, which found the wrong answer and nothing else.
+Nobody but the auditor has checked these changes.
+
+### Existing tests that changed, from 83570da to a2cb20d
+
+They were read, not run.
+
+| Change | As strict? |
+|---|---|
+| The browser's test that every truncation of an update changes nothing went with its replica. | **Lost.** The core's document tests have no such sweep. |
+| The unit test of sealing with a shared ephemeral key is gone. | Its sealing half went with the feature. Opening such epochs now rests on stored fixtures. |
+| Tests of two devices that revoke each other hold back lookups until both are revoked. | **Narrower.** They force the tie, and no longer play the natural race. The first links its devices earlier. |
+| The founding test waits for the linked phone's account. | Narrower, and required, since a code must now be confirmed. |
+| An unknown attachment is waited for, in three tests, where it was an error. | Required. A removed one must still fail. The test of an oversized edit's blob now downloads it with the board closed, which is narrower. |
+| A large group fills its tree after onboarding, where it had to rest. | Required. The first removal now has an absolute bound. |
+| The weekly rotation is read from the rotating device, not from another member. | Slightly looser. It adds a wrong device clock. |
+| Two tests of a removed user's links keep the links. | Yes. Otherwise they would pass for the wrong reason. |
+| Rejoins in the group's tests are committed by another member. | Follows the new rule for rejoins. |
+| Both tabs get the recovery key, and late keys arrive with a lookup's answers. | Required, and as exact. |
+| Three simulator tests no longer depend on a group's id. The native document's tests moved. | Yes. |
+| All others | They add cases or follow new signatures. |
