@@ -73,3 +73,17 @@ The board itself grows here by a byte for each edit, since Yjs keeps a mark for 
 Under load, 8 of 16 runs of the closed-board test had not trimmed after 50 s. Only a new record or subscriber made a relay look
 at a board again. So if the edits outran the snapshot being made and then stopped, or a question went unanswered, nobody
 was asked again. Every question now sets a timer for another look, and 28 of 28 runs then passed within 24 s.
+
+## A snapshot that only one user has signed
+
+A board that one user wrote alone and then shared is trimmed under a snapshot that no second user saw, so newcomers must take it.
+They took it whenever their own relay said that it had trimmed. One editor's wrong snapshot and one lying relay then gave that relay's readers a wrong board.
+
+| Option | Against it |
+|---|---|
+| Move to a second relay, and see whether it has trimmed too | Working alone and then sharing is the usual story, so most newcomers would leave the nearest relay. |
+| Witnesses say how many records they have dropped | An older, sound snapshot explains that number as well. |
+| Witnesses name the snapshots that they call confirmed, and two must name this one | Built. Such a board cannot be opened while only one relay is in reach. |
+
+The device asks for witnesses on opening a board anyway, so it costs no message, and only such a snapshot waits for the answers.
+Routine answers and untrimmed boards leave the list out. Both vouchers are counted from signed answers, since a gateway may use another relay's owner.

@@ -95,6 +95,8 @@ pub struct Holds {
     /// The newest epoch that the signer knows for the topic's group.
     pub epoch: Option<u64>,
     pub heads: Heads,
+    /// The digests of a trimmed board's confirmed snapshots. Routine answers leave them out.
+    pub snapshots: Vec<Hash>,
 }
 
 impl Signable for Holds {

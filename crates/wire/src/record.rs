@@ -95,6 +95,12 @@ pub struct SnapshotNotice {
     pub releases: Vec<BlobId>,
 }
 
+impl SnapshotNotice {
+    pub fn digest(&self) -> Hash {
+        Hash::of("tessellate snapshot", self)
+    }
+}
+
 #[derive(Serialize)]
 struct Authorship<'a>(&'a Topic, &'a Header, &'a serde_bytes::Bytes);
 

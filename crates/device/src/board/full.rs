@@ -119,7 +119,7 @@ impl<D: Document> Full<D> {
     ) -> bool {
         let group = self.content.group;
         self.content.is_caught_up = feed.is_caught_up();
-        let is_loading = self.offers.advance(core, &mut self.content, feed);
+        let is_loading = self.offers.advance(core, &mut self.content, feed, witnesses);
         self.content.merge(core, outbox, &feed.cursor, feed.is_behind(), witnesses.is_synced);
         if feed.is_caught_up() {
             self.content.settle_doubts(core, outbox, &feed.cursor, witnesses.is_synced);

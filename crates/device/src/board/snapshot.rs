@@ -17,6 +17,7 @@ use crate::outbox::{Cargo, Outbox};
 use crate::reading::cursor::{Cursor, Place};
 use crate::reading::feed::Feed;
 use crate::reading::renaming::Renaming;
+use crate::reading::witnesses::Witnesses;
 use crate::rows::Table;
 use crate::sealing::parse_authored;
 use crate::{Document, EditId, Edits, Event, Store};
@@ -188,7 +189,13 @@ pub(super) struct Offers {
     notices: Records,
     trimmed: Heads,
     tried: BTreeSet<BlobId>,
-    loading: Option<SnapshotNotice>,
+    loading: Option<Choice>,
+}
+
+struct Choice {
+    notice: SnapshotNotice,
+    /// Its signers alone do not make it sound, and the own relay may only pretend to have trimmed under it.
+    needs_vouchers: bool,
 }
 
 /// Of loading a snapshot, against reading the records under it.
@@ -210,6 +217,7 @@ impl Offers {
         core: &mut Core<S>,
         content: &mut Content<D>,
         feed: &mut Feed,
+        witnesses: &mut Witnesses,
     ) -> bool {
         while !self.notices.0.is_empty() {
             if self.loading.is_none() {
@@ -220,16 +228,24 @@ impl Offers {
                 }
                 self.loading = self.choose(core, content, feed);
             }
-            let Some(notice) = &self.loading else {
+            let Some(Choice { notice, needs_vouchers }) = &mut self.loading else {
                 *self = Offers::default();
                 break;
             };
-            match Snapshot::fetch(core, content.group, notice, Purpose::Load) {
-                Fetched::Ready(snapshot) => snapshot.merge_into(core, content, feed, &self.trimmed),
-                Fetched::NotYet => return true,
-                Fetched::Unusable => {}
+            if *needs_vouchers {
+                match witnesses.vouch_for(&mut core.context, feed.topic, notice.digest()) {
+                    Some(is_vouched) => *needs_vouchers = !is_vouched,
+                    None => return true,
+                }
             }
-            self.tried.extend(self.loading.take().map(|notice| notice.blob));
+            if !*needs_vouchers {
+                match Snapshot::fetch(core, content.group, notice, Purpose::Load) {
+                    Fetched::Ready(snapshot) => snapshot.merge_into(core, content, feed, &self.trimmed),
+                    Fetched::NotYet => return true,
+                    Fetched::Unusable => {}
+                }
+            }
+            self.tried.extend(self.loading.take().map(|choice| choice.notice.blob));
         }
         false
     }
@@ -255,12 +271,7 @@ impl Offers {
         }
     }
 
-    fn choose<S: Store, D>(
-        &self,
-        core: &mut Core<S>,
-        content: &Content<D>,
-        feed: &Feed,
-    ) -> Option<SnapshotNotice> {
+    fn choose<S: Store, D>(&self, core: &mut Core<S>, content: &Content<D>, feed: &Feed) -> Option<Choice> {
         let cursor = &feed.cursor;
         let notices: Vec<_> =
             self.notices.iter().filter_map(|record| parse_notice(content.group, record)).collect();
@@ -279,19 +290,17 @@ impl Offers {
             }
             let signers = notices.iter().filter(|(_, other)| other == notice).map(|(header, _)| header);
             let is_seconded = is_seconded(core, content.group, signers);
+            let is_sound = is_seconded && matches!(authority, Authority::Holds);
             // A writer that has been removed could sign a notice in an old epoch, and one user's snapshot may be
             // from when nobody else could write. Either's word is a last resort.
-            let is_usable = match authority {
-                Authority::Holds => is_seconded || worth == Worth::Needed,
-                Authority::LostIn(_) => worth == Worth::Needed,
-                Authority::Never | Authority::Unknown => false,
-            };
-            usable.extend(is_usable.then_some((is_seconded, notice)));
+            let could_write = matches!(authority, Authority::Holds | Authority::LostIn(_));
+            let is_usable = is_sound || (could_write && worth == Worth::Needed);
+            usable.extend(is_usable.then_some((is_seconded, is_sound, notice)));
         }
-        let best = usable
-            .into_iter()
-            .max_by_key(|(is_seconded, notice)| (*is_seconded, cursor.distance_to(&notice.covers)));
-        best.map(|(_, notice)| notice.clone())
+        let best = usable.into_iter().max_by_key(|(is_seconded, is_sound, notice)| {
+            (*is_seconded, cursor.distance_to(&notice.covers), *is_sound)
+        });
+        best.map(|(_, is_sound, notice)| Choice { notice: notice.clone(), needs_vouchers: !is_sound })
     }
 }
 

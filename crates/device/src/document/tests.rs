@@ -245,6 +245,22 @@ fn what_yjs_would_throw_on_is_refused() {
 }
 
 #[test]
+fn an_update_cut_short_anywhere_is_refused_and_changes_nothing() {
+    let (edits, ..) = history(&mut Rng::seed_from_u64(1));
+    let (earlier, later) = edits.split_at(edits.len() / 2);
+    let whole = merge_updates(later.iter().map(Vec::as_slice)).unwrap();
+    let mut state = state_of(&earlier.iter().map(Vec::as_slice).collect::<Vec<_>>());
+    let before = state.encode();
+    let mut view = view_of(&before);
+    let picture = shown(view.doc());
+    for end in 0..whole.len() {
+        assert!(state.add(Bytes::copy_from_slice(&whole[..end])).is_err(), "{end} bytes");
+        assert!(view.apply(&whole[..end]).is_err(), "{end} bytes");
+    }
+    assert_eq!((state.encode(), shown(view.doc())), (before, picture));
+}
+
+#[test]
 fn an_item_whose_parent_is_not_a_type_does_not_spoil_the_state() {
     let text = first_block(block::kind::TEXT, "text", &with_length("kept"));
     let stray = [1, 1, 8, 0, block::kind::TEXT, 0, 7, 0, 1, b'x', 0];

@@ -8,7 +8,7 @@ use tessellate_wire::device::Request;
 use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{RelayId, RelaySet, Time, Topic};
+use tessellate_wire::{Hash, RelayId, RelaySet, Time, Topic};
 
 use crate::Store;
 use crate::agenda::{doubled, jittered};
@@ -83,6 +83,24 @@ impl Witnesses {
 
     pub fn is_asking(&self) -> bool {
         self.round.is_some()
+    }
+
+    /// Whether two relays, and so an honest one, call the snapshot confirmed. `None` while they may yet say so.
+    pub fn vouch_for<S: Store>(
+        &mut self,
+        context: &mut Context<S>,
+        topic: Topic,
+        snapshot: Hash,
+    ) -> Option<bool> {
+        let Some(round) = &self.round else {
+            self.ask_by(context.now());
+            return None;
+        };
+        let vouchers = round.answers.iter().filter(|witness| witness.statement.snapshots.contains(&snapshot));
+        let is_vouched = vouchers.count() >= 2;
+        let is_over = round.answers.len() == round.asked.len()
+            || context.is_due(topic, round.began + context.patience(DELIVERY_WITHIN));
+        (is_vouched || is_over).then_some(is_vouched)
     }
 
     pub fn handle_witness<S: Store>(&mut self, core: &mut Core<S>, witness: Witness, is_light: bool) {

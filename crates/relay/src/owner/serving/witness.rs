@@ -39,9 +39,17 @@ impl<S: Store> Owner<S> {
             && !self.reserve.has_gap_in(&topic)
             && self.cx.owns(topic.shard())
         {
-            let (epoch, heads) =
-                self.peek(&topic, |state, store| (state.epoch(), tips(state, store, &topic)));
-            let witness = self.cx.signer.sign(Holds { topic, nonce, epoch, heads });
+            let (epoch, heads, is_trimmed) = self.peek(&topic, |state, store| {
+                let is_trimmed = state.logs.iter().any(|span| span.base.position > 0);
+                (state.epoch(), tips(state, store, &topic), is_trimmed)
+            });
+            let snapshots = match topic {
+                Topic::Board(group) if is_trimmed && asker.pace != Pace::Lazy => {
+                    self.confirmed_snapshots(group)
+                }
+                _ => Vec::new(),
+            };
+            let witness = self.cx.signer.sign(Holds { topic, nonce, epoch, heads, snapshots });
             let haste = if asker.pace == Pace::Lazy { Haste::Unhurried } else { Haste::Hurried };
             self.when_synced.push_with(to, Lane::Live, PeerMessage::Witness { asker, witness }, haste);
         }

@@ -129,6 +129,11 @@ impl<S: Store> Owner<S> {
         offered.into_iter().flat_map(|snapshot| &snapshot.records).collect()
     }
 
+    pub(in crate::owner) fn confirmed_snapshots(&self, group: GroupId) -> Vec<Hash> {
+        let confirmed = self.snapshots_of(group).0.into_iter().filter(|snapshot| snapshot.is_confirmed);
+        confirmed.map(|snapshot| snapshot.notice.digest()).collect()
+    }
+
     pub(super) fn snapshots_of(&self, group: GroupId) -> Snapshots {
         Table::Snapshots.get(&self.store, &group.0).unwrap_or_default()
     }

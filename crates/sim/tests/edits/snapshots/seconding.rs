@@ -3,14 +3,16 @@
 use std::time::Duration;
 
 use tessellate_device::Event;
+use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, Packet, World, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::log::Records;
-use tessellate_wire::{GroupId, Topic};
+use tessellate_wire::record::{Record, SnapshotNotice};
+use tessellate_wire::{GroupId, Topic, decode};
 
 use super::{
-    absent_viewer, ask_for_snapshot, ask_to_confirm, await_trim, is_notice, notices_from, trimmed, world,
-    write,
+    absent_viewer, ask_for_snapshot, ask_to_confirm, await_trim, is_notice, notices_from, open_from_snapshot,
+    trimmed, world, write,
 };
 use crate::{await_key, count_events, message_to, meter, move_to, request_from, team};
 
@@ -59,6 +61,29 @@ fn a_sole_users_two_devices_get_the_board_trimmed() {
 
 #[test]
 fn a_reader_does_not_start_from_one_users_snapshot_that_a_relay_offers() {
+    offer_one_users_snapshot(false);
+}
+
+#[test]
+fn a_reader_does_not_start_from_one_users_snapshot_that_a_relay_pretends_to_have_trimmed_under() {
+    offer_one_users_snapshot(true);
+}
+
+#[test]
+fn a_newcomer_starts_from_the_snapshot_of_a_user_who_wrote_alone() {
+    let mut world = world(4, 20);
+    let ([ann], group) = team(&mut world);
+    write(&mut world, ann, group, 40);
+    await_trim(&mut world, group);
+    let [bob] = world.add_users();
+    world.kill(bob);
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    world.kill(ann);
+    open_from_snapshot(&mut world, bob, group);
+    await_key(&mut world, bob, group, "d0 39");
+}
+
+fn offer_one_users_snapshot(pretends_to_trim: bool) {
     let mut world = world(3, 5000);
     let ([ann, bob], group) = team(&mut world);
     let laptop = second_device(&mut world, ann, group);
@@ -67,15 +92,30 @@ fn a_reader_does_not_start_from_one_users_snapshot_that_a_relay_offers() {
     write(&mut world, ann, group, 40);
     let confirmations = meter(&mut world, notices_from(laptop));
     let mut notices: Vec<Vec<u8>> = Vec::new();
+    let mut liar = None;
     world.tamper(move |packet| {
+        let covers = notices.first().map(|record| match Record::parse(record) {
+            Ok(Record::Authored(record)) => decode::<SnapshotNotice>(record.body).unwrap().covers,
+            _ => unreachable!(),
+        });
+        let lies = pretends_to_trim
+            && packet.to == newcomer.into()
+            && *liar.get_or_insert(packet.from) == packet.from;
         if let Some(Request::Submit { records, .. }) =
             request_from(packet, ann).or(request_from(packet, laptop))
         {
             notices.extend(records.iter().filter(|record| is_notice(record)).map(<[u8]>::to_vec));
-        } else if let Message::ToDevice(ToDevice::Heads { topic: Topic::Board(_), snapshots, .. }) =
-            &mut packet.message
+        } else if let Message::ToDevice(ToDevice::Heads {
+            topic: Topic::Board(_), snapshots, trimmed, ..
+        }) = &mut packet.message
         {
             *snapshots = notices.iter().collect::<Records>();
+            *trimmed = covers.filter(|_| lies).unwrap_or_default();
+        } else if let Message::ToDevice(ToDevice::Page { topic: Topic::Board(_), runs, .. }) =
+            &mut packet.message
+            && lies
+        {
+            runs.clear();
         }
         Fate::Deliver
     });
