@@ -100,6 +100,7 @@ impl<S: Store, D: Document> Device<S, D> {
     fn begin_session(&mut self) {
         let context = &mut self.core.context;
         context.held.clear();
+        self.closed_boards.restart();
         self.boards.values_mut().for_each(Board::resync);
         self.mailboxes.values_mut().for_each(Mailbox::resync);
         for (topic, download) in &mut self.downloads {
@@ -131,6 +132,7 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),
             ToDevice::Witness(witness) => {
                 let topic = witness.statement.topic;
+                self.closed_boards.handle_witness(core, &witness);
                 if let Topic::Board(group) = topic
                     && let Some(board) = self.boards.get_mut(&group)
                 {

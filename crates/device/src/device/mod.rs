@@ -22,6 +22,7 @@ use crate::context::{Context, Core};
 use crate::link::Link;
 use crate::membership::{Enrolment, Membership};
 use crate::outbox::Outbox;
+use crate::reading::closed_boards::ClosedBoards;
 use crate::reading::mailbox::Mailbox;
 use crate::reading::subscriptions::Subscriptions;
 use crate::rows::{Rows, Table};
@@ -35,6 +36,7 @@ pub struct Device<S, D> {
     outbox: Outbox,
     subscriptions: Subscriptions,
     boards: Map<GroupId, Board<D>>,
+    closed_boards: ClosedBoards,
     /// The user's `Keys` and `Inbox` topics.
     mailboxes: Map<Topic, Mailbox>,
     downloads: Map<Topic, Download>,
@@ -174,6 +176,7 @@ impl<S: Store, D: Document> Device<S, D> {
             outbox,
             subscriptions: Subscriptions::default(),
             boards: Map::default(),
+            closed_boards: ClosedBoards::default(),
             mailboxes: Map::default(),
             downloads: Map::default(),
             reported: Connectivity::Offline,

@@ -46,6 +46,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let now = self.core.context.now();
         while self.work(now) {}
+        let check_at = self.closed_boards.advance(&mut self.core, &self.subscriptions);
 
         let context = &mut self.core.context;
         let poll_at = context.calendar.advance(&mut context.link, &mut context.rng, now);
@@ -58,8 +59,13 @@ impl<S: Store, D: Document> Device<S, D> {
         if connectivity != std::mem::replace(&mut self.reported, connectivity) {
             context.emit(Event::Connectivity(connectivity));
         }
-        let deadlines =
-            [context.link.deadline(now), context.agenda.deadline(), self.core.membership.deadline(), poll_at];
+        let deadlines = [
+            context.link.deadline(now),
+            context.agenda.deadline(),
+            self.core.membership.deadline(),
+            poll_at,
+            check_at,
+        ];
         self.deadline = deadlines.into_iter().flatten().min().map(|deadline| deadline.max(now));
         if let Err(error) = context.rows.check() {
             // What this turn did may rest on rows that could not be read or written.

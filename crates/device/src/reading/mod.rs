@@ -1,5 +1,6 @@
 //! Reading any topic from a relay that may be behind or lying. Boards, blobs and mail build on it.
 
+pub mod closed_boards;
 pub mod cursor;
 mod exchange;
 pub mod feed;

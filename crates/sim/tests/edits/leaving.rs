@@ -132,3 +132,24 @@ fn a_newcomer_that_opens_the_board_joins_though_its_relay_hides_the_invitation()
     world.open(bob, group);
     assert!(world.run_within(Duration::from_secs(2), |world| world.is_member(bob, group)));
 }
+
+#[test]
+fn a_device_with_the_board_closed_hears_of_a_removal_that_its_relay_hides() {
+    for hides_witnesses in [false, true] {
+        let mut world = World::new(8);
+        let ([ann, bob], group) = team(&mut world);
+        world.close(bob, group);
+        world.run_for(Duration::from_secs(5));
+        world.make_liar(relay(1), &[Lie::IgnoreRemovals], 1.0);
+        world.tamper(move |packet| match message_to(packet, bob) {
+            Some(ToDevice::Witness(witness))
+                if hides_witnesses && witness.statement.topic.group().is_some() =>
+            {
+                if packet.from.relay() == Some(relay(1)) { Fate::Drop } else { Fate::Deliver }
+            }
+            _ => Fate::Deliver,
+        });
+        world.commit(ann, group, Change::Remove { user: world.user(bob) });
+        assert!(world.run_within(Duration::from_secs(45), |world| !world.is_member(bob, group)));
+    }
+}
