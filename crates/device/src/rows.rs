@@ -40,6 +40,8 @@ pub(crate) enum Table {
     Ledger = b'Q',
     /// By device: its name and date.
     Labels = b'T',
+    /// By change id: revocations that wait for a majority's list of the user's devices.
+    Unsent = b'U',
     /// By group: its first epoch, until that is certified.
     Genesis = b'V',
     /// By group and id: the intents that this device has made or has yet to make.

@@ -123,6 +123,12 @@ impl Directory {
             .filter(|package| package.kind != PackageKind::Recovery && self.is_admitted(&package.credential))
     }
 
+    /// The devices that have asked to use a link code, whether or not that has been confirmed.
+    pub fn code_users(&self) -> impl Iterator<Item = DeviceId> {
+        let handovers = self.trust.all().map(|held| &held.revocation).filter(|known| known.is_of_code());
+        handovers.filter_map(|handover| handover.signer.claimed_device())
+    }
+
     /// Those that have published packages and are not revoked. The recovery key is not among them.
     pub fn devices(&self) -> Vec<DeviceId> {
         self.device_lists().map(|(device, _)| device).collect()
@@ -232,7 +238,7 @@ impl Directory {
     /// Those that stand. The ones that used up link codes matter least, and come last.
     pub fn revocations(&self) -> Vec<Revocation> {
         let mut standing: Vec<_> = self.trust.standing().map(|held| held.revocation.clone()).collect();
-        standing.sort_by_key(|known| known.signer.code() == Some(known.device));
+        standing.sort_by_key(Revocation::is_of_code);
         standing
     }
 

@@ -64,9 +64,13 @@ impl Revocation {
         self.signer.kind() == LinkKind::RecoveryKey
     }
 
-    pub fn is_handover(&self) -> bool {
+    /// Whether it uses up the link code that its signer was made from.
+    pub fn is_of_code(&self) -> bool {
         self.signer.code() == Some(self.device)
-            || self.is_by_user() && chain(&self.signer).last() == Some(&self.device)
+    }
+
+    pub fn is_handover(&self) -> bool {
+        self.is_of_code() || self.is_by_user() && chain(&self.signer).last() == Some(&self.device)
     }
 
     pub fn disowns(&self, credential: &Credential) -> bool {

@@ -1,9 +1,9 @@
-//! Linking, naming and revoking the user's devices, and replacing its recovery key.
+//! Linking and naming the user's devices, and replacing its recovery key.
 
 use std::time::Duration;
 
-use tessellate_group::{Action, Identity, MAX_SPARED, Revocation};
-use tessellate_wire::identity::{Credential, LinkKind};
+use tessellate_group::{Action, Identity, MAX_SPARED};
+use tessellate_wire::identity::Credential;
 use tessellate_wire::listing::Endorsement;
 use tessellate_wire::{DeviceId, Time, Topic};
 
@@ -18,15 +18,6 @@ use super::{Role, Status};
 const CODE_LIFE_S: u64 = 3600;
 /// A group in which the user is no admin can keep a recovery waiting, and the key is no help there.
 const LONGEST_RECOVERY: Duration = Duration::from_secs(3600);
-
-/// How to revoke a device. By default all that it linked goes with it, but for the revoker's own chain.
-#[derive(Debug, Clone, Default)]
-pub struct Revoking {
-    /// Devices that stay, with those that they linked.
-    pub keep: Vec<DeviceId>,
-    /// Signs in this device's place, which also voids the revocations that the lost device signed.
-    pub recovery_key: Option<RecoveryKey>,
-}
 
 impl Membership {
     /// The code works once it has reached the relays, which is part of [`Self::is_account_settled`]. It then gets
@@ -45,50 +36,6 @@ impl Membership {
         self.shared.account.labels.rename(host, own, name)?;
         self.shared.events.push_back(Event::Devices);
         Ok(())
-    }
-
-    pub fn revoke_device(&mut self, host: &mut impl Host, device: DeviceId) -> Result<ChangeId, Error> {
-        self.revoke_device_with(host, device, &Revoking::default())
-    }
-
-    /// Ends once a majority of relays hold the revocation, and the device is out of every group that this one
-    /// is in. The user's other devices carry it to any other groups. A link code is cancelled the same way.
-    pub fn revoke_device_with(
-        &mut self,
-        host: &mut impl Host,
-        device: DeviceId,
-        how: &Revoking,
-    ) -> Result<ChangeId, Error> {
-        let revocation = self.revocation_of(device, how)?;
-        let context = &mut self.shared.with(host);
-        let change = context.changes.start(context.host, None, Asked::RevokeDevice { device });
-        for group in self.groups.touch_where(Group::is_seated) {
-            group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
-        }
-        // Once confirmed, this voids the unconfirmed revocations of those whom it disowns. They may be genuine.
-        let account = &mut *context.account;
-        let is_at_risk = |earlier: &Revocation| {
-            let is_confirmed = account.directory.revocation(&earlier.hash()).is_some_and(|(_, is)| is);
-            !revocation.is_by_user() && !is_confirmed && revocation.disowns(&earlier.signer)
-        };
-        let at_risk = account.directory.revocations().into_iter().filter(is_at_risk);
-        let restated: Vec<_> = at_risk.map(|earlier| earlier.restated_by(account.identity())).collect();
-        for revocation in restated.into_iter().chain([revocation]) {
-            account.publish_revocation(context.host, context.changes, revocation, Some(change));
-        }
-        context.events.push_back(Event::Devices);
-        Ok(change)
-    }
-
-    /// The devices and unused codes that revoking `device` would revoke, as far as this device knows them.
-    pub fn revoked_with(&self, device: DeviceId, how: &Revoking) -> Result<Vec<DeviceId>, Error> {
-        let (revocation, account) = (self.revocation_of(device, how)?, &self.shared.account);
-        let holders = account.known_holders().into_iter().map(|(credential, _)| credential);
-        let falls = |held: &Credential| {
-            revocation.disowns(held)
-                && (held.claimed_device() == Some(device) || !account.directory.is_disowned(held))
-        };
-        Ok(holders.filter(falls).filter_map(|held| held.claimed_device()).collect())
     }
 
     /// `new`, a [`RecoveryKey::successor`], works in place of `current` once the change has committed.
@@ -152,6 +99,7 @@ impl Membership {
             self.end_confirming(host, change, ending);
         }
         self.advance_enrolment(host);
+        self.advance_revoking(host);
         if let Some(unix_s) = host.date().filter(|_| host.relay().is_some()) {
             self.publish_dated(host, unix_s);
         }
@@ -235,41 +183,7 @@ impl Membership {
         context.events.extend(context.changes.end_part(context.host, change, part));
     }
 
-    fn revocation_of(&self, device: DeviceId, how: &Revoking) -> Result<Revocation, Error> {
-        let (account, own) = (&self.shared.account, self.identity());
-        if device == own.device() {
-            return Err(Error::Invalid(
-                "a device cannot revoke itself; use another of the user's devices".into(),
-            ));
-        }
-        let held_key = account
-            .recovery_key
-            .as_ref()
-            .map(|(key, _)| key)
-            .filter(|key| account.directory.trusts(&key.credential));
-        let signer = match how.recovery_key.as_ref().map(|key| self.check_key(key)).transpose()?.or(held_key)
-        {
-            Some(key) => key,
-            None => self.require_active().map(|()| own)?,
-        };
-        let known: Vec<_> =
-            account.known_holders().iter().filter_map(|(held, _)| held.claimed_device()).collect();
-        if !how.keep.iter().chain([&device]).all(|named| known.contains(named)) {
-            return Err(Error::UnknownDevice);
-        }
-        if how.keep.contains(&device) {
-            return Err(Error::Invalid("a device cannot be both revoked and kept".into()));
-        }
-        let own_chain =
-            own.credential.links.iter().zip(own.credential.kinds()).skip_while(|((id, _), _)| *id != device);
-        let own_chain =
-            own_chain.skip(1).filter(|(_, kind)| *kind == LinkKind::Device).map(|((id, _), _)| *id);
-        let spared: Vec<_> = own_chain.chain(how.keep.iter().copied()).collect();
-        check_spared(&spared)?;
-        Ok(Revocation::sign(signer, device, spared))
-    }
-
-    fn check_key<'a>(&self, key: &'a RecoveryKey) -> Result<&'a Identity, Error> {
+    pub(super) fn check_key<'a>(&self, key: &'a RecoveryKey) -> Result<&'a Identity, Error> {
         match key.user() == self.identity().user() {
             false => Err(Error::Invalid("the recovery key is another user's".into())),
             true if self.shared.account.directory.is_disowned(&key.0.credential) => {
@@ -279,7 +193,7 @@ impl Membership {
         }
     }
 
-    fn require_active(&self) -> Result<(), Error> {
+    pub(super) fn require_active(&self) -> Result<(), Error> {
         match self.standing() {
             DeviceStanding::Active => Ok(()),
             other => Err(Error::Invalid(other.to_string())),
@@ -287,7 +201,7 @@ impl Membership {
     }
 }
 
-fn check_spared(spared: &[DeviceId]) -> Result<(), Error> {
+pub(super) fn check_spared(spared: &[DeviceId]) -> Result<(), Error> {
     match spared.len() <= MAX_SPARED {
         true => Ok(()),
         false => Err(Error::Invalid(format!("at most {MAX_SPARED} devices can be kept; revoke some first"))),

@@ -21,15 +21,15 @@ mod operations;
 mod own_links;
 mod questions;
 mod retry;
+mod revoking;
 mod text;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use account::Account;
 pub use api::*;
 use changes::Changes;
 pub use device_list::{DeviceInfo, DeviceStanding, DeviceState};
-pub use devices::Revoking;
 pub use enrolment::{Enrolment, LinkCode, RecoveryKey};
 use group::{Context, Group};
 use groups::Groups;
@@ -38,12 +38,15 @@ pub use labels::check_device_name;
 pub use ledger::{Asked, ChangeInfo};
 pub use lookups::Lookup;
 use lookups::Lookups;
+pub use revoking::Revoking;
+use revoking::Unsent;
 pub use tessellate_group::{ContentKey, Identity, InviteLink, Role};
 use tessellate_wire::{Time, Topic};
 
 pub struct Membership {
     shared: Shared,
     groups: Groups,
+    unsent: BTreeMap<ChangeId, Unsent>,
 
     upkeep_at: Time,
     is_connected: bool,
@@ -130,6 +133,7 @@ impl Membership {
         let mut membership = Membership {
             shared,
             groups,
+            unsent: Unsent::load_all(host),
             upkeep_at: Time::default(),
             is_connected: false,
             is_dated: false,

@@ -117,6 +117,7 @@ impl Membership {
         let is_named = !account.labels.is_waiting(account.identity().device()) || self.is_revoked();
         unread.is_empty()
             && is_named
+            && self.unsent.is_empty()
             && account.codes.unpublished.is_empty()
             && account.confirming.is_idle()
             && !changes.is_posting_to(account.keys_topic())

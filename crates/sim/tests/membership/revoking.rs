@@ -246,6 +246,35 @@ fn revoking_takes_along_all_that_the_device_linked_but_for_the_revokers_chain_an
 }
 
 #[test]
+fn only_a_majority_can_say_that_the_user_has_no_such_device() {
+    let mut world = World::new(1);
+    let [kept] = world.add_users();
+    let group = world.group_of(kept, &[]);
+    (3..5).for_each(|seat| world.kill(relay(seat)));
+    world.run_for(seconds(6));
+    let code = make_code(&mut world, kept);
+    world.kill(kept);
+    let lost = world.add_device(Enrolment::Link(code));
+    world.run_until("it has joined", |world| world.is_member(lost, group));
+    (0..3).for_each(|seat| world.kill(relay(seat)));
+    (3..5).for_each(|seat| world.start(relay(seat)));
+    world.start(kept);
+
+    let real = revoke(&mut world, kept, lost);
+    let mistyped = world
+        .act(kept, |core| core.with_membership(|groups, host| groups.revoke_device(host, DeviceId([7; 32]))))
+        .unwrap();
+    world.run_for(seconds(30));
+    assert_eq!([real, mistyped].map(|change| world.outcome_count(kept, change)), [0, 0]);
+    world.restart(kept);
+    (0..3).for_each(|seat| world.start(relay(seat)));
+    world.await_outcome(kept, real).unwrap();
+    assert!(world.await_outcome(kept, mistyped).unwrap_err().0.contains("no such device"));
+    world.settle();
+    assert_eq!((world.members(group), revoked(&world, kept)), (vec![kept], ids(&world, &[lost])));
+}
+
+#[test]
 fn a_revocation_outlives_its_signer_in_groups_that_hear_of_both_late() {
     for seed in 0..4 {
         let mut world = World::new(seed);

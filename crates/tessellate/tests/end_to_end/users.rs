@@ -74,6 +74,24 @@ fn a_revoked_device_is_out_of_every_group() {
 }
 
 #[test]
+fn revoking_a_device_that_only_a_majority_knows_waits_for_one() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    relays.kill(3..5);
+    let phone = link(&relays, &alice, "phone");
+    let lost = devices(&phone, "this");
+    relays.kill(0..3);
+    relays.restart(3..5);
+    alice.unconfirmed(&["device", "revoke", &lost[0]]);
+
+    relays.restart(0..3);
+    alice.ok(&["sync"]);
+    assert_eq!(devices(&alice, "revoked"), lost);
+    phone.refused(&["board", "show", &group], "device");
+}
+
+#[test]
 fn the_recovery_key_brings_back_a_user_who_lost_every_device() {
     let relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));

@@ -51,9 +51,12 @@ export function makeCalls(
     revokedWith: (device: DeviceId, { keep, recoveryKey }: Revoking) =>
       driver.act((core) => core.revokedWith(device, keep, recoveryKey)),
     revokeDevice: async (device: DeviceId, { keep, recoveryKey }: Revoking) => {
-      const revoked = driver.act((core) => core.revokedWith(device, keep, recoveryKey));
+      // The list may be out of date until the change has ended, so it is compared afterwards.
+      const revoked = () =>
+        (driver.act((core) => core.devices()) as Device[]).filter((one) => one.revoked).map((one) => one.id);
+      const earlier = revoked().filter((id) => id !== device);
       await driver.outcome(driver.act((core) => core.revokeDevice(device, keep, recoveryKey)));
-      return revoked;
+      return revoked().filter((id) => !earlier.includes(id));
     },
     nextRecoveryKey: (current: string) => driver.act((core) => core.nextRecoveryKey(current)),
     replaceRecoveryKey: async (current: string, next: string) => {
