@@ -77,6 +77,10 @@ impl Memory {
         self.unswept.is_none()
     }
 
+    pub fn is_intact(&self, group: GroupId) -> bool {
+        self.intact.contains(&group.shard().0)
+    }
+
     pub fn unswept(&self) -> Option<GroupId> {
         self.unswept
     }
@@ -179,7 +183,7 @@ impl Memory {
 
     fn find_group(&self, host: &mut impl Host, group: GroupId) -> Findings {
         let row = rows::ACCEPTORS.get(host.store(), group, &()).unwrap_or_default();
-        if !self.intact.contains(&group.shard().0) && !self.has_recovered(group, &row) {
+        if !self.is_intact(group) && !self.has_recovered(group, &row) {
             return Findings::Nothing;
         }
         let values = rows::voted_values(host.store(), group, &row.acceptor);
@@ -187,7 +191,7 @@ impl Memory {
     }
 
     fn find_page(&self, host: &mut impl Host, from: GroupId) -> Findings {
-        let end_shard = if self.intact.contains(&from.shard().0) {
+        let end_shard = if self.is_intact(from) {
             self.intact.end
         } else if self.owns(from) {
             self.unswept.map_or(self.owned.end, |unswept| unswept.shard().0)

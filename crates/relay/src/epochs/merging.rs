@@ -12,10 +12,12 @@ use super::busy::Group;
 use super::{Host, job, rows};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(600);
+/// A node that has just started cannot tell a peer that is down from one that it has yet to hear.
+const FIRST_HEARTBEAT: Duration = Duration::from_millis(1200);
 
 #[derive(Default)]
 pub struct Merging {
-    /// The sweep is waiting for this group.
+    /// The sweep or a reader is waiting for this group.
     pub is_wanted: bool,
     attempt: Option<u64>,
     /// Reports from peers that are at a later slot, until this node has caught up with them.
@@ -27,6 +29,18 @@ pub struct Merging {
 impl<H: Host> Group<'_, H> {
     pub fn is_recovered(&self) -> bool {
         self.memory.has_recovered(self.id, &self.row)
+    }
+
+    /// Whether this node knows every removal that it knew before its disk came into doubt, as far as the peers
+    /// in reach can tell it. Unlike a vote, reading must go on without a majority.
+    pub fn knows_readers(&self) -> bool {
+        let in_touch = self.host.relays_in_touch(self.id);
+        let is_awaited =
+            |peer: &NodeId| in_touch.contains(peer.relay) || self.host.silence(*peer) < FIRST_HEARTBEAT;
+        let awaited = self.peers().into_iter().filter(is_awaited).count();
+        // Unless this disk is known to be the faulty one, a peer may be, and never answer.
+        let needed = if self.memory.is_intact(self.id) { awaited.saturating_sub(1) } else { awaited.max(1) };
+        self.is_recovered() || self.merging.merged.len() >= needed
     }
 
     /// The report counts towards the node's current incarnation.

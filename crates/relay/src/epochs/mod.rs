@@ -118,6 +118,22 @@ impl Epochs {
         }
     }
 
+    /// Whether [`Epochs::access`] can be trusted to admit a reader. A disk that is old has forgotten removals,
+    /// so after a doubtful start the peers are asked first.
+    pub fn knows_readers(&mut self, host: &mut impl Host, group: GroupId) -> bool {
+        if self.memory.is_whole() {
+            return true;
+        }
+        let row = rows::ACCEPTORS.get(host.store(), group, &()).unwrap_or_default();
+        let has_room = self.busy.len() < MAX_PROBED_GROUPS || self.busy.contains_key(&group);
+        self.memory.has_recovered(group, &row)
+            || has_room
+                && self.visit_lazily(host, group, |group| {
+                    group.merging.is_wanted = true;
+                    group.knows_readers()
+                })
+    }
+
     /// Whether the device has lost the right to write since `epoch`, even if it has it again.
     pub fn has_lost_right_since(
         &self,

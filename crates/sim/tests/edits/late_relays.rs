@@ -393,3 +393,57 @@ fn stale_relays_get_the_next_removal_from_a_device_while_they_withhold_one() {
         assert_eq!(handed.get(), 0, "at relays {seats:?}");
     }
 }
+
+/// Relay 4 learns of Eve's removal, and then comes back with a disk from before it. Bob was away, and so seals in
+/// the old epoch. He and Eve reach only relay 4, whose peers are slow to tell it what it has forgotten.
+fn assert_an_old_disk_hands_eve_nothing(disguise: impl FnOnce(&mut World)) {
+    let (mut world, [ann, bob, eve], group) = with_eve_at_relay_4(14);
+    let forgetful = world.federation().owner(relay(4), group.shard());
+    let old_disk = world.copy_disk(forgetful);
+    [bob, eve].into_iter().for_each(|device| world.kill(device));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_for(Duration::from_secs(2));
+
+    world.restore_disk(forgetful, old_disk);
+    disguise(&mut world);
+    // Nor will their owners stand in for its own, as when all five have just lost power.
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Up(_)) => Fate::Drop,
+        _ if is_epoch_news_for(packet, relay(4)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let handed = handed_to(&mut world, eve);
+    world.start(forgetful);
+    for device in [bob, eve] {
+        world.start(device);
+        world.open(device, group);
+    }
+    world.set(bob, group, "secret", "1");
+    world.run_for(Duration::from_secs(15));
+    assert_eq!(handed.get(), 0);
+
+    world.stop_tampering();
+    world.settle();
+    assert!(world.board(ann, group).contains_key("secret") && world.board(eve, group).is_empty());
+}
+
+#[test]
+fn a_relay_that_knows_its_disk_is_old_admits_no_reader_before_it_has_asked_its_peers() {
+    assert_an_old_disk_hands_eve_nothing(|_| {});
+}
+
+#[test]
+fn nor_does_one_whose_old_disk_is_hidden_by_a_reboot() {
+    assert_an_old_disk_hands_eve_nothing(|world| world.power_off(relay(4)));
+}
+
+#[test]
+fn relays_that_reboot_without_a_majority_still_pass_edits_on() {
+    for survivors in 1..=3 {
+        let (mut world, [_, bob, eve], group) = with_eve_at_relay_4(15);
+        RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+        (5 - survivors..5).for_each(|seat| world.start(relay(seat)));
+        world.set(bob, group, "after", "1");
+        await_key(&mut world, eve, group, "after");
+    }
+}

@@ -89,7 +89,9 @@ impl<S: Store> Owner<S> {
     pub(super) fn check_reader(&mut self, caller: Caller, topic: Topic) -> Result<(), Refusal> {
         match topic {
             Topic::Board(group) | Topic::Intents(group) | Topic::Blob(group, _) => {
-                self.check_access(caller, group, Access::Read)
+                self.check_access(caller, group, Access::Read)?;
+                let is_sure = self.with_epochs(|epochs, host| epochs.knows_readers(host, group));
+                if is_sure { Ok(()) } else { Err(Refusal::Later { retry_ms: 200 }) }
             }
             Topic::Inbox(user) if user != caller.user => Err(Refusal::NotMember { epoch: None }),
             Topic::Inbox(_) | Topic::Keys(_) => Ok(()),
