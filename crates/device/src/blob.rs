@@ -4,13 +4,19 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::RngExt;
+use tessellate_wire::device::Request;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::log::Run;
+use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Kind;
-use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, Refusal, StreamId, Topic, encode};
+use tessellate_wire::{
+    BlobId, DeviceId, GroupId, Hash, Refusal, RelayId, RelaySet, StreamId, Time, Topic, encode,
+};
 
 use crate::Store;
 use crate::context::{Context, Core, Errand};
-use crate::membership::Authority;
+use crate::membership::{Authority, Host};
 use crate::reading::cursor::Cursor;
 use crate::reading::feed::Feed;
 use crate::rows::{Rows, Table};
@@ -49,7 +55,17 @@ pub(crate) fn is_own_attachment<S: Store>(rows: &Rows<S>, topic: Topic) -> bool 
 pub(crate) enum Availability {
     Stored(Vec<u8>),
     Fetching,
-    NotFound,
+    NotFound(Absence),
+}
+
+/// A download that was given up.
+#[derive(Clone, Copy)]
+pub(crate) struct Absence {
+    /// When to try again.
+    until: Time,
+    /// A majority of relays have signed that they hold no more of it. Otherwise it may only have been refused
+    /// or withheld.
+    pub is_witnessed: bool,
 }
 
 /// Reads the blob from the store, or has it fetched. Its board is attended to when that ends.
@@ -64,9 +80,9 @@ pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Avail
         delete(&mut context.rows, topic);
     }
     let now = context.now();
-    context.absent_blobs.retain(|_, until| *until > now);
-    if context.absent_blobs.contains_key(&topic) {
-        return Availability::NotFound;
+    context.absent_blobs.retain(|_, absence| absence.until > now);
+    if let Some(absence) = context.absent_blobs.get(&topic) {
+        return Availability::NotFound(*absence);
     }
     context.errands.push_back(Errand::Download(topic));
     Availability::Fetching
@@ -93,6 +109,10 @@ pub(crate) struct Download {
     has_seen_forgery: bool,
     /// The last answer said that this device will not get the blob.
     is_denied: bool,
+    /// Of the questions to witnesses.
+    nonce: Option<u64>,
+    /// The relays that hold nothing which the device has not read.
+    lacking: RelaySet,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -113,6 +133,8 @@ impl Download {
             failures: 0,
             has_seen_forgery: false,
             is_denied: false,
+            nonce: None,
+            lacking: RelaySet::default(),
         }
     }
 
@@ -142,6 +164,11 @@ impl Download {
             core.context.leave_relay();
         }
         self.is_denied = false;
+        if self.failures == 0 {
+            (self.nonce, self.lacking) = Default::default();
+        } else if !self.is_attachment && self.lacking.len() < MAJORITY {
+            self.ask_witnesses(&mut core.context);
+        }
         if self.is_awaited() && self.is_overdue() && !has_helped {
             // A second relay has no more of it either, so its author has yet to upload the rest.
             self.feed.postpone_fetch(&mut core.context);
@@ -150,6 +177,16 @@ impl Download {
         }
         let progress = (self.feed.cursor.heads(), &self.held, self.count);
         core.context.rows.put(Table::Cursor.of_topic(self.feed.topic), &progress);
+    }
+
+    pub fn handle_witness<S: Store>(&mut self, context: &Context<S>, witness: &Witness) {
+        let is_read = |&(log, head): &_| self.feed.cursor.covers(log, head, &[]);
+        if Some(witness.statement.nonce) == self.nonce
+            && witness.statement.heads.iter().all(is_read)
+            && witness.is_current(context.federation())
+        {
+            self.lacking.insert(witness.relay);
+        }
     }
 
     pub fn handle_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
@@ -167,12 +204,20 @@ impl Download {
             Progress::Stored
         } else if self.is_overdue() && !self.is_awaited() {
             delete(&mut context.rows, topic);
-            context.absent_blobs.insert(topic, context.clock.now + ABSENT_FOR);
+            let (until, is_witnessed) = (context.clock.now + ABSENT_FOR, self.lacking.len() >= MAJORITY);
+            context.absent_blobs.insert(topic, Absence { until, is_witnessed });
             Progress::NotFound
         } else {
             self.feed.fetch(context, None);
             Progress::Fetching
         }
+    }
+
+    /// An answer that names more also makes the own relay fetch it.
+    fn ask_witnesses<S: Store>(&mut self, context: &mut Context<S>) {
+        let nonce = *self.nonce.get_or_insert_with(|| context.rng.random());
+        let relays = RelayId::ALL.into_iter().filter(|relay| !self.lacking.contains(*relay)).collect();
+        context.send(Request::AskWitnesses { topic: self.feed.topic, nonce, relays, is_routine: false });
     }
 
     /// Whether two relays have had their chance to supply more of it.

@@ -14,6 +14,7 @@ use tessellate_wire::{
 };
 
 use crate::agenda::{Agenda, doubled, jittered};
+use crate::blob::Absence;
 use crate::calendar::Calendar;
 use crate::link::Link;
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
@@ -37,8 +38,8 @@ pub struct Context<S> {
     pub(crate) errands: VecDeque<Errand>,
     /// Requests that wait for the disk.
     pub(crate) held: VecDeque<(Ticket, Request)>,
-    /// Blobs that no relay would supply, and when to believe that no longer.
-    pub(crate) absent_blobs: Map<Topic, Time>,
+    /// Blobs that no relay would supply.
+    pub(crate) absent_blobs: Map<Topic, Absence>,
     pub(crate) stream: StreamId,
     pub(crate) backstage: Option<Backstage>,
 }

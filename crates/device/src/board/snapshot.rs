@@ -90,7 +90,7 @@ impl Snapshot {
                 discard_earlier(&mut core.context, group, notice.blob, purpose);
                 return Fetched::NotYet;
             }
-            Availability::NotFound => return Fetched::Unusable,
+            Availability::NotFound(_) => return Fetched::Unusable,
         };
         blob::delete(&mut core.context.rows, topic);
         match bytes.split_first().map(|(version, rest)| (*version, decode::<Snapshot>(rest))) {

@@ -195,7 +195,7 @@ impl<S: Store, D: Document> Device<S, D> {
             self.core.context.rows.check()?;
             match availability {
                 Availability::Stored(content) => return Ok(Some(content)),
-                Availability::NotFound => return Err(Error::NoSuchAttachment),
+                Availability::NotFound(_) => return Err(Error::NoSuchAttachment),
                 Availability::Fetching => {}
             }
         }

@@ -139,6 +139,8 @@ impl<S: Store, D: Document> Device<S, D> {
                     board.handle_witness(core, witness);
                 } else if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
                     mailbox.witnesses.handle_witness(core, witness, false);
+                } else if let Some(download) = self.downloads.get_mut(&topic) {
+                    download.handle_witness(&core.context, &witness);
                 }
                 core.context.agenda.touch(topic);
             }

@@ -134,6 +134,10 @@ impl<S: Store, D: Document> Device<S, D> {
             if matches!(event, Joined { .. }) && !self.subscriptions.knows_epoch(topic) {
                 self.subscriptions.renew(&mut core.context, topic);
             }
+            if matches!(event, Joined { .. }) {
+                // They may have been refused for want of a seat.
+                core.context.absent_blobs.retain(|blob, _| blob.group() != Some(group));
+            }
             if matches!(event, Removed { .. }) || core.standing(group) == Standing::Reader {
                 self.outbox.end_stream(group);
             }

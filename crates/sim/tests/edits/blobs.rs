@@ -4,12 +4,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Error, Event};
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
-use tessellate_wire::{BlobId, Topic};
+use tessellate_wire::receipt::Holds;
+use tessellate_wire::{BlobId, GroupId, RelayId, Topic};
 
-use crate::{await_key, count_events, message_to, meter, relay_of, request_from, team};
+use crate::{await_key, count_events, message_to, meter, pin, relay_of, request_from, team};
 
 fn blob_bytes_to(device: Dev) -> impl Fn(&Packet) -> usize {
     move |packet| match message_to(packet, device) {
@@ -260,4 +262,98 @@ fn a_chunk_that_the_last_relay_spoiled_is_fetched_again_at_once() {
     world.kill(relay(0));
     world.run_for(ms(1_500));
     assert_eq!(fetch(&mut world).as_deref(), Some(&b"content"[..]));
+}
+
+/// Eve saves an oversized edit and is removed. Bob, whose board is closed, has read none of it.
+fn with_a_removed_writers_oversized_edit(seed: u64) -> (World, [Dev; 2], GroupId) {
+    let mut world = World::new(seed);
+    let ([ann, bob, eve], group) = team(&mut world);
+    world.close(bob, group);
+    let edit = world.set(eve, group, "large", &"x".repeat(200_000));
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.run_for(Duration::from_secs(2));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.run_for(Duration::from_secs(2));
+    (world, [ann, bob], group)
+}
+
+#[test]
+fn a_blob_that_was_refused_for_want_of_a_seat_is_fetched_on_return() {
+    let (mut world, [ann, bob], group) = with_a_removed_writers_oversized_edit(6);
+    let is_blob_fetch = move |packet: &Packet| {
+        matches!(request_from(packet, bob), Some(Request::Fetch { topic: Topic::Blob(..), .. }))
+    };
+    world.tamper(move |packet| if is_blob_fetch(packet) { Fate::Drop } else { Fate::Deliver });
+    world.open(bob, group);
+    world.run_for(Duration::from_secs(2));
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.stop_tampering();
+    let fetches = meter(&mut world, move |packet| is_blob_fetch(packet).into());
+    let has_given_up = |world: &mut World| {
+        let before = fetches.get();
+        world.run_for(Duration::from_secs(8));
+        before > 0 && fetches.get() == before
+    };
+    assert!((0..10).any(|_| has_given_up(&mut world)));
+
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    assert!(world.run_within(Duration::from_secs(5), |world| world.board(bob, group).contains_key("large")));
+    world.settle();
+}
+
+#[test]
+fn a_board_is_not_synced_while_its_relay_withholds_a_removed_writers_blob() {
+    let (mut world, [_, bob], group) = with_a_removed_writers_oversized_edit(7);
+    pin(&mut world, bob, relay(1));
+    world.distrust(relay(1));
+    world.tamper(|packet| {
+        if let Message::ToDevice(ToDevice::Page { topic: Topic::Blob(..), runs, .. }) = &mut packet.message
+            && packet.from.relay() == Some(relay(1))
+        {
+            runs.clear();
+        }
+        Fate::Deliver
+    });
+    world.open(bob, group);
+    assert!(
+        !world.run_within(Duration::from_secs(60), |world| world.device(bob).board_status(group).is_synced)
+    );
+    world.settle();
+    assert!(world.board(bob, group).contains_key("large"));
+}
+
+/// Only changed code sends an edit without its blob, so here all five relays act as if they had never had it.
+#[test]
+fn a_removed_writers_blob_that_no_relay_has_holds_up_no_board() {
+    let mut world = World::new(8);
+    let ([ann, bob, eve], group) = team(&mut world);
+    let signers = RelayId::ALL.map(|relay| world.signer(relay).clone());
+    world.tamper(move |packet| {
+        match &mut packet.message {
+            Message::ToDevice(ToDevice::Page { topic: Topic::Blob(..), runs, .. }) => runs.clear(),
+            Message::ToDevice(ToDevice::Witness(witness))
+                if matches!(witness.statement.topic, Topic::Blob(..)) =>
+            {
+                let nothing = Holds { heads: Vec::new(), ..witness.statement.clone() };
+                *witness = signers[witness.relay.index()].sign(nothing);
+            }
+            _ => {}
+        }
+        Fate::Deliver
+    });
+    world.close(bob, group);
+    let edit = world.set(eve, group, "large", &"x".repeat(200_000));
+    let is_sent = |event: &Event| matches!(event, Event::Sent { .. });
+    world.run_until("it is sent", |world| count_events(world, eve, is_sent) > 0);
+    world.run_for(ms(50));
+    world.destroy(eve);
+    assert!(!world.is_saved(edit));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+
+    let pages = meter(&mut world, move |packet| {
+        matches!(message_to(packet, bob), Some(ToDevice::Page { topic: Topic::Blob(..), .. })).into()
+    });
+    world.open(bob, group);
+    world.run_until("it is synced", |world| world.device(bob).board_status(group).is_synced);
+    assert!(pages.get() > 0 && world.board(bob, group).is_empty());
 }

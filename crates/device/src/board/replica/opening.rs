@@ -53,10 +53,14 @@ impl Replica {
             Some(Payload::Blob(blob)) => {
                 match blob::request(&mut core.context, Topic::Blob(self.group, blob)) {
                     Availability::Stored(update) => (update.into(), Some(blob)),
-                    absence => {
-                        self.is_blocked |= matches!(absence, Availability::Fetching)
+                    Availability::Fetching => {
+                        self.is_blocked = true;
+                        return None;
+                    }
+                    Availability::NotFound(absence) => {
+                        self.is_blocked |= !absence.is_witnessed
                             || core.authority(self.group, &record.header) == Authority::Holds;
-                        self.lacks_blob |= matches!(absence, Availability::NotFound);
+                        self.lacks_blob = true;
                         return None;
                     }
                 }
