@@ -26,12 +26,22 @@ replaces, and a format that changes nothing but splits a pair in the author's do
 The second row was a check of the oracle: the browsers then matched it, but for one viewer that was `refused`. It also showed what yrs changes beyond the known
 cases: it turns a `BigInt` into a number and -0 into 0, reorders an object's keys, and drops a subdocument's `meta`.
 
-## What it found in the new merger
+## What the first long run found
 
-The first long run, on an overloaded machine, failed 69 of about 300 histories, after 8 had passed. In nearly all, half a surrogate pair had become U+FFFD.
-A yrs transaction's update starts from the document's state vector, which stops at the first gap in a client's ids. So a native edit repeated whatever the document held past such a
-gap, as yrs's mended copy under the original's id. The test's native peer recorded its edits the same way, which spoiled the oracle too. Both now keep only the editor's own insertions.
-One other history never got its board trimmed by the natives, at a load of 126 on 32 cores, and was not traced.
+It failed 69 of about 300 histories, after 8 had passed. In nearly all, half a surrogate pair in a format had become U+FFFD.
+
+The first guess was wrong. We read that yrs repeats what it holds past a gap in another client's ids, as its own mended copy, and wrote a filter and a unit test.
+The test passed without the filter, which nobody had tried, and 3 of the next 16 histories failed. Both are gone.
+
+A dump of one history had no U+FFFD in any update. Plain Yjs made it: a part that must wait for a dependency is encoded again in version 2, which writes
+a format's value as UTF-8 where version 1 writes JSON. The oracle applied each writer's updates in turn, so it was the oracle that was wrong. But a page
+is given early updates too, whenever two authors' edits overtake each other, and would then have shown another value than its neighbours.
+
+| Option | Against it |
+|---|---|
+| The core holds back all updates while one is early | An edit that builds on one which never comes would freeze the board. |
+| The core works out which blocks Yjs can take | A second copy of Yjs's integration rules. |
+| The package takes the waiting part away from Yjs, and applies the original again | Built. It uses `doc.store.pendingStructs`, which is typed but not documented. |
 
 ## Two seeds
 

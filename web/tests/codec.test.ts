@@ -51,3 +51,27 @@ test('documents are read and written byte for byte as Yjs does', () => {
     assert.deepEqual(encodeState(copy), Y.encodeStateAsUpdate(copy));
   }
 });
+
+test('an update that comes before those it builds on keeps its values', () => {
+  const [updates, writers] = [[] as Uint8Array[], [new Y.Doc(), new Y.Doc()]];
+  for (let edit = 0; edit < 40; edit++) {
+    const doc = prng.oneOf(random, writers);
+    for (const update of updates) Y.applyUpdate(doc, update);
+    doc.once('update', (update) => updates.push(update));
+    doc.getText().insert(doc.getText().length, 'x', { title: `${edit}${'😀'.slice(0, 1)}` });
+  }
+  const [inOrder, shuffled] = [new Y.Doc(), new Y.Doc()];
+  for (const update of updates) Y.applyUpdate(inOrder, update);
+  while (updates.length)
+    applyUpdate(shuffled, updates.splice(prng.int32(random, 0, updates.length - 1), 1)[0] as Uint8Array);
+  assert.equal(shuffled.getText().length, 40);
+  assert.deepEqual(shuffled.getText().toDelta(), inOrder.getText().toDelta());
+});
+
+test("what another provider has left waiting goes in with the board's update", () => {
+  const [first, second] = history(2).updates as [Uint8Array, Uint8Array];
+  const doc = new Y.Doc();
+  Y.applyUpdate(doc, second);
+  applyUpdate(doc, first);
+  assert.equal(doc.getMap().size, 2);
+});

@@ -100,7 +100,7 @@ impl Devices {
                 let mut update = Vec::new();
                 board()?.edit(|transaction| {
                     edit.make(transaction, &value);
-                    update = own_part(transaction);
+                    update = transaction.encode_update_v1();
                 })?;
                 return Ok(hex::encode(update).into());
             }
@@ -155,14 +155,6 @@ impl Edit {
             Edit::Shift => {}
         }
     }
-}
-
-/// The transaction's insertions, and every deletion. Its plain update would repeat what lies past a gap in others' ids.
-fn own_part(transaction: &TransactionMut) -> Vec<u8> {
-    let (own, mut since) = (transaction.doc().client_id(), transaction.before_state().clone());
-    let others: Vec<_> = since.iter().map(|(client, _)| *client).filter(|client| *client != own).collect();
-    others.into_iter().for_each(|client| since.set_max(client, u32::MAX));
-    transaction.encode_diff_v1(&since)
 }
 
 /// What an app would see through `yrs`, as far as that can represent every board.

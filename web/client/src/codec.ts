@@ -11,8 +11,40 @@ const SLOTS = 1024;
 
 const remembered = new Array<string>(SLOTS).fill('');
 
+/** Updates of which a part builds on something that the document lacks, with the ids that they wait for. */
+const waiting = new WeakMap<Y.Doc, Map<Uint8Array, Map<number, number>>>();
+
+/**
+ * Yjs keeps a part that has to wait in its version 2 encoding, which changes some values of formats and embeds.
+ * So the update waits here as it came, and is applied again once it can get further.
+ */
 export function applyUpdate(doc: Y.Doc, update: Uint8Array, origin?: unknown): void {
-  Y.applyUpdateV2(doc, update, origin, Decoder);
+  const { store } = doc;
+  const held = waiting.get(doc) ?? new Map<Uint8Array, Map<number, number>>();
+  waiting.set(doc, held);
+  const others = store.pendingStructs;
+  const attempt = (update: Uint8Array) => {
+    held.delete(update);
+    store.pendingStructs = null;
+    Y.applyUpdateV2(doc, update, origin, Decoder);
+    const rest = doc.store.pendingStructs;
+    if (rest) held.set(update, rest.missing);
+  };
+  try {
+    attempt(update);
+    for (let isStuck = false; !isStuck;) {
+      isStuck = true;
+      for (const [update, missing] of held) {
+        if (![...missing].some(([client, clock]) => clock < Y.getState(store, client))) continue;
+        attempt(update);
+        isStuck = false;
+      }
+    }
+  } finally {
+    store.pendingStructs = others;
+  }
+  // What another provider has left waiting is retried by any update, so also by an empty one.
+  if (others) Y.applyUpdate(doc, Uint8Array.of(0, 0), origin);
 }
 
 /** Leaves out what is waiting for a dependency, which Yjs adds only with its own encoders. */

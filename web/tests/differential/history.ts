@@ -71,7 +71,17 @@ export class Cast {
 /** A board that only plain Yjs has touched. In one transaction and with no root in use, it tidies nothing. */
 function plain(updates: string[]): Y.Doc {
   const doc = new Y.Doc({ gc: false });
-  doc.transact(() => updates.forEach((update) => Y.applyUpdate(doc, fromHexString(update))));
+  // Yjs changes some values of a part that it keeps waiting, so that is dropped and its update applied again.
+  const isEarly = (update: string) => {
+    Y.applyUpdate(doc, fromHexString(update));
+    const rest = doc.store.pendingStructs;
+    doc.store.pendingStructs = null;
+    return rest !== null;
+  };
+  doc.transact(() => {
+    for (let left = updates, passes = 0; left.length && passes <= updates.length; passes++)
+      left = left.filter(isEarly);
+  });
   return doc;
 }
 

@@ -4,9 +4,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use yrs::{ClientID, Doc, Options, ReadTxn, Transact, TransactionMut, WriteTxn};
 
-use super::block::Detail;
-use super::ids::IdSet;
-use super::union::Union;
 use super::{BadUpdate, Document, mending, outline};
 
 #[derive(Debug, Clone)]
@@ -37,20 +34,7 @@ impl YrsDocument {
         let mut transaction = self.doc.transact_mut();
         let result = change(&mut transaction);
         let has_changed = !transaction.insert_set().is_empty() || !transaction.delete_set().is_empty();
-        (result, has_changed.then(|| self.without_copies(transaction.encode_update_v1())))
-    }
-
-    /// `yrs` adds to every update what it holds of other clients past a gap in their ids. Those are its own
-    /// mended copies, and must not travel under the originals' ids.
-    fn without_copies(&self, update: Vec<u8>) -> Vec<u8> {
-        let Ok(mut union) = Union::of([&update[..]]) else { return update };
-        let own = self.doc.client_id().get();
-        let copies: IdSet = union.ids(Detail::Length).runs().filter(|ids| ids.client != own).collect();
-        if copies.is_empty() {
-            return update;
-        }
-        union.remove_blocks(&copies);
-        union.encode()
+        (result, has_changed.then(|| transaction.encode_update_v1()))
     }
 
     /// Whether some applied update is still waiting for a dependency.

@@ -285,24 +285,3 @@ fn an_update_on_which_the_library_loops_for_ever_is_refused() {
 fn an_update_that_also_breaks_the_commit_does_not_abort() {
     assert!(YrsDocument::new(2).apply(include_bytes!("panics-twice.bin")).is_err());
 }
-
-#[test]
-fn a_native_edit_carries_nothing_that_the_document_holds_past_a_gap() {
-    use super::outline::{Part, outline};
-    let put = |document: &YrsDocument, key: &str| {
-        let edit = document
-            .edit(|edit| yrs::Map::insert(&yrs::WriteTxn::get_or_insert_map(edit, "map"), edit, key, 1));
-        edit.1.unwrap()
-    };
-    let (author, mut reader) = (YrsDocument::new(1), YrsDocument::new(2));
-    let [first, _, third] = ["a", "b", "c"].map(|key| put(&author, key));
-    [first, third].iter().for_each(|update| reader.apply(update).unwrap());
-    let mut clients = Vec::new();
-    outline(&put(&reader, "d"), |part| {
-        if let Part::Inserts(ids) = part {
-            clients.push(ids.client);
-        }
-    })
-    .unwrap();
-    assert_eq!(clients, [2]);
-}
