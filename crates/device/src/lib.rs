@@ -26,6 +26,7 @@ mod store;
 pub use config::Config;
 pub use context::Context;
 pub use device::Device;
+pub use device::import::{MAX_IMPORT_BYTES, check_import};
 #[cfg(feature = "yrs")]
 pub use document::YrsDocument;
 pub use document::{BadUpdate, BoardState, Document, merge_updates};

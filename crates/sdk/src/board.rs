@@ -46,6 +46,17 @@ impl Board {
         self.shared().act(|state| Ok(state.device.apply_edit(self.id(), update)?))
     }
 
+    /// Merges a whole document, as `Y.encodeStateAsUpdate` gives it. Only what the board lacks is sent, so
+    /// importing twice is harmless, and gives `None`. Deleted content is dropped unless the board keeps history.
+    pub fn import(&self, update: &[u8]) -> Result<Option<EditId>> {
+        self.shared().act(|state| Ok(state.device.import(self.id(), update, false)?))
+    }
+
+    /// Does [`Board::keep_history`] and [`Board::import`], or neither if the update is refused.
+    pub fn import_with_history(&self, update: &[u8]) -> Result<Option<EditId>> {
+        self.shared().act(|state| Ok(state.device.import(self.id(), update, true)?))
+    }
+
     /// This device's copy as one Yjs update, refused edits included. Every value is as its author encoded it,
     /// where the document of [`Board::read`] may show a mended one.
     pub fn export(&self) -> Result<Vec<u8>> {

@@ -199,10 +199,13 @@ impl Client {
         self.with_membership(|membership, host| Ok(membership.resume_recovery(host, key)?))
     }
 
-    fn start(core: Core, options: Options) -> Client {
+    fn start(mut core: Core, options: Options) -> Client {
+        if options.tokens.is_some() {
+            core.renew_tokens();
+        }
         let (user, device) = (core.user(), core.id());
         let shared = Arc::new(Shared::new(core));
-        Driver::spawn(shared.clone(), options.dialer, options.observer);
+        Driver::spawn(shared.clone(), options);
         Client { shared: Arc::new(Handle(shared)), user, device }
     }
 

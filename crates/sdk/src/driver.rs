@@ -8,13 +8,15 @@ use bytes::Bytes;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
 use tessellate_device::{ConnectionId, Event, Output, StoreError, membership};
-use tessellate_wire::Time;
+use tessellate_wire::identity::AdmissionToken;
+use tessellate_wire::{Time, UserId};
 use tokio::time::Sleep;
 
 use crate::link::{Link, Received};
 use crate::options::Observer;
 use crate::shared::{Shared, State, clock, instant};
-use crate::{Dialer, Error, Result};
+use crate::tokens::Tokens;
+use crate::{Dialer, Error, Options, Result};
 
 /// Bounds how long a turn keeps the app's calls waiting for the lock.
 const MAX_INPUT_BYTES_PER_TURN: usize = 64 * 1024;
@@ -23,6 +25,9 @@ pub(crate) struct Driver {
     shared: Arc<Shared>,
     dialer: Option<Dialer>,
     observer: Option<Observer>,
+    tokens: Option<Tokens>,
+    /// Whom to ask a token for, once the lock is free.
+    token_wanted: Option<UserId>,
     links: Vec<(ConnectionId, Link)>,
     syncing: Option<BoxFuture<'static, Result<(), StoreError>>>,
     timer: Pin<Box<Sleep>>,
@@ -38,6 +43,7 @@ enum Input {
     Frame(ConnectionId, Bytes),
     Closed(ConnectionId),
     Synced,
+    Token(Option<Box<AdmissionToken>>),
     Alarm,
 }
 
@@ -45,11 +51,13 @@ enum Input {
 type Closing = BoxFuture<'static, Result<(), StoreError>>;
 
 impl Driver {
-    pub fn spawn(shared: Arc<Shared>, dialer: Option<Dialer>, observer: Option<Observer>) {
+    pub fn spawn(shared: Arc<Shared>, Options { dialer, observer, tokens, .. }: Options) {
         let mut driver = Driver {
             shared,
             dialer,
             observer,
+            tokens,
+            token_wanted: None,
             links: Vec::new(),
             syncing: None,
             timer: Box::pin(tokio::time::sleep(std::time::Duration::ZERO)),
@@ -73,6 +81,9 @@ impl Driver {
             if took_turn {
                 self.tell_observer()?;
                 self.shared.turn_ended.notify_waiters();
+            }
+            if let (Some(tokens), Some(user)) = (&mut self.tokens, self.token_wanted.take()) {
+                tokens.ask(user);
             }
             if self.gather_local_inputs(cx)? {
                 cx.waker().wake_by_ref();
@@ -105,12 +116,15 @@ impl Driver {
         self.gather_local_inputs(cx).map(drop)
     }
 
-    /// Polls the disk and the timer. Returns whether any input is waiting.
+    /// Polls the disk, the app's token and the timer. Returns whether any input is waiting.
     fn gather_local_inputs(&mut self, cx: &mut Context) -> Result<bool> {
         if let Some(Poll::Ready(synced)) = self.syncing.as_mut().map(|syncing| syncing.poll_unpin(cx)) {
             self.syncing = None;
             synced?;
             self.inputs.push(Input::Synced);
+        }
+        if let Some(Poll::Ready(token)) = self.tokens.as_mut().map(|tokens| tokens.poll_answer(cx)) {
+            self.inputs.push(Input::Token(token.map(Box::new)));
         }
         if self.alarm.is_some() && self.timer.poll_unpin(cx).is_ready() {
             self.alarm = None;
@@ -134,9 +148,11 @@ impl Driver {
                 Input::Frame(connection, frame) => state.device.handle_frame(connection, &frame),
                 Input::Closed(connection) => state.device.handle_closed(connection),
                 Input::Synced => state.device.handle_synced(),
+                Input::Token(token) => state.device.offer_token(token.map(|token| *token)),
                 Input::Alarm => {}
             }
         }
+        self.token_wanted = state.device.take_token_request().then(|| state.device.user());
         state.device.end_turn();
         while let Some(output) = state.device.poll_output() {
             self.carry_out(output, state, cx);

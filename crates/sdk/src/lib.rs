@@ -21,6 +21,7 @@ mod link;
 mod options;
 mod shared;
 mod storage;
+mod tokens;
 
 pub use board::Board;
 pub use client::{Client, generate_recovery_key, next_recovery_key};
@@ -35,7 +36,8 @@ pub use tessellate_device::membership::{
     Revoking, Role, Status, check_device_name,
 };
 pub use tessellate_device::{
-    Batch, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Event, Store, StoreError,
+    Batch, BoardStatus, Config, Connectivity, EditId, EditState, Edits, Event, MAX_IMPORT_BYTES, Store,
+    StoreError, check_import,
 };
 pub use tessellate_trust::FederationFile;
 pub use tessellate_wire::{BlobId, DeviceId, Federation, GroupId, NodeId, RelayId, UserId};

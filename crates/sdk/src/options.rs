@@ -1,12 +1,15 @@
 //! How a client is set up.
 
+use std::fmt::Display;
 use std::path::Path;
 use std::sync::Arc;
 
+use futures_util::{FutureExt, TryFutureExt};
 use tessellate_device::{Config, Event};
 use tessellate_trust::FederationFile;
-use tessellate_wire::Federation;
+use tessellate_wire::{Federation, UserId};
 
+use crate::tokens::Tokens;
 use crate::{Dialer, Error, Result};
 
 pub(crate) type Observer = Box<dyn FnMut(&Event) + Send>;
@@ -17,12 +20,13 @@ pub struct Options {
     pub config: Config,
     pub(crate) dialer: Option<Dialer>,
     pub(crate) observer: Option<Observer>,
+    pub(crate) tokens: Option<Tokens>,
 }
 
 impl Options {
     /// Without a [`Config::charter`], the device does not follow changes to the federation.
     pub fn new(federation: Arc<Federation>) -> Options {
-        Options { config: Config::new(federation, [0; 32]), dialer: None, observer: None }
+        Options { config: Config::new(federation, [0; 32]), dialer: None, observer: None, tokens: None }
     }
 
     /// Reads a federation file, and takes the admission token from it if it has one.
@@ -43,6 +47,18 @@ impl Options {
     #[must_use]
     pub fn on_event(self, observer: impl FnMut(&Event) + Send + 'static) -> Options {
         Options { observer: Some(Box::new(observer)), ..self }
+    }
+
+    /// Gets admission tokens from `fetch`, which is given the user's id. It is called at the start, before a token
+    /// expires, and when a relay turns one down. After an error it is called again, and edits wait on the device.
+    #[must_use]
+    pub fn tokens<F, E>(self, mut fetch: impl FnMut(UserId) -> F + Send + 'static) -> Options
+    where
+        F: Future<Output = Result<String, E>> + Send + 'static,
+        E: Display,
+    {
+        let source = move |user| fetch(user).map_err(|error| error.to_string()).boxed();
+        Options { tokens: Some(Tokens::new(source)), ..self }
     }
 
     pub(crate) fn seeded_config(&self) -> Config {

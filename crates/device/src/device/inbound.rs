@@ -27,6 +27,9 @@ impl<S: Store, D: Document> Device<S, D> {
             let message = message.unwrap_or_else(|error| ToDevice::Goodbye(Refusal::Malformed(error.0)));
             if let Some(refusal) = dismissal(&message) {
                 context.link.close(connection, context.clock.now, &mut context.rng);
+                if refusal == Refusal::NotAdmitted {
+                    self.renewal.handle_refusal();
+                }
                 return context.emit(Event::Dismissed { node, refusal });
             }
             let reached = context.link.reachable().len();

@@ -3,7 +3,9 @@
 mod backstage;
 mod boards;
 mod clearing;
+pub(crate) mod import;
 mod inbound;
+mod tokens;
 mod turn;
 
 use std::sync::Arc;
@@ -40,6 +42,7 @@ pub struct Device<S, D> {
     /// The user's `Keys` and `Inbox` topics.
     mailboxes: Map<Topic, Mailbox>,
     downloads: Map<Topic, Download>,
+    renewal: tokens::Renewal,
     reported: Connectivity,
     has_failed: bool,
     /// On the device's own clock, which is behind the driver's by `stalled`.
@@ -179,6 +182,7 @@ impl<S: Store, D: Document> Device<S, D> {
             closed_boards: ClosedBoards::default(),
             mailboxes: Map::default(),
             downloads: Map::default(),
+            renewal: Default::default(),
             reported: Connectivity::Offline,
             has_failed: false,
             stalled: Duration::ZERO,

@@ -50,7 +50,10 @@ impl<S: Store, D: Document> Device<S, D> {
 
         let context = &mut self.core.context;
         let poll_at = context.calendar.advance(&mut context.link, &mut context.rng, now);
-        context.link.advance(&context.config.federation, now, &mut context.rng);
+        let may_dial = !self.renewal.awaits_first;
+        if may_dial {
+            context.link.advance(&context.config.federation, now, &mut context.rng);
+        }
         context.link.flush(now);
         if context.rows.flush() {
             context.link.outputs.push_back(Output::Sync);
@@ -60,10 +63,11 @@ impl<S: Store, D: Document> Device<S, D> {
             context.emit(Event::Connectivity(connectivity));
         }
         let deadlines = [
-            context.link.deadline(now),
+            context.link.deadline(now).filter(|_| may_dial),
             context.agenda.deadline(),
             self.core.membership.deadline(),
             poll_at,
+            self.renewal.ask_at,
             check_at,
         ];
         self.deadline = deadlines.into_iter().flatten().min().map(|deadline| deadline.max(now));

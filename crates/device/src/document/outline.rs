@@ -39,6 +39,17 @@ pub(crate) fn outline(update: &[u8], mut visit: impl FnMut(Part)) -> Result<(), 
     Ok(())
 }
 
+/// Also refuses bytes after the update. Yjs ignores those, but in a file they are data that would be lost.
+pub(crate) fn check_alone(update: &[u8]) -> Result<(), BadUpdate> {
+    check(update)?;
+    let mut reader = Reader::new(update);
+    reader.update(drop)?;
+    match reader.rest.len() {
+        0 => Ok(()),
+        surplus => Err(BadUpdate(format!("{surplus} bytes follow its end"))),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

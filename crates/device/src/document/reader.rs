@@ -39,7 +39,7 @@ pub(super) enum Token<'a> {
 }
 
 pub(super) struct Reader<'a> {
-    rest: &'a [u8],
+    pub rest: &'a [u8],
     /// Of the most deeply nested value so far.
     pub depth: usize,
 }

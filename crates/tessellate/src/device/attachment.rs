@@ -1,6 +1,5 @@
 //! A board's files. The document's map `attachments` holds each one's name under its id.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
@@ -44,13 +43,7 @@ impl Command {
             Command::Get { group, attachment, output } => {
                 let board = session.prepare_to_read(group).await?;
                 let content = session.confirm(board.attachment(attachment)).await?;
-                match output {
-                    Some(path) => std::fs::write(&path, content)
-                        .with_context(|| format!("cannot write {}", path.display())),
-                    None => {
-                        Ok(std::io::stdout().write_all(&content).and_then(|()| std::io::stdout().flush())?)
-                    }
-                }
+                output::bytes(&content, output.as_deref())
             }
             Command::List { group, format } => session.report(group, |board| list(board, format)).await,
             Command::Remove { group, attachment } => remove(session, group, attachment).await,

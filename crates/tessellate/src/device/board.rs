@@ -1,5 +1,7 @@
 //! Reading and editing the map called `board` in a group's document.
 
+use std::path::PathBuf;
+
 use clap::Subcommand;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -9,6 +11,7 @@ use tessellate_sdk::{Board, Error, Event, GroupId, MembershipEvent};
 
 use super::output::{self, Format};
 use super::session::Session;
+use super::transfer;
 
 const MAP: &str = "board";
 
@@ -37,7 +40,17 @@ pub enum Command {
     /// Print the map as a line of JSON whenever it changes, until interrupted
     Watch { group: GroupId },
     /// Print this device's copy of the map as JSON, refused edits included. Works after a removal
-    Export { group: GroupId },
+    Export {
+        group: GroupId,
+        /// Sync first, and give the whole document as one Yjs update
+        #[arg(long)]
+        yjs: bool,
+        /// Where to write the update [default: standard output]
+        #[arg(long, value_name = "FILE", requires = "yjs")]
+        output: Option<PathBuf>,
+    },
+    /// Merge a Yjs update into the document, and wait until that is saved
+    Import(transfer::Import),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -64,7 +77,11 @@ impl Command {
             Command::Unset { group, key } => edit(session, group, Edit::Unset { key }).await,
             Command::Show { group, format } => session.report(group, |board| show(board, format)).await,
             Command::Watch { group } => watch(session, group).await,
-            Command::Export { group } => export(&session.client.group(group).open_board()?),
+            Command::Export { group, yjs: false, .. } => export(&session.client.group(group).open_board()?),
+            Command::Export { group, output, .. } => {
+                transfer::export(session, group, output.as_deref()).await
+            }
+            Command::Import(import) => import.run(session).await,
         }
     }
 }

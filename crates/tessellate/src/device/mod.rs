@@ -8,6 +8,7 @@ mod group;
 mod invite;
 mod output;
 mod session;
+mod transfer;
 
 use std::path::PathBuf;
 

@@ -2,7 +2,9 @@
 
 use std::fmt::Display;
 use std::io::{BufWriter, Write};
+use std::path::Path;
 
+use anyhow::Context;
 use serde_json::Value;
 
 #[derive(clap::Args, Clone, Copy)]
@@ -32,6 +34,16 @@ pub fn lines(texts: impl IntoIterator<Item = impl Display>) -> anyhow::Result<()
     let mut output = BufWriter::new(std::io::stdout().lock());
     texts.into_iter().try_for_each(|text| writeln!(output, "{text}"))?;
     Ok(output.flush()?)
+}
+
+/// To a file, or else to standard output.
+pub fn bytes(content: &[u8], file: Option<&Path>) -> anyhow::Result<()> {
+    match file {
+        Some(path) => {
+            std::fs::write(path, content).with_context(|| format!("cannot write {}", path.display()))
+        }
+        None => Ok(std::io::stdout().write_all(content).and_then(|()| std::io::stdout().flush())?),
+    }
 }
 
 pub fn cell(value: &Value) -> String {

@@ -83,6 +83,9 @@ pub enum Command {
         /// [default: for ever]
         #[arg(long)]
         valid_days: Option<u32>,
+        /// The lifetime in seconds, in place of days
+        #[arg(long, value_name = "SECONDS", conflicts_with = "valid_days")]
+        valid_for: Option<u32>,
     },
 }
 
@@ -108,9 +111,12 @@ impl Command {
                 show(&FederationFile::load_signed(&federation)?.charter.federation)
             }
             Command::InitNode { seat, number, dir, first_boot } => init_node(seat, number, &dir, first_boot)?,
-            Command::Token { keys, user, valid_days } => {
+            Command::Token { keys, user, valid_days, valid_for } => {
                 let now = SystemTime::UNIX_EPOCH.elapsed()?;
-                let expiry = valid_days.map(|days| (now + Duration::from_hours(24) * days).as_secs());
+                let lifetime = valid_days
+                    .map(|days| Duration::from_hours(24) * days)
+                    .or(valid_for.map(|seconds| Duration::from_secs(seconds.into())));
+                let expiry = lifetime.map(|lifetime| (now + lifetime).as_secs());
                 let grant = Grant { user, expires_unix_s: expiry };
                 println!("{}", token_text(&AdmissionToken::issue(KeyFile::load(&keys)?.newest(), grant)));
             }

@@ -23,6 +23,7 @@ mod packaging;
 mod presence;
 mod secrecy;
 mod snapshots;
+mod tokens;
 mod trimming;
 mod upkeep;
 mod users;

@@ -101,12 +101,13 @@ impl Session {
         print: impl FnOnce(&Board) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         let board = self.client.group(group).open_board()?;
-        let synced = async {
-            self.confirm_postponed(group).await?;
-            self.confirm(board.sync()).await?;
-            self.confirm(board.group().flush()).await
-        };
-        print_unless_failed(synced.await, || print(&board))
+        print_unless_failed(self.sync_board(&board).await, || print(&board))
+    }
+
+    pub async fn sync_board(&self, board: &Board) -> anyhow::Result<()> {
+        self.confirm_postponed(board.group().id()).await?;
+        self.confirm(board.sync()).await?;
+        self.confirm(board.group().flush()).await
     }
 
     /// [`Session::prepare`] for every group.

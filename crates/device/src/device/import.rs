@@ -1,0 +1,46 @@
+//! Taking in a whole Yjs document that was made elsewhere.
+
+use tessellate_wire::GroupId;
+
+use super::Device;
+use crate::blob::MAX_BLOB_BYTES;
+use crate::document::outline;
+use crate::{BadUpdate, Document, EditId, Error, Store};
+
+pub const MAX_IMPORT_BYTES: usize = MAX_BLOB_BYTES;
+
+/// All that can be said against an import without the board.
+pub fn check_import(update: &[u8]) -> Result<(), Error> {
+    if update.len() > MAX_IMPORT_BYTES {
+        return Err(Error::TooLarge { what: "the update", limit: MAX_IMPORT_BYTES });
+    }
+    outline::check_alone(update).map_err(|BadUpdate(reason)| {
+        BadUpdate(match update.first() {
+            None => "it is empty".into(),
+            Some(0) => format!("{reason}; if it is in version 2 encoding, use Y.convertUpdateFormatV2ToV1"),
+            Some(_) => reason,
+        })
+        .into()
+    })
+}
+
+impl<S: Store, D: Document> Device<S, D> {
+    /// Makes an edit of whatever an open board lacks of `update`. `None` if it lacks nothing.
+    /// A refused import changes nothing, so `keeps_history` takes effect only after the checks.
+    pub fn import(
+        &mut self,
+        group: GroupId,
+        update: &[u8],
+        keeps_history: bool,
+    ) -> Result<Option<EditId>, Error> {
+        self.check_writable(group)?;
+        check_import(update)?;
+        if !self.board_state(group).ok_or(Error::NotMember)?.supports(update)? {
+            let reason = "it builds on edits that neither it nor the board has; export the whole document";
+            return Err(BadUpdate::from(reason).into());
+        }
+        let history = if keeps_history { self.keep_history(group)? } else { None };
+        let news = self.board_state(group).ok_or(Error::NotMember)?.news_in(update)?;
+        Ok(news.map(|news| self.apply_edit(group, news)).transpose()?.or(history))
+    }
+}

@@ -1,0 +1,64 @@
+//! Moving a whole board in or out as one Yjs update.
+
+use std::fs::File;
+use std::io::{IsTerminal, Read};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use tessellate_sdk::{Error, GroupId, MAX_IMPORT_BYTES, check_import};
+
+use super::output;
+use super::session::{Session, print_unless_failed};
+
+#[derive(clap::Args)]
+pub struct Import {
+    group: GroupId,
+    /// What `Y.encodeStateAsUpdate` returns, or `-` for standard input
+    file: PathBuf,
+    /// Keep deleted content, as a document with `gc: false` does. The board does so from then on
+    #[arg(long)]
+    keep_history: bool,
+}
+
+impl Import {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let failure = || format!("cannot import {}", self.file.display());
+        let update = read_update(&self.file).with_context(failure)?;
+        let board = session.prepare_board(self.group).await?;
+        let edit = if self.keep_history { board.import_with_history(&update) } else { board.import(&update) };
+        if let Some(edit) = edit.with_context(failure)? {
+            session.confirm(board.saved(edit)).await?;
+        }
+        session.confirm(board.group().flush()).await
+    }
+}
+
+/// Syncs first, since a device that has never read the board would export it empty.
+pub async fn export(session: &Session, group: GroupId, file: Option<&Path>) -> anyhow::Result<()> {
+    ensure!(
+        file.is_some() || !std::io::stdout().is_terminal(),
+        "a Yjs update is not text; use --output FILE"
+    );
+    let board = session.client.group(group).open_board()?;
+    let mut synced = session.sync_board(&board).await;
+    let is_outside = synced.as_ref().is_err_and(|error| error.downcast_ref() == Some(&Error::NotMember));
+    if is_outside && board.group().info()?.is_some() {
+        eprintln!("note: this device is no longer a member, so this is its last copy");
+        synced = Ok(());
+    }
+    print_unless_failed(synced, || output::bytes(&board.export()?, file))
+}
+
+fn read_update(path: &Path) -> anyhow::Result<Vec<u8>> {
+    let limit = MAX_IMPORT_BYTES as u64;
+    let mut update = Vec::new();
+    if path == Path::new("-") {
+        std::io::stdin().take(limit + 1).read_to_end(&mut update)?;
+    } else {
+        let file = File::open(path)?;
+        ensure!(file.metadata()?.len() <= limit, "it is larger than the limit of {limit} bytes");
+        file.take(limit + 1).read_to_end(&mut update)?;
+    }
+    check_import(&update)?;
+    Ok(update)
+}
