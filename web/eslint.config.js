@@ -19,5 +19,6 @@ export default defineConfig(
       ],
     },
   },
+  { files: ['examples/**'], languageOptions: { globals: { console: 'readonly' } } },
   { files: ['app/src/**'], extends: [hooks.configs.flat.recommended] },
 );

@@ -6,9 +6,16 @@ import { buildHarness } from '../tests/support/harness.js';
 import { World } from '../tests/support/world.js';
 import { measureBoard, measureEdits } from './boards.js';
 import { measureJoin } from './join.js';
+import { measureMoving } from './moving.js';
 import { measureSize } from './size.js';
 
-const SECTIONS = { size: measureSize, edit: measureEdits, board: measureBoard, join: measureJoin };
+const SECTIONS = {
+  size: measureSize,
+  edit: measureEdits,
+  board: measureBoard,
+  join: measureJoin,
+  moving: measureMoving,
+};
 
 const chosen = process.argv.slice(2);
 const world = await World.start();

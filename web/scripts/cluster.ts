@@ -8,9 +8,9 @@ import { fileURLToPath } from 'node:url';
 
 export const WEB = fileURLToPath(new URL('..', import.meta.url));
 
-let command: string | undefined;
+let command = process.env.TESSELLATE_PROGRAM;
 
-/** The path of the `tessellate` command, which is built first. */
+/** The path of the `tessellate` command, which is built first unless `TESSELLATE_PROGRAM` names one. */
 export function tessellate(): string {
   return (command ??= execFileSync(join(WEB, 'scripts/build-relays'), {
     stdio: ['ignore', 'pipe', 'inherit'],

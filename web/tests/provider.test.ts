@@ -1,9 +1,16 @@
+// These run in Chromium, and through `provider-node.test.ts` in Node.js. Two are about IndexedDB alone.
+
 import assert from 'node:assert/strict';
+import { once } from 'node:events';
 import { readFileSync, writeFileSync } from 'node:fs';
+import { createServer } from 'node:http';
+import type { AddressInfo } from 'node:net';
 import { join } from 'node:path';
+import { setTimeout as sleep } from 'node:timers/promises';
 import { after, afterEach, test } from 'node:test';
 
 import type { Options, TessellateError } from 'tessellate-sync';
+import { signToken } from 'tessellate-sync/tokens';
 
 import {
   type User,
@@ -15,12 +22,14 @@ import {
   save,
   shows,
 } from './support/harness.js';
-import { World, becomes, eventually, openTab } from './support/world.js';
+import { IN_NODE, World, becomes, eventually, openTab } from './support/world.js';
 
 const world = await World.start();
 const root = await buildHarness(world);
-afterEach(() => Promise.all(world.browser.contexts().map((context) => context.close())));
+afterEach(() => world.closeProfiles());
 after(() => world.stop());
+
+const browserTest = (name: string, body: () => Promise<void>) => void (IN_NODE || test(name, body));
 
 async function pair(role: 'viewer' | 'editor' = 'editor'): Promise<[User, User, string]> {
   const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
@@ -260,6 +269,124 @@ test('a linked device and a recovered one get the user’s boards', async () => 
   }
 });
 
+test('a removal ends the open invites, unless it is told to keep them', async () => {
+  const [ada, bo] = await pair();
+  const [cy, di] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  const link = await ada.page.evaluate(() => provider.board.createInvite('editor'));
+  const open = () => ada.page.evaluate(async () => (await provider.board.invites()).map(({ id }) => id));
+  const before = await open();
+  const kept = await ada.page.evaluate((user) => provider.board.remove(user, { keepInvites: true }), bo.id);
+  // Only the invite that Bo joined by has ended.
+  assert.equal(kept.endedInvites.length, 1);
+  const left = before.filter((id) => !kept.endedInvites.includes(id));
+  assert.equal(left.length, 1);
+  assert.deepEqual(await open(), left);
+  await becomes(bo.page, () => provider.access, 'removed');
+  await cy.page.evaluate((link) => client.join(link), link);
+
+  const unseen = await ada.page.evaluate(() => provider.board.createInvite('editor'));
+  const all = await open();
+  const { endedInvites } = await ada.page.evaluate((user) => provider.board.remove(user), cy.id);
+  assert.deepEqual([endedInvites.sort(), await open()], [all.sort(), []]);
+  await assert.rejects(
+    di.page.evaluate((link) => client.join(link), unseen),
+    /link|invite/,
+  );
+});
+
+const keys = readFileSync(join(world.cluster.folder, 'maker.keys'), 'utf8');
+
+test('a token function is asked again when it fails, and before its token expires', async (context) => {
+  const asked: string[] = [];
+  let isDown = true;
+  const server = createServer((request, response) => {
+    const user = request.url?.slice(1) ?? '';
+    asked.push(user);
+    response.setHeader('Access-Control-Allow-Origin', '*');
+    if (isDown) response.end('try later');
+    else void signToken({ keys, user, validForSeconds: 3 }).then((token) => response.end(token));
+  });
+  context.after(() => server.close().closeAllConnections());
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  const visitor = await world.visitor(root);
+  const page = await openTab(visitor);
+  const [user, reason] = await page.evaluate(
+    async (port) => {
+      await lib.start({
+        federation: (await lib.federation()).replace(/^token.*/m, ''),
+        token: async (user) => (await fetch(`http://127.0.0.1:${port}/${user}`)).text(),
+      });
+      const reason = new Promise<string>((resolve) =>
+        client.on('delayed', (reason) => /app gave/.test(reason) && resolve(reason)),
+      );
+      lib.open(await client.createBoard());
+      return [client.user, await reason];
+    },
+    (server.address() as AddressInfo).port,
+  );
+  assert.match(reason, /not an admission token/);
+  await page.evaluate(() => void map.set('early', 'yes'));
+  await becomes(page, () => provider.saveState, 'local');
+  isDown = false;
+  await page.evaluate(() => provider.whenSaved());
+
+  // The first token has expired by now, and no relay has to say so.
+  await page.evaluate(() => void client.on('delayed', (reason) => void map.set('delayed', reason)));
+  await sleep(5000);
+  visitor.line.cut();
+  await becomes(page, () => client.connectivity.state, 'offline');
+  visitor.line.mend();
+  await save(page, 'late', 'yes');
+  await shows(page, { early: 'yes', late: 'yes' });
+  assert.deepEqual(new Set(asked), new Set([user]));
+});
+
+test('an old tab whose token has expired does not keep a new one offline', async () => {
+  const ada = await newUser(world, root);
+  const board = await createBoard(ada);
+  const startWith = async (page: User['page'], validForSeconds: number) => {
+    const token = await signToken({ keys, user: ada.id, validForSeconds });
+    await page.evaluate((token) => lib.start({ token }), token);
+    await page.evaluate((board) => lib.open(board), board);
+  };
+  await ada.page.reload();
+  ada.line.cut();
+  await startWith(ada.page, 1);
+  await sleep(3000);
+  const refusal = ada.page.evaluate(() => new Promise<string>((resolve) => client.once('delayed', resolve)));
+  ada.line.mend();
+  assert.match(await refusal, /admission token/);
+  const second = await openTab(ada);
+  await startWith(second, 600);
+  await save(second, 'new', 'tab');
+  // The old tab's token does not come back, however often it is offered.
+  await startWith(await openTab(ada), 1);
+  await sleep(3000);
+  ada.line.cut();
+  await becomes(ada.page, () => client.connectivity.state, 'offline');
+  ada.line.mend();
+  await save(ada.page, 'old', 'tab');
+});
+
+test('closing keeps an edit that was only just made, and ends the wait for it', async () => {
+  const [ada, bo, board] = await pair();
+  await ada.page.reload();
+  ada.line.cut();
+  const code = await ada.page.evaluate(async (board) => {
+    await lib.start();
+    lib.open(board);
+    map.set('last', 'moment');
+    const saved = provider.whenSaved().catch((error: unknown) => (error as TessellateError).code);
+    await client.close();
+    return saved;
+  }, board);
+  assert.equal(code, 'closed');
+  await ada.page.reload();
+  ada.line.mend();
+  await resume(ada.page, board);
+  await shows(bo.page, { last: 'moment' });
+});
+
 test('bad input is refused with a reason, and the device carries on', async () => {
   const ada = await newUser(world, root);
   await createBoard(ada);
@@ -282,10 +409,12 @@ test('bad input is refused with a reason, and the device carries on', async () =
     for (const { id } of await provider.board.invites()) await provider.board.revokeInvite(id);
     await (await lib.Tessellate.open({ name: 'guest', federation: await lib.federation() })).join(link);
   }, /link|invite/);
-  await refuses(async () => {
-    await new Promise((resolve) => (indexedDB.open('future', 3).onsuccess = resolve));
-    await lib.start({ name: 'future' });
-  }, /newer release/);
+  if (!IN_NODE) {
+    await refuses(async () => {
+      await new Promise((resolve) => (indexedDB.open('future', 3).onsuccess = resolve));
+      await lib.start({ name: 'future' });
+    }, /newer release/);
+  }
   await refuses(() => {
     const lost = new lib.TessellateProvider(client, 'no such id', new lib.Y.Doc());
     return new Promise((_, reject) => lost.on('error', reject));
@@ -293,7 +422,7 @@ test('bad input is refused with a reason, and the device carries on', async () =
   await save(ada.page, 'still', 'working');
 });
 
-test('a full disk stops the device, which claims nothing and resumes once there is room', async () => {
+browserTest('a full disk stops the device, which claims nothing and resumes once there is room', async () => {
   // Chromium remembers how much room a database has, so the quota is set before there is one.
   const visitor = await world.visitor(root);
   const [page, { origin }] = [await openTab(visitor), new URL(visitor.url)];
@@ -385,7 +514,7 @@ test('an attachment is waited for when the edit that names it arrives first', as
   assert.equal(await bytes, 200_000);
 });
 
-test('a board whose stored bytes have changed is fetched again', async () => {
+browserTest('a board whose stored bytes have changed is fetched again', async () => {
   const [ada, bo, board] = await pair();
   await save(ada.page, 'amount', 'one thousand');
   await shows(bo.page, { amount: 'one thousand' });

@@ -2,7 +2,7 @@ import { ObservableV2 } from 'lib0/observable';
 
 import { Board } from './board.js';
 import { erase } from './erase.js';
-import { TessellateError, errorOf } from './errors.js';
+import { TessellateError, errorOf, messageOf } from './errors.js';
 import { platform } from './platform/index.js';
 import type { News, Welcome } from './protocol.js';
 import { DEFAULT_NAME, Tab } from './tab.js';
@@ -19,7 +19,8 @@ import type {
   UserId,
 } from './types.js';
 
-const CLOSE_WAIT_MS = 2000;
+/** Only for a host that never answers. A failure ends the wait at once. */
+const CLOSE_WAIT_MS = 30_000;
 
 export interface ClientEvents {
   /** The list of boards changed, or the members, title or invites of one. */
@@ -31,7 +32,7 @@ export interface ClientEvents {
   devices: () => void;
   /** A board that no tab has open has new edits. */
   changed: (board: BoardId) => void;
-  /** A relay turned the device away for now, as for a quota or an expired token. It tries again. */
+  /** A relay turned the device away for now, as for a quota, or the `token` function failed. It tries again. */
   delayed: (reason: string) => void;
   /** The device failed, as on a full disk. It starts again from what it had stored, unless it has stopped. */
   error: (error: Error) => void;
@@ -54,7 +55,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   changes: ChangeInfo[];
   connectivity: Connectivity;
 
-  /** Resumes this browser's device, or sets one up. It does not wait for the network. */
+  /** Resumes the device in this browser or folder, or sets one up. It does not wait for the network. */
   static open(options: Options): Promise<Tessellate> {
     return new Promise((resolve, reject) => {
       let client: Tessellate | undefined;
@@ -88,6 +89,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     this.boards = welcome.boards;
     this.changes = welcome.changes;
     this.connectivity = welcome.connectivity;
+    void this.offerToken();
   }
 
   /** Makes a board with this user as its admin. It can be edited at once, even offline. */
@@ -173,11 +175,14 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     await Tessellate.erase(this.tab.options);
   }
 
-  /** Waits briefly for this tab's edits to reach the disk. Other tabs carry on. */
+  /** Waits for this tab's edits to reach the disk, but not the relays. Other tabs carry on. */
   async close(): Promise<void> {
     let timer: ReturnType<typeof setTimeout> | undefined;
-    const timeout = new Promise((resolve) => (timer = setTimeout(resolve, CLOSE_WAIT_MS)));
-    await Promise.race([this.tab.call('flush'), timeout]).catch(() => undefined);
+    const givenUp = new Promise((resolve) => {
+      timer = setTimeout(resolve, CLOSE_WAIT_MS);
+      this.once('error', resolve);
+    });
+    await Promise.race([this.tab.flush(), givenUp]).catch(() => undefined);
     clearTimeout(timer);
     await this.tab.close();
     this.goOffline();
@@ -192,6 +197,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
       this.emit('changes', [this.changes]);
     }
     if ('connectivity' in news) this.emit('connectivity', [(this.connectivity = news.connectivity)]);
+    if (news.type === 'welcome' || news.type === 'token-wanted') void this.offerToken();
     if (news.type === 'changed') this.emit('changed', [news.board]);
     if (news.type === 'devices') this.emit('devices', []);
     if (news.type === 'delayed') this.emit('delayed', [news.reason]);
@@ -200,6 +206,21 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     if (news.type === 'failed') {
       this.goOffline();
       this.emit('error', [errorOf(news)]);
+    }
+  }
+
+  /** Every tab answers and the device keeps the best, so a tab with an expired token holds up no other. */
+  private async offerToken(): Promise<void> {
+    const { token, federation } = this.tab.options;
+    const offer = (text?: string) => this.tab.call('offerToken', text, federation);
+    try {
+      const text: unknown = typeof token === 'function' ? await token(this.user) : token;
+      if (token !== undefined && typeof text !== 'string') throw new Error('it is not text');
+      await offer(text as string | undefined);
+    } catch (error) {
+      if (this.tab.closedBy) return;
+      await offer().catch(() => undefined);
+      this.emit('delayed', [`the app gave no admission token: ${messageOf(error)}`]);
     }
   }
 

@@ -3,9 +3,10 @@
  * - `unsaved`: signing out now would lose edits or attachments.
  * - `signed-out`: the device was erased, from this tab or another.
  * - `storage-cleared`: the browser or the user cleared the device's storage while it was open.
+ * - `in-use`: in Node.js, another process or thread has the folder open.
  * - `closed`: the client was closed.
  */
-export type ErrorCode = 'has-device' | 'unsaved' | 'signed-out' | 'storage-cleared' | 'closed';
+export type ErrorCode = 'has-device' | 'unsaved' | 'signed-out' | 'storage-cleared' | 'in-use' | 'closed';
 
 /** A failure that an app is expected to handle. Others are plain errors. */
 export class TessellateError extends Error {

@@ -14,7 +14,7 @@ import type {
 import type { Calls } from './worker/calls.js';
 
 /** Tabs of different releases can be open at once. */
-export const PROTOCOL_VERSION = 2;
+export const PROTOCOL_VERSION = 3;
 export const OTHER_RELEASE = 'another tab runs a different release; reload that tab';
 
 /** Names of broadcast channels and locks. A lock is held for as long as its owner lives. */
@@ -23,6 +23,8 @@ export const names = {
   everyone: (device: string) => `tessellate/${device}/everyone`,
   pulse: (device: string) => `tessellate/${device}/pulse`,
   tab: (device: string, tab: string) => `tessellate/${device}/tab/${tab}`,
+  /** Where Node.js, which has no locks that a worker can wait for, says that one has come free. */
+  freed: (lock: string) => `${lock}/freed`,
 };
 
 /** Names a host. Each host of a device has a higher term than all before it. */
@@ -32,7 +34,7 @@ export type Term = number;
 export type Start = { store: string; device: string; tab: string } & (
   | {
       job: 'host';
-      options: Options;
+      options: Options & { token?: string };
       /** The device that the tab has open already. The worker must find it, and may not set one up. */
       expected: DeviceId | undefined;
     }
@@ -96,6 +98,7 @@ export type News =
   | { type: 'changed'; board: BoardId }
   | { type: 'delayed'; reason: string }
   | { type: 'devices' }
+  | { type: 'token-wanted' }
   | { type: 'recovery-key-kept' }
   | ({ type: 'failed' } & Failure);
 

@@ -5,6 +5,7 @@ import * as Y from 'yjs';
 import type { Board } from './board.js';
 import type { Tessellate } from './client.js';
 import { applyUpdate, encodeState } from './codec.js';
+import { platform } from './platform/index.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
 import { Subdocuments } from './subdocuments.js';
@@ -48,6 +49,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   private readonly presence: Presence;
   private readonly subdocuments: Subdocuments;
   private readonly ownsAwareness: boolean;
+  private readonly stopWatchingPage: () => void;
   private view: string | undefined;
   private state: ViewState | undefined;
   private hostStateVector: Uint8Array | undefined;
@@ -78,7 +80,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     doc.on('destroy', this.handleDestroy);
     client.on('boards', this.handleBoards);
     client.on('connectivity', this.refresh);
-    addEventListener('pagehide', this.handlePageHide);
+    client.tab.onClose.add(this.stopTimers);
+    this.stopWatchingPage = platform.onLeaving(() => this.presence.leave());
     if (connect) this.connect();
   }
 
@@ -88,6 +91,7 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.client.tab.attach(view, {
       open: () => this.open(view),
       receive: (message) => this.receive(message),
+      leave: () => this.presence.leave(),
     });
   }
 
@@ -100,18 +104,22 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.refresh();
   }
 
-  /** Resolves once every edit so far is saved. Rejects if some were refused. */
+  /** Resolves once every edit so far is saved. Rejects if some were refused, or the client ends first. */
   whenSaved(): Promise<void> {
     return new Promise((resolve, reject) => {
-      const check = (state: SaveState) => {
-        if (state === 'saved') resolve();
-        else if (state === 'refused') reject(new Error('some edits were refused'));
+      const { tab } = this.client;
+      const check = () => {
+        if (this.saveState === 'saved') resolve();
+        else if (this.saveState === 'refused') reject(new Error('some edits were refused'));
+        else if (tab.closedBy) reject(tab.closedBy);
         else return;
         this.off('save-state', check);
+        tab.onClose.delete(check);
       };
       this.on('save-state', check);
+      tab.onClose.add(check);
       this.refresh();
-      check(this.saveState);
+      check();
     });
   }
 
@@ -131,7 +139,8 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.doc.off('destroy', this.handleDestroy);
     this.client.off('boards', this.handleBoards);
     this.client.off('connectivity', this.refresh);
-    removeEventListener('pagehide', this.handlePageHide);
+    this.client.tab.onClose.delete(this.stopTimers);
+    this.stopWatchingPage();
     super.destroy();
   }
 
@@ -233,7 +242,11 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   private readonly handleDestroy = () => this.destroy();
 
-  private readonly handlePageHide = () => this.presence.leave();
+  /** They would keep Node.js running after the client has closed. */
+  private readonly stopTimers = () => {
+    this.presence.leave();
+    if (this.ownsAwareness) this.awareness.destroy();
+  };
 
   /** Brings every public property up to date before telling listeners of any. */
   private readonly refresh = () => {

@@ -12,6 +12,8 @@ export const DEFAULT_NAME = 'tessellate';
 
 /** These can be asked again of a new host. Anything else might then happen twice. */
 const QUESTIONS = new Set<keyof Calls>([
+  'flush',
+  'offerToken',
   'members',
   'invites',
   'inviteSecret',
@@ -29,6 +31,8 @@ export interface View {
   /** Called once there is a host, and again whenever it changes. */
   open(): void;
   receive(message: ToView): void;
+  /** The client is about to close. */
+  leave(): void;
 }
 
 interface Call {
@@ -38,6 +42,8 @@ interface Call {
 }
 
 export class Tab {
+  /** Called when the tab closes. Node.js would warn of this many listeners on a signal. */
+  readonly onClose = new Set<() => void>();
   private readonly id = crypto.randomUUID();
   private readonly candidate: Candidate;
   private readonly toHost: BroadcastChannel;
@@ -64,11 +70,17 @@ export class Tab {
     this.everyone = new BroadcastChannel(names.everyone(device));
     this.inbox.onmessage = ({ data }: MessageEvent<FromHost>) => this.receive(data, this.toHost);
     void this.attend(device).catch(() => undefined);
+    // A function cannot be posted. The client calls it.
+    const posted = { ...options, token: typeof options.token === 'function' ? undefined : options.token };
     this.candidate = new Candidate(device, {
-      start: () => ({ job: 'host', store, device, tab: this.id, options, expected: this.device }),
+      start: () => ({ job: 'host', store, device, tab: this.id, options: posted, expected: this.device }),
       receive: (message) => this.receive(message, this.candidate.worker),
       handleEnd: (failure) => failure && this.handleWorkerFailure(failure),
     });
+  }
+
+  get closedBy(): TessellateError | undefined {
+    return this.closed.signal.reason as TessellateError | undefined;
   }
 
   call<M extends keyof Calls>(method: M, ...args: Parameters<Calls[M]>) {
@@ -90,6 +102,14 @@ export class Tab {
     this.send({ type: 'close', view: id });
   }
 
+  /** Resolves once all that the views have is on disk. */
+  async flush(): Promise<void> {
+    for (const view of this.views.values()) view.leave();
+    // A view that has only just been attached sends its edits when the host answers, which is before this reply.
+    await this.call('flush');
+    await this.call('flush');
+  }
+
   send(request: Request): void {
     this.line?.postMessage({ ...request, tab: this.id, host: this.host });
   }
@@ -101,6 +121,8 @@ export class Tab {
     for (const channel of [this.toHost, this.inbox, this.everyone]) channel.close();
     for (const call of this.calls.values()) call.reject(error);
     this.calls.clear();
+    for (const listener of this.onClose) listener();
+    this.onClose.clear();
     return this.candidate.withdraw();
   }
 

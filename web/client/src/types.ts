@@ -25,10 +25,16 @@ export type SaveState = 'saving' | 'local' | 'saved' | 'refused';
 export interface Options {
   /** The text of `federation.toml`. It is the root of trust, so ship it with the app. */
   federation: string;
-  /** Names the IndexedDB database. Tabs that use one name are one device. The default is `tessellate`. */
+  /**
+   * Names the IndexedDB database, or in Node.js the store's folder. Tabs that use one name are one device.
+   * The default is `tessellate`.
+   */
   name?: string;
-  /** Admits the device to the relays, unless the federation file has a token. */
-  token?: string;
+  /**
+   * Admits the device to the relays, unless the federation file has a token. A function is called at the start,
+   * before a token expires, when a relay turns one down, and again after it has failed.
+   */
+  token?: string | ((user: UserId) => string | Promise<string>);
   /**
    * Makes a new device part of an existing user. Comes from `linkDevice` on one of that user's devices.
    * With this or `recoveryKey`, `open` rejects if it finds a device that was set up in another way.

@@ -4,7 +4,7 @@ use js_sys::{Function, Uint8Array};
 use tessellate_device::BoardState;
 use wasm_bindgen::prelude::*;
 
-use crate::document::YjsDocument;
+use crate::pages::Pages;
 use crate::{Core, Result, to_js, views};
 
 #[wasm_bindgen]
@@ -18,7 +18,7 @@ impl Core {
     ) -> Result<()> {
         let group = group.parse()?;
         self.device.with_membership(|membership, host| membership.sync(host, group));
-        Ok(self.device.open_board(group, YjsDocument(Some(forward)))?)
+        Ok(self.device.open_board(group, Pages(Some(forward)))?)
     }
 
     #[wasm_bindgen(js_name = closeBoard)]

@@ -2,8 +2,8 @@
 
 mod boards;
 mod changes;
-mod document;
 mod groups;
+mod pages;
 mod store;
 mod views;
 
@@ -17,7 +17,7 @@ use tessellate_trust::{FederationFile, parse_token};
 use tessellate_wire::{Clock, Hash, Rng, Time};
 use wasm_bindgen::prelude::*;
 
-use crate::document::YjsDocument;
+use crate::pages::Pages;
 use crate::store::MirroredStore;
 
 type Result<T> = std::result::Result<T, JsError>;
@@ -28,7 +28,7 @@ const SECRET_DIGEST: &str = "secret digest";
 
 #[wasm_bindgen]
 pub struct Core {
-    device: Device<MirroredStore, YjsDocument>,
+    device: Device<MirroredStore, Pages>,
     /// As the tabs were last told.
     listed: (Vec<GroupInfo>, Vec<ChangeInfo>),
 }
@@ -72,8 +72,7 @@ impl Core {
 
         let store = MirroredStore::load(rows)?;
         if !store.is_empty() {
-            let device = Device::open(config, store, clock())?;
-            return Ok(Core { device, listed: Default::default() });
+            return Ok(Core::of(Device::open(config, store, clock())?));
         }
         let (enrolment, name, note) = match (options.link_code, options.recovery_key) {
             (Some(code), _) => (Enrolment::Link(code.parse()?), SECRET_DIGEST, digest(&code)),
@@ -85,7 +84,16 @@ impl Core {
         };
         let mut device = Device::create(config, store, enrolment, clock())?;
         device.set_note(name, Some(&note));
-        Ok(Core { device, listed: Default::default() })
+        Ok(Core::of(device))
+    }
+
+    /// A tab's answer to `token-wanted`, or the token that it opened with. The device keeps the best of all.
+    #[wasm_bindgen(js_name = offerToken)]
+    pub fn offer_token(&mut self, token: Option<String>, federation: &str) -> Result<()> {
+        let offered = token.as_deref().map(parse_token).transpose();
+        let shipped = FederationFile::parse(federation).ok().and_then(|file| file.token);
+        self.device.offer_token(offered.clone().ok().flatten().or(shipped));
+        Ok(offered.map(drop)?)
     }
 
     /// Whether this link code or recovery key set the device up, and the device is still good.
@@ -152,8 +160,18 @@ impl Core {
     /// Returns a `Turn`, as `client/src/worker/core.ts` describes it.
     #[wasm_bindgen(js_name = endTurn)]
     pub fn end_turn(&mut self) -> Result<JsValue> {
+        let wants_token = self.device.take_token_request();
         self.device.end_turn();
-        to_js(&views::Turn::drain(&mut self.device))
+        to_js(&views::Turn::drain(&mut self.device, wants_token))
+    }
+}
+
+impl Core {
+    fn of(mut device: Device<MirroredStore, Pages>) -> Core {
+        // Every tab offers a token once it is welcomed, so the first request need not be passed on.
+        device.renew_tokens();
+        device.take_token_request();
+        Core { device, listed: Default::default() }
     }
 }
 

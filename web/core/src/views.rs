@@ -6,10 +6,10 @@ use tessellate_device::membership::{self, DeviceInfo, GroupInfo, InviteInfo, Mem
 use tessellate_device::{self as device, EditState};
 use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelayId, RelaySet, UserId};
 
-use crate::document::YjsDocument;
+use crate::pages::Pages;
 use crate::store::MirroredStore;
 
-type Core = device::Device<MirroredStore, YjsDocument>;
+type Core = device::Device<MirroredStore, Pages>;
 
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase")]
@@ -34,6 +34,8 @@ enum Output {
 enum Event {
     Connectivity,
     Devices,
+    #[serde(rename = "token-wanted")]
+    TokenWanted,
     Outcome {
         change: f64,
         refusal: Option<String>,
@@ -139,11 +141,11 @@ pub struct Device {
 }
 
 impl Turn {
-    pub fn drain(core: &mut Core) -> Turn {
+    pub fn drain(core: &mut Core, wants_token: bool) -> Turn {
         let mut turn = Turn {
             writes: core.store_mut().take_writes(),
             outputs: Vec::new(),
-            events: Vec::new(),
+            events: Vec::from_iter(wants_token.then_some(Event::TokenWanted)),
             deadline_ms: core.deadline().map(|deadline| deadline.0 as f64 / 1e3),
         };
         while let Some(output) = core.poll_output() {

@@ -1,5 +1,6 @@
-// Drives the package through the blank page in `tests/page`.
+// Drives the package through the blank page, or the process, in `tests/page`.
 
+import { cpSync, writeFileSync } from 'node:fs';
 import { join } from 'node:path';
 
 import type { Page } from 'playwright-core';
@@ -7,17 +8,24 @@ import type { Options, Role } from 'tessellate-sync';
 import { build } from 'vite';
 
 import { WEB } from '../../scripts/cluster.js';
-import { type Visitor, type World, becomes, openTab } from './world.js';
+import { type Visitor, type World, becomes, openTab, run } from './world.js';
 
 export interface User extends Visitor {
   page: Page;
   id: string;
 }
 
-/** Returns the folder to serve. */
+/** Makes a project that has the package from its tarball, as a user would, and returns its folder. */
 export async function buildHarness(world: World): Promise<string> {
   const root = join(world.folder, 'page');
-  await build({ root: join(WEB, 'tests/page'), logLevel: 'error', build: { outDir: join(root, 'dist') } });
+  cpSync(join(WEB, 'tests/page'), root, { recursive: true });
+  writeFileSync(join(root, 'package.json'), '{ "private": true, "type": "module" }');
+  const { stdout } = await run('npm', ['pack', '-w', 'client', '--silent', '--pack-destination', root], WEB);
+  const packages = [`./${stdout.trim()}`, 'yjs', 'y-protocols'];
+  await run('npm', ['install', '--prefer-offline', '--no-audit', ...packages], root);
+  const input = ['index.html', 'smoke.html'].map((page) => join(root, page));
+  await build({ root, logLevel: 'error', build: { rolldownOptions: { input } } });
+  await build({ root, logLevel: 'error', build: { ssr: 'process.ts', outDir: 'node' } });
   return root;
 }
 

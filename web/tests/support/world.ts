@@ -13,9 +13,13 @@ import { type Browser, type BrowserContext, type Page, chromium } from 'playwrig
 import { Cluster, tessellate } from '../../scripts/cluster.js';
 import { serveSite } from '../../scripts/site.js';
 import { Line } from './line.js';
+import { Profile } from './processes.js';
 
 /** Only there to end a test that hangs. Speed is the benchmarks' business. */
 const PATIENCE_MS = 60_000;
+
+/** Visitors are then Node.js processes in place of browser profiles. */
+export const IN_NODE = process.env.TESSELLATE_TEST_RUNTIME === 'node';
 
 export const run = (program: string, args: string[], cwd?: string) =>
   promisify(execFile)(program, args, { cwd, maxBuffer: 64 << 20 });
@@ -29,6 +33,7 @@ export interface Visitor {
 export class World {
   /** Exceptions that no page caught. */
   readonly pageErrors: Error[] = [];
+  private readonly processes: Profile[] = [];
   private readonly cleanups: (() => unknown)[] = [];
 
   /** `limits` are settings of every node. */
@@ -37,7 +42,14 @@ export class World {
     const relays = join(folder, 'relays');
     const cluster = await (limits ? Cluster.startWith(relays, limits) : Cluster.start(relays, '--temporary'));
     const args = ['--disable-gpu', '--disable-quic'];
-    return new World(folder, cluster, await chromium.launch({ executablePath: findChromium(), args }));
+    return new World(
+      folder,
+      cluster,
+      await chromium.launch({
+        executablePath: findProgram('chromium', 'chromium-browser', 'google-chrome'),
+        args,
+      }),
+    );
   }
 
   private constructor(
@@ -54,7 +66,17 @@ export class World {
       () => line.close(),
       () => site.close(),
     );
-    return { context: await this.profile(), line, url: site.url };
+    return { context: IN_NODE ? this.nodeProfile(root) : await this.profile(), line, url: site.url };
+  }
+
+  nodeProfile(root: string): BrowserContext {
+    const profile = new Profile(root, (error) => this.pageErrors.push(error));
+    this.processes.push(profile);
+    return profile as unknown as BrowserContext;
+  }
+
+  async closeProfiles(): Promise<void> {
+    await Promise.all([...this.browser.contexts(), ...this.processes.splice(0)].map((one) => one.close()));
   }
 
   async profile(): Promise<BrowserContext> {
@@ -83,6 +105,7 @@ export class World {
   }
 
   async stop(): Promise<void> {
+    await this.closeProfiles();
     await this.browser.close();
     for (const cleanup of this.cleanups) await cleanup();
     await this.cluster.stop();
@@ -91,7 +114,7 @@ export class World {
   }
 }
 
-export async function openTab({ context, url }: Visitor, hash = ''): Promise<Page> {
+export async function openTab({ context, url }: Omit<Visitor, 'line'>, hash = ''): Promise<Page> {
   const page = await context.newPage();
   await page.goto(url + hash);
   return page;
@@ -115,12 +138,12 @@ export function becomes<T>(page: Page, ask: () => T | Promise<T>, expected: NoIn
   return eventually(async () => assert.deepEqual(await page.evaluate(ask), expected));
 }
 
-function findChromium(): string {
+/** Takes the path from the variable with the first name in capitals, or else looks on `PATH`. */
+export function findProgram(...names: [string, ...string[]]): string {
   const folders = (process.env.PATH ?? '').split(delimiter);
-  const paths = ['chromium', 'chromium-browser', 'google-chrome'].flatMap((name) =>
-    folders.map((folder) => join(folder, name)),
-  );
-  const path = process.env.CHROMIUM ?? paths.find((path) => existsSync(path));
-  if (!path) throw new Error('put chromium on PATH, or its path in CHROMIUM');
+  const paths = names.flatMap((name) => folders.map((folder) => join(folder, name)));
+  const variable = names[0].toUpperCase();
+  const path = process.env[variable] ?? paths.find((path) => existsSync(path));
+  if (!path) throw new Error(`put ${names[0]} on PATH, or its path in ${variable}`);
   return path;
 }

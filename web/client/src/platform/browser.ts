@@ -2,7 +2,7 @@ import { type FromWorker, names } from '../protocol.js';
 import { answerProbes, watchHost } from '../pulse.js';
 import type { Platform } from './index.js';
 
-export const browser: Platform = {
+export const platform: Platform = {
   locate(name) {
     if (!isSecureContext) throw new Error('the page must be served over HTTPS or from localhost');
     return { store: name, device: name };
@@ -24,7 +24,7 @@ export const browser: Platform = {
   },
 
   startWorker(start, receive) {
-    const worker = new Worker(new URL('../worker/main.js', import.meta.url), { type: 'module' });
+    const worker = new Worker(new URL('../worker/browser.js', import.meta.url), { type: 'module' });
     worker.onmessage = ({ data }: MessageEvent<FromWorker>) => receive(data);
     worker.onerror = ({ message }) =>
       receive({ type: 'ended', failure: { reason: message || 'the worker could not be loaded' } });
@@ -44,6 +44,11 @@ export const browser: Platform = {
     } catch {
       return false;
     }
+  },
+
+  onLeaving(listener) {
+    addEventListener('pagehide', listener);
+    return () => removeEventListener('pagehide', listener);
   },
 };
 

@@ -1,7 +1,9 @@
 // What a tab needs from its surroundings.
 
 import type { FromWorker, Start, ToHost } from '../protocol.js';
-import { browser } from './browser.js';
+
+// `package.json` picks the file, so that a bundle for browsers never sees Node's modules.
+export { platform } from '#platform';
 
 export interface Platform {
   /** Where the device with this name is stored, and what its channels and locks are called. */
@@ -13,14 +15,14 @@ export interface Platform {
   startWorker(start: Start, receive: (message: FromWorker) => void): DeviceWorker;
   /** Asks that the store never be cleared to make room, and returns the answer. */
   persist(): Promise<boolean>;
+  /** Calls `listener` when the page is about to go. Returns the call that stops that. */
+  onLeaving(listener: () => void): () => void;
 }
 
 export interface DeviceWorker {
   postMessage(message: ToHost): void;
   stop(): Promise<void>;
 }
-
-export const platform = browser;
 
 export function whenAborted(signal: AbortSignal): Promise<void> {
   return new Promise((resolve) => {

@@ -36,6 +36,8 @@ export function makeCalls(
   };
   return {
     flush: () => driver.durable(),
+    offerToken: (token: string | undefined, federation: string) =>
+      driver.act((core) => core.offerToken(token, federation)),
     hasUnsaved: () => driver.act((core) => core.hasUnsaved()),
     forgetRecoveryKey: async () => {
       await stored((core) => core.forgetRecoveryKey());

@@ -40,6 +40,7 @@ export type CoreEvent =
   | BoardEvent
   | { type: 'connectivity' }
   | { type: 'devices' }
+  | { type: 'token-wanted' }
   | { type: 'changed'; board: BoardId }
   | { type: 'delayed'; reason: string }
   | { type: 'failed'; reason: string };

@@ -25,7 +25,6 @@ export class Driver {
     private readonly onTurn: (events: CoreEvent[]) => void,
   ) {
     this.turns.port1.onmessage = () => this.takeTurn();
-    addEventListener('online', () => this.act((core) => core.reconnectNow()));
   }
 
   /** Calls the core, and has a turn follow. */

@@ -2,7 +2,18 @@
 
 import { failureOf, messageOf, storageCleared } from '../errors.js';
 import { OTHER_RELEASE, PROTOCOL_VERSION, names } from '../protocol.js';
-import type { FromView, Hello, News, Request, Start, Term, ToEveryone, ToHost, ToTab } from '../protocol.js';
+import type {
+  FromHost,
+  FromView,
+  Hello,
+  News,
+  Request,
+  Start,
+  Term,
+  ToEveryone,
+  ToHost,
+  ToTab,
+} from '../protocol.js';
 import type { BoardId, BoardInfo, ChangeInfo, Connectivity } from '../types.js';
 import { type Calls, makeCalls } from './calls.js';
 import { Core, type CoreEvent, rethrowTrap } from './core.js';
@@ -12,6 +23,16 @@ import { OpenBoard } from './open-board.js';
 
 /** A board without views stays open this long, for its last presence to go out and for a quick return. */
 const LINGER_MS = 2000;
+
+/** What the host needs of the worker that it runs in. */
+export interface Surroundings {
+  /** The line to the worker's own tab. */
+  postMessage(message: FromHost): void;
+  onMessage(listener: (message: ToHost) => void): void;
+  onLockFree(name: string, listener: () => void): void;
+  /** The network has come back. */
+  onOnline?(listener: () => void): void;
+}
 
 interface Guest {
   tell(message: ToTab): void;
@@ -24,13 +45,25 @@ export class Host {
   private readonly tabs = new Map<string, Guest>();
   private readonly boards = new Map<BoardId, OpenBoard>();
 
-  static async start(start: Start & { job: 'host' }, database: Database): Promise<void> {
+  static async start(
+    start: Start & { job: 'host' },
+    database: Database,
+    worker: Surroundings,
+  ): Promise<void> {
     const [rows, late] = await Promise.all([database.readRows(), database.readLateEdits()]);
     if (start.expected && rows.length === 0) throw storageCleared();
-    const host = new Host(start, database.term, new Core(start.options, rows), new Disk(database, late));
+    const host = new Host(
+      start,
+      worker,
+      database.term,
+      new Core(start.options, rows),
+      new Disk(database, late),
+    );
     await host.driver.durable();
-    const receive = ({ data }: MessageEvent<ToHost>) => host.receive(data);
-    self.onmessage = new BroadcastChannel(names.host(start.device)).onmessage = receive;
+    worker.onOnline?.(() => host.driver.act((core) => core.reconnectNow()));
+    worker.onMessage((message) => host.receive(message));
+    new BroadcastChannel(names.host(start.device)).onmessage = ({ data }: MessageEvent<ToHost>) =>
+      host.receive(data);
     new BroadcastChannel(names.everyone(start.device)).postMessage({
       type: 'host-started',
     } satisfies ToEveryone);
@@ -38,6 +71,7 @@ export class Host {
 
   private constructor(
     private readonly start: Start,
+    private readonly worker: Surroundings,
     private readonly term: Term,
     private readonly core: Core,
     disk: Disk,
@@ -85,17 +119,19 @@ export class Host {
 
   private addTab(id: string): Guest {
     const name = names.tab(this.start.device, id);
-    const channel = id === this.start.tab ? self : new BroadcastChannel(name);
+    const channel = id === this.start.tab ? undefined : new BroadcastChannel(name);
     const tab: Guest = {
-      tell: (message) => channel.postMessage({ ...message, host: this.term }),
+      tell: (message) => (channel ?? this.worker).postMessage({ ...message, host: this.term }),
       views: new Map(),
     };
     this.tabs.set(id, tab);
     // The lock comes free when the tab has gone. Its last messages may still be on their way.
-    void navigator.locks.request(name, () => {
+    this.worker.onLockFree(name, () => {
       setTimeout(() => {
         for (const view of tab.views.keys()) this.closeView(tab, view);
         this.tabs.delete(id);
+        tab.tell = () => undefined;
+        channel?.close();
       }, LINGER_MS);
     });
     return tab;
@@ -161,7 +197,12 @@ export class Host {
       if (event.type === 'failed') throw new Error(event.reason);
       if (event.type === 'connectivity') {
         this.tellAll({ type: 'connectivity', connectivity: this.core.connectivity() as Connectivity });
-      } else if (event.type === 'delayed' || event.type === 'changed' || event.type === 'devices') {
+      } else if (
+        event.type === 'delayed' ||
+        event.type === 'changed' ||
+        event.type === 'devices' ||
+        event.type === 'token-wanted'
+      ) {
         this.tellAll(event);
       } else if ('board' in event) {
         this.boards.get(event.board)?.handleEvent(event);

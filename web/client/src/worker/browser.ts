@@ -1,11 +1,11 @@
-// The worker of the tab that holds the host's lock.
+// The worker of the tab that holds the host's lock, in a browser.
 
 import { failureOf } from '../errors.js';
-import type { FromWorker, Start } from '../protocol.js';
+import type { FromWorker, Start, ToHost } from '../protocol.js';
 import { answerProbes } from '../pulse.js';
 import { loadCore } from './core.js';
 import { Superseded } from './disk.js';
-import { Host } from './host.js';
+import { Host, type Surroundings } from './host.js';
 import { IndexedDb } from './indexed-db.js';
 
 /** The tab replaces this worker, and the device resumes from its disk. */
@@ -25,12 +25,19 @@ addEventListener('unhandledrejection', (event) => {
   end(event.reason);
 });
 
+const surroundings: Surroundings = {
+  postMessage: (message) => postMessage(message),
+  onMessage: (listener) => (onmessage = ({ data }: MessageEvent<ToHost>) => listener(data)),
+  onLockFree: (name, listener) => void navigator.locks.request(name, listener),
+  onOnline: (listener) => addEventListener('online', listener),
+};
+
 onmessage = async ({ data: start }: MessageEvent<Start>) => {
   answerProbes(start.device);
   // If the database is taken away, the next worker finds out what has become of it.
   const claim = IndexedDb.claim(start, () => end());
   const [database] = await Promise.all([claim, start.job === 'host' && loadCore()]);
-  if (start.job === 'host') return Host.start(start, database);
+  if (start.job === 'host') return Host.start(start, database, surroundings);
   await database.erase();
   end();
 };

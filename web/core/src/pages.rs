@@ -5,13 +5,13 @@ use tessellate_device::{BadUpdate, Document};
 use wasm_bindgen::prelude::*;
 
 /// `None` for a board that no page has open.
-pub struct YjsDocument(pub Option<Function>);
+pub struct Pages(pub Option<Function>);
 
-impl Document for YjsDocument {
+impl Document for Pages {
     const SPLITS_PAIRS: bool = true;
 
-    fn empty(_: u32) -> YjsDocument {
-        YjsDocument(None)
+    fn empty(_: u32) -> Pages {
+        Pages(None)
     }
 
     fn apply(&mut self, update: &[u8]) -> Result<(), BadUpdate> {

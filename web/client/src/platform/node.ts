@@ -1,0 +1,76 @@
+// In Node.js the clients of one thread that open one folder are its tabs. The store's own lock keeps out all others.
+
+import { mkdirSync, realpathSync } from 'node:fs';
+import { dirname, join } from 'node:path';
+import { fileURLToPath } from 'node:url';
+import threads from 'node:worker_threads';
+
+import { failureOf } from '../errors.js';
+import { type FromWorker, names } from '../protocol.js';
+import type { Platform } from './index.js';
+
+/** Broadcasts reach every thread, and every copy of this package, but these locks do not. */
+const scope = crypto.randomUUID();
+/** For each lock, its holder and then those who wait. */
+const queues = new Map<string, Set<() => void>>();
+
+export const platform: Platform = {
+  locate(name) {
+    mkdirSync(name, { recursive: true, mode: 0o700 });
+    const store = realpathSync.native(name);
+    return { store, device: `${scope}/${store}` };
+  },
+
+  lock,
+
+  lockAsHost: (device, tenure) => lock(names.host(device), tenure.signal),
+
+  startWorker(start, receive) {
+    // Spelled so that a bundler for servers does not take the worker and its native module for its own.
+    const file = join(dirname(fileURLToPath(import.meta.url)), '..', 'worker', 'node.js');
+    const worker = Reflect.construct(threads.Worker, [file, { workerData: start, execArgv: [] }]);
+    let listener: typeof receive | undefined = receive;
+    worker.on('message', (message: FromWorker) => listener?.(message));
+    worker.on('error', (error) => listener?.({ type: 'ended', failure: failureOf(error) }));
+    const exited = new Promise<void>((resolve) => worker.once('exit', () => resolve()));
+    return {
+      postMessage: (message) => worker.postMessage(message),
+      stop() {
+        listener = undefined;
+        worker.postMessage('stop');
+        return exited;
+      },
+    };
+  },
+
+  persist: () => Promise.resolve(true),
+
+  onLeaving: () => () => undefined,
+};
+
+function lock(name: string, signal: AbortSignal): Promise<() => void> {
+  return new Promise((resolve, reject) => {
+    signal.throwIfAborted();
+    const queue = queues.get(name) ?? new Set();
+    const giveUp = () => {
+      queue.delete(grant);
+      reject(signal.reason as Error);
+    };
+    const grant = () => {
+      signal.removeEventListener('abort', giveUp);
+      resolve(release);
+    };
+    const release = () => {
+      queue.delete(grant);
+      const [next] = queue;
+      if (next) return next();
+      queues.delete(name);
+      const channel = new BroadcastChannel(names.freed(name));
+      channel.postMessage(null);
+      channel.close();
+    };
+    signal.addEventListener('abort', giveUp);
+    queues.set(name, queue.add(grant));
+    if (queue.size === 1) grant();
+  });
+}

@@ -1,0 +1,71 @@
+// The thread that runs the device in Node.js.
+
+import { readFile } from 'node:fs/promises';
+import { type MessagePort, parentPort, workerData } from 'node:worker_threads';
+
+import { WebSocket } from 'ws';
+
+import { failureOf } from '../errors.js';
+import { type FromWorker, type Start, type ToHost, names } from '../protocol.js';
+import { loadCore } from './core.js';
+import { Host, type Surroundings } from './host.js';
+import { LevelDb } from './level-db.js';
+
+/** Node.js 20 has no WebSocket of its own. Later releases use this too, so that there is one kind to test. */
+class Socket extends WebSocket {
+  constructor(url: string) {
+    super(url, { perMessageDeflate: false });
+    // `close` follows, as in a browser. Without a listener the error would be thrown.
+    this.on('error', () => undefined);
+  }
+}
+Object.assign(globalThis, { WebSocket: Socket });
+
+const [port, start] = [parentPort as MessagePort, workerData as Start];
+const claim = LevelDb.claim(start.store);
+
+const surroundings: Surroundings = {
+  postMessage: (message) => port.postMessage(message),
+  onMessage: (listener) =>
+    port.on('message', (message: ToHost | 'stop') => message === 'stop' || listener(message)),
+  onLockFree(name, listener) {
+    const channel = new BroadcastChannel(names.freed(name));
+    channel.onmessage = () => {
+      channel.close();
+      listener();
+    };
+  },
+};
+
+let isStopping = false;
+
+/** Ends the thread, once no write is under way and the folder is free. */
+async function stop(): Promise<void> {
+  if (isStopping) return;
+  isStopping = true;
+  await claim.then((database) => database.close()).catch(() => undefined);
+  process.exit();
+}
+
+/** The tab replaces this worker, and the device resumes from its disk. */
+function end(error?: unknown): void {
+  const failure = error === undefined ? undefined : failureOf(error);
+  if (!isStopping) port.postMessage({ type: 'ended', failure } satisfies FromWorker);
+  // After a failure the core's memory cannot be trusted, so nothing more may be written.
+  void stop();
+}
+
+async function load(): Promise<void> {
+  await loadCore({ module_or_path: await readFile(new URL('../../wasm/core_bg.wasm', import.meta.url)) });
+}
+
+async function run(): Promise<void> {
+  const [database] = await Promise.all([claim, start.job === 'host' && load()]);
+  if (start.job === 'host') return Host.start(start, database, surroundings);
+  await database.erase();
+  end();
+}
+
+process.on('uncaughtException', end).on('unhandledRejection', end);
+port.on('message', (message) => message === 'stop' && void stop());
+run().catch(end);
