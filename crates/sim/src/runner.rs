@@ -64,7 +64,6 @@ impl Command {
                 seeds.par_iter().filter_map(play).collect()
             }
         };
-        violations.iter().for_each(|Violation { seed, what }| println!("seed {seed}: {what}"));
         let [relays, resumed, removed] = &SKIPPING;
         println!(
             "trimmed epochs were missed by a relay in {relays:?} seeds, a member in {resumed:?}, a removed device in {removed:?}"
@@ -86,12 +85,14 @@ impl Command {
         }
         if let Some(least) = self.slower_than.map(Duration::from_secs) {
             match &outcome {
-                Ok(Outcome { slowest_rest, .. }) if *slowest_rest <= least => {}
-                Ok(Outcome { slowest_rest, .. }) => println!("slow {seed}: at rest after {slowest_rest:.1?}"),
-                Err(_) => println!("slow {seed}: failed"),
+                Ok(Outcome { slowest_rest, .. }) if *slowest_rest > least => {
+                    println!("slow {seed}: at rest after {slowest_rest:.1?}")
+                }
+                _ => {}
             }
         }
-        outcome.err()
+        // At once, since a sweep may be cut short.
+        outcome.err().inspect(|Violation { seed, what }| println!("seed {seed}: {what}"))
     }
 }
 

@@ -98,6 +98,12 @@ impl Removals {
         Some(newest.get(&group).copied().unwrap_or(0))
     }
 
+    /// Whether a member has seen the device's seat in this epoch or a later one. The device itself may
+    /// never have entered that epoch.
+    pub fn has_had_seat_since(&self, id: DeviceId, group: GroupId, epoch: u64) -> bool {
+        self.seats.iter().any(|((of, number), seats)| *of == group && *number >= epoch && seats.contains(&id))
+    }
+
     /// A member reads the whole board, so a seat in any later epoch excuses it.
     pub fn check(&self, device: Dev, id: DeviceId, group: GroupId, newest: u64) {
         let Some(&(epoch, digest)) = self.handed.get(&(device, group)) else { return };

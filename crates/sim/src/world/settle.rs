@@ -179,6 +179,7 @@ impl World {
     }
 
     /// Honest relays hand a removed device nothing that was made after they all knew, whatever key sealed it.
+    /// One that is added again may read the whole board.
     fn check_cut_off(&self, removed: Dev, group: GroupId, removal: u64) {
         let Some(document) = self.device(removed).document(group).filter(|_| self.checks.liars.is_empty())
         else {
@@ -188,7 +189,10 @@ impl World {
         for made in
             self.checks.edits.made.iter().filter(|made| made.group == group && made.enforced_epoch >= removal)
         {
-            let is_leaked = made.id.author != self.device_id(removed) && text.contains(&made.mark);
+            let id = self.device_id(removed);
+            let is_leaked = made.id.author != id
+                && text.contains(&made.mark)
+                && !self.checks.removals.has_had_seat_since(id, group, made.enforced_epoch);
             assert!(!is_leaked, "{removed:?} was removed in epoch {removal}, and was handed {made:?}");
         }
     }
