@@ -24,6 +24,7 @@ pub(super) struct Renewal {
     /// When to ask next. While `is_asking`, that is when to give up on the answer.
     pub ask_at: Option<Time>,
     is_asking: bool,
+    /// When a relay's refusal may lead to a request. Backing off never puts off a renewal.
     not_before: Time,
     /// Answers since the device was last online with a good token.
     retries: u32,
@@ -34,8 +35,8 @@ pub(super) struct Renewal {
 impl Renewal {
     /// A relay has turned the token down.
     pub fn handle_refusal(&mut self) {
-        if !self.is_asking && self.ask_at.is_some() {
-            self.ask_at = Some(self.not_before);
+        if !self.is_asking {
+            self.ask_at = self.ask_at.min(Some(self.not_before));
         }
     }
 }
@@ -72,8 +73,11 @@ impl<S: Store, D: Document> Device<S, D> {
         let left_s = expiry.saturating_sub(context.calendar.best_guess()).min(LONGEST_LIFE_S);
         let (now, retries) = (context.now(), if is_offline || left_s == 0 { renewal.retries } else { 0 });
         let not_before = now + jittered(doubled(FIRST_RETRY, retries), &mut context.rng);
+        // Dates are whole seconds, so the last one may have all but passed.
+        let renew_at =
+            left_s.checked_sub(1).map(|left_s| now + FIRST_RETRY.max(Duration::from_secs(left_s) * 2 / 3));
         *renewal = Renewal {
-            ask_at: Some(not_before.max(now + Duration::from_secs(left_s) / 4 * 3)),
+            ask_at: renew_at.or(Some(not_before)),
             not_before,
             retries: retries.saturating_add(1),
             ..Renewal::default()

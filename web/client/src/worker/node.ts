@@ -67,5 +67,7 @@ async function run(): Promise<void> {
 }
 
 process.on('uncaughtException', end).on('unhandledRejection', end);
+// A failed write is awaited again while the thread stops, which Node.js would warn of.
+process.on('rejectionHandled', () => undefined);
 port.on('message', (message) => message === 'stop' && void stop());
 run().catch(end);
