@@ -16,6 +16,7 @@ use tessellate_wire::{
 
 use crate::Store;
 use crate::context::{Context, Core, Errand};
+use crate::link::Trouble;
 use crate::membership::{Authority, Host};
 use crate::reading::cursor::Cursor;
 use crate::reading::feed::Feed;
@@ -161,7 +162,7 @@ impl Download {
         self.failures =
             if self.held.len() > held_before { 0 } else { self.failures + u32::from(!has_helped) };
         if !has_helped && std::mem::take(&mut self.has_seen_forgery) {
-            core.context.leave_relay();
+            core.context.report(Trouble::Wrong);
         }
         self.is_denied = false;
         if self.failures == 0 {

@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use rand::RngExt;
 use tessellate_wire::device::ToRelay;
-use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::time::{CLOCKS_AGREE_S, Dated, EPOCH_DATE_TOLERANCE_S, median_date};
 use tessellate_wire::{Clock, Federation, RelayId, RelaySigned, Rng, Time};
 
-use crate::link::Link;
+use crate::link::{Link, Trouble};
 
 /// As far as one relay can move the date. Well within what the others accept in an epoch.
 const TOLERANCE_S: u64 = EPOCH_DATE_TOLERANCE_S / 4;
@@ -106,9 +105,9 @@ impl Calendar {
             let retry_at = now + FIRST_RETRY * (1 << poll.attempts.min(MOST_DOUBLINGS));
             let attempts = poll.attempts + 1;
             *poll = Poll { nonce: rng.random(), dates: BTreeMap::new(), attempts, retry_at };
-            link.send_message(&ToRelay::AskDates { nonce: poll.nonce }, now);
-            if attempts.is_multiple_of(POLLS_PER_RELAY) && link.reachable().len() >= MAJORITY {
-                link.change_relay_in_time(now);
+            link.send_message(&ToRelay::AskDates { nonce: poll.nonce });
+            if attempts.is_multiple_of(POLLS_PER_RELAY) {
+                link.report(Trouble::Stuck, now);
             }
         }
         Some(poll.retry_at)

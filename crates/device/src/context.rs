@@ -16,7 +16,7 @@ use tessellate_wire::{
 use crate::agenda::{Agenda, doubled, jittered};
 use crate::blob::Absence;
 use crate::calendar::Calendar;
-use crate::link::Link;
+use crate::link::{Link, Trouble};
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
 use crate::rows::{Rows, Table, Ticket};
 use crate::{Config, Event, Store};
@@ -104,13 +104,13 @@ impl<S: Store> Context<S> {
         }
     }
 
-    /// A timeout, stretched while the system is under strain.
+    /// A timeout, stretched while answers are slow.
     pub(crate) fn patience(&self, usual: Duration) -> Duration {
         self.link.patience(usual, self.clock.now)
     }
 
-    pub(crate) fn leave_relay(&mut self) {
-        self.link.leave_relay(self.clock.now);
+    pub(crate) fn report(&mut self, trouble: Trouble) {
+        self.link.report(trouble, self.clock.now);
     }
 
     pub(crate) fn new_stream(&mut self) -> StreamId {
@@ -167,12 +167,12 @@ impl<S: Store> Host for Context<S> {
         self.link.reachable()
     }
 
-    fn change_relay(&mut self) {
-        self.link.change_relay_in_time(self.clock.now);
+    fn report_stuck(&mut self) {
+        self.report(Trouble::Stuck);
     }
 
-    fn is_relay_on_probation(&self) -> bool {
-        self.link.is_on_probation(self.clock.now)
+    fn relay_has_strikes(&self) -> bool {
+        self.link.has_strikes(self.clock.now)
     }
 
     fn send(&mut self, request: Request) {

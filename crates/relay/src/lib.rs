@@ -7,7 +7,6 @@
 mod beats;
 mod blocked;
 mod breather;
-mod budget;
 mod calendar;
 mod config;
 mod context;

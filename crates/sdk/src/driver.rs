@@ -144,7 +144,7 @@ impl Driver {
         state.device.set_clock(clock());
         for input in self.inputs.drain(..) {
             match input {
-                Input::Step(connection) => state.device.handle_handshake_step(connection),
+                Input::Step(connection) => state.device.handle_progress(connection),
                 Input::Frame(connection, frame) => state.device.handle_frame(connection, &frame),
                 Input::Closed(connection) => state.device.handle_closed(connection),
                 Input::Synced => state.device.handle_synced(),

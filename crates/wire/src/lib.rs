@@ -2,7 +2,9 @@
 //!
 //! Everything here is plain data with one encoding, [postcard]. Nothing does I/O or reads a clock.
 
+pub mod budget;
 pub mod charter;
+pub mod chooser;
 pub mod codec;
 pub mod crypto;
 pub mod device;

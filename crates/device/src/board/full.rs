@@ -11,6 +11,7 @@ use super::presence::Presence;
 use super::snapshot::{BYTES_PER_RECORD, Offers, Snapshot, Stance, parse_notice, post_notice};
 use crate::agenda::doubled;
 use crate::context::{Core, Standing};
+use crate::link::Trouble;
 use crate::outbox::Outbox;
 use crate::reading::cursor::Cursor;
 use crate::reading::feed::Feed;
@@ -143,7 +144,7 @@ impl<D: Document> Full<D> {
         let early_bytes = self.content.replica.early_bytes(core);
         if early_bytes > MAX_EARLY_BYTES {
             self.content.is_tainted = true;
-            core.context.leave_relay();
+            core.context.report(Trouble::Wrong);
         }
         is_loading || (early_bytes > MAX_EARLY_BYTES / 16 && !core.membership.is_current(group))
     }

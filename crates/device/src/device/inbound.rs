@@ -12,7 +12,7 @@ use tessellate_wire::{NodeId, Refusal, Topic};
 use super::Device;
 use crate::board::Board;
 use crate::context::Standing;
-use crate::link::dismissal;
+use crate::link::{Trouble, dismissal};
 use crate::reading::cursor::Cursor;
 use crate::reading::mailbox::Mailbox;
 use crate::rows::Table;
@@ -20,7 +20,7 @@ use crate::{ConnectionId, Document, Event, Store};
 
 impl<S: Store, D: Document> Device<S, D> {
     pub fn handle_frame(&mut self, connection: ConnectionId, frame: &[u8]) {
-        self.core.context.link.handle_heard(connection, self.core.context.clock.now);
+        self.core.context.link.handle_progress(connection, self.core.context.clock.now);
         for message in messages::<ToDevice>(frame) {
             let context = &mut self.core.context;
             let Some(node) = context.link.node_of(connection).filter(|_| !self.has_failed) else { return };
@@ -33,48 +33,39 @@ impl<S: Store, D: Document> Device<S, D> {
                 return context.emit(Event::Dismissed { node, refusal });
             }
             let reached = context.link.reachable().len();
-            let begins_session = match message {
+            match message {
                 ToDevice::Challenge { challenge, .. } => self.handle_challenge(connection, node, challenge),
                 ToDevice::Pong(pong) => {
                     let (link, now) = (&mut context.link, context.clock.now);
                     context.calendar.hear(pong.unix_s, now);
                     let was_short = link.is_short_of_signers(SAVED_RELAYS, now);
-                    let has_moved = link.handle_pong(connection, pong, now);
+                    if link.handle_pong(connection, pong, now) {
+                        context.rows.put(Table::Distances.key(), &link.latencies());
+                    }
                     if was_short && !link.is_short_of_signers(SAVED_RELAYS, now) {
                         self.outbox.touch_waiting(context);
                     }
-                    has_moved
                 }
-                ToDevice::Reachable(reachable) => {
-                    context.link.handle_reachable(connection, reachable, context.clock.now)
-                }
+                ToDevice::Reachable(reachable) => context.link.handle_reachable(connection, reachable),
                 // It proves itself, and a relay sends it once, often before the connection is the session.
-                ToDevice::Charter(charter) => {
-                    context.follow_charter(&charter);
-                    false
-                }
-                _ if !context.link.is_session(connection) => false,
+                ToDevice::Charter(charter) => context.follow_charter(&charter),
+                _ if !context.link.is_session(connection) => {}
                 ToDevice::Restart => {
                     context.link.handle_restart(context.clock.now);
-                    true
+                    self.begin_session();
                 }
-                message => {
-                    self.handle_message(message);
-                    false
-                }
-            };
-            if begins_session {
-                self.begin_session();
-            } else if reached < MAJORITY.min(self.core.context.link.reachable().len()) {
+                message => self.handle_message(message),
+            }
+            if reached < MAJORITY.min(self.core.context.link.reachable().len()) {
                 self.outbox.retry_overdue(&mut self.core.context);
             }
         }
     }
 
-    /// The node has answered a step of an attempt's handshakes. A driver that cannot tell may leave this out.
-    pub fn handle_handshake_step(&mut self, connection: ConnectionId) {
+    /// The node has answered a step of the handshakes, or part of a frame has come. A driver that cannot tell may leave this out.
+    pub fn handle_progress(&mut self, connection: ConnectionId) {
         let context = &mut self.core.context;
-        context.link.handle_handshake_step(connection, context.clock.now);
+        context.link.handle_progress(connection, context.clock.now);
     }
 
     /// The connection or attempt failed or ended.
@@ -83,7 +74,7 @@ impl<S: Store, D: Document> Device<S, D> {
         context.link.handle_closed(connection, context.clock.now, &mut context.rng);
     }
 
-    fn handle_challenge(&mut self, connection: ConnectionId, node: NodeId, challenge: u128) -> bool {
+    fn handle_challenge(&mut self, connection: ConnectionId, node: NodeId, challenge: u128) {
         let (context, identity) = (&mut self.core.context, self.core.membership.identity());
         let hello = || {
             ToRelay::Hello(Box::new(Hello {
@@ -94,13 +85,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 edition: context.config.federation.edition(),
             }))
         };
-        let begins_session = context.link.handle_challenge(connection, hello, context.clock.now);
-        context.rows.put(Table::Distances.key(), &context.link.distances);
-        begins_session
+        context.link.handle_challenge(connection, hello, context.clock.now);
     }
 
     /// Nothing that was asked of the last session will be answered.
-    fn begin_session(&mut self) {
+    pub(super) fn begin_session(&mut self) {
         let context = &mut self.core.context;
         context.held.clear();
         self.closed_boards.restart();
@@ -123,7 +112,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             ToDevice::Run { topic, run } => self.handle_run(topic, run),
             // An honest relay that has more sends some of it.
-            ToDevice::Page { runs, more: true, .. } if runs.is_empty() => core.context.leave_relay(),
+            ToDevice::Page { runs, more: true, .. } if runs.is_empty() => core.context.report(Trouble::Wrong),
             ToDevice::Page { topic, runs, .. } => self.handle_page(topic, &runs),
             ToDevice::Crowded => core.context.link.handle_crowded(core.context.clock.now),
             ToDevice::Date(dated) => {
@@ -291,9 +280,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.subscriptions.handle_refused(&mut core.context, topic, &refusal, is_expected);
             }
             // Sent unasked: the relay is leaving out other relays' records.
-            (Operation::Fetch, _) if refusal == Refusal::DiskFull => {
-                core.context.link.handle_disk_full(core.context.clock.now)
-            }
+            (Operation::Fetch, _) if refusal == Refusal::DiskFull => core.context.report(Trouble::Full),
             (Operation::Fetch, Some(board)) => board.handle_fetch_refused(&mut core.context, &refusal),
             (Operation::Fetch, None) => {
                 if let Some(download) = self.downloads.get_mut(&topic) {

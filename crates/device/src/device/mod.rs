@@ -131,13 +131,12 @@ impl<S: Store, D: Document> Device<S, D> {
 
     /// Moves to this relay as soon as it answers, and tries it first from now on.
     pub fn prefer_relay(&mut self, relay: Option<RelayId>) {
-        self.core.context.link.prefer(relay);
+        self.core.context.link.prefer(relay, self.core.context.clock.now);
     }
 
-    /// The network has changed: dials now instead of backing off.
+    /// The network has changed: checks the session, dials now instead of backing off, and measures relays anew.
     pub fn reconnect_now(&mut self) {
-        self.core.context.link.hurry();
-        self.core.context.link.probe();
+        self.core.context.link.handle_new_network(self.core.context.clock.now);
     }
 
     fn start(config: Config, store: S, clock: Clock) -> Result<(Context<S>, Option<u32>), Error> {
@@ -147,7 +146,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let mut rng = Rng::from_seed(config.seed);
         let context = Context {
             calendar: Calendar::new(clock),
-            link: Link::new(config.preferred_relay),
+            link: Link::default(),
             stream: StreamId(random_bytes(&mut rng)),
             agenda: Default::default(),
             events: Default::default(),
@@ -166,7 +165,8 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn assemble(mut context: Context<S>, membership: Membership) -> Result<Self, Error> {
         let id = membership.identity().device();
-        context.link.distances = context.rows.get(&Table::Distances.key()).unwrap_or_default();
+        context.link.recall(context.rows.get(&Table::Distances.key()).unwrap_or_default());
+        context.link.prefer(context.config.preferred_relay, context.clock.now);
         context.link.spread_by(id);
         if let Some(learned) = context.rows.get(&Table::Charter.key()) {
             context.follow_charter(&learned);

@@ -14,7 +14,6 @@ use crate::reading::mailbox::Mailbox;
 use crate::{Document, Event, Output, Store};
 
 const USUAL_LATENESS: Duration = Duration::from_millis(20);
-const STRAINED_LATENESS: Duration = Duration::from_millis(250);
 
 impl<S: Store, D: Document> Device<S, D> {
     /// Time by which a turn is late does not count towards any timeout: the device was not listening.
@@ -26,9 +25,6 @@ impl<S: Store, D: Document> Device<S, D> {
         context.clock = Clock { now, ..clock };
         if context.calendar.set_own_clock(clock) {
             context.link.probe();
-        }
-        if late > STRAINED_LATENESS {
-            context.link.strain.raise(now);
         }
     }
 
@@ -45,14 +41,14 @@ impl<S: Store, D: Document> Device<S, D> {
             return;
         }
         let now = self.core.context.now();
-        while self.work(now) {}
+        while self.change_session(now) | self.work(now) {}
         let check_at = self.closed_boards.advance(&mut self.core, &self.subscriptions);
 
         let context = &mut self.core.context;
         let poll_at = context.calendar.advance(&mut context.link, &mut context.rng, now);
         let may_dial = !self.renewal.awaits_first;
         if may_dial {
-            context.link.advance(&context.config.federation, now, &mut context.rng);
+            context.link.dial(&context.config.federation, now, &mut context.rng);
         }
         context.link.flush(now);
         if context.rows.flush() {
@@ -102,6 +98,16 @@ impl<S: Store, D: Document> Device<S, D> {
             context.agenda.touch(topic);
             Download::resume(context, topic)
         })
+    }
+
+    /// Returns whether a new session has begun.
+    fn change_session(&mut self, now: Time) -> bool {
+        let context = &mut self.core.context;
+        let has_moved = context.link.advance(&context.config.federation, now, &mut context.rng);
+        if has_moved {
+            self.begin_session();
+        }
+        has_moved
     }
 
     /// One pass over everything that needs attention. Returns whether there was anything.

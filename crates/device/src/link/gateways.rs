@@ -3,17 +3,12 @@
 //! A device that works on one small board goes to the gateway that the board's shard maps to. Its records
 //! then cross between no two nodes of a relay, or, where gateways own nothing, once for the whole team.
 
-use std::time::Duration;
-
 use tessellate_wire::ids::{RELAYS, SHARDS};
 use tessellate_wire::{DeviceId, Federation, NodeId, RelayId, Rng, Shard, Time};
 
 use super::Link;
-use super::round::Goal;
+use super::timers::CALM_AFTER;
 use crate::agenda::jittered;
-
-/// A board that is only glanced at is not worth a handshake.
-const MOVE_AFTER: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(super) struct Gateways {
@@ -24,8 +19,10 @@ pub(super) struct Gateways {
     pub failures: [usize; RELAYS],
     /// The focus's gateway at the relay in use, if the session is at another.
     pub better: Option<NodeId>,
-    /// Tries of that gateway that came to nothing.
-    pub misses: u32,
+    /// A board that is only glanced at is not worth a handshake.
+    worth_it_at: Time,
+    /// That gateway has failed or was busy, and is left alone until the next review.
+    has_missed: bool,
 }
 
 impl Gateways {
@@ -36,6 +33,29 @@ impl Gateways {
     pub fn review(&mut self, federation: &Federation, in_use: Option<NodeId>) {
         let best = self.focus.and(in_use).and_then(|node| self.choose(federation, node.relay, 0));
         self.better = best.filter(|best| Some(*best) != in_use);
+    }
+
+    /// When to dial the better gateway.
+    pub fn move_at(&self) -> Option<Time> {
+        self.better.filter(|_| !self.has_missed).map(|_| self.worth_it_at)
+    }
+
+    pub fn note_failure(&mut self, node: NodeId) {
+        self.failures[node.relay.index()] += 1;
+        self.note_miss(node);
+    }
+
+    pub fn note_miss(&mut self, node: NodeId) {
+        self.has_missed |= Some(node) == self.better;
+    }
+
+    pub fn try_again(&mut self) {
+        self.has_missed = false;
+    }
+
+    /// The best gateway may be the one that has just failed.
+    pub fn handle_session(&mut self, relay: RelayId) {
+        (self.better, self.has_missed) = (None, self.failures[relay.index()] > 0);
     }
 
     fn choose(&self, federation: &Federation, relay: RelayId, skipped: usize) -> Option<NodeId> {
@@ -64,8 +84,7 @@ impl Link {
     /// Names the shard that nearly all of the device's traffic is for.
     pub fn focus_on(&mut self, shard: Option<Shard>, now: Time, rng: &mut Rng) {
         if std::mem::replace(&mut self.gateways.focus, shard) != shard {
-            self.gateways.misses = 0;
-            self.next_round[Goal::Gateway as usize] = now + jittered(MOVE_AFTER, rng);
+            (self.gateways.worth_it_at, self.gateways.has_missed) = (now + jittered(CALM_AFTER, rng), false);
         }
     }
 }

@@ -1,339 +1,431 @@
-//! The device's one connection: finding a relay, noticing that it has gone, and moving to a better one.
+//! The device's way to the relays: finding one, noticing that it has failed, and moving to a better one.
 //!
-//! A move is make-before-break. The session in use stays until another relay has answered, so suspecting
-//! a relay early costs a handshake and nothing else. Silence alone may be load, so a device under strain waits
-//! longer, unless the relay that it dials cannot hear the silent one either.
+//! The rest of the device only reports what happened. The [chooser](tessellate_wire::chooser) says whether another
+//! relay would be a clear gain, and the session in use stays until that one has answered.
 
+mod choosing;
+mod connection;
 mod gateways;
-mod moves;
-mod round;
+mod relays;
 mod session;
-mod strain;
+mod timers;
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
-use tessellate_wire::device::{Request, ToDevice, ToRelay};
-use tessellate_wire::ids::RELAYS;
-use tessellate_wire::{Federation, NodeId, Refusal, RelayId, RelaySet, Rng, Time};
+use tessellate_wire::budget::Budget;
+use tessellate_wire::chooser::Condition;
+use tessellate_wire::device::{Pong, Request, ToDevice, ToRelay};
+use tessellate_wire::{NodeId, Refusal, RelayId, RelaySet, Rng, Time};
 
+use self::connection::{Connection, Stage};
 use self::gateways::Gateways;
-use self::round::{Attempt, Goal, KEPT_WAITING, Round};
-use self::session::{EDITING_FOR, Session};
-use self::strain::Strain;
-use crate::agenda::{doubled, jittered};
+use self::relays::{Latencies, Relays};
+use self::session::Session;
+pub use self::session::Trouble;
+use self::timers::{
+    CALM_AFTER, GIVE_UP_AFTER, IN_USE_FOR, PING_AFTER, PING_IN_USE, SETTLE_IN, SLACK, STEP_WITHIN, Slowest,
+    TOKEN_EVERY, WORD_HOLDS_FOR,
+};
 use crate::{ConnectionId, Connectivity, Output};
 
-const FIRST_RETRY: Duration = Duration::from_millis(200);
-/// Multiplies the wait before suspecting a relay while settling in, or in its queue.
-const SETTLING_PATIENCE: u32 = 4;
-/// After a false alarm, times the strain. It bounds the handshakes that an overloaded federation draws.
-const DOUBT_AGAIN_AFTER: Duration = Duration::from_secs(5);
-/// A device that is being served moves only to a node that admits it at most this much more slowly.
-const QUICK_ANSWER: Duration = Duration::from_millis(700);
-/// A relay may lie about its queue, so that excuses it only for this long.
-const LONGEST_QUEUE: Duration = Duration::from_secs(15);
-const SEEK_MAJORITY_EVERY: Duration = Duration::from_secs(5);
-const SEEK_HOME_EVERY: Duration = Duration::from_secs(20);
+/// The bucket's size. Resends may use only half, and optional dials a quarter, so that some is left for a failover.
+const TOKENS: u32 = 12;
 
-/// How long each relay's last handshake took.
-pub(crate) type Distances = [Option<Duration>; RELAYS];
-
+#[derive(Default)]
 pub(crate) struct Link {
     pub outputs: VecDeque<Output>,
-    pub distances: Distances,
-    pub strain: Strain,
-    /// For relays that were never dialled, from what others have said.
-    guesses: Distances,
-    /// Tried first: those that a relay with a majority last heard from, less any that have failed the device since.
-    working: RelaySet,
-    /// Until then a silent relay gets all the patience that strain calls for.
-    doubts_from: Time,
-    preferred: Option<RelayId>,
-    /// A relay that stands in for the preferred one, and until when.
-    visit: Option<(RelayId, Time)>,
-    /// When the session began, or its relay began to hear from the preferred or nearest one again.
-    home_back_at: Option<Time>,
-    delivered_at: Option<Time>,
-    gateways: Gateways,
-    shunned_until: [Time; RELAYS],
-    probation_until: [Time; RELAYS],
-    let_downs: [u8; RELAYS],
-    left_as_slow: Option<RelayId>,
-    full_until: [Time; RELAYS],
-    /// Relays that a pong has called busy are tried after the others until then.
-    busy_until: [Time; RELAYS],
     session: Option<Session>,
-    round: Option<Round>,
-    attempts: Vec<Attempt>,
-    /// For each [`Goal`], when a round for it may start.
-    next_round: [Time; 6],
-    /// Rounds and sessions in a row that came to nothing.
-    failures: u32,
-    /// The last connection to end did so before any handshake or timeout.
-    was_turned_down: bool,
-    edited_at: Option<Time>,
-    first_unsaved_at: Option<Time>,
-    /// The relay of the last session, if that was lost, and when.
-    lost: Option<(RelayId, Time)>,
-    /// Until when the relay is excused for slowness, after a failover to it.
-    settles_at: Time,
-    /// When a relay was last excused for having regained its majority.
-    excused_at: Option<Time>,
-    leaves_when_settled: bool,
-    is_cut_off: bool,
-    /// When another relay first showed the majority that the one in use lacks.
-    majority_found_at: Option<Time>,
+    /// Connections that may become the session.
+    candidates: Vec<Connection>,
     connections: u64,
+    relays: Relays,
+    gateways: Gateways,
+    /// Pays for every handshake that a relay completes, and for sending the outbox again.
+    bucket: Budget,
+    resent_at: Option<Time>,
+    slowest_pong: Slowest,
+    slowest_save: Slowest,
+    edited_at: Option<Time>,
+    delivered_at: Option<Time>,
+    saved_at: Option<Time>,
+    /// The relay of the last session that failed, and when.
+    lost: Option<(RelayId, Time)>,
+    /// Until then a relay that serves is not left.
+    calm_at: Time,
+    review_at: Time,
+    reviews: u32,
+    /// The network has changed, and no pong has come since.
+    is_network_new: bool,
+    is_cut_off: bool,
 }
 
+/// What the rest of the device asks.
 impl Link {
-    pub fn new(preferred: Option<RelayId>) -> Link {
-        Link {
-            outputs: VecDeque::new(),
-            distances: Default::default(),
-            strain: Strain::default(),
-            guesses: Default::default(),
-            working: RelayId::ALL.into_iter().collect(),
-            doubts_from: Time(0),
-            preferred,
-            visit: None,
-            home_back_at: None,
-            delivered_at: None,
-            gateways: Gateways::default(),
-            shunned_until: Default::default(),
-            probation_until: Default::default(),
-            let_downs: Default::default(),
-            left_as_slow: None,
-            full_until: Default::default(),
-            busy_until: Default::default(),
-            session: None,
-            round: None,
-            attempts: Vec::new(),
-            next_round: Default::default(),
-            failures: 0,
-            was_turned_down: false,
-            edited_at: None,
-            first_unsaved_at: None,
-            lost: None,
-            settles_at: Time(0),
-            excused_at: None,
-            leaves_when_settled: false,
-            is_cut_off: false,
-            majority_found_at: None,
-            connections: 0,
-        }
-    }
-
-    /// Takes back what has not left yet, and closes everything.
-    pub fn shut_down(&mut self) {
-        self.outputs.retain(|output| matches!(output, Output::Close { .. }));
-        let attempts = self.attempts.drain(..).map(|attempt| attempt.connection);
-        let open = attempts.chain(self.session.take().map(|session| session.connection));
-        self.outputs.extend(open.map(|connection| Output::Close { connection }));
-    }
-
     pub fn relay(&self) -> Option<RelayId> {
-        self.session.as_ref().map(|session| session.node.relay)
+        self.in_use().map(|connection| connection.node.relay)
     }
 
     /// The node of a connection that the link still has a use for.
-    pub fn node_of(&self, connection: ConnectionId) -> Option<NodeId> {
-        let session = self.session.as_ref().filter(|session| session.connection == connection);
-        let attempt = || self.attempts.iter().find(|attempt| attempt.connection == connection);
-        session.map(|session| session.node).or_else(|| attempt().map(|attempt| attempt.node))
+    pub fn node_of(&self, id: ConnectionId) -> Option<NodeId> {
+        self.in_use().into_iter().chain(&self.candidates).find(|one| one.id == id).map(|one| one.node)
     }
 
-    pub fn is_session(&self, connection: ConnectionId) -> bool {
-        self.session.as_ref().is_some_and(|session| session.connection == connection)
+    pub fn is_session(&self, id: ConnectionId) -> bool {
+        self.in_use().is_some_and(|connection| connection.id == id)
     }
 
     /// The relays that the own relay hears from. All five until it has said.
     pub fn reachable(&self) -> RelaySet {
-        let reported = self.session.as_ref().and_then(|session| session.reachable);
-        reported.unwrap_or_else(|| RelayId::ALL.into_iter().collect())
+        self.word().map_or_else(|| RelayId::ALL.into_iter().collect(), |word| word.reachable)
+    }
+
+    /// How many relays are in reach and not busy. Any others may be late to answer, or lack recent records.
+    pub fn ready_relays(&self) -> usize {
+        let busy = self.word().map(|word| word.busy).unwrap_or_default();
+        self.reachable().iter().filter(|relay| !busy.contains(*relay)).count()
+    }
+
+    /// Whether this many relays are in reach, but too many of them are swamped for as many receipts.
+    pub fn is_short_of_signers(&self, wanted: usize, now: Time) -> bool {
+        let swamped = self.word().map(|word| word.swamped).unwrap_or_default();
+        let able = self.reachable().iter().filter(|relay| !swamped.contains(*relay));
+        able.count() < wanted && wanted <= self.reachable().len() && !self.has_strikes(now)
     }
 
     pub fn connectivity(&self) -> Connectivity {
-        match self.session {
-            Some(Session { node, reachable: Some(reachable), .. }) if self.is_cut_off => {
-                Connectivity::CutOff { node, reachable }
-            }
-            Some(Session { node, reachable: Some(reachable), .. }) => {
-                Connectivity::Online { node, reachable }
-            }
-            _ => Connectivity::Offline,
+        match self.in_use().and_then(|connection| Some((connection.node, connection.word?.reachable))) {
+            Some((node, reachable)) if self.is_cut_off => Connectivity::CutOff { node, reachable },
+            Some((node, reachable)) => Connectivity::Online { node, reachable },
+            None => Connectivity::Offline,
         }
     }
 
-    pub fn prefer(&mut self, relay: Option<RelayId>) {
-        self.preferred = relay;
-        self.hurry();
+    pub fn latencies(&self) -> Latencies {
+        self.relays.latencies()
     }
 
-    /// Forgets every reason to wait before dialling.
-    pub fn hurry(&mut self) {
-        // Dials that failed for want of a network say nothing about a gateway.
-        (self.strain, self.doubts_from, self.gateways.failures) = Default::default();
-        self.working = RelayId::ALL.into_iter().collect();
-        (self.shunned_until, self.next_round, self.failures, self.round) = Default::default();
+    /// Whether a board has been edited or watched in the last moments.
+    pub fn was_in_use(&self, now: Time) -> bool {
+        self.used_at().is_some_and(|at| now - at < IN_USE_FOR)
     }
 
-    /// Dropped if there is no session.
-    pub fn send(&mut self, request: Request, now: Time) {
-        if let Some(session) = &mut self.session {
-            if !matches!(request, Request::Presence { .. } | Request::Unsubscribe { .. }) {
-                session.expect_answer(now);
-            }
-            session.send(&ToRelay::Request(request), now, &mut self.outputs);
-        }
+    /// Whether even pings are slow, so that whatever else is late is more likely queued than lost.
+    pub fn is_slow(&self) -> bool {
+        self.in_use().is_some_and(|connection| connection.round_trip > STEP_WITHIN / 2 + SLACK / 2)
     }
 
-    /// For a question to the gateway itself. Dropped if there is no session.
-    pub fn send_message(&mut self, message: &ToRelay, now: Time) {
-        self.session.iter_mut().for_each(|session| session.send(message, now, &mut self.outputs));
+    /// Whether the device has lately left this relay for a fault, and it shows no sign of load now.
+    pub fn has_strikes(&self, now: Time) -> bool {
+        !self.is_slow() && self.relay().is_some_and(|relay| self.relays.strikes(relay).are_recent(now))
     }
 
-    /// A board is being watched.
-    pub fn note_delivery(&mut self, now: Time) {
-        self.delivered_at = Some(now);
-        self.session.iter_mut().for_each(|session| session.active_at = now);
+    pub fn is_leaving(&self, now: Time) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_stuck(now) || session.is_wrong(now))
     }
 
-    /// A board is being edited, so a silent relay must be noticed quickly.
-    pub fn note_edit(&mut self, now: Time) {
-        (self.edited_at, self.first_unsaved_at) = (Some(now), self.unsaved_since().or(Some(now)));
-        self.session.iter_mut().for_each(|session| (session.active_at, session.edited_at) = (now, now));
+    pub fn saved_at(&self) -> Option<Time> {
+        self.saved_at
     }
 
-    /// An answer is still owed, whatever else has arrived.
-    pub fn expect_answer(&mut self, now: Time) {
-        self.session.iter_mut().for_each(|session| session.expect_answer(now));
-    }
-
-    /// Something is late: asks the relay whom it can still reach.
-    pub fn probe(&mut self) {
-        self.session.iter_mut().for_each(|session| session.wants_probe = true);
-    }
-
-    pub fn handle_heard(&mut self, connection: ConnectionId, now: Time) {
-        if let Some(session) = self.session.as_mut().filter(|session| session.connection == connection) {
-            if session.is_doubted(now) {
-                self.strain.raise(now);
-                self.doubts_from = now + DOUBT_AGAIN_AFTER * self.strain.factor(now).min(4);
-            }
-            session.handle_heard(now);
-        }
-    }
-
-    pub fn handle_crowded(&mut self, now: Time) {
-        self.session.iter_mut().for_each(|session| session.crowded_at = Some(now));
+    /// How long to wait for what `usual` is ample for on a calm system.
+    pub fn patience(&self, usual: Duration, now: Time) -> Duration {
+        let slowest = self.slowest_save.get(now).max(self.round_trip(now));
+        if self.has_strikes(now) { usual } else { (3 * slowest).clamp(usual, 8 * usual) }
     }
 
     /// When an answer is overdue, given what the relay has said of its queue.
     pub fn allowing_for_crowd(&self, due: Time) -> Time {
         let told = self.session.as_ref().and_then(|session| session.crowded_at);
-        told.map_or(due, |told| due.max(told.min(due) + LONGEST_QUEUE))
+        told.map_or(due, |told| due.max(told.min(due) + WORD_HOLDS_FOR))
+    }
+
+    /// Takes a token for sending records again, or says when there is one. Topics that time out together share it.
+    pub fn pay_for_resend(&mut self, now: Time) -> Time {
+        if self.resent_at.is_some_and(|at| now - at < STEP_WITHIN) {
+            return now;
+        }
+        let at = self.token_at(TOKENS / 2, now);
+        if at <= now {
+            self.resent_at = Some(now);
+            self.spend_token(now);
+        }
+        at
+    }
+}
+
+/// What the rest of the device says.
+impl Link {
+    pub fn recall(&mut self, latencies: Latencies) {
+        self.relays.recall(latencies);
+    }
+
+    pub fn prefer(&mut self, relay: Option<RelayId>, now: Time) {
+        (self.relays.preferred, self.calm_at, self.bucket) = (relay, now, Budget::default());
+        relay.into_iter().for_each(|relay| self.relays.pardon(relay, now));
+    }
+
+    /// Goes to that relay for a moment, even if it has let the device down.
+    pub fn visit(&mut self, relay: RelayId, now: Time) {
+        self.relays.visit(relay, now);
+        self.calm_at = now;
+    }
+
+    /// Whatever was learnt on the last network says nothing about this one.
+    pub fn handle_new_network(&mut self, now: Time) {
+        self.close_candidates(|_| true);
+        self.relays.doubt_everything();
+        RelayId::ALL.into_iter().for_each(|relay| self.relays.unpause(relay));
+        (self.bucket, self.slowest_pong, self.gateways.failures) = Default::default();
+        (self.is_network_new, self.calm_at) = (true, now + CALM_AFTER);
+        self.probe();
+    }
+
+    /// Dropped if there is no session.
+    pub fn send(&mut self, request: Request, now: Time) {
+        if !matches!(request, Request::Presence { .. } | Request::Unsubscribe { .. }) {
+            self.expect_answer(now);
+        }
+        self.send_message(&ToRelay::Request(request));
+    }
+
+    /// For a question to the gateway itself. Dropped if there is no session.
+    pub fn send_message(&mut self, message: &ToRelay) {
+        self.session.iter_mut().for_each(|session| session.connection.send(message, &mut self.outputs));
+    }
+
+    /// An answer is still owed, whatever else has arrived.
+    pub fn expect_answer(&mut self, now: Time) {
+        self.session.iter_mut().for_each(|session| _ = session.asked_at.get_or_insert(now));
+    }
+
+    /// Asks the relay for its word and its date.
+    pub fn probe(&mut self) {
+        self.session.iter_mut().for_each(|session| session.wants_ping = true);
+    }
+
+    pub fn note_edit(&mut self, now: Time) {
+        self.edited_at = Some(now);
+    }
+
+    pub fn note_delivery(&mut self, now: Time) {
+        self.delivered_at = Some(now);
+    }
+
+    /// A long transfer is under way, which another relay might make the device begin again.
+    pub fn note_bulk(&mut self, now: Time) {
+        self.calm_at = self.calm_at.max(now + CALM_AFTER);
+    }
+
+    /// A record took this long to be saved.
+    pub fn note_saved(&mut self, took: Duration, now: Time) {
+        self.saved_at = Some(now);
+        self.slowest_save.note(took, now);
+        if self.in_use().is_some_and(|one| took > one.least_round_trip + PING_AFTER + SLACK / 2) {
+            self.report(Trouble::Slow, now);
+        }
+    }
+
+    pub fn report(&mut self, trouble: Trouble, now: Time) {
+        let has_strikes = self.has_strikes(now);
+        // A complaint made before any answer could have come is about the relay before this one.
+        let has_had_time = |session: &&mut Session| {
+            session.connection.word.is_some() && now - session.began >= session.connection.least_round_trip
+        };
+        let Some(session) = self.session.as_mut().filter(has_had_time) else { return };
+        match trouble {
+            Trouble::Late if has_strikes => session.note_stuck(now),
+            Trouble::Slow | Trouble::Late => (session.was_slow, session.wants_ping) = (true, true),
+            Trouble::Stuck => session.note_stuck(now),
+            // Each relay is left once, so that the device comes to rest if all are full.
+            Trouble::Full if self.relays.strikes(session.connection.node.relay).is_avoided(now) => {}
+            Trouble::Full | Trouble::Wrong => session.wrong_until = now + GIVE_UP_AFTER,
+        }
+    }
+}
+
+/// What arrives from relays.
+impl Link {
+    /// A step of a handshake, or any bytes after it.
+    pub fn handle_progress(&mut self, id: ConnectionId, now: Time) {
+        if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id) {
+            session.asked_at = None;
+        }
+        if let Some(connection) = self.connection(id) {
+            (connection.heard_at, connection.stage) = (now, connection.stage.max(Stage::Reached));
+        }
+    }
+
+    /// The greeting leaves at the end of the turn, with the first requests if the connection is the session by then.
+    pub fn handle_challenge(&mut self, id: ConnectionId, hello: impl FnOnce() -> ToRelay, now: Time) {
+        let is_failing_over =
+            self.session.is_some() || self.lost.is_some_and(|(_, at)| now - at < IN_USE_FOR);
+        let hurry = (is_failing_over || self.was_in_use(now)).then_some(ToRelay::Hurry);
+        let is_it = |one: &&mut Connection| one.id == id && one.stage < Stage::Greeted;
+        let Some(connection) = self.candidates.iter_mut().find(is_it) else { return };
+        [hello()].iter().chain(&hurry).for_each(|message| connection.send(message, &mut self.outputs));
+        connection.ping(now);
+        connection.stage = Stage::Greeted;
+        self.spend_token(now);
+    }
+
+    /// Returns whether there is news of latencies that is worth storing.
+    pub fn handle_pong(&mut self, id: ConnectionId, pong: Pong, now: Time) -> bool {
+        let Some(connection) = self.connection(id).filter(|one| one.stage == Stage::Greeted) else {
+            return false;
+        };
+        let (earlier, was_busy) = (connection.word, connection.says_it_is_busy());
+        connection.handle_pong(pong, now);
+        let (relay, round_trip) = (connection.node.relay, connection.round_trip);
+        let unknown = |link: &Link| link.latencies().map(|latency| latency.is_none());
+        let was_unknown = unknown(self);
+        self.relays.measure(relay, round_trip);
+        // A node that is catching up may save edits, and yet pass on none. Only its word tells that from a lull.
+        let is_blind = was_busy && self.lull_begins(now).is_some_and(|at| at <= now);
+        let is_in_use = self.was_in_use(now);
+        if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id) {
+            let is_late = is_in_use && session.connection.was_ping_late();
+            let suffers = std::mem::take(&mut session.was_slow) || is_late || is_blind;
+            session.busy_until = match session.connection.says_it_is_busy() {
+                true if suffers && is_in_use => now + GIVE_UP_AFTER,
+                true => session.busy_until,
+                false => now,
+            };
+            self.slowest_pong.note(round_trip.min(2 * STEP_WITHIN), now);
+            self.is_network_new = false;
+            self.hear(earlier);
+        }
+        earlier.is_none() || unknown(self) != was_unknown
+    }
+
+    pub fn handle_reachable(&mut self, id: ConnectionId, reachable: RelaySet) {
+        let Some(word) = self.connection(id).and_then(|connection| connection.word.as_mut()) else { return };
+        let earlier = *word;
+        // A relay that has come back is named only once it is ready.
+        word.busy = word.busy.iter().filter(|relay| earlier.reachable.contains(*relay)).collect();
+        word.reachable = reachable;
+        if self.is_session(id) {
+            self.hear(Some(earlier));
+        }
+    }
+
+    /// A move would give up the device's place in the queue.
+    pub fn handle_crowded(&mut self, now: Time) {
+        self.session.iter_mut().for_each(|session| session.crowded_at = Some(now));
+        self.calm_at = now + WORD_HOLDS_FOR;
     }
 
     pub fn handle_restart(&mut self, now: Time) {
-        if let Some(session) = &mut self.session {
-            session.send(&ToRelay::Restarted, now, &mut self.outputs);
-            session.crowded_at = None;
-            if session.note_restart(now) {
-                self.change_relay(now);
-            }
+        self.send_message(&ToRelay::Restarted);
+        self.session.iter_mut().for_each(|session| session.note_restart(now));
+    }
+
+    pub fn handle_closed(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
+        let Some(node) = self.node_of(id) else { return };
+        self.candidates.retain(|connection| connection.id != id);
+        let session = self.session.take_if(|session| session.connection.id == id);
+        self.gateways.note_failure(node);
+        let is_repeat = self.lost.is_some_and(|(lost, at)| lost == node.relay && now - at < SETTLE_IN);
+        self.lost = session.as_ref().map(|_| (node.relay, now)).or(self.lost);
+        // A session may have broken by itself, so the first time its relay is still the first to try.
+        if is_repeat || session.is_none_or(|session| session.connection.word.is_none()) {
+            self.relays.pause(node.relay, now, rng);
         }
     }
 
-    pub fn handle_closed(&mut self, connection: ConnectionId, now: Time, rng: &mut Rng) {
-        let Some(node) = self.node_of(connection) else { return };
-        self.blame(node);
-        self.was_turned_down = self
-            .attempts
-            .iter()
-            .any(|attempt| attempt.connection == connection && attempt.is_turned_down(now));
-        self.attempts.retain(|attempt| attempt.connection != connection);
-        if let Some(session) = self.session.take_if(|session| session.connection == connection) {
-            self.lost = Some((node.relay, now));
-            // A relay that takes sessions only to drop them must not be redialled in a tight loop.
-            let wait = match session.reachable {
-                Some(_) => jittered(FIRST_RETRY, rng) - FIRST_RETRY,
-                None => self.back_off(now, rng),
-            };
-            self.next_round[Goal::Session as usize] = now + wait;
-        }
+    pub fn close(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
+        self.outputs.push_back(Output::Close { connection: id });
+        self.handle_closed(id, now, rng);
     }
 
-    pub fn close(&mut self, connection: ConnectionId, now: Time, rng: &mut Rng) {
-        self.outputs.push_back(Output::Close { connection });
-        self.handle_closed(connection, now, rng);
-    }
-
-    /// Probes, dials and gives up on whatever is due.
-    pub fn advance(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
-        self.visit.take_if(|(_, until)| *until <= now);
-        if self.settles_at <= now && std::mem::take(&mut self.leaves_when_settled) {
-            self.want_to_leave(now);
-        }
-        if self.time_to_probe().is_some_and(|time| time.contains(&now)) {
-            self.probe();
-        }
-        let is_queued = self.is_queued(now);
-        let least = if is_queued || now < self.settles_at { SETTLING_PATIENCE } else { 1 };
-        let patience = self.strain.factor(now).max(least);
-        if let Some(session) = &mut self.session {
-            (session.patience, session.doubts_early) = (patience, self.doubts_from <= now && !is_queued);
-        }
-        let dead = self.session.as_ref().filter(|session| session.is_dead(now));
-        let late = self.attempts.iter().filter(|attempt| attempt.expiry() <= now);
-        let expired = dead.map(|dead| dead.connection).into_iter().chain(late.map(|late| late.connection));
-        for connection in expired.collect::<Vec<_>>() {
-            self.close(connection, now, rng);
-        }
-        self.gateways.review(federation, self.session.as_ref().map(|session| session.node));
-        self.advance_round(federation, now, rng);
-    }
-
-    /// Queues the turn's frame, with a ping if one is due.
+    /// Queues the turn's frames, with a ping if one is due.
     pub fn flush(&mut self, now: Time) {
+        let is_ping_due = self.ping_due(now).is_some_and(|due| due <= now);
         if let Some(session) = &mut self.session {
-            session.flush(now, &mut self.outputs);
+            if is_ping_due {
+                session.connection.ping(now);
+                session.wants_ping = false;
+            }
+            session.connection.flush(&mut self.outputs);
+        }
+        self.candidates.iter_mut().for_each(|connection| connection.flush(&mut self.outputs));
+    }
+
+    /// Takes back what has not left yet, and closes everything.
+    pub fn shut_down(&mut self) {
+        self.outputs.retain(|output| matches!(output, Output::Close { .. }));
+        self.candidates.extend(self.session.take().map(|session| session.connection));
+        self.close_candidates(|_| true);
+    }
+}
+
+impl Link {
+    fn in_use(&self) -> Option<&Connection> {
+        self.session.as_ref().map(|session| &session.connection)
+    }
+
+    fn word(&self) -> Option<Pong> {
+        self.in_use()?.word
+    }
+
+    fn connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
+        let in_use = self.session.as_mut().map(|session| &mut session.connection);
+        in_use.into_iter().chain(&mut self.candidates).find(|connection| connection.id == id)
+    }
+
+    fn close_candidates(&mut self, is_spent: impl Fn(&Connection) -> bool) {
+        let spent = self.candidates.extract_if(.., |connection| is_spent(connection));
+        self.outputs.extend(spent.map(|connection| Output::Close { connection: connection.id }));
+    }
+
+    /// The session's word has been renewed.
+    fn hear(&mut self, earlier: Option<Pong>) {
+        let (Some(own), Some(word)) = (self.relay(), self.word()) else { return };
+        self.relays.hear(own, &word, earlier);
+        let was_missed = |relay: &RelayId| earlier.is_some_and(|earlier| !earlier.reachable.contains(*relay));
+        word.reachable.iter().filter(was_missed).for_each(|relay| self.gateways.failures[relay.index()] = 0);
+        self.is_cut_off &= self.in_use().is_some_and(|one| one.reach() != Condition::Ready);
+        // Others miss the last relay too, so its silence was a failure and no sign of load.
+        if self.lost.take_if(|(lost, _)| !word.reachable.contains(*lost)).is_some() {
+            self.slowest_pong = Slowest::default();
         }
     }
 
-    pub fn deadline(&self, now: Time) -> Option<Time> {
-        let session = self.session.as_ref().map(|session| session.deadline(now));
-        self.attempts
-            .iter()
-            .map(Attempt::expiry)
-            .chain(self.next_dial(now))
-            .chain(session)
-            .chain(self.visit.map(|(_, until)| until))
-            .chain(self.time_to_probe().map(|time| time.start).filter(|start| now < *start))
-            .chain(self.leaves_when_settled.then_some(self.settles_at))
-            .min()
+    fn used_at(&self) -> Option<Time> {
+        self.edited_at.max(self.delivered_at)
     }
 
-    /// While the relay's word on its load could make the device leave. No strain puts that question off.
-    fn time_to_probe(&self) -> Option<Range<Time>> {
-        let session = self.session.as_ref()?;
-        let unsaved = self.unsaved_since().map(|since| since + KEPT_WAITING / 2..since + KEPT_WAITING);
-        unsaved.filter(|time| session.pinged_at < time.start).or(session.busy.and(self.lull()))
+    /// When a board that is lively will have delivered nothing for a while.
+    fn lull_begins(&self, now: Time) -> Option<Time> {
+        self.delivered_at.filter(|at| now - *at < IN_USE_FOR).map(|at| at + STEP_WITHIN)
     }
 
-    /// Whether the device is waiting its turn to be admitted or served, with no live work that a delay would hold up.
-    fn is_queued(&self, now: Time) -> bool {
-        let is_waiting = |session: &Session| session.reachable.is_none() || session.is_crowded(now);
-        self.session.as_ref().is_some_and(is_waiting) && !self.was_in_use(now)
+    /// The round trip to reckon with.
+    fn round_trip(&self, now: Time) -> Duration {
+        self.slowest_pong.get(now).max(self.in_use().map_or(Duration::ZERO, |one| one.round_trip))
     }
 
-    fn back_off(&mut self, now: Time, rng: &mut Rng) -> Duration {
-        self.failures = self.failures.saturating_add(1);
-        // Somebody is waiting for an edit to be saved, and a dial that is turned down costs a relay nothing.
-        let is_awaited = self.edited_at.is_some_and(|at| now - at < EDITING_FOR) && self.was_turned_down;
-        jittered(doubled(FIRST_RETRY, (self.failures - 1).min(if is_awaited { 2 } else { u32::MAX })), rng)
+    fn ping_due(&self, now: Time) -> Option<Time> {
+        let session = self.session.as_ref().filter(|session| !session.connection.awaits_pong)?;
+        let is_editing = now - self.edited_at.unwrap_or_default().max(session.began) < 2 * IN_USE_FOR;
+        // A device that is far from its relay is further still from the others, and must begin to move sooner.
+        let move_takes = (5 * session.connection.least_round_trip).min(PING_IN_USE / 2);
+        let least_quiet = if is_editing { PING_IN_USE - move_takes } else { 2 * PING_IN_USE };
+        let due = session.ping_due(self.used_at(), least_quiet, self.round_trip(now).max(PING_AFTER));
+        // Nobody tells a device when a relay stops being busy, or goes on being so.
+        let own_is_busy = self.lull_begins(now).filter(|_| session.connection.says_it_is_busy());
+        let better_is_busy = (self.was_in_use(now) && self.is_better_relay_busy(now)).then_some(now);
+        let poll = own_is_busy.into_iter().chain(better_is_busy);
+        Some(poll.map(|at| at.max(session.connection.pinged_at + PING_IN_USE)).fold(due, Time::min))
+    }
+
+    /// When the bucket will lack no more than this many tokens.
+    fn token_at(&self, depth: u32, now: Time) -> Time {
+        now + self.bucket.wait(now, TOKEN_EVERY * (depth - 1))
+    }
+
+    fn spend_token(&mut self, now: Time) {
+        self.bucket.spend_time(now, TOKEN_EVERY.as_nanos() as u64);
     }
 }
 

@@ -100,7 +100,7 @@ impl Confirming {
     pub fn ask(&mut self, host: &mut dyn Host, user: UserId) -> Option<Time> {
         if !self.is_idle() && self.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
             if self.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
-                host.change_relay();
+                host.report_stuck();
             }
             host.send(Request::Lookup { user, nonce: 0, breadth: Breadth::All });
         }

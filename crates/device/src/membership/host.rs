@@ -29,10 +29,10 @@ pub trait Host {
     fn relay(&self) -> Option<RelayId>;
     /// The relays that the device's own says it hears from.
     fn reachable(&self) -> RelaySet;
-    /// The relay is not helping: try another.
-    fn change_relay(&mut self);
+    /// Tries in a row have come to nothing at this relay.
+    fn report_stuck(&mut self);
     /// Whether the device has lately left this relay for not helping.
-    fn is_relay_on_probation(&self) -> bool;
+    fn relay_has_strikes(&self) -> bool;
     /// Dropped if there is no session.
     fn send(&mut self, request: Request);
     /// Leaves once every row written so far is durable. Dropped if the session has ended by then.

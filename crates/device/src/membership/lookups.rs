@@ -130,7 +130,7 @@ impl Lookups {
         for (user, lookup) in &mut self.in_flight {
             if lookup.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
                 if lookup.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
-                    host.change_relay();
+                    host.report_stuck();
                 }
                 if lookup.retry.attempts() > 1 {
                     lookup.breadth = Breadth::All;
@@ -191,7 +191,7 @@ impl InFlight {
             *rounds += 1;
             // This relay may be keeping back the answers of the two that know the user.
             if *rounds > ATTEMPTS_PER_RELAY && rounds.is_power_of_two() {
-                host.change_relay();
+                host.report_stuck();
             }
             self.retry = Retry::after(host, EMPTY_ANSWER_RETRY * rounds.div_ceil(ATTEMPTS_PER_RELAY));
         }

@@ -12,6 +12,7 @@ use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
 use super::entry::{Cargo, Entry};
 use crate::agenda::{doubled, jittered};
 use crate::context::{Context, Core};
+use crate::link::Trouble;
 use crate::membership::{ContentKey, Host};
 use crate::rows::{Table, Ticket};
 use crate::sealing::PLAINTEXT_BYTES;
@@ -241,7 +242,7 @@ impl Queue {
             let since = unsaved.sent_at.max(self.progress_at);
             context.link.expect_answer(context.clock.now);
             if context.is_due(self.topic, since + context.patience(PROBE_AFTER)) {
-                context.link.probe();
+                context.report(Trouble::Slow);
             }
             // Nothing at all from a relay that is quick to answer pings is more likely a lost batch than a queue.
             let wait = match context.link.is_slow() {
@@ -251,15 +252,19 @@ impl Queue {
             is_overdue |= context.is_due(self.topic, since + wait + save_delay);
         }
         if is_overdue {
+            let paid_at = context.link.pay_for_resend(context.clock.now);
+            is_overdue = context.is_due(self.topic, paid_at);
+        }
+        if is_overdue {
             // A relay that is saving other records is more likely busy than broken.
-            let is_working =
-                context.link.strain.answered_at.is_some_and(|at| context.now() - at < RESEND_AFTER);
-            let failures = self.failures + u32::from(context.link.is_on_probation(context.now()));
-            if failures > if is_working { 2 } else { 0 } && reachable >= SAVED_RELAYS {
-                context.link.change_relay(context.clock.now);
-            }
+            let is_working = context.link.saved_at().is_some_and(|at| context.now() - at < RESEND_AFTER);
+            context.report(match self.failures.checked_sub(if is_working { 2 } else { 0 }) {
+                None => Trouble::Slow,
+                Some(0) => Trouble::Late,
+                Some(_) => Trouble::Stuck,
+            });
             // Every reader would have to get through what is sent to both relays twice.
-            if context.link.is_leaving() {
+            if context.link.is_leaving(context.now()) {
                 self.paused_until = self.paused_until.max(context.now() + MOVE_WITHIN);
             }
             self.failures = self.failures.saturating_add(1);

@@ -11,6 +11,7 @@ use super::Outbox;
 use super::entry::Entry;
 use crate::Store;
 use crate::context::{Context, Core};
+use crate::link::Trouble;
 use crate::rows::Table;
 
 /// A proof, and the outbox rows that it covers.
@@ -27,7 +28,7 @@ impl Outbox {
             {
                 genuine.push(receipt);
             } else {
-                core.context.leave_relay();
+                core.context.report(Trouble::Wrong);
             }
         }
         proof.receipts = genuine;
@@ -101,7 +102,7 @@ impl Outbox {
             }
             let Some(entry) = queue.credit(row, signers) else { continue };
             let now = core.context.now();
-            core.context.link.strain.note_answer(now - entry.sent_at, now);
+            core.context.link.note_saved(now - entry.sent_at, now);
             if matches!(topic, Topic::Blob(..)) {
                 self.upload_window.note_saved(entry.record_bytes(), now - entry.sent_at);
             }

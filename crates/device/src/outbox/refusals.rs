@@ -7,6 +7,7 @@ use tessellate_wire::{GroupId, Refusal, Topic, encode};
 
 use super::{Cargo, Outbox};
 use crate::context::{Core, Errand};
+use crate::link::Trouble;
 use crate::membership::Status;
 use crate::rows::Table;
 use crate::{EditState, Event, Store};
@@ -49,9 +50,9 @@ impl Outbox {
             queue.failures +=
                 u32::from(!matches!(refusal, Refusal::TooFast { .. }) && queue.failures < PATIENCE);
             if refusal == Refusal::DiskFull {
-                core.context.link.handle_disk_full(core.context.clock.now);
+                core.context.report(Trouble::Full);
             } else if queue.failures == PATIENCE && !is_lasting {
-                core.context.link.change_relay(core.context.clock.now);
+                core.context.report(Trouble::Stuck);
             }
             if let Topic::Board(group) | Topic::Blob(group, _) = topic
                 && !is_about_access

@@ -58,7 +58,7 @@ impl ClosedBoards {
             .min_by_key(|next| (Some(*next) <= self.last, *next));
         if is_time && self.is_awaited {
             if self.last.as_ref().is_some_and(is_member) {
-                core.context.change_relay();
+                core.context.report_stuck();
             }
             self.rest(core);
         } else if let Some(group) = next.filter(|_| is_time) {

@@ -7,6 +7,7 @@ use tessellate_wire::{Refusal, Time, Topic};
 use crate::Store;
 use crate::agenda::doubled;
 use crate::context::Context;
+use crate::link::Trouble;
 use crate::membership::Host;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
@@ -41,17 +42,12 @@ impl Exchange {
             return false;
         }
         if self.is_asked {
-            context.link.probe();
             self.lost = self.lost.saturating_add(ANSWERS_PER_TIMEOUT);
             self.fail(context, TIMEOUT_WEIGHT);
         }
         self.is_asked = true;
         self.due = context.now()
             + doubled(context.patience(TIMEOUT), self.failures / TIMEOUT_WEIGHT).min(LONGEST_TIMEOUT);
-        // A complaint that came too early is made again as soon as it counts.
-        if let Some(until) = context.link.excused_until(context.now()).filter(|_| self.failures >= PATIENCE) {
-            self.due = self.due.min(until);
-        }
         context.agenda.wake(topic, self.due);
         true
     }
@@ -77,9 +73,10 @@ impl Exchange {
 
     fn fail<S: Store>(&mut self, context: &mut Context<S>, weight: u32) {
         self.failures = self.failures.saturating_add(weight);
-        let patience = if context.link.is_on_probation(context.now()) { TIMEOUT_WEIGHT } else { PATIENCE };
-        if self.failures >= patience || self.lost > 2 * ANSWERS_PER_TIMEOUT {
-            context.link.change_relay(context.clock.now);
+        if self.failures >= PATIENCE || self.lost > 2 * ANSWERS_PER_TIMEOUT {
+            context.report(Trouble::Stuck);
+        } else if self.failures >= TIMEOUT_WEIGHT {
+            context.report(Trouble::Late);
         }
     }
 }

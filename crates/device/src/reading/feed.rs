@@ -6,6 +6,7 @@ use tessellate_wire::{Refusal, Set, Topic};
 
 use crate::Store;
 use crate::context::Context;
+use crate::link::Trouble;
 use crate::membership::Host;
 use crate::reading::cursor::{Arrival, Cursor, Place, Relation};
 use crate::reading::exchange::Exchange;
@@ -166,7 +167,7 @@ impl Feed {
         if has_helped {
             self.fetch.succeed();
             if self.is_behind() {
-                context.link.postpone_going_home(context.clock.now);
+                context.link.note_bulk(context.clock.now);
             }
         } else {
             self.fetch.retry_later(context, refusal);
@@ -181,7 +182,7 @@ impl Feed {
     /// Asks for the page after the cursor, or after `other`, unless one is on its way.
     pub fn fetch<S: Store>(&mut self, context: &mut Context<S>, other: Option<&Cursor>) {
         if self.conflicts > self.contradicted.len() * STEPS_BACK + RELAPSES {
-            context.leave_relay();
+            context.report(Trouble::Wrong);
         }
         if self.fetch.should_ask(context, self.topic) {
             let cursor = other.unwrap_or(&self.cursor).heads();

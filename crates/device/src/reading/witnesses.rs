@@ -13,6 +13,7 @@ use tessellate_wire::{Hash, RelayId, RelaySet, Time, Topic};
 use crate::Store;
 use crate::agenda::{doubled, jittered};
 use crate::context::{Context, Core};
+use crate::link::Trouble;
 use crate::membership::Host;
 use crate::reading::cursor::Place;
 use crate::reading::feed::Feed;
@@ -163,7 +164,7 @@ impl Witnesses {
         let will_any_do = self.is_synced || topic.group().is_none();
         // The own relay must not be blamed for the silence of one that it asks.
         let may_be_blamed =
-            self.failures > 0 || self.suspicions > 0 || context.link.is_on_probation(context.now());
+            self.failures > 0 || self.suspicions > 0 || context.link.has_strikes(context.now());
         if will_any_do && !may_be_blamed && reachable.len() >= MAJORITY {
             others.retain(|relay| reachable.contains(*relay));
             others.shuffle(&mut context.rng);
@@ -183,10 +184,10 @@ impl Witnesses {
     /// One that keeps records from its peers gives this device a board that no other member has.
     fn press_suspect_relay<S: Store>(&mut self, context: &mut Context<S>) {
         if self.suspicions > 1 && context.link.ready_relays() == RELAYS {
-            context.leave_relay();
+            context.report(Trouble::Wrong);
         } else if self.suspicions > 1 {
             // The few that are in reach, or the busy ones, may be the ones that are behind.
-            context.link.change_relay(context.clock.now);
+            context.report(Trouble::Stuck);
         }
         if self.suspicions > 0 {
             self.plan(context.now() + doubled(context.patience(IN_STEP_WITHIN), self.suspicions - 1));
@@ -248,7 +249,6 @@ impl Witnesses {
             }
         }
         if is_expired {
-            context.link.probe();
             let is_majority_unproven =
                 round.asked.len() == RELAYS && witnessed.len() >= MAJORITY && covered.len() < MAJORITY;
             let own = round.answers.iter().find(|witness| Some(witness.relay) == context.relay());
@@ -256,11 +256,11 @@ impl Witnesses {
                 feed.reread_unproven(&own.statement.heads, &witnessed);
             }
             let borne = if context.link.ready_relays() < MAJORITY { FAILURES_AMONG_BUSY } else { 0 };
-            let has_failed_before = self.failures > borne
-                || (round.asked.len() == RELAYS && context.link.is_on_probation(context.now()));
-            if reachable.len() >= MAJORITY && (uncovered > 1 || has_failed_before) {
-                context.link.change_relay(context.clock.now);
-            }
+            context.report(match round.asked.len() {
+                _ if uncovered > 1 || self.failures > borne => Trouble::Stuck,
+                RELAYS => Trouble::Late,
+                _ => Trouble::Slow,
+            });
             let wait = doubled(STRAGGLERS_WITHIN / 2, self.failures);
             (self.round, self.failures) = (None, self.failures.saturating_add(1));
             self.plan(context.now() + jittered(wait, &mut context.rng));

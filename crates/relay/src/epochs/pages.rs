@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use tessellate_wire::budget::Budget;
 use tessellate_wire::epoch::{Epoch, EpochPeerMessage, EpochReply};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{GroupId, Hash, NodeId, Time};
@@ -13,7 +14,6 @@ use super::busy::Group;
 use super::learning::tell_holds;
 use super::rows::{self, Welcomes};
 use super::{Host, chapters};
-use crate::budget::Budget;
 
 const BURST: Duration = Duration::from_secs(1);
 /// A page this small is charged but holds nothing up, so routine changes never wait for a budget.

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use smallvec::SmallVec;
+use tessellate_wire::budget::Budget;
 use tessellate_wire::charter::Edition;
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::link::Pace;
@@ -16,7 +17,6 @@ use tessellate_wire::prefetch::prefetch_room;
 use tessellate_wire::{DeviceId, Map, NodeId, RelaySet, Set, Time, Topic, UserId, encode};
 
 use crate::blocked::Blocked;
-use crate::budget::Budget;
 use crate::context::Context;
 use crate::{Output, SessionId};
 

@@ -2,6 +2,7 @@
 
 use smallvec::SmallVec;
 use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::budget::Budget;
 use tessellate_wire::log::{Head, Heads, LogId, Run};
 use tessellate_wire::record::{Header, Record};
 use tessellate_wire::repair::Holding;
@@ -11,7 +12,6 @@ use super::Owner;
 use super::replication::parked::Parked;
 use super::serving::backfill::LOOKUP_BYTES;
 use super::space::snapshot_questions::SnapshotWatch;
-use crate::budget::Budget;
 use crate::epochs::{Access, Standing};
 
 const MAX_IDLE_SWEEPS: u8 = 4;

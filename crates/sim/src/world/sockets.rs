@@ -138,7 +138,7 @@ impl World {
         match (segment, session) {
             (Segment::Open, _) if self.is_running(node) => {
                 if let Some(connection) = connection {
-                    self.feed_device(device, |core| core.handle_handshake_step(connection));
+                    self.feed_device(device, |core| core.handle_progress(connection));
                 }
                 let mut session = None;
                 self.feed_node(node, |core| session = Some(core.handle_device_connected()));

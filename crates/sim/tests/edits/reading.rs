@@ -23,8 +23,8 @@ fn a_reader_that_keeps_changing_relay_gets_each_saved_edit_once() {
     for step in 0..60 {
         made.extend(writers.map(|writer| world.set(writer, group, &format!("{writer:?} {step}"), "1")));
         world.prefer_relay(writers[step % 5], relay(step / 5 % 5));
-        // A handshake across an ocean takes longer than a step, so some moves are abandoned half-way.
-        world.prefer_relay(reader, relay(step % 5));
+        // A move to the furthest relay takes longer than four steps, so some are abandoned half-way.
+        world.prefer_relay(reader, relay(step / 4 % 5));
         world.run_for(ms(100));
         visited.extend(relay_of(&world, reader));
     }

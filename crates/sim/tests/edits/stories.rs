@@ -121,11 +121,19 @@ fn a_writer_that_cannot_read_on_from_a_snapshot_does_not_blame_its_relay() {
         }
         Fate::Deliver
     });
-    let pages = meter(&mut world, move |packet| {
-        usize::from(matches!(message_to(packet, bob), Some(ToDevice::Page { topic: Topic::Board(_), .. })))
+    // Either may be asked to check the other's snapshot.
+    let pages = meter(&mut world, |packet| {
+        usize::from(matches!(
+            packet.message,
+            Message::ToDevice(ToDevice::Page { topic: Topic::Board(_), .. })
+        ))
     });
     write(&mut world, ann, group, 200);
-    assert_stays(&mut world, bob, relay(1));
+    let homes = [Some(relay(0)), Some(relay(1))];
+    assert!(
+        !world
+            .run_within(Duration::from_secs(90), |world| [ann, bob].map(|one| relay_of(world, one)) != homes)
+    );
     assert!(pages.get() > 8, "the check of the snapshot took only {} pages", pages.get());
 }
 

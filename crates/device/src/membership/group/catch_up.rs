@@ -119,7 +119,7 @@ impl Group {
             }
             let fruitless = catch_up.retry.attempts() - 1;
             if fruitless > 0 && fruitless.is_multiple_of(FETCHES_PER_RELAY) {
-                context.host.change_relay();
+                context.host.report_stuck();
             }
             ask(context.host, group, EpochRequest::Fetch { from, leaf: None });
         }

@@ -139,7 +139,7 @@ impl Committer {
             self.failures = (epoch, earlier + 1 + u32::from(has_stalled));
             if self.failures.1 >= FAILED_TURNS_PER_RELAY {
                 self.failures.1 = 0;
-                host.change_relay();
+                host.report_stuck();
             }
         }
         self.stop();

@@ -61,7 +61,7 @@ impl Group {
         let group = self.id();
         if self.catch_up.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
             if self.catch_up.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
-                context.host.change_relay();
+                context.host.report_stuck();
             }
             let request = EpochRequest::Create(context.host.rows().get(&Table::Genesis.of(&group))?);
             context.host.send_when_durable(Request::Epoch { group, request });

@@ -104,7 +104,7 @@ impl Seeking {
         if is_silent || self.wants_second_opinion && now >= *context.next_move_for_welcome {
             (self.wants_second_opinion, self.moved_at_attempt) = (false, attempts);
             *context.next_move_for_welcome = now + MOVE_INTERVAL;
-            context.host.change_relay();
+            context.host.report_stuck();
         }
     }
 

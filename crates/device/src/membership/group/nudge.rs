@@ -69,9 +69,9 @@ impl Group {
         let nudge = self.nudge.as_mut()?;
         if nudge.retry.fire(context.host, FIRST_NUDGE, LONGEST_NUDGE) {
             let is_back_in_vain =
-                nudge.retry.attempts() > NUDGES_PER_RELAY && context.host.is_relay_on_probation();
+                nudge.retry.attempts() > NUDGES_PER_RELAY && context.host.relay_has_strikes();
             if is_back_in_vain || nudge.retry.calls_for_another_relay(NUDGES_PER_RELAY) {
-                context.host.change_relay();
+                context.host.report_stuck();
                 // The relay that took them may be the only one that holds them.
                 self.wishes.values_mut().for_each(|wish| wish.is_posted = false);
             }

@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 
 use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::budget::Budget;
 use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, RepairMessage, TopicPage};
 use tessellate_wire::{NodeId, Time, Topic};
 
 use super::feed::Listing;
-use crate::budget::Budget;
 use crate::owner::Owner;
 use crate::owner::serving::backfill::{BURST, LOOKUP_BYTES, read_page};
 use crate::owner::topics::hash_at;

@@ -6,8 +6,7 @@
 use std::time::Duration;
 
 use tessellate_wire::Time;
-
-use crate::budget::Budget;
+use tessellate_wire::budget::Budget;
 
 /// Long enough for mere reordering to sort itself out.
 const SHORTEST: Duration = Duration::from_millis(40);

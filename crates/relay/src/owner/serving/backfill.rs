@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::budget::Budget;
 use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::limits::MAX_PAGE_BYTES;
 use tessellate_wire::link::{Down, Pace};
@@ -16,7 +17,6 @@ use tessellate_wire::{Refusal, Time, Topic, encode};
 
 use super::downlinks::{LinkNumber, name_of};
 use super::fetches::{Fetch, Fetches};
-use crate::budget::Budget;
 use crate::epochs::Caller;
 use crate::owner::Owner;
 

@@ -5,12 +5,11 @@
 
 use std::time::Duration;
 
+use tessellate_wire::budget::Budget;
 use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::{Time, Topic};
-
-use crate::budget::Budget;
 
 /// One topic's share of a relay's socket writes: about a fifth of a core.
 const WRITES_PER_S: u64 = 16_000;

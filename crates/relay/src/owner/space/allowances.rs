@@ -6,10 +6,10 @@
 use std::time::Duration;
 
 use tessellate_storage::Store;
+use tessellate_wire::budget::Budget;
 use tessellate_wire::{Map, Refusal, Time, Topic, UserId};
 
 use super::usage::{COUNTING_STEP_BYTES, NEGLIGIBLE_BYTES};
-use crate::budget::Budget;
 use crate::owner::Owner;
 use crate::rows::Table;
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_wire::{Refusal, Time};
+use crate::{Refusal, Time};
 
 /// Starts full. Holds only the time at which it will be full again, so an idle one needs no upkeep.
 #[derive(Debug, Clone, Copy, Default, serde::Serialize, serde::Deserialize)]

@@ -1,0 +1,260 @@
+//! Acting on the chooser: dialling relays that may be a gain, and moving to one that has shown that it is.
+
+use std::time::Duration;
+
+use tessellate_wire::chooser::{Condition, Standing, choose};
+use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
+
+use super::connection::{Connection, Stage};
+use super::session::Session;
+use super::timers::{CALM_AFTER, FIRST_REVIEW, GIVE_UP_AFTER, SETTLE_IN, SLACK, STEP_WITHIN};
+use super::{Link, TOKENS};
+use crate::agenda::jittered;
+use crate::{ConnectionId, Output};
+
+/// A device that is not in use allows this many times as long for each step. If a crowd that waits for one relay
+/// dialled the others, they would be as slow, and so would the edits that they carry.
+const IDLE_PATIENCE: u32 = 3;
+
+impl Link {
+    /// Gives up on what is overdue, and takes a better connection if there is one. Returns whether it did.
+    pub fn advance(&mut self, federation: &Federation, now: Time, rng: &mut Rng) -> bool {
+        loop {
+            let mut all = self.in_use().into_iter().chain(&self.candidates);
+            let Some(dead) = all.find(|one| self.expiry(one, now).is_some_and(|at| at <= now)) else { break };
+            let (id, relay) = (dead.id, dead.node.relay);
+            self.close(id, now, rng);
+            if !self.relays.has_missed(relay) {
+                self.relays.pause(relay, now, rng);
+            }
+        }
+        self.review(now, rng);
+        self.gateways.review(federation, self.in_use().map(|connection| connection.node));
+        let current = self.current(now);
+        let shown = self.candidates.iter().enumerate();
+        let shown = shown.filter_map(|(index, one)| Some((index, self.shown_by(one, now)?)));
+        let best = choose(current, shown.clone()).or_else(|| {
+            let suits_board = |index: usize| Some(self.candidates[index].node) == self.gateways.better;
+            let mut suitable = shown.filter(|(index, _)| suits_board(*index));
+            suitable.find(|(_, shown)| shown.condition <= Condition::Avoided).map(|(index, _)| index)
+        });
+        if let Some(index) = best {
+            let connection = self.candidates.remove(index);
+            self.adopt(connection, now, rng);
+        }
+        best.is_some()
+    }
+
+    /// Closes the candidates that are no gain, and dials those that may be.
+    pub fn dial(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
+        let mut spent = Vec::new();
+        for candidate in &self.candidates {
+            let node = candidate.node;
+            if let Some(shown) = self.shown_by(candidate, now).filter(|_| candidate.word.is_some()) {
+                // One that was only too far has been measured now, and is not dialled again for that reason.
+                if shown.condition > Condition::Ready || self.is_worth_dialling(node.relay, now) {
+                    self.relays.pause(node.relay, now, rng);
+                }
+                self.gateways.note_miss(node);
+            } else if self.is_worth_dialling(node.relay, now) || Some(node) == self.gateways.better {
+                continue;
+            }
+            spent.push(candidate.id);
+        }
+        self.close_candidates(|candidate| spent.contains(&candidate.id));
+        while let Some((_, relay)) = self.next_dial(now).filter(|(at, _)| *at <= now) {
+            let better = self.gateways.better.filter(|better| better.relay == relay && !self.is_network_new);
+            match better.or_else(|| self.gateways.next_to_try(federation, relay)) {
+                Some(node) => self.connect(node, now),
+                None => {
+                    self.relays.pause(relay, now, rng);
+                    break;
+                }
+            }
+        }
+        self.is_cut_off |= self.in_use().is_some_and(|own| {
+            own.reach() != Condition::Ready
+                && own.node.relay.others().all(|other| self.relays.has_missed(other))
+        });
+    }
+
+    pub fn deadline(&self, now: Time) -> Option<Time> {
+        let expiries =
+            self.in_use().into_iter().chain(&self.candidates).filter_map(|one| self.expiry(one, now));
+        let changes = self.session.as_ref().into_iter().flat_map(|session| {
+            let avoided = RelayId::ALL.map(|relay| Some(self.relays.strikes(relay).avoided_until()));
+            [self.silent_at(now), Some(session.settles_at), Some(self.review_at), self.relays.visit_ends()]
+                .into_iter()
+                .chain(avoided)
+        });
+        let changes = changes.flatten().filter(|at| now < *at);
+        expiries.chain(changes).chain(self.ping_due(now)).chain(self.next_dial(now).map(|(at, _)| at)).min()
+    }
+
+    /// Whether only the own relay's word that it is busy keeps the device from a better relay.
+    pub(super) fn is_better_relay_busy(&self, now: Time) -> bool {
+        let mut busy =
+            RelayId::ALL.into_iter().filter(|relay| self.relays.hearsay(*relay) == Some(Condition::Impaired));
+        busy.any(|relay| self.may_be_gain(relay, Condition::Ready, now))
+    }
+
+    /// The standing of the relay in use.
+    fn current(&self, now: Time) -> Option<Standing> {
+        let session = self.session.as_ref()?;
+        let is_silent = self.silent_at(now).is_some_and(|at| at <= now);
+        let condition = if is_silent { Condition::Silent } else { session.condition(now) };
+        let standing = self.relays.standing(session.connection.node.relay, condition, now);
+        // A round trip that has not been timed, or may include a queue, is no reason to look for a nearer relay.
+        let is_timed = session.connection.word.is_some() && !session.connection.says_it_is_busy();
+        Some(Standing { latency: if is_timed { standing.latency } else { Duration::ZERO }, ..standing })
+    }
+
+    /// The standing that a candidate has shown so far.
+    fn shown_by(&self, candidate: &Connection, now: Time) -> Option<Standing> {
+        let usual = self.in_use().map_or(Duration::MAX, |own| own.round_trip + SLACK + SLACK / 2);
+        let condition = match candidate.word {
+            _ if candidate.stage < Stage::Greeted => return None,
+            // It is there, which is all that a device without an answering relay asks.
+            None => Condition::Isolated,
+            Some(_) if candidate.says_it_is_busy() || candidate.round_trip > usual => Condition::Impaired,
+            Some(_) => Condition::Ready,
+        };
+        Some(self.relays.as_candidate(candidate.node.relay, condition.max(candidate.reach()), now))
+    }
+
+    fn may_be_gain(&self, relay: RelayId, condition: Condition, now: Time) -> bool {
+        let best = self.relays.at_best(relay, condition, now);
+        self.current(now).is_none_or(|current| best.is_clear_gain_over(&current))
+    }
+
+    fn is_worth_dialling(&self, relay: RelayId, now: Time) -> bool {
+        let (Some(session), Some(current)) = (&self.session, self.current(now)) else { return true };
+        if relay == session.connection.node.relay {
+            // The old socket may be all that is dead.
+            return self.is_network_new && current.condition == Condition::Silent;
+        }
+        // A relay that fails the device must not also talk it out of leaving.
+        let is_trusted = current.condition <= Condition::Impaired && !session.is_stuck(now);
+        let hearsay = self.relays.hearsay(relay).filter(|_| is_trusted);
+        self.may_be_gain(relay, hearsay.unwrap_or(Condition::Ready), now)
+    }
+
+    /// Which relay to dial next, and when.
+    fn next_dial(&self, now: Time) -> Option<(Time, RelayId)> {
+        let condition = self.current(now).map_or(Condition::Silent, |current| current.condition);
+        let (start, longest_pause) = match condition {
+            Condition::Ready if !self.candidates.is_empty() => return None,
+            Condition::Ready => (self.calm_at.max(self.token_at(TOKENS / 4, now)), None),
+            _ => {
+                let overdue = self.candidates.iter().map(|one| one.heard_at + self.stagger(one, now));
+                let longest = if self.was_in_use(now) { STEP_WITHIN } else { IDLE_PATIENCE * STEP_WITHIN };
+                (
+                    overdue.fold(self.token_at(TOKENS, now), Time::max),
+                    (condition == Condition::Silent).then_some(longest),
+                )
+            }
+        };
+        let is_dialled = |relay: RelayId| self.candidates.iter().any(|one| one.node.relay == relay);
+        let wanted = || {
+            RelayId::ALL
+                .into_iter()
+                .filter(|relay| !is_dialled(*relay) && self.is_worth_dialling(*relay, now))
+        };
+        let free_at =
+            |relay| self.relays.free_at(relay, longest_pause.unwrap_or(FIRST_REVIEW * 2)).max(start);
+        let to_gateway = self.gateways.move_at().filter(|_| condition == Condition::Ready).zip(self.relay());
+        let to_gateway = to_gateway.map(|(at, own)| (at.max(start), own));
+        let Some(at) = wanted().map(free_at).min() else { return to_gateway };
+        let expected = |relay| match (condition, self.relays.hearsay(relay)) {
+            (Condition::Ready, _) => self.relays.at_best(relay, Condition::Ready, now),
+            _ if self.relays.has_missed(relay) => self.relays.as_candidate(relay, Condition::Silent, now),
+            (_, hearsay) => self.relays.as_candidate(relay, hearsay.unwrap_or(Condition::Ready), now),
+        };
+        let free = wanted().filter(|relay| free_at(*relay) <= at);
+        let to_relay = choose(None, free.map(|relay| (relay, expected(relay)))).map(|relay| (at, relay));
+        to_relay.into_iter().chain(to_gateway).min_by_key(|(at, _)| *at)
+    }
+
+    /// How long a candidate may take over its next step before another relay is dialled too.
+    fn stagger(&self, candidate: &Connection, now: Time) -> Duration {
+        let relay = candidate.node.relay;
+        let (latency, is_preferred) = (self.relays.latency(relay), self.relays.preferred == Some(relay));
+        match (&self.session, candidate.stage) {
+            (None, Stage::Reached) if !self.was_in_use(now) => IDLE_PATIENCE * STEP_WITHIN,
+            (None, stage) if stage == Stage::Reached || is_preferred => STEP_WITHIN,
+            // A device that knows nothing races them all.
+            (None, _) if latency.is_none() => Duration::ZERO,
+            // Each dial that goes unanswered makes it likelier that many relays are out of reach.
+            _ => {
+                (latency.unwrap_or_default() + self.slowest_pong.get(now) + SLACK / 2)
+                    / self.candidates.len() as u32
+            }
+        }
+    }
+
+    /// When the session counts as silent, if it owes an answer.
+    fn silent_at(&self, now: Time) -> Option<Time> {
+        let session = self.session.as_ref()?;
+        let is_admitted = session.connection.word.is_some();
+        let is_queued = (!is_admitted || session.is_crowded(now)) && !self.was_in_use(now);
+        let admission = STEP_WITHIN * if is_queued { IDLE_PATIENCE + 1 } else { u32::from(!is_admitted) };
+        Some(session.connection.silent_since()? + self.round_trip(now) * 3 / 2 + SLACK + admission)
+    }
+
+    fn expiry(&self, connection: &Connection, now: Time) -> Option<Time> {
+        let since = connection.silent_since()?;
+        Some(match self.silent_at(now).filter(|_| self.is_session(connection.id)) {
+            Some(silent_at) => silent_at + GIVE_UP_AFTER,
+            // A driver may not see the steps of a handshake, and the link may be very slow.
+            None => since + GIVE_UP_AFTER * if self.relays.has_missed(connection.node.relay) { 2 } else { 1 },
+        })
+    }
+
+    fn review(&mut self, now: Time, rng: &mut Rng) {
+        let Some(own) = self.in_use().filter(|_| self.review_at <= now) else { return };
+        let (relay, least, word) = (own.node.relay, own.least_round_trip, own.word);
+        self.reviews = (self.reviews + 1).min(3);
+        self.review_at = now + jittered(FIRST_REVIEW * 4_u32.pow(self.reviews), rng);
+        self.gateways.try_again();
+        self.relays.doubt_everything();
+        if let Some(word) = word {
+            self.relays.measure(relay, least);
+            self.relays.bound_latencies(relay, &word);
+        }
+    }
+
+    fn connect(&mut self, node: NodeId, now: Time) {
+        self.connections += 1;
+        let id = ConnectionId(self.connections);
+        self.candidates.push(Connection::new(id, node, now));
+        self.outputs.push_back(Output::Connect { connection: id, node });
+    }
+
+    fn adopt(&mut self, connection: Connection, now: Time, rng: &mut Rng) {
+        let (was, relay) = (self.current(now).map(|current| current.condition), connection.node.relay);
+        let mut session = Session::new(connection, now);
+        if let Some(old) = self.session.take() {
+            let Connection { id, node, .. } = old.connection;
+            self.outputs.push_back(Output::Close { connection: id });
+            if was == Some(Condition::Silent) && !self.is_network_new {
+                // Unless others miss that relay too, the wait was too short.
+                self.slowest_pong.note(now - old.connection.silent_since().unwrap_or(now), now);
+                self.gateways.note_failure(node);
+            } else if old.is_stuck(now) || old.is_wrong(now) {
+                self.relays.strike(node.relay, old.is_wrong(now), now);
+            }
+            self.lost = (was == Some(Condition::Silent) || old.is_stuck(now)).then_some((node.relay, now));
+        }
+        let is_failover = self.lost.is_some_and(|(lost, _)| lost != relay);
+        if is_failover && !self.relays.strikes(relay).are_recent(now) {
+            session.settles_at = now + SETTLE_IN;
+        }
+        self.session = Some(session);
+        self.close_candidates(|_| true);
+        self.relays.unpause(relay);
+        self.gateways.handle_session(relay);
+        (self.calm_at, self.reviews, self.review_at) =
+            (now + CALM_AFTER, 0, now + jittered(FIRST_REVIEW, rng));
+        self.hear(None);
+    }
+}

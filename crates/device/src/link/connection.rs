@@ -1,0 +1,107 @@
+//! One connection to a node: its handshake, its frames and its pings.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tessellate_wire::chooser::Condition;
+use tessellate_wire::codec::encode_into;
+use tessellate_wire::device::{Pong, ToRelay};
+use tessellate_wire::ids::MAJORITY;
+use tessellate_wire::limits::SAVED_RELAYS;
+use tessellate_wire::{NodeId, Time};
+
+use super::timers::{GIVE_UP_AFTER, SLACK};
+use crate::{ConnectionId, Output};
+
+/// A frame is cut here, so that a large upload is not one message.
+const FRAME_BYTES: usize = 256 * 1024;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stage {
+    Dialled,
+    /// The node has answered a step of the handshakes.
+    Reached,
+    Greeted,
+}
+
+pub(super) struct Connection {
+    pub id: ConnectionId,
+    pub node: NodeId,
+    pub stage: Stage,
+    /// What the node said last. Only a pong shows that it has admitted the device.
+    pub word: Option<Pong>,
+    /// At first, when it was dialled.
+    pub heard_at: Time,
+    pub pinged_at: Time,
+    pub awaits_pong: bool,
+    pub round_trip: Duration,
+    pub least_round_trip: Duration,
+    frame: Vec<u8>,
+}
+
+impl Connection {
+    pub fn new(id: ConnectionId, node: NodeId, now: Time) -> Connection {
+        Connection {
+            id,
+            node,
+            stage: Stage::Dialled,
+            word: None,
+            heard_at: now,
+            pinged_at: now,
+            awaits_pong: false,
+            round_trip: Duration::ZERO,
+            least_round_trip: Duration::ZERO,
+            frame: Vec::new(),
+        }
+    }
+
+    pub fn send(&mut self, message: &ToRelay, outputs: &mut VecDeque<Output>) {
+        if self.frame.len() >= FRAME_BYTES {
+            self.flush(outputs);
+        }
+        encode_into(message, &mut self.frame);
+    }
+
+    pub fn ping(&mut self, now: Time) {
+        encode_into(&ToRelay::Ping, &mut self.frame);
+        (self.pinged_at, self.awaits_pong) = (now, true);
+    }
+
+    pub fn flush(&mut self, outputs: &mut VecDeque<Output>) {
+        if !self.frame.is_empty() {
+            outputs.push_back(Output::Send { connection: self.id, frame: std::mem::take(&mut self.frame) });
+        }
+    }
+
+    pub fn handle_pong(&mut self, pong: Pong, now: Time) {
+        if std::mem::take(&mut self.awaits_pong) {
+            self.round_trip = (now - self.pinged_at).min(GIVE_UP_AFTER);
+        }
+        if self.word.replace(pong).is_none() || self.round_trip < self.least_round_trip {
+            self.least_round_trip = self.round_trip;
+        }
+    }
+
+    /// Since when an answer has been owed. A pong may be queued behind other traffic, which is proof of life too.
+    pub fn silent_since(&self) -> Option<Time> {
+        (self.awaits_pong || self.word.is_none()).then_some(self.pinged_at.max(self.heard_at))
+    }
+
+    /// Whether the last ping waited in a queue.
+    pub fn was_ping_late(&self) -> bool {
+        self.round_trip > self.least_round_trip + SLACK
+    }
+
+    pub fn says_it_is_busy(&self) -> bool {
+        self.word.is_some_and(|word| word.busy.contains(self.node.relay))
+    }
+
+    /// By the relays that it hears from.
+    pub fn reach(&self) -> Condition {
+        match self.word.map_or(MAJORITY, |word| word.reachable.len()) {
+            MAJORITY.. => Condition::Ready,
+            SAVED_RELAYS.. => Condition::Impaired,
+            _ => Condition::Isolated,
+        }
+    }
+}

@@ -1,0 +1,184 @@
+//! What a device knows of each relay: at first hand, and by the word of the one in use.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use tessellate_wire::chooser::{CLEAR_GAIN, Condition, Standing, Strikes};
+use tessellate_wire::device::Pong;
+use tessellate_wire::ids::{MAJORITY, RELAYS};
+use tessellate_wire::{RelayId, Rng, Time};
+
+use super::timers::{FIRST_PAUSE, IF_STUCK, IF_WRONG, SETTLE_IN, WORD_HOLDS_FOR};
+use crate::agenda::{doubled, jittered};
+
+/// The round trip to each relay, as far as it is known.
+pub(crate) type Latencies = [Option<Duration>; RELAYS];
+
+#[derive(Default)]
+pub(super) struct Relays {
+    known: [Known; RELAYS],
+    pub preferred: Option<RelayId>,
+    /// A relay that stands in for the preferred one, and until when.
+    visit: Option<(RelayId, Time)>,
+    /// The last to be left, if that was for being stuck.
+    left_as_stuck: Option<RelayId>,
+}
+
+#[derive(Default)]
+struct Known {
+    latency: Option<Duration>,
+    /// The least that the latency can be.
+    least_latency: Duration,
+    is_measured: bool,
+    strikes: Strikes,
+    /// What the relay in use says is wrong with this one.
+    hearsay: Option<Condition>,
+    /// Dials in a row that came to nothing, and the wait after the last.
+    misses: u32,
+    pause: Range<Time>,
+}
+
+impl Relays {
+    pub fn latencies(&self) -> Latencies {
+        self.known.each_ref().map(|known| known.latency)
+    }
+
+    pub fn recall(&mut self, latencies: Latencies) {
+        self.known.iter_mut().zip(latencies).for_each(|(known, latency)| known.latency = latency);
+    }
+
+    pub fn latency(&self, relay: RelayId) -> Option<Duration> {
+        self.known[relay.index()].latency
+    }
+
+    pub fn strikes(&self, relay: RelayId) -> &Strikes {
+        &self.known[relay.index()].strikes
+    }
+
+    pub fn hearsay(&self, relay: RelayId) -> Option<Condition> {
+        self.known[relay.index()].hearsay
+    }
+
+    pub fn has_missed(&self, relay: RelayId) -> bool {
+        self.known[relay.index()].misses > 0
+    }
+
+    /// When it may be dialled, by a device that can wait this long at most.
+    pub fn free_at(&self, relay: RelayId, longest: Duration) -> Time {
+        let pause = &self.known[relay.index()].pause;
+        pause.end.min(pause.start + longest)
+    }
+
+    pub fn visit_ends(&self) -> Option<Time> {
+        self.visit.map(|(_, until)| until)
+    }
+
+    pub fn standing(&self, relay: RelayId, condition: Condition, now: Time) -> Standing {
+        let home = self.visit.filter(|(_, until)| now < *until).map(|(relay, _)| relay).or(self.preferred);
+        let is_preferred = condition == Condition::Ready && home == Some(relay);
+        Standing { condition, is_preferred, latency: self.latency(relay).unwrap_or(Duration::MAX) }
+    }
+
+    /// The standing of a relay that is not in use, and is no worse than `condition` otherwise.
+    pub fn as_candidate(&self, relay: RelayId, condition: Condition, now: Time) -> Standing {
+        let past = if self.strikes(relay).is_avoided(now) { Condition::Avoided } else { Condition::Ready };
+        self.standing(relay, condition.max(past), now)
+    }
+
+    /// The best that a dial could show.
+    pub fn at_best(&self, relay: RelayId, condition: Condition, now: Time) -> Standing {
+        let latency = self.known[relay.index()].least_latency;
+        Standing { latency, ..self.as_candidate(relay, condition, now) }
+    }
+
+    /// Queues only add to a round trip, so the least is kept.
+    pub fn measure(&mut self, relay: RelayId, round_trip: Duration) {
+        let known = &mut self.known[relay.index()];
+        let least = known.latency.filter(|_| known.is_measured).map_or(round_trip, |was| was.min(round_trip));
+        (known.latency, known.least_latency, known.is_measured) = (Some(least), least, true);
+    }
+
+    /// Takes in the word of the relay in use. `earlier` is its last.
+    pub fn hear(&mut self, own: RelayId, word: &Pong, earlier: Option<Pong>) {
+        // A relay without a majority may be the one that is cut off.
+        let has_majority = word.reachable.len() >= MAJORITY;
+        let is_news = earlier.is_none_or(|earlier| !has_majority && earlier.reachable != word.reachable);
+        self.known[own.index()].hearsay = None;
+        for relay in own.others() {
+            let fault = |word: &Pong| match word.reachable.contains(relay) {
+                true => word.busy.contains(relay).then_some(Condition::Impaired),
+                false => Some(Condition::Silent),
+            };
+            let known = &mut self.known[relay.index()];
+            known.hearsay = fault(word).filter(|_| has_majority);
+            if is_news || earlier.is_some_and(|earlier| fault(word) < fault(&earlier)) {
+                known.unpause();
+            }
+        }
+        self.bound_latencies(own, word);
+    }
+
+    /// No relay is further than the way through the own one, or nearer than the difference of the two legs.
+    pub fn bound_latencies(&mut self, own: RelayId, word: &Pong) {
+        let near = self.latency(own).unwrap_or_default();
+        for relay in own.others() {
+            let known = &mut self.known[relay.index()];
+            let far = Duration::from_millis(word.round_trips_ms[relay.index()].into());
+            if !known.is_measured && !far.is_zero() {
+                let is_exact = near <= CLEAR_GAIN;
+                let most = known.latency.filter(|_| !is_exact).map_or(near + far, |was| was.min(near + far));
+                (known.latency, known.least_latency, known.is_measured) =
+                    (Some(most), near.abs_diff(far), is_exact);
+            }
+        }
+    }
+
+    /// A dial or a session came to nothing.
+    pub fn pause(&mut self, relay: RelayId, now: Time, rng: &mut Rng) {
+        let known = &mut self.known[relay.index()];
+        let is_busy = known.hearsay == Some(Condition::Impaired);
+        let wait = if is_busy { WORD_HOLDS_FOR } else { doubled(FIRST_PAUSE, known.misses) };
+        known.pause = now + (jittered(FIRST_PAUSE, rng) - FIRST_PAUSE)..now + jittered(wait, rng);
+        known.misses = known.misses.saturating_add(1);
+    }
+
+    pub fn unpause(&mut self, relay: RelayId) {
+        self.known[relay.index()].unpause();
+    }
+
+    /// The relay has been left for a fault.
+    pub fn strike(&mut self, relay: RelayId, was_wrong: bool, now: Time) {
+        // If the next relay is stuck too, the last was not to blame.
+        if let Some(earlier) = self.left_as_stuck.filter(|earlier| *earlier != relay && !was_wrong) {
+            self.known[earlier.index()].strikes = Strikes::default();
+        }
+        self.known[relay.index()].strikes.add(if was_wrong { IF_WRONG } else { IF_STUCK }, now);
+        self.left_as_stuck = (!was_wrong).then_some(relay);
+    }
+
+    /// Gives the relay another try at once.
+    pub fn pardon(&mut self, relay: RelayId, now: Time) {
+        let known = &mut self.known[relay.index()];
+        known.strikes.stop_avoiding(now);
+        known.unpause();
+        known.hearsay = None;
+    }
+
+    pub fn visit(&mut self, relay: RelayId, now: Time) {
+        self.visit = Some((relay, now + SETTLE_IN));
+        self.pardon(relay, now);
+    }
+
+    /// A measurement may have met a queue or another network, and hearsay may be a lie.
+    pub fn doubt_everything(&mut self) {
+        for known in &mut self.known {
+            (known.is_measured, known.least_latency, known.hearsay) = Default::default();
+        }
+    }
+}
+
+impl Known {
+    fn unpause(&mut self) {
+        (self.misses, self.pause) = Default::default();
+    }
+}
