@@ -10,7 +10,6 @@ use tessellate_relay::{Boot, Node, NodeConfig, Output, Status};
 use tessellate_storage::DiskStore;
 use tessellate_wire::crypto::usage;
 use tessellate_wire::ids::common_shards;
-use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, Clock, NodeId, Time};
 
 use crate::cluster::node_name;
@@ -33,8 +32,6 @@ const BUSY_STREAK: u64 = 8;
 const LONGEST_DRAIN: Duration = Duration::from_secs(5);
 /// Peers must fetch a node's new key over trunks made with the old one.
 const ANNOUNCEMENT: Duration = Duration::from_secs(2);
-/// A disk that stays behind for this long also stops taking other relays' records. Repair fetches them later.
-const LONG_BACKLOG: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Exit {
@@ -58,7 +55,6 @@ pub struct Driver {
     boot: Boot,
     started: Instant,
     space: DiskSpace,
-    backlogged_since: Option<Instant>,
     has_unread_inputs: bool,
     leaving: Option<Leaving>,
     turns: u64,
@@ -92,7 +88,6 @@ impl Driver {
             boot,
             started,
             space: DiskSpace::default(),
-            backlogged_since: None,
             has_unread_inputs: true,
             leaving: None,
             turns: 0,
@@ -155,10 +150,9 @@ impl Driver {
             }
         }
         let is_backlogged = self.core.store_mut().is_backlogged();
-        self.backlogged_since = is_backlogged.then(|| self.backlogged_since.unwrap_or(now));
         self.core.set_disk_behind(is_backlogged);
         self.read_trunks(now);
-        self.devices.read(&mut self.core, now, self.parts.trunks.has_lagging_peer());
+        self.devices.read(&mut self.core, now);
         // Last, so that a sync which ended during the reads is answered in this turn.
         let inputs: Vec<Input> = self.parts.inputs.try_iter().take(INPUTS_PER_TURN).collect();
         self.has_unread_inputs = inputs.len() == INPUTS_PER_TURN;
@@ -168,17 +162,11 @@ impl Driver {
     }
 
     fn read_trunks(&mut self, now: Instant) {
-        let is_shedding = self.backlogged_since.is_some_and(|since| now > since + LONG_BACKLOG);
         let mut charters = Vec::new();
         self.parts.trunks.receive(now, |arrival| match arrival {
-            Arrival::Frame(_, Lane::Live | Lane::Bulk, _) | Arrival::LateFrame(..) if is_shedding => {}
-            Arrival::LateFrame(from, frame) => self.core.handle_late_peer_frame(from, frame),
-            Arrival::Frame(from, _, frame) => self.core.handle_peer_frame(from, frame),
+            Arrival::Frame(from, lane, frame) => self.core.handle_peer_frame(from, lane, frame),
             Arrival::Charter(charter) => charters.push(charter),
         });
-        if self.parts.trunks.is_behind(now) {
-            self.core.note_behind();
-        }
         charters.iter().for_each(|charter| self.learn(now, charter));
     }
 

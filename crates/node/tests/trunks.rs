@@ -5,8 +5,6 @@ mod wan;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use tessellate_node::Home;
-use tessellate_node::cluster::Layout;
 use tessellate_node::files::new_secret;
 use tessellate_node::trunk::{Arrival, TrunkConfig};
 use tessellate_wire::Charter;
@@ -45,7 +43,6 @@ impl Pair {
             };
             end.turn(Duration::from_millis(1), |arrival| match arrival {
                 Arrival::Frame(from, lane, frame) => note(from, lane, frame),
-                Arrival::LateFrame(from, frame) => note(from, Lane::Live, frame),
                 Arrival::Charter(charter) => self.charters.push(*charter),
             });
         }
@@ -142,39 +139,6 @@ fn a_backlog_of_session_frames_is_reported_before_any_is_dropped() {
 }
 
 #[test]
-fn a_lagging_peer_is_reported_by_the_other_nodes_of_the_same_relay_only() {
-    let dir = tempfile::tempdir().unwrap();
-    let cluster = Layout::local(2).unwrap().create(dir.path()).unwrap();
-    let config = |relay: usize, nth| {
-        let mut nodes = cluster.nodes.iter().filter(|node| node.id.relay.index() == relay);
-        Home::open(&nodes.nth(nth).unwrap().config_path()).unwrap().trunk_config()
-    };
-    let [owner, gateway, stranger, slow] = [0, 1, 2, 3];
-    let mut ends = [config(0, 0), config(0, 1), config(1, 0), config(2, 0)].map(End::new);
-    let run_until = |ends: &mut [End], is_done: &dyn Fn(&[End]) -> bool| {
-        let deadline = Instant::now() + Duration::from_secs(60);
-        while !is_done(ends) {
-            assert!(Instant::now() < deadline, "it never happened");
-            ends.iter_mut().for_each(|end| end.turn(Duration::from_millis(1), |_| {}));
-        }
-    };
-    let send = |ends: &mut [End], to: usize, bytes| {
-        let to = ends[to].id;
-        ends[owner].trunks.send(Instant::now(), to, Lane::Live, vec![1; bytes].into());
-    };
-    [gateway, stranger, slow].into_iter().for_each(|to| send(&mut ends, to, 1));
-    run_until(&mut ends, &|ends| ends[owner].trunks.report().len() == 3);
-
-    send(&mut ends, slow, MAX_FRAME_BYTES);
-    run_until(&mut ends[..slow], &|ends| ends[gateway].trunks.has_lagging_peer());
-    assert!(ends[owner].trunks.has_lagging_peer(), "its trunk has timed out");
-    ends[stranger].turn(Duration::from_millis(20), |_| {});
-    assert!(!ends[stranger].trunks.has_lagging_peer());
-    run_until(&mut ends, &|ends| !ends[gateway].trunks.has_lagging_peer());
-    assert_eq!(ends[owner].trunks.report().len(), 3);
-}
-
-#[test]
 fn a_large_consensus_frame_that_loses_a_packet_is_mended_without_a_round_trip() {
     const FRAMES: u32 = 60;
     let wan = Wan::new(Conditions::clean(Duration::from_millis(400)));
@@ -257,32 +221,4 @@ fn a_retired_key_is_told_so_and_carries_no_frame() {
     });
     assert!(pair.charters.iter().all(|charter| *charter == newer));
     assert!(pair.arrived.iter().flatten().all(|(_, number, _)| *number == 0));
-}
-
-#[test]
-fn a_node_that_cannot_keep_up_takes_short_turns_and_goes_on_repairing() {
-    const FRAMES: usize = 1_000;
-    let wan = Wan::new(Conditions::clean(ROUND_TRIP));
-    let mut pair = Pair::new([wan.config(0), wan.config(1)]);
-    pair.reach(0, 0);
-    (0..FRAMES as u32).for_each(|number| pair.send(0, Lane::Live, number, 4));
-    (0..20).for_each(|number| pair.send(0, Lane::Bulk, number, 4));
-    let (mut live, mut late, mut bulk) = (0, 0, 0);
-    let [sender, slow] = &mut pair.ends;
-    let deadline = Instant::now() + Duration::from_secs(60);
-    while live + late < FRAMES {
-        assert!(Instant::now() < deadline, "it never happened");
-        let before = live + bulk;
-        sender.turn(Duration::from_millis(1), |_| {});
-        slow.turn(Duration::from_millis(1), |arrival| match arrival {
-            Arrival::Frame(_, lane @ (Lane::Live | Lane::Bulk), _) => {
-                *(if lane == Lane::Live { &mut live } else { &mut bulk }) += 1;
-                std::thread::sleep(Duration::from_millis(5));
-            }
-            Arrival::LateFrame(..) => late += 1,
-            _ => {}
-        });
-        assert!(live + bulk - before <= 16, "one turn handled {} frames", live + bulk - before);
-    }
-    assert!(late > 0 && bulk > 0, "{live} live, {late} late and {bulk} bulk frames");
 }

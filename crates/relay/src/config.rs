@@ -49,7 +49,7 @@ pub struct Limits {
     /// Keep it below what the machine's link carries. Live edits share any queue that forms there.
     pub backfill_bytes_per_s: u64,
     pub repair_bytes_per_s: u64,
-    /// Read for each class of catching up before live work gets its next turn.
+    /// The scheduler's quantum: what each kind of catching up may do, times its weight, before live work goes on.
     pub read_bytes_per_turn: usize,
     /// The least time between two batches. Syncs, and frames between a gateway and an owner, take half of it.
     pub batch_spacing_us: u64,

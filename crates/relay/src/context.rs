@@ -7,12 +7,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tessellate_wire::charter::Charter;
 use tessellate_wire::codec::encode_into;
-use tessellate_wire::peer::{Lane, Load, PeerMessage};
+use tessellate_wire::peer::{Health, Lane, PeerMessage};
 use tessellate_wire::{Clock, Federation, NodeId, RelaySigner, Rng, Shard, Time};
 
-use crate::breather::Breather;
 use crate::calendar::Calendar;
 use crate::peers::Peers;
+use crate::scheduler::Scheduler;
 use crate::{Limits, Output, Status};
 
 /// A frame leaves early once it is this large.
@@ -32,10 +32,8 @@ pub struct Context {
     pub calendar: Calendar,
     pub started: Time,
     /// It holds until the next tick, however late that is.
-    pub load: Load,
-    pub breather: Breather,
-    /// How much each queue of catching up may do in this turn.
-    pub turn_bytes: usize,
+    pub health: Health,
+    pub scheduler: Scheduler,
     pub rng: Rng,
     pub peers: Peers,
     pub outputs: VecDeque<Output>,

@@ -6,19 +6,20 @@
 
 mod beats;
 mod blocked;
-mod breather;
 mod calendar;
 mod config;
 mod context;
 pub mod epochs;
 mod gateway;
 mod histogram;
+mod intake;
 mod job;
 mod link_end;
 mod node;
 mod owner;
 mod peers;
 mod rows;
+mod scheduler;
 mod status;
 
 pub use config::{Boot, Limits, NodeConfig};

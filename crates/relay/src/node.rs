@@ -8,18 +8,19 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::charter::Charter;
-use tessellate_wire::peer::{Lane, Load, PeerMessage};
+use tessellate_wire::peer::{Health, Lane, PeerMessage};
 use tessellate_wire::{Clock, NodeId, Rng, Time, codec};
 
 use crate::beats::{Beats, Haste, Spacing, Work};
-use crate::breather::Breather;
 use crate::calendar::Calendar;
 use crate::context::Context;
 use crate::gateway::Gateway;
+use crate::intake::Intake;
 use crate::job::Outcome;
 use crate::owner::{LinkNumber, Owner};
 use crate::peers::Peers;
-use crate::{Boot, Job, JobDone, NodeConfig, Status};
+use crate::scheduler::{Class, MESSAGE_BYTES, Scheduler};
+use crate::{Job, JobDone, NodeConfig, Status};
 
 /// Heartbeats, resends and repair.
 const TICK: Duration = Duration::from_millis(200);
@@ -27,15 +28,18 @@ const TICK: Duration = Duration::from_millis(200);
 const LOCAL_AT_ONCE: usize = 128;
 /// Freeing what has gone idle.
 const SWEEP: Duration = Duration::from_secs(5);
-/// A turn that live work makes longer than this gets more catching up in proportion, so that it keeps a share.
-const LONG_TURN: Duration = Duration::from_millis(8);
-const MOST_STRETCH: f32 = 8.0;
+/// Of batches, however long the wait.
+const WIDEST_SPACING: Duration = Duration::from_millis(32);
 
 pub struct Node<S> {
     gateway: Gateway,
     owner: Owner<S>,
     beats: Beats,
-    last_turn: Time,
+    /// Of [`Lane::Live`] and [`Lane::Bulk`].
+    live: Intake,
+    bulk: Intake,
+    /// When the core last wanted its next turn.
+    due: Time,
     next_tick: Time,
     next_sweep: Time,
 }
@@ -67,13 +71,12 @@ impl<S: Store> Node<S> {
             shards: federation.node(config.id).map_or(0..0, |node| node.shards.clone()),
             federation,
             signer: config.signer,
+            scheduler: Scheduler::new(config.limits.read_bytes_per_turn),
             limits: config.limits,
             clock,
             calendar: Calendar::new(clock),
             started: clock.now,
-            load: if config.boot == Boot::First { Load::Ready } else { Load::Busy },
-            breather: Breather::default(),
-            turn_bytes: 0,
+            health: Health::default(),
             rng: Rng::from_seed(config.seed),
             peers,
             outputs: VecDeque::new(),
@@ -85,7 +88,9 @@ impl<S: Store> Node<S> {
             gateway: Gateway::default(),
             owner,
             beats: Beats::default(),
-            last_turn: clock.now,
+            live: Intake::default(),
+            bulk: Intake::default(),
+            due: clock.now,
             next_tick: clock.now,
             next_sweep: clock.now,
         }
@@ -103,6 +108,7 @@ impl<S: Store> Node<S> {
     }
 
     pub fn handle_device_frame(&mut self, session: SessionId, frame: &[u8]) {
+        self.owner.cx.scheduler.charge_unqueued(frame_cost(frame));
         self.gateway.handle_frame(&mut self.owner.cx, session, frame);
         // Left to the end of a long turn, they would have to be fetched from memory again.
         if self.gateway.uplinks.local.len() >= LOCAL_AT_ONCE {
@@ -121,27 +127,37 @@ impl<S: Store> Node<S> {
         self.gateway.handle_closed(&mut self.owner.cx, session);
     }
 
-    /// The driver has authenticated `from.relay`.
-    pub fn handle_peer_frame(&mut self, from: NodeId, frame: &[u8]) {
-        self.handle_peer_messages(from, frame, self.owner.takes_batches());
-    }
-
-    /// For a frame that has waited because the node cannot keep up. Its batches are dropped: each costs two
-    /// signatures, and one pull fetches the records of hundreds.
-    pub fn handle_late_peer_frame(&mut self, from: NodeId, frame: &[u8]) {
-        self.owner.note_overload();
-        self.handle_peer_messages(from, frame, false);
-    }
-
-    /// Peers' frames have been waiting for this node through several turns.
-    pub fn note_behind(&mut self) {
-        self.owner.cx.breather.note_behind();
-    }
-
-    fn handle_peer_messages(&mut self, from: NodeId, frame: &[u8], takes_batches: bool) {
-        if from == self.owner.cx.id || self.owner.cx.federation.node(from).is_none() {
+    /// The driver has authenticated `from.relay`. It should pass on all that it can read: what there is no time for
+    /// waits here, where its age shows.
+    pub fn handle_peer_frame(&mut self, from: NodeId, lane: Lane, frame: &[u8]) {
+        let cx = &self.owner.cx;
+        if from == cx.id || cx.federation.node(from).is_none() {
             return;
         }
+        match lane {
+            Lane::Bulk => self.bulk.push(cx.now(), from, frame),
+            Lane::Live if !self.live.is_empty() || !cx.scheduler.has_credit(Class::Copies) => {
+                self.live.push(cx.now(), from, frame)
+            }
+            Lane::Live => {
+                let cost = self.handle_peer_messages(from, frame, true);
+                self.owner.cx.scheduler.charge(Class::Copies, cost);
+            }
+            Lane::Control | Lane::Sessions => {
+                let cost = self.handle_peer_messages(from, frame, true);
+                self.owner.cx.scheduler.charge_unqueued(cost);
+            }
+        }
+    }
+
+    /// Gives up on batches for now, as when one has waited too long.
+    pub fn fall_behind(&mut self) {
+        self.owner.fall_behind();
+    }
+
+    /// Returns what they cost.
+    fn handle_peer_messages(&mut self, from: NodeId, frame: &[u8], takes_batches: bool) -> usize {
+        let mut cost = frame_cost(frame);
         for message in codec::messages(frame) {
             let cx = &mut self.owner.cx;
             match message {
@@ -156,15 +172,17 @@ impl<S: Store> Node<S> {
                 Ok(PeerMessage::Date { session, dated }) if dated.relay == from.relay => {
                     self.gateway.pass_on_date(cx, session, dated)
                 }
-                Ok(PeerMessage::Batch(_)) if !takes_batches => {}
+                Ok(PeerMessage::Batch(_)) if !takes_batches => continue,
                 Ok(message) => self.owner.handle_peer(from, message),
                 Err(error) => tracing::warn!(?from, %error, "dropping the rest of a peer's frame"),
             }
+            cost += MESSAGE_BYTES;
             self.gateway.restart_unlinked(&mut self.owner.cx);
             if self.owner.audiences.links.local.len() >= LOCAL_AT_ONCE {
                 self.pass_down_locally();
             }
         }
+        cost
     }
 
     /// Everything up to and including this ticket is durable.
@@ -187,7 +205,7 @@ impl<S: Store> Node<S> {
 
     /// While set, devices are told to try again shortly and background repair waits.
     pub fn set_disk_behind(&mut self, is_behind: bool) {
-        self.owner.is_disk_behind = is_behind;
+        self.owner.set_disk_behind(is_behind);
     }
 
     /// Devices at these nodes are told to ask again for pages and directories, so that no trunk overflows.
@@ -221,17 +239,20 @@ impl<S: Store> Node<S> {
     /// Runs timers, seals batches, commits the store and fills the output queue.
     pub fn end_turn(&mut self) {
         let now = self.owner.cx.now();
-        let length = now - std::mem::replace(&mut self.last_turn, now);
-        let stretch = length.div_duration_f32(LONG_TURN).clamp(1.0, MOST_STRETCH);
-        self.owner.cx.turn_bytes = (self.owner.cx.limits.read_bytes_per_turn as f32 * stretch) as usize;
+        self.owner.cx.scheduler.begin_turn(now - self.due);
+        let queued = self.live.wait(now);
+        self.owner.vitals.note_turn(queued.max(now - self.due));
+        self.take_in(now);
+        self.owner.review_brake(queued);
+        self.exchange_locally();
+        self.gateway.release_writers(&mut self.owner.cx);
         self.gateway.start_sessions(&mut self.owner.cx);
         self.exchange_locally();
         let is_tick = now >= self.next_tick;
         if is_tick {
             self.next_tick = now + TICK;
             self.beats.count(now, self.owner.cx.counters.records_taken);
-            self.owner.cx.breather.tick();
-            self.owner.tick();
+            self.owner.tick(self.bulk.wait(now));
             self.exchange_locally();
             self.gateway.tick(&mut self.owner.cx);
         }
@@ -257,21 +278,24 @@ impl<S: Store> Node<S> {
             Lane::Live => beat.batches,
             Lane::Sessions => beat.links,
         });
+        self.due = self.deadline().max(now);
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.owner.cx.outputs.pop_front()
+        let cx = &mut self.owner.cx;
+        cx.outputs.pop_front().inspect(|_| cx.scheduler.charge_unqueued(MESSAGE_BYTES))
     }
 
     pub fn deadline(&self) -> Time {
         let beat = self.beats.deadline(self.work(), self.spacing());
-        let backlog = self.gateway.has_backlog().then_some(self.owner.cx.now());
+        let now = self.owner.cx.now();
+        let backlog = (!self.live.is_empty() || !self.bulk.is_empty()).then_some(now);
         let others = [
             beat,
             backlog,
             self.owner.deadline(),
             self.owner.audiences.deadline(),
-            self.gateway.sessions.deadline(),
+            self.gateway.deadline(now),
         ];
         others.into_iter().flatten().fold(self.next_tick, Time::min)
     }
@@ -284,12 +308,31 @@ impl<S: Store> Node<S> {
         &mut self.owner.store
     }
 
+    /// Handles the frames that have waited, as far as their shares of the turn go.
+    fn take_in(&mut self, now: Time) {
+        while self.owner.cx.scheduler.has_credit(Class::Copies)
+            && let Some((waiting, is_late)) = self.live.pop(now)
+        {
+            if is_late {
+                self.fall_behind();
+            }
+            let cost = self.handle_peer_messages(waiting.from, &waiting.frame, !is_late);
+            self.owner.cx.scheduler.charge(Class::Copies, cost);
+        }
+        while self.owner.cx.scheduler.has_credit(Class::Storing)
+            && let Some((waiting, _)) = self.bulk.pop(now)
+        {
+            let cost = self.handle_peer_messages(waiting.from, &waiting.frame, false);
+            self.owner.cx.scheduler.charge(Class::Storing, cost);
+        }
+    }
+
     fn spacing(&self) -> Spacing {
         let cx = &self.owner.cx;
         Spacing {
             usual: cx.limits.batch_spacing(),
-            own: cx.breather.spacing(),
-            peers: cx.peers.wanted_batch_spacing(),
+            own: spacing_for(cx.health.wait()),
+            peers: spacing_for(cx.peers.shared_wait()),
         }
     }
 
@@ -317,4 +360,15 @@ impl<S: Store> Node<S> {
         let Owner { cx, audiences, .. } = &mut self.owner;
         self.gateway.handle_downs(cx, cx.id, &mut audiences.links.local);
     }
+}
+
+/// Its records are hashed and stored, which takes more than passing them on.
+fn frame_cost(frame: &[u8]) -> usize {
+    2 * frame.len()
+}
+
+/// A batch costs each relay two signatures, a sync and some packets, whatever it carries. So a node whose work waits
+/// is served sooner by fewer batches.
+fn spacing_for(wait: Duration) -> Duration {
+    WIDEST_SPACING.min(wait / 2)
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_wire::ids::{RELAYS, common_shards};
-use tessellate_wire::peer::{Load, Pong};
+use tessellate_wire::peer::{BatchNews, Health, Pong};
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
 
 const SILENCE: Duration = Duration::from_millis(1200);
@@ -43,8 +43,11 @@ pub struct Peer {
     heard_at: Option<Time>,
     returned_at: Option<Time>,
     round_trip: Duration,
-    load: Load,
-    batch_spacing: Duration,
+    pub health: Health,
+    /// It has asked for no batches.
+    pub is_behind: bool,
+    /// What it last said of its own batches to this node.
+    batches: BatchNews,
     /// The most that a recent answer was late, and when that came.
     lateness: (Duration, Time),
 }
@@ -55,7 +58,7 @@ impl Peer {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.is_up && self.load >= Load::Busy
+        self.is_up && !self.health.is_ready()
     }
 
     /// How far behind it seems to be in handling what it is sent.
@@ -119,17 +122,30 @@ impl Peers {
     }
 
     pub fn is_swamped(&self, relay: RelayId) -> bool {
-        self.all_answering(relay, |peer| peer.load == Load::Swamped)
+        self.all_answering(relay, |peer| peer.is_behind || !peer.health.can_store)
     }
 
-    /// The widest that two relays have asked for, so that no single one can slow the others' edits.
-    pub fn wanted_batch_spacing(&self) -> Duration {
-        let mut wanted = [Duration::ZERO; RELAYS];
+    /// The longest wait that two relays report, so that no single one can slow the others' edits.
+    pub fn shared_wait(&self) -> Duration {
+        let mut waits = [Duration::ZERO; RELAYS];
         for (node, peer) in self.iter().filter(|(_, peer)| peer.is_up) {
-            wanted[node.relay.index()] = wanted[node.relay.index()].max(peer.batch_spacing);
+            waits[node.relay.index()] = waits[node.relay.index()].max(peer.health.wait());
         }
-        wanted.sort_unstable();
-        wanted[RELAYS - 2]
+        waits.sort_unstable();
+        waits[RELAYS - 2]
+    }
+
+    /// The longest that any origin's batches queue on their way here.
+    pub fn batch_lateness(&self) -> Duration {
+        let late_ms = self.0.values().filter(|peer| peer.is_up).map(|peer| peer.batches.late_ms).max();
+        Duration::from_millis(late_ms.unwrap_or(0).into())
+    }
+
+    /// Returns whether this node has missed more of the peer's batches.
+    pub fn handle_batch_news(&mut self, from: NodeId, news: BatchNews) -> bool {
+        self.0
+            .get_mut(&from)
+            .is_some_and(|peer| std::mem::replace(&mut peer.batches, news).missed != news.missed)
     }
 
     /// A message has come from the node. Returns whether it is a peer.
@@ -151,7 +167,7 @@ impl Peers {
 
     /// Whether the peer had been silent.
     pub fn handle_pong(&mut self, from: NodeId, now: Time, pong: Pong) -> bool {
-        let Pong { sent_us, can_vote, is_repaired, load, batch_spacing_ms, .. } = pong;
+        let Pong { sent_us, can_vote, is_repaired, health, takes_batches, .. } = pong;
         let Some(peer) = self.0.get_mut(&from) else { return false };
         let is_back = !peer.is_up && peer.answered_at != Time::default();
         let took = now - Time(sent_us);
@@ -162,8 +178,8 @@ impl Peers {
         if lateness >= peer.lateness(now) {
             peer.lateness = (lateness, now);
         }
-        (peer.load, peer.batch_spacing) = (load, Duration::from_millis(batch_spacing_ms.into()));
-        peer.is_catching_up = load >= Load::Busy && (peer.is_catching_up || is_back);
+        (peer.health, peer.is_behind) = (health, !takes_batches);
+        peer.is_catching_up = !health.is_ready() && (peer.is_catching_up || is_back);
         if can_vote {
             (peer.silence, peer.checked_at) = (Duration::ZERO, Some(now));
         }

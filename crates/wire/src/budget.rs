@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::{Refusal, Time};
 
+/// What a bucket holds that only evens out a rate.
+pub const BURST: Duration = Duration::from_millis(20);
+
 /// Starts full. Holds only the time at which it will be full again, so an idle one needs no upkeep.
 #[derive(Debug, Clone, Copy, Default, serde::Serialize, serde::Deserialize)]
 pub struct Budget {

@@ -62,6 +62,8 @@ pub enum Down {
     },
     /// Whether live records are held up at this owner. It is a link's first message, and follows each change.
     Lagging(bool),
+    /// Whether devices that send to this owner in bulk should be slowed. It is sent like `Lagging`.
+    Brake(bool),
 }
 
 /// How soon a message is worth a socket write.

@@ -1,6 +1,7 @@
 //! Messages between nodes.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -36,6 +37,7 @@ pub enum PeerMessage {
         /// The sender's shards, and the version of its operator's map that gives it them.
         shards: Range<u16>,
         map_version: u64,
+        batches: BatchNews,
     },
     /// Shows that shards which the receiver takes for its own have moved.
     Moved(Box<Charter>),
@@ -87,22 +89,50 @@ pub struct Pong {
     pub sent_us: u64,
     pub can_vote: bool,
     pub is_repaired: bool,
-    pub load: Load,
-    /// It would like each origin's batches at least this far apart. Zero while it has time to spare.
-    pub batch_spacing_ms: u8,
+    pub health: Health,
+    /// If not, it is behind and pulls their records, which costs it far less.
+    pub takes_batches: bool,
     /// To another relay, the date by its own clock. To a gateway of its own, the agreed date if it knows that.
     pub unix_s: Option<u64>,
 }
 
-/// How a node is coping. Each level includes the one before.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Load {
-    #[default]
-    Ready,
-    /// It tells devices that are served elsewhere to stay there.
-    Busy,
-    /// It lacks the time or the room for batches, or has yet to fetch what it turned away.
-    Swamped,
+/// How a node is coping. It may lie, so its word is only a reason to avoid it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Health {
+    /// How long its oldest live work has lately had to wait.
+    pub wait_ms: u16,
+    /// It has fetched what it missed, at least of the boards in use.
+    pub is_caught_up: bool,
+    /// Its disk takes records, and it has fetched any that the disk turned away.
+    pub can_store: bool,
+}
+
+impl Default for Health {
+    fn default() -> Health {
+        Health { wait_ms: 0, is_caught_up: true, can_store: true }
+    }
+}
+
+impl Health {
+    /// Longer than the way round by another relay takes.
+    pub const LONG_WAIT: Duration = Duration::from_millis(200);
+
+    pub fn wait(&self) -> Duration {
+        Duration::from_millis(self.wait_ms.into())
+    }
+
+    pub fn is_ready(&self) -> bool {
+        self.is_caught_up && self.can_store && self.wait() < Health::LONG_WAIT
+    }
+}
+
+/// What an origin knows of its batches to one peer.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BatchNews {
+    /// How many the peer has missed. When that changes, it should ask what the origin holds.
+    pub missed: u64,
+    /// How long they queue, so that the peer pulls nothing that is on its way.
+    pub late_ms: u16,
 }
 
 /// With these a relay learns when it need no longer keep the signatures on a batch.

@@ -2,7 +2,6 @@
 //!
 //! An idle connection holds its TLS keys and no buffer: all reading goes through two shared ones.
 
-mod brake;
 mod connection;
 pub mod listener;
 mod websocket;
@@ -21,7 +20,6 @@ use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::{Refusal, encode};
 
-use brake::Brake;
 use connection::{Connection, Ending, Scratch};
 pub use listener::Accepted;
 pub use writers::Writers;
@@ -40,7 +38,6 @@ pub struct Devices {
     pub calls: SocketCalls,
     connections: HashMap<SessionId, Connection, foldhash::fast::RandomState>,
     unread: VecDeque<SessionId>,
-    brake: Brake,
     closing: VecDeque<(Instant, SessionId)>,
     unfinished_bytes: usize,
     scratch: Scratch,
@@ -70,7 +67,6 @@ impl Devices {
             calls: SocketCalls::default(),
             connections: HashMap::default(),
             unread: VecDeque::new(),
-            brake: Brake::default(),
             closing: VecDeque::new(),
             unfinished_bytes: 0,
             scratch: Scratch::new(),
@@ -107,8 +103,7 @@ impl Devices {
     }
 
     /// Reads once from each connection that has something, so that none can crowd out the rest.
-    pub fn read<S: Store>(&mut self, core: &mut Node<S>, now: Instant, has_lagging_peer: bool) {
-        self.brake.release(now, has_lagging_peer, &mut self.unread);
+    pub fn read<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
         while let Some((_, session)) = self.closing.pop_front_if(|(deadline, _)| *deadline <= now) {
             self.remove(core, session);
         }
@@ -125,9 +120,7 @@ impl Devices {
             {
                 outcome = Err(Ending::Refused(Refusal::Later { retry_ms: 1_000 }));
             }
-            if self.brake.hold(now, session, connection.last_read_bytes) {
-                connection.is_unread = true;
-            } else if connection.is_unread {
+            if connection.is_unread {
                 self.unread.push_back(session);
             }
             match outcome {
@@ -182,7 +175,7 @@ impl Devices {
 
     pub fn deadline(&self) -> Option<Instant> {
         if self.unread.is_empty() {
-            self.closing.front().map(|(deadline, _)| *deadline).into_iter().chain(self.brake.deadline()).min()
+            self.closing.front().map(|(deadline, _)| *deadline)
         } else {
             Some(Instant::now())
         }

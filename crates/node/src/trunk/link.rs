@@ -24,10 +24,6 @@ use crate::report::TrunkReport;
 /// A link that carries no frame for this long is closed, as is one left over from a failover.
 const UNUSED: Duration = Duration::from_secs(120);
 
-/// Live frames that may wait for a peer, on top of what a long link holds at the rate below.
-const LIVE_QUEUE_BYTES: f64 = 2e6;
-const LIVE_BYTES_PER_S: f64 = 32e6;
-
 const BULK_MEMORY: Duration = Duration::from_secs(1);
 const FAREWELL: Duration = Duration::from_secs(2);
 
@@ -49,8 +45,6 @@ pub enum LinkMessage {
     TurnLength {
         ms: u8,
     },
-    /// Tells the relay's other nodes, whose devices' records come here, whether a peer of this one lags.
-    HasLaggingPeer(bool),
 }
 
 pub enum Heard<'a> {
@@ -72,9 +66,6 @@ pub struct Link {
     /// The turn length that the peer was last told, and when its last bulk frame came.
     told_turn_ms: u8,
     bulk_heard_at: Option<Instant>,
-    /// What the two ends last said with [`LinkMessage::HasLaggingPeer`].
-    told_of_lag: bool,
-    pub heard_of_lag: bool,
     dropped_frames: u64,
     last_used: Instant,
     /// Set once the peer's key is retired. Nothing more is heard from it.
@@ -102,8 +93,6 @@ impl Link {
             ration: BulkRation::default(),
             told_turn_ms: 0,
             bulk_heard_at: None,
-            told_of_lag: false,
-            heard_of_lag: false,
             dropped_frames: 0,
             last_used: now,
             farewell_ends: None,
@@ -164,12 +153,6 @@ impl Link {
         }
     }
 
-    pub fn tell_of_lag(&mut self, has_lagging_peer: bool) {
-        if std::mem::replace(&mut self.told_of_lag, has_lagging_peer) != has_lagging_peer {
-            self.say(&LinkMessage::HasLaggingPeer(has_lagging_peer));
-        }
-    }
-
     /// The peer logs a reason that is not empty.
     pub fn close(&mut self, now: Instant, reason: &'static str) {
         self.connection.close(now, 0u32.into(), Bytes::from_static(reason.as_bytes()));
@@ -179,13 +162,6 @@ impl Link {
     /// Whether a frame's worth of session traffic waits behind a full stream.
     pub fn is_backed_up(&self) -> bool {
         self.writer.held_bytes(Channel::Lane(Lane::Sessions)) > MAX_FRAME_BYTES
-    }
-
-    /// Whether the peer takes live frames more slowly than they are sent.
-    pub fn is_lagging(&self) -> bool {
-        let on_the_way = LIVE_BYTES_PER_S * self.connection.min_rtt().as_secs_f64();
-        !self.is_over()
-            && self.writer.held_bytes(Channel::Lane(Lane::Live)) as f64 > LIVE_QUEUE_BYTES + on_the_way
     }
 
     pub fn is_drained(&self) -> bool {

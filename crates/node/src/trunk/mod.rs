@@ -6,7 +6,6 @@
 mod burst;
 mod congestion;
 mod dial;
-mod intake;
 mod link;
 mod live;
 mod parity;
@@ -33,7 +32,6 @@ use tessellate_wire::{Charter, NodeId, SecretKey};
 use crate::cluster::node_name;
 use crate::report::TrunkReport;
 use dial::Dial;
-use intake::Intake;
 use link::{Heard, Link, LinkMessage};
 use socket::{Inbox, Socket};
 use turn_length::TurnLength;
@@ -43,8 +41,8 @@ const LINKS_PER_RELAY: usize = MAX_NODES + 64;
 const MAX_LINKS: usize = (RELAYS + 1) * LINKS_PER_RELAY;
 /// With more handshakes than this under way, a caller first has to prove its address.
 const UNPROVEN_HANDSHAKES: usize = 64;
-/// Longer than it takes to get over a hiccup.
-const BEHIND_AFTER: Duration = Duration::from_millis(100);
+/// In one turn, so that a flood of packets cannot keep the node from answering any.
+const LONGEST_READING: Duration = Duration::from_millis(80);
 
 pub struct TrunkConfig {
     pub id: NodeId,
@@ -57,8 +55,6 @@ pub struct TrunkConfig {
 
 pub enum Arrival<'a> {
     Frame(NodeId, Lane, &'a [u8]),
-    /// Of [`Lane::Live`], and kept waiting by a node that cannot keep up.
-    LateFrame(NodeId, &'a [u8]),
     /// Said to be newer than ours, and not verified.
     Charter(Box<Charter>),
 }
@@ -68,11 +64,8 @@ pub struct Trunks {
     endpoint: Endpoint,
     socket: Socket,
     inbox: Inbox,
-    intake: Intake,
+    turn_began: Instant,
     turn_length: TurnLength,
-    has_left_packets: bool,
-    /// The first of the turns in a row that have left live frames or packets for the next.
-    behind_since: Option<Instant>,
     links: BTreeMap<usize, Link>,
     /// The link that carries each peer's frames.
     chosen: HashMap<NodeId, usize>,
@@ -89,10 +82,8 @@ impl Trunks {
             endpoint: Endpoint::new(settings::endpoint(&config), server, !socket.may_fragment(), None),
             socket,
             inbox: Inbox::new(),
-            intake: Intake::new(),
+            turn_began: Instant::now(),
             turn_length: TurnLength::default(),
-            has_left_packets: false,
-            behind_since: None,
             config,
             links: BTreeMap::new(),
             chosen: HashMap::new(),
@@ -107,34 +98,23 @@ impl Trunks {
     }
 
     pub fn receive(&mut self, now: Instant, mut deliver: impl FnMut(Arrival<'_>)) {
-        self.intake.begin_turn(self.has_left_packets, &mut deliver);
+        self.turn_began = Instant::now();
         // Each read is passed on before the next, so frames keep roughly the order in which they came, and
         // are handled while the processor's cache still has them.
         loop {
-            if self.intake.has_room() {
-                self.read_packets(now);
-            }
+            self.read_packets(now);
             self.poll_links(now, &mut deliver);
-            if !(self.socket.is_readable && self.intake.has_room() && self.intake.has_time_to_read()) {
+            if !self.socket.is_readable || self.turn_began.elapsed() > LONGEST_READING {
                 break;
             }
         }
-        self.intake.end_turn(&mut deliver);
-        self.has_left_packets = self.socket.is_readable;
-        let is_behind = self.has_left_packets || self.intake.has_live_frames();
-        self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
-    }
-
-    /// Whether peers have been sending more than this node has time for.
-    pub fn is_behind(&self, now: Instant) -> bool {
-        self.behind_since.is_some_and(|since| now > since + BEHIND_AFTER)
     }
 
     fn poll_links(&mut self, now: Instant, deliver: &mut impl FnMut(Arrival<'_>)) {
         let mut messages = Vec::new();
         for (handle, link) in &mut self.links {
             link.poll(now, &mut self.endpoint, &mut |heard| match heard {
-                Heard::Frame(from, lane, frame) => self.intake.take(from, lane, frame, deliver),
+                Heard::Frame(from, lane, frame) => deliver(Arrival::Frame(from, lane, frame)),
                 Heard::Message(LinkMessage::Charter(charter)) => deliver(Arrival::Charter(charter)),
                 Heard::Message(message) => messages.push((*handle, Some(message))),
                 Heard::Connected => messages.push((*handle, None)),
@@ -164,12 +144,8 @@ impl Trunks {
 
     pub fn flush(&mut self, now: Instant) {
         self.dial(now);
-        self.turn_length.note(now, self.intake.spent());
-        let has_lagging_peer = self.links.values().any(Link::is_lagging);
+        self.turn_length.note(now, self.turn_began.elapsed());
         for link in self.links.values_mut() {
-            if link.peer().is_some_and(|peer| peer.relay == self.config.id.relay) {
-                link.tell_of_lag(has_lagging_peer);
-            }
             link.set_own_turn(now, self.turn_length.ms);
             link.flush(now, &mut self.socket);
         }
@@ -180,16 +156,10 @@ impl Trunks {
         self.links.values().filter(|link| link.is_backed_up()).filter_map(Link::peer).collect()
     }
 
-    /// Whether any peer takes [`Lane::Live`] more slowly than this node, or another of its relay, sends it.
-    /// If that lane fills, frames are dropped.
-    pub fn has_lagging_peer(&self) -> bool {
-        self.links.values().any(|link| link.is_lagging() || (link.heard_of_lag && !link.is_over()))
-    }
-
     /// When the next turn is due, if no packet comes first.
     pub fn deadline(&self) -> Option<Instant> {
         let links = self.links.values().filter_map(Link::deadline);
-        let unread = (self.socket.is_readable || !self.intake.is_empty()).then(Instant::now);
+        let unread = self.socket.is_readable.then(Instant::now);
         links.chain(self.dials.values().map(Dial::deadline)).chain(unread).min()
     }
 
@@ -338,9 +308,6 @@ impl Trunks {
                 }
             }
             (LinkMessage::TurnLength { ms }, Some(_)) => link.ration.peer_turn_ms = ms,
-            (LinkMessage::HasLaggingPeer(is_so), Some(peer)) if peer.relay == own_id.relay => {
-                link.heard_of_lag = is_so
-            }
             (LinkMessage::SendCharter, Some(_)) => {
                 link.say(&LinkMessage::Charter(Box::new((*charter).clone())))
             }

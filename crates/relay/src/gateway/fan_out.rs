@@ -59,6 +59,7 @@ impl Gateway {
                 }
             }
             Down::Lagging(is_lagging) => self.uplinks.handle_lagging(cx, from, is_lagging),
+            Down::Brake(is_on) => self.brake.set(from, is_on),
             Down::Page { sessions, message } => self.pages.push(from, sessions, message),
             Down::FanOut { topic, pace, author, message } => {
                 let author = author.and_then(session_named).map(|(id, _)| id);

@@ -6,20 +6,17 @@
 
 use std::collections::VecDeque;
 
-use tessellate_wire::codec::encode;
 use tessellate_wire::device::{Interest, Request, ToDevice};
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::{Map, Topic};
 
 use super::Gateway;
-use super::sessions::Stage;
 use crate::SessionId;
 use crate::context::Context;
+use crate::scheduler::Class;
 
 /// With all that follows from it, a first request takes about as long as passing on this many bytes.
 const REQUEST_COST: usize = 48 << 10;
-/// Devices that are failing over get this many times as much of a turn.
-const HURRIED_SHARE: usize = 4;
 /// Behind this many sessions, a device is told to expect a wait.
 const CROWD: usize = 256;
 /// A session that sends more than this while it waits is started at once, so that nothing piles up.
@@ -35,7 +32,7 @@ pub struct Lobby {
 #[derive(Default)]
 struct Held {
     is_hurried: bool,
-    requests: Vec<Request>,
+    requests: Vec<(Request, usize)>,
     bytes: usize,
 }
 
@@ -50,7 +47,8 @@ impl Lobby {
 
     /// Requests for one topic keep their order.
     pub fn holds_back(&self, id: SessionId, request: &Request) -> bool {
-        let is_behind_one = |held: &Held| held.requests.iter().any(|first| first.topic() == request.topic());
+        let is_behind_one =
+            |held: &Held| held.requests.iter().any(|(first, _)| first.topic() == request.topic());
         !self.is_empty()
             && self
                 .held
@@ -81,7 +79,7 @@ impl Gateway {
     pub(super) fn hold(&mut self, cx: &mut Context, id: SessionId, request: Request, bytes: usize) {
         let Some(held) = self.lobby.held.get_mut(&id) else { return };
         let is_urgent = held.is_hurried && !can_wait(&request);
-        held.requests.push(request);
+        held.requests.push((request, bytes));
         held.bytes += bytes + size_of::<Request>();
         if is_urgent || held.bytes > MAX_HELD_BYTES {
             self.start_session(cx, id);
@@ -89,12 +87,12 @@ impl Gateway {
     }
 
     pub fn start_sessions(&mut self, cx: &mut Context) {
-        for (line, share) in [HURRIED_SHARE, 1].into_iter().enumerate() {
-            let mut spent = 0;
-            while spent < cx.turn_bytes.saturating_mul(share)
+        for (line, class) in [Class::HurriedSessions, Class::NewSessions].into_iter().enumerate() {
+            while cx.scheduler.has_credit(class)
                 && let Some(id) = self.lobby.lines[line].pop_front()
             {
-                spent += REQUEST_COST * self.start_session(cx, id);
+                let requests = self.start_session(cx, id);
+                cx.scheduler.charge(class, REQUEST_COST * requests);
             }
         }
     }
@@ -102,16 +100,8 @@ impl Gateway {
     /// Returns how many requests were waiting.
     fn start_session(&mut self, cx: &mut Context, id: SessionId) -> usize {
         let requests = self.lobby.held.remove(&id).unwrap_or_default().requests;
-        let Some(&mut Stage::Ready { device, user, .. }) =
-            self.sessions.get_mut(id).map(|one| &mut one.stage)
-        else {
-            return 0;
-        };
         let count = requests.len();
-        for request in requests {
-            let bytes = encode(&request).len();
-            self.handle_request(cx, id, (device, user), request, bytes);
-        }
+        requests.into_iter().for_each(|(request, bytes)| self.handle_held(cx, id, request, bytes));
         count
     }
 }

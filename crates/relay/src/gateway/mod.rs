@@ -1,6 +1,7 @@
 //! The side of a node that faces devices: it admits them, routes their requests to owners, and fans out.
 
 mod admission;
+mod brake;
 mod dates;
 mod fan_out;
 mod lobby;
@@ -14,6 +15,7 @@ mod uplinks;
 use std::time::Duration;
 
 pub use admission::{Admission, Verdict};
+use brake::Brake;
 use indexmap::IndexMap;
 use lobby::Lobby;
 use outlook::Outlook;
@@ -21,11 +23,11 @@ use pages::Pages;
 use sessions::{Sessions, Stage};
 use smallvec::SmallVec;
 use tessellate_wire::crypto::random_bytes;
-use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::limits::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
 use tessellate_wire::link::{Pace, Up};
-use tessellate_wire::{DeviceId, Map, NodeId, Refusal, Topic, codec};
+use tessellate_wire::{DeviceId, Map, NodeId, Refusal, Time, Topic, codec};
 use uplinks::Uplinks;
 
 use crate::context::Context;
@@ -52,6 +54,7 @@ pub struct Gateway {
     last_session: u64,
     outlook: Outlook,
     lobby: Lobby,
+    brake: Brake,
     pages: Pages,
 }
 
@@ -143,13 +146,32 @@ impl Gateway {
         }
     }
 
-    /// Whether sessions or pages are waiting for their turn.
-    pub fn has_backlog(&self) -> bool {
-        !self.lobby.is_empty() || !self.pages.is_empty()
+    pub fn deadline(&self, now: Time) -> Option<Time> {
+        let backlog = (!self.lobby.is_empty() || !self.pages.is_empty()).then_some(now);
+        let braked = self.brake.deadline(now, |id| self.sessions.owners_of(id));
+        [backlog, braked, self.sessions.deadline()].into_iter().flatten().min()
+    }
+
+    pub fn release_writers(&mut self, cx: &mut Context) {
+        while let Some((id, request, bytes)) =
+            self.brake.release(cx.now(), &mut cx.scheduler, |id| self.sessions.owners_of(id))
+        {
+            self.handle_held(cx, id, request, bytes);
+        }
+    }
+
+    /// A request that has waited in the lobby or at the brake.
+    fn handle_held(&mut self, cx: &mut Context, id: SessionId, request: Request, bytes: usize) {
+        if let Some(&mut Stage::Ready { device, user, .. }) =
+            self.sessions.get_mut(id).map(|one| &mut one.stage)
+        {
+            self.handle_request(cx, id, (device, user), request, bytes);
+        }
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
         self.uplinks.keep_alive(cx);
+        self.brake.tick(cx.now());
         self.outlook.tell_changes(cx, &mut self.sessions);
         if self.is_draining {
             for id in self.sessions.matching(|_| true).into_iter().take(DRAINED_PER_TICK) {
@@ -232,7 +254,9 @@ impl Gateway {
                 self.hold(cx, id, request, bytes);
             }
             (&mut Stage::Ready { device, user, .. }, ToRelay::Request(request)) => {
-                self.handle_request(cx, id, (device, user), request, bytes);
+                if let Some(request) = self.brake.pass(cx.now(), (id, &session.owners), request, bytes) {
+                    self.handle_request(cx, id, (device, user), request, bytes);
+                }
             }
         }
         Ok(())
@@ -252,6 +276,7 @@ impl Gateway {
     fn leave_owners(&mut self, cx: &mut Context, id: SessionId) {
         let Some(session) = self.sessions.get_mut(id) else { return };
         self.lobby.forget(id);
+        self.brake.forget(id);
         let name = session.name(id);
         session.restarts = session.restarts.wrapping_add(1);
         session.blocked = Default::default();

@@ -5,7 +5,6 @@ use std::time::Duration;
 use tessellate_wire::device::{Pong, ToDevice};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::link::Pace;
-use tessellate_wire::peer::Load;
 use tessellate_wire::{RelayId, RelaySet, encode};
 
 use super::sessions::Sessions;
@@ -58,7 +57,7 @@ impl Outlook {
 pub fn pong(cx: &Context) -> ToDevice {
     let round_trip_ms = |relay| cx.peers.nearest_round_trip(relay).map_or(0, |time| time.as_millis() as u16);
     let is_busy = |relay: &RelayId| match *relay == cx.id.relay {
-        true => cx.load >= Load::Busy,
+        true => !cx.health.is_ready(),
         false => cx.peers.is_partly_busy(*relay),
     };
     ToDevice::Pong(Pong {

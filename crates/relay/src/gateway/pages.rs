@@ -8,6 +8,7 @@ use tessellate_wire::link::{Down, Pace, Up};
 
 use super::Gateway;
 use crate::context::Context;
+use crate::scheduler::Class;
 
 /// Honest owners stay far below this. Beyond it, pages no longer wait.
 const MAX_WAITING_BYTES: usize = 256 << 20;
@@ -32,11 +33,10 @@ impl Pages {
 
 impl Gateway {
     pub fn pass_on_pages(&mut self, cx: &mut Context) {
-        let mut spent = 0;
-        while (spent < cx.turn_bytes || self.pages.bytes > MAX_WAITING_BYTES)
+        while (cx.scheduler.has_credit(Class::Pages) || self.pages.bytes > MAX_WAITING_BYTES)
             && let Some((owner, session, message)) = self.pages.waiting.pop_front()
         {
-            spent += cost(&message);
+            cx.scheduler.charge(Class::Pages, cost(&message));
             self.pages.bytes -= cost(&message);
             self.uplinks.send(cx, owner, Up::PassedOn { bytes: message.len() as u64 }, 0);
             self.handle_down(cx, owner, Down::Reply { session, pace: Pace::Now, message });

@@ -96,7 +96,8 @@ pub fn choose(cx: &Context, shard: Shard, health: impl Fn(NodeId) -> Health) -> 
 
 /// Where every node is short of time, a stand-in soon lags under its guests, and the restarts keep them all behind.
 fn is_move_futile(cx: &Context, stand_in: NodeId) -> bool {
-    cx.breather.is_winded() && cx.peers.get(stand_in).is_some_and(Peer::is_busy)
+    cx.health.wait() >= tessellate_wire::peer::Health::LONG_WAIT
+        && cx.peers.get(stand_in).is_some_and(Peer::is_busy)
 }
 
 fn rank(cx: &Context, shard: Shard, owner: NodeId, health: impl Fn(NodeId) -> Health) -> Rank {

@@ -145,6 +145,10 @@ impl Sessions {
         self.open.len()
     }
 
+    pub fn owners_of(&self, id: SessionId) -> &[NodeId] {
+        self.open.get(&id).map_or(&[], |session| &session.owners)
+    }
+
     pub fn get_mut(&mut self, id: SessionId) -> Option<&mut Session> {
         self.open.get_mut(&id)
     }

@@ -10,6 +10,9 @@ mod revocations;
 mod serving;
 mod space;
 mod topics;
+mod vitals;
+
+use std::time::Duration;
 
 use durable::WhenSynced;
 use host::OwnerHost;
@@ -17,7 +20,6 @@ use indexmap::IndexMap;
 use repair::feed::Feed;
 use repair::follower::Repair;
 use repair::peer_reads::PeerReads;
-use repair::readiness::Readiness;
 use replication::copies::Copies;
 use replication::origin::Origin;
 use replication::pledges::Pledges;
@@ -35,25 +37,30 @@ use space::trims::Trims;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::Shard;
 use tessellate_wire::hashing::MapHasher;
-use tessellate_wire::ids::SHARDS;
+use tessellate_wire::ids::{MAJORITY, SHARDS};
 use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage, Pong};
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{NodeId, Time, Topic};
 use topics::TopicState;
+use vitals::{Signs, Vitals};
 
 use crate::beats::{Beat, Haste, Work};
 use crate::context::Context;
 use crate::epochs::Epochs;
+use crate::intake::LATE;
 use crate::rows::{self, Table};
 use crate::{Boot, PeerStatus, Status};
+
+/// Writers in bulk are slowed while batches queue for longer than this, here or at a live peer.
+const TOLERATED_QUEUE: Duration = Duration::from_millis(30);
 
 pub struct Owner<S> {
     pub cx: Context,
     pub store: S,
     pub audiences: Audiences,
     is_disk_nearly_full: bool,
-    pub is_disk_behind: bool,
+    disk_behind_since: Option<Time>,
     epochs: Epochs,
     when_synced: WhenSynced,
     topics: IndexMap<Topic, Box<TopicState>, MapHasher>,
@@ -66,7 +73,7 @@ pub struct Owner<S> {
     backfill: Backfill,
     peer_reads: PeerReads,
     presence: Presence,
-    readiness: Readiness,
+    pub vitals: Vitals,
     reserve: Reserve,
     trims: Trims,
     cuts: Cuts,
@@ -104,7 +111,7 @@ impl<S: Store> Owner<S> {
             when_synced,
             feed,
             is_disk_nearly_full: false,
-            is_disk_behind: false,
+            disk_behind_since: None,
             topics: IndexMap::default(),
             last_topic: 0,
             origin: Origin::new(log),
@@ -113,13 +120,14 @@ impl<S: Store> Owner<S> {
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
             presence: Presence::default(),
-            readiness: Readiness::new(now, boot),
+            vitals: Vitals::new(now, boot),
             reserve: Reserve::default(),
             snapshot_questions: SnapshotQuestions::default(),
             allowances: Allowances::default(),
             lookups: RunningLookups::default(),
         };
         owner.update_sources();
+        owner.report_health();
         owner
     }
 
@@ -131,7 +139,12 @@ impl<S: Store> Owner<S> {
         let shares_shards = from == self.cx.id || self.cx.peers.note_heard(from, self.cx.clock.now);
         match message {
             PeerMessage::Moved(charter) => self.handle_moved(&charter),
-            PeerMessage::Ping { sent_us, shards, map_version } => {
+            PeerMessage::Ping { sent_us, shards, map_version, batches } => {
+                if self.cx.peers.handle_batch_news(from, batches)
+                    && let Some(source) = self.repair.sources.get_mut(&from)
+                {
+                    source.has_missed = true;
+                }
                 if map_version < self.cx.federation.operator(from.relay).map_version {
                     self.tell_if_moved(from, &shards);
                 }
@@ -139,8 +152,8 @@ impl<S: Store> Owner<S> {
                     sent_us,
                     can_vote: self.epochs.can_vote(),
                     is_repaired: self.is_repaired(),
-                    load: self.cx.load,
-                    batch_spacing_ms: self.cx.breather.spacing().as_millis() as u8,
+                    health: self.cx.health,
+                    takes_batches: self.vitals.takes_batches(),
                     unix_s: match from.relay == self.cx.id.relay {
                         true => self.cx.calendar.agreed_unix_s(),
                         false => Some(self.cx.calendar.own_unix_s()),
@@ -162,9 +175,10 @@ impl<S: Store> Owner<S> {
             PeerMessage::Pong(pong) => {
                 self.cx.calendar.handle_pong(from.relay, false, &pong);
                 if self.cx.peers.handle_pong(from, self.cx.clock.now, pong) {
-                    self.note_outage();
+                    self.repair.ask_up_to_now();
                 }
             }
+            PeerMessage::Batch(_) if self.is_disk_stuck() => {}
             PeerMessage::Batch(batch) => self.handle_batch(from, batch),
             PeerMessage::Receipt(receipt) => self.handle_receipt(from, receipt),
             PeerMessage::Pledge(message) => self.handle_pledge_message(from, message),
@@ -186,6 +200,25 @@ impl<S: Store> Owner<S> {
             | PeerMessage::AskDate { .. }
             | PeerMessage::Date { .. } => {}
         }
+    }
+
+    pub fn set_disk_behind(&mut self, is_behind: bool) {
+        self.disk_behind_since = is_behind.then(|| self.disk_behind_since.unwrap_or(self.cx.now()));
+    }
+
+    /// A peer's frame has waited so long that its batches are dropped.
+    pub fn fall_behind(&mut self) {
+        self.cx.counters.late_frames += 1;
+        if self.vitals.fall_behind(self.cx.now()) {
+            self.repair.ask_up_to_now();
+        }
+        self.report_health();
+    }
+
+    /// Other relays' batches have been waiting at this node for `queued`.
+    pub fn review_brake(&mut self, queued: Duration) {
+        let lateness = self.cx.peers.iter().map(|(peer, _)| self.origin.lateness(&self.cx, peer));
+        self.audiences.links.set_braking(lateness.fold(queued, Duration::max) > TOLERATED_QUEUE);
     }
 
     pub fn handle_synced(&mut self, ticket: Ticket) {
@@ -230,7 +263,8 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub fn tick(&mut self) {
+    /// Repair's frames have been waiting at this node for `unread_for`.
+    pub fn tick(&mut self, unread_for: Duration) {
         let now = self.cx.now();
         let mut peers: Vec<NodeId> = self.cx.peers.iter().map(|(node, _)| node).collect();
         if peers.is_empty() && self.cx.calendar.is_stale() {
@@ -239,22 +273,27 @@ impl<S: Store> Owner<S> {
             peers.push(self.cx.federation.owner(self.cx.id.relay, shard));
         }
         let map_version = self.cx.federation.operator(self.cx.id.relay).map_version;
-        let ping = PeerMessage::Ping { sent_us: now.0, shards: self.cx.shards.clone(), map_version };
-        peers.into_iter().for_each(|peer| self.cx.send(peer, Lane::Control, &ping));
+        for peer in peers {
+            let (shards, batches) = (self.cx.shards.clone(), self.origin.news_for(&self.cx, peer));
+            self.cx.send(
+                peer,
+                Lane::Control,
+                &PeerMessage::Ping { sent_us: now.0, shards, map_version, batches },
+            );
+        }
         if self.cx.peers.expire(now) {
             // It may have died with a batch half sent.
-            self.note_outage();
+            self.repair.ask_up_to_now();
         }
         self.audiences.links.keep_alive(now);
         self.audiences.forget_ended_links();
-        self.resend_batches();
-        self.copies.patience.tick();
+        self.origin.tick(&mut self.cx);
         self.tend_pledges();
-        self.expire_pulls();
+        self.expire_pulls(unread_for);
         self.follow_feeds();
         self.tidy_backfill();
         self.tend_reserve();
-        self.review_readiness();
+        self.review_health();
         self.prune_feed();
         self.trim_due();
         self.tend_cuts();
@@ -275,8 +314,8 @@ impl<S: Store> Owner<S> {
         let pulls = (self.repair.pulls.has_work).then_some(now);
         [
             self.epochs.deadline(),
-            self.copies.deadline(),
-            self.backfill.deadline(now, self.cx.turn_bytes),
+            self.copies.deadline(&self.cx),
+            self.backfill.deadline(now, self.cx.scheduler.quantum()),
             self.peer_reads.deadline(now),
             self.presence.deadline(),
             pulls,
@@ -324,6 +363,35 @@ impl<S: Store> Owner<S> {
             peers: peers.collect(),
             ..self.cx.counters.clone()
         }
+    }
+
+    fn review_health(&mut self) {
+        let (now, peers) = (self.cx.now(), &self.cx.peers);
+        let signs = Signs {
+            is_disk_stuck: self.is_disk_stuck(),
+            hears_majority: peers.reachable(self.cx.id.relay, now - self.cx.started).len() >= MAJORITY,
+            pulled_until: if self.repair.sources.is_empty() {
+                Some(now)
+            } else {
+                self.repair.pulled_until(peers)
+            },
+            knows_its_groups: self.epochs.is_recovered(),
+            do_batches_fit: self.copies.are_prompt(now),
+        };
+        if self.vitals.tick(now, signs) {
+            self.repair.ask_up_to_now();
+        }
+        self.report_health();
+    }
+
+    fn report_health(&mut self) {
+        self.cx.health = self.vitals.health(!self.reserve.has_left_gaps() && !self.is_disk_stuck());
+        self.audiences.links.set_lagging(self.vitals.lags());
+    }
+
+    /// Its backlog is no hiccup, and batches would fill the memory.
+    fn is_disk_stuck(&self) -> bool {
+        self.disk_behind_since.is_some_and(|since| self.cx.now() - since > 4 * LATE)
     }
 
     fn handle_repair(&mut self, from: NodeId, message: RepairMessage) {

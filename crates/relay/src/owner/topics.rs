@@ -10,9 +10,9 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Set, Topic};
 
 use super::Owner;
 use super::replication::parked::Parked;
-use super::serving::backfill::LOOKUP_BYTES;
 use super::space::snapshot_questions::SnapshotWatch;
 use crate::epochs::{Access, Standing};
+use crate::scheduler::LOOKUP_BYTES;
 
 const MAX_IDLE_SWEEPS: u8 = 4;
 
@@ -54,6 +54,11 @@ impl TopicState {
 
     pub fn heads(&self) -> Heads {
         self.logs.iter().filter(|span| span.head.position > 0).map(|span| (span.log, span.head)).collect()
+    }
+
+    /// Rises whenever a log grows.
+    pub fn length(&self) -> u64 {
+        self.logs.iter().fold(0, |length, span| length.wrapping_add(span.head.position))
     }
 
     pub fn trimmed(&self) -> Heads {

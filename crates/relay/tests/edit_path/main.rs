@@ -12,7 +12,7 @@ use tessellate_storage::{MemoryStore, Store};
 use tessellate_wire::device::{Interest, Request, ToDevice, ToRelay};
 use tessellate_wire::log::{Head, Records, Run, head_of};
 use tessellate_wire::merkle::Tree;
-use tessellate_wire::peer::{Batch, BatchEntry, PeerMessage};
+use tessellate_wire::peer::{Batch, BatchEntry, Lane, PeerMessage};
 use tessellate_wire::receipt::Taken;
 use tessellate_wire::record::Record;
 use tessellate_wire::{Refusal, RelayId, encode};
@@ -194,7 +194,7 @@ fn both_stories_of_a_lying_origin_reach_every_relay() {
                 taken,
                 hurried: Default::default(),
             }));
-            rig.nodes.get_mut(&node(victim, 0)).unwrap().handle_peer_frame(liar, &frame);
+            rig.nodes.get_mut(&node(victim, 0)).unwrap().handle_peer_frame(liar, Lane::Live, &frame);
         }
         rig.run_ms(45_000);
         (1..5).for_each(|relay| assert_eq!(rig.stored(relay, topic), written));

@@ -39,25 +39,7 @@ fn a_peer_that_is_seconds_behind_is_sent_each_batch_once() {
 }
 
 #[test]
-fn a_node_too_slow_for_batches_says_that_it_is_busy_and_gets_their_records_by_repair() {
-    let mut rig = rig([1; 5]);
-    let (writer, slow) = (rig.connect(node(0, 0), 1), node(1, 0));
-    let visitor = rig.connect(slow, 2);
-    rig.overloaded = Some(slow);
-    let written: BTreeSet<_> = (0..20).map(|_| rig.submit(writer, keys(1), 50, false)).collect();
-    rig.run_ms(15_000);
-    assert_eq!(rig.saved(writer, 3), written);
-    assert_eq!(rig.stored(1, keys(1)), written);
-    assert_eq!(rig.nodes[&slow].status().records_repaired, 20);
-    rig.send_frame(visitor, &encode(&ToRelay::Ping));
-    rig.run_ms(10);
-    assert!(
-        matches!(rig.clients[visitor].got.last(), Some(ToDevice::Pong(pong)) if pong.busy.contains(slow.relay))
-    );
-}
-
-#[test]
-fn a_flood_of_repeats_is_mostly_left_out_of_receipts_unread() {
+fn batches_that_a_pull_has_overtaken_are_signed_for_all_the_same() {
     let mut rig = rig([1; 5]);
     let (origin, slow) = (node(0, 0), node(1, 0));
     let writers: Vec<_> = (0..50).map(|user| rig.connect(origin, user)).collect();
@@ -71,16 +53,17 @@ fn a_flood_of_repeats_is_mostly_left_out_of_receipts_unread() {
     rig.run_ms(2_000);
     assert_eq!(rig.stored(1, keys(0)).len(), 120);
     let signed_for: usize = writers.iter().map(|writer| rig.saved(*writer, 2).len()).sum();
-    assert!((2_000..5_000).contains(&signed_for), "{signed_for} of 6,000");
+    assert_eq!(signed_for, 6_000);
 }
 
 #[test]
 fn devices_hear_that_a_relay_is_back_only_once_it_would_take_them() {
     let mut rig = rig([1; 5]);
     let (home, refuge) = (node(0, 0), node(1, 0));
-    let (refugee, mut named_while_busy, mut pongs_from_home) = (rig.connect(refuge, 1), false, Vec::new());
+    let (refugee, mut named_while_busy) = (rig.connect(refuge, 1), false);
     let store = rig.kill(home);
-    rig.run_ms(3_000);
+    let missed: BTreeSet<_> = (0..20).map(|_| rig.submit(refugee, keys(1), 50, false)).collect();
+    rig.run_ms(6_000);
     rig.start(home, store, Boot::Current);
     let visitor = rig.connect(home, 2);
     let ping = |rig: &mut Rig, client: usize| {
@@ -97,8 +80,8 @@ fn devices_hear_that_a_relay_is_back_only_once_it_would_take_them() {
     for _ in 0..200 {
         let ((is_named, _), (_, is_busy)) = (ping(&mut rig, refugee), ping(&mut rig, visitor));
         named_while_busy |= is_named && is_busy;
-        pongs_from_home.push(is_busy);
+        assert!(is_busy || rig.stored(0, keys(1)) == missed, "it is ready without what it missed");
     }
-    assert!(pongs_from_home[..30].iter().all(|is_busy| *is_busy) && !named_while_busy);
+    assert!(!named_while_busy);
     assert!(ping(&mut rig, refugee).0);
 }

@@ -10,7 +10,7 @@ use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
 use tessellate_wire::ids::SHARDS;
 use tessellate_wire::listing::Breadth;
 use tessellate_wire::log::Records;
-use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::repair::{AskChanges, Mark, RepairMessage};
 use tessellate_wire::{
@@ -58,7 +58,11 @@ fn a_peer_may_ask_for_a_listing_from_a_key_longer_than_the_disk_allows() {
 
     let since = Some(Mark { boot: 0, sequence: 0, listing_from: Some(vec![1; 70_000]) });
     let ask = AskChanges { id: 7, shards: 0..SHARDS, since, stored: None, up_to_now: false };
-    owner.handle_peer_frame(node(1, 0), &encode(&PeerMessage::Repair(RepairMessage::AskChanges(ask))));
+    owner.handle_peer_frame(
+        node(1, 0),
+        Lane::Control,
+        &encode(&PeerMessage::Repair(RepairMessage::AskChanges(ask))),
+    );
     owner.end_turn();
     let is_answer = |message| matches!(message, Ok(PeerMessage::Repair(RepairMessage::Changes(_))));
     assert!(std::iter::from_fn(|| owner.poll_output()).any(|output| {
@@ -89,11 +93,22 @@ fn a_peer_that_was_long_away_hears_of_each_topic_once() {
         let asked_at = rig.now;
         let ask = AskChanges { id: 7, shards: 0..SHARDS, since, stored: None, up_to_now: true };
         let owner = rig.nodes.get_mut(&id).unwrap();
-        owner.handle_peer_frame(away, &encode(&PeerMessage::Repair(RepairMessage::AskChanges(ask))));
+        owner.handle_peer_frame(
+            away,
+            Lane::Control,
+            &encode(&PeerMessage::Repair(RepairMessage::AskChanges(ask))),
+        );
         loop {
             // The node is busy, and its turns are long.
             rig.now.0 += 400_000;
             owner.set_clock(Clock { now: rig.now, unix_s: 0 });
+            let ping = PeerMessage::Ping {
+                sent_us: 0,
+                shards: 0..SHARDS,
+                map_version: 1,
+                batches: Default::default(),
+            };
+            owner.handle_peer_frame(node(2, 0), Lane::Control, &encode(&ping).repeat(1_000));
             owner.end_turn();
             while let Some(output) = owner.poll_output() {
                 if let Output::Peer { frame, .. } = output

@@ -26,15 +26,13 @@ pub struct Rig {
     pub queue: Option<(NodeId, u64)>,
     /// In the batches that were held up so.
     pub queued_records: usize,
-    /// This node gets every frame too late for its batches.
-    pub overloaded: Option<NodeId>,
     pub limits: Limits,
     pub nodes: BTreeMap<NodeId, Node<MemoryStore>>,
     pub charter: Arc<Charter>,
     pub clients: Vec<Client>,
     keys: Vec<SecretKey>,
     maker: SecretKey,
-    in_flight: BTreeMap<(Time, u64), (NodeId, NodeId, Bytes)>,
+    in_flight: BTreeMap<(Time, u64), (NodeId, NodeId, Lane, Bytes)>,
     sent: u64,
 }
 
@@ -93,7 +91,6 @@ impl Rig {
             cut: vec![],
             queue: None,
             queued_records: 0,
-            overloaded: None,
             limits,
             nodes: BTreeMap::new(),
             charter,
@@ -219,11 +216,9 @@ impl Rig {
             self.now.0 += 1000;
             self.nodes.values_mut().for_each(|node| node.set_clock(Clock { now: self.now, unix_s: 0 }));
             while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now) {
-                let (from, to, frame) = entry.remove();
-                match self.nodes.get_mut(&to) {
-                    Some(node) if self.overloaded == Some(to) => node.handle_late_peer_frame(from, &frame),
-                    Some(node) => node.handle_peer_frame(from, &frame),
-                    None => {}
+                let (from, to, lane, frame) = entry.remove();
+                if let Some(node) = self.nodes.get_mut(&to) {
+                    node.handle_peer_frame(from, lane, &frame);
                 }
             }
             self.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.turn(id));
@@ -260,8 +255,10 @@ impl Rig {
                     }
                     self.sent += 1;
                     if !is_lost && !self.cut.contains(&(id, to)) && !self.cut.contains(&(to, id)) {
-                        self.in_flight
-                            .insert((Time(self.now.0 + 20_000 + jitter_us), self.sent), (id, to, frame));
+                        self.in_flight.insert(
+                            (Time(self.now.0 + 20_000 + jitter_us), self.sent),
+                            (id, to, lane, frame),
+                        );
                     }
                 }
             }

@@ -3,6 +3,7 @@
 mod faults;
 mod mischief;
 mod plan;
+mod starving;
 mod theft;
 mod work;
 
@@ -15,6 +16,7 @@ use tessellate_wire::Rng;
 use self::faults::{Fault, Faults};
 use self::mischief::Mischief;
 pub use self::plan::Plan;
+use self::starving::Starving;
 use self::theft::Thief;
 use self::work::Work;
 use crate::{Setup, Skips, World, ms};
@@ -39,6 +41,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let mut thief = Thief::begin(seed, work.founder, &mut world);
     let mut mischief = Mischief::begin(seed, work.founder, work.groups[0], &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
+    let starving = Starving::begin(seed, &plan, &mut world);
     let longest_gap_ms = pick(rng, &[30, 150, 400]);
     for step in 0..STEPS {
         if plan.absence_from == Some(step) {
@@ -54,6 +57,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     if plan.liar.is_some_and(|liar| !liar.never_stops) {
         world.stop_tampering();
     }
+    starving.end(&mut world);
     mischief.end(&mut world);
     world.settle();
     work.finish(&mut world);

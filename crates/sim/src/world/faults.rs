@@ -217,6 +217,7 @@ impl World {
             }
         }
         for node in self.nodes_of(place) {
+            self.end_spent_turn(node);
             let disk = self.copy_disk(node);
             let machine = self.machine(node);
             (machine.disk, machine.core) = (disk, None);
@@ -228,7 +229,7 @@ impl World {
         self.places().into_iter().filter(|host| place.covers(*host)).collect()
     }
 
-    fn nodes_of(&self, place: Place) -> Vec<NodeId> {
+    pub(super) fn nodes_of(&self, place: Place) -> Vec<NodeId> {
         self.nodes().into_iter().filter(|node| place.covers(*node)).collect()
     }
 }

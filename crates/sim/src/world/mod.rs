@@ -10,6 +10,7 @@ mod network;
 mod node_disk;
 mod nodes;
 mod place;
+mod processor;
 mod settle;
 mod sockets;
 
@@ -26,6 +27,7 @@ use tessellate_relay::{Boot, Job, Limits};
 use tessellate_wire::federation::Operator;
 use tessellate_wire::identity::{AdmissionToken, Grant};
 use tessellate_wire::ids::RELAYS;
+use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, Clock, Federation, NodeId, RelayId, RelaySigner, Rng, SecretKey, Time};
 
 use self::devices::Handset;
@@ -77,7 +79,8 @@ pub struct Setup {
 /// Something due at a machine. Those with a `life` are void once that process has ended.
 enum Step {
     Turn(Place),
-    PeerFrame { from: NodeId, to: NodeId, frame: Bytes },
+    TurnEnds { node: NodeId, life: u64 },
+    PeerFrame { from: NodeId, to: NodeId, lane: Lane, frame: Bytes },
     Socket { socket: usize, direction: Direction },
     Log { node: NodeId, life: u64 },
     Flush { node: NodeId, life: u64 },
@@ -241,6 +244,7 @@ impl World {
         let place = match &step {
             Step::Turn(place) => *place,
             Step::PeerFrame { to: node, .. }
+            | Step::TurnEnds { node, .. }
             | Step::Log { node, .. }
             | Step::Flush { node, .. }
             | Step::Job { node, .. } => Place::Node(*node),
@@ -252,15 +256,23 @@ impl World {
             return held.push(step);
         }
         let (current, next_turn) = (host.life, host.next_turn);
+        let Some(step) = self.unless_busy(place, step) else { return };
         match step {
             Step::Turn(place) if next_turn.is_some_and(|time| time <= self.now) => self.take_turn(place),
-            Step::PeerFrame { from, to, frame } => {
-                self.feed_node(to, |core| core.handle_peer_frame(from, &frame))
+            Step::TurnEnds { node, life } if life == current => {
+                let outputs = self.end_spent_turn(node);
+                let deadline = self.carry_out(node, outputs);
+                self.wake_by(place, deadline);
+            }
+            Step::PeerFrame { from, to, lane, frame } => {
+                self.machine(to).processor.charge(processor::BYTE_NS * frame.len() as u64);
+                self.feed_node(to, |core| core.handle_peer_frame(from, lane, &frame))
             }
             Step::Socket { socket, direction } => self.pump(socket, direction),
             Step::Log { node, life } if life == current => self.step_log(node),
             Step::Flush { node, life } if life == current => self.step_flush(node),
             Step::Job { node, life, job } if life == current => {
+                self.machine(node).processor.charge(processor::JOB_NS);
                 self.feed_node(node, |core| core.handle_job_done(job.run()));
             }
             Step::DeviceSync { device, life } if life == current => self.finish_sync(device),
@@ -275,6 +287,10 @@ impl World {
             Place::Device(device) => self.device_turn(device),
             Place::Relay(_) => unreachable!("a relay is not one machine"),
         };
+        self.wake_by(place, deadline);
+    }
+
+    fn wake_by(&mut self, place: Place, deadline: Option<Time>) {
         let Some(wait) = deadline.map(|deadline| deadline - self.clock(place).now) else { return };
         let host = self.host(place);
         host.hurried_turns = if wait.is_zero() { host.hurried_turns + 1 } else { 0 };

@@ -197,7 +197,7 @@ impl World {
                 arrival = arrival.max(*until);
                 *until = arrival;
             }
-            self.schedule(arrival, Step::PeerFrame { from, to, frame: frame.clone() });
+            self.schedule(arrival, Step::PeerFrame { from, to, lane, frame: frame.clone() });
         }
     }
 }

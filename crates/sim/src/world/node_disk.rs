@@ -1,5 +1,6 @@
 //! The production storage engine, watched so that the checks know what is durable.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -9,7 +10,11 @@ use tessellate_wire::Topic;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::record::Record;
 
+use super::processor::{BYTE_NS, STORE_CALL_NS};
+
 pub struct WatchedStore {
+    /// Processor time that the node has yet to be charged.
+    pub(super) spent_ns: Cell<u64>,
     pub(super) inner: SimStore,
     uncommitted: Vec<Written>,
     unsynced: VecDeque<(Ticket, Written)>,
@@ -22,7 +27,11 @@ pub enum Written {
 
 impl WatchedStore {
     pub(super) fn new(inner: SimStore) -> WatchedStore {
-        WatchedStore { inner, uncommitted: Vec::new(), unsynced: VecDeque::new() }
+        WatchedStore { inner, spent_ns: Cell::new(0), uncommitted: Vec::new(), unsynced: VecDeque::new() }
+    }
+
+    fn charge(&self, bytes: usize) {
+        self.spent_ns.set(self.spent_ns.get() + STORE_CALL_NS + BYTE_NS * bytes as u64);
     }
 
     pub(super) fn take_synced(&mut self, synced: Ticket) -> Vec<Written> {
@@ -46,6 +55,7 @@ impl WatchedStore {
 
 impl Store for WatchedStore {
     fn get(&self, key: &[u8]) -> Option<Bytes> {
+        self.charge(0);
         self.inner.get(key)
     }
 
@@ -55,6 +65,7 @@ impl Store for WatchedStore {
 
     fn put(&mut self, key: &[u8], value: Bytes) {
         self.uncommitted.push(Written::Row(value.clone()));
+        self.charge(value.len());
         self.inner.put(key, value);
     }
 
@@ -78,11 +89,12 @@ impl Store for WatchedStore {
         let chained = run.records.iter().fold(held, |head, record| head.next(&Record::digest(topic, record)));
         assert_eq!(chained, head, "the stated head must follow from the run");
         self.uncommitted.push(Written::Records(*topic, run.records.clone()));
+        self.charge(run.records.0.len());
         self.inner.append(topic, run, head);
     }
 
     fn read(&self, topic: &Topic, log: LogId, position: u64, max_bytes: usize) -> Option<Run> {
-        self.inner.read(topic, log, position, max_bytes)
+        self.inner.read(topic, log, position, max_bytes).inspect(|run| self.charge(run.records.0.len()))
     }
 
     fn trim(&mut self, topic: &Topic, log: LogId, base: Head) {

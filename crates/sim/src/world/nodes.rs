@@ -9,6 +9,7 @@ use tessellate_storage::{SimDisk, SimStore, Store};
 use tessellate_wire::{Charter, NodeId, Rng, Time};
 
 use super::node_disk::WatchedStore;
+use super::processor::{INPUT_NS, Processor, signatures_ns};
 use super::{Host, Step, World};
 
 pub type Core = Node<WatchedStore>;
@@ -25,6 +26,7 @@ pub struct Machine {
     /// The maps that the node has been told of.
     pub charter: Arc<Charter>,
     pub sync_time: Duration,
+    pub processor: Processor,
     is_log_busy: bool,
 }
 
@@ -39,6 +41,7 @@ impl Machine {
             charter,
             proven: 0,
             sync_time: Duration::ZERO,
+            processor: Processor::default(),
             is_log_busy: false,
         }
     }
@@ -62,9 +65,11 @@ impl World {
     /// Calls the node's core, if it is running, and gives it a turn.
     pub fn feed_node(&mut self, node: NodeId, input: impl FnOnce(&mut Core)) {
         let clock = self.clock(node.into());
-        if let Some(core) = &mut self.machine(node).core {
+        let (machine, before_ns) = (self.machine(node), signatures_ns());
+        if let Some(core) = &mut machine.core {
             core.set_clock(clock);
             input(core);
+            machine.processor.charge(INPUT_NS + signatures_ns() - before_ns);
             self.wake(node.into(), Duration::ZERO);
         }
     }
@@ -103,14 +108,22 @@ impl World {
         self.flush_later(node);
     }
 
-    /// Returns the core's deadline.
+    /// Returns the core's deadline, unless the turn takes time.
     pub(super) fn node_turn(&mut self, node: NodeId) -> Option<Time> {
         let clock = self.clock(node.into());
         let machine = self.machine(node);
-        let (life, core) = (machine.host.life, machine.core.as_mut()?);
+        let (before_ns, core) = (signatures_ns(), machine.core.as_mut()?);
         core.set_clock(clock);
         core.end_turn();
         let outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
+        machine.processor.charge(signatures_ns() - before_ns);
+        let outputs = self.spend_turn(node, outputs)?;
+        self.carry_out(node, outputs)
+    }
+
+    /// Returns the core's deadline.
+    pub(super) fn carry_out(&mut self, node: NodeId, outputs: Vec<Output>) -> Option<Time> {
+        let life = self.machine(node).host.life;
         self.resume_log(node);
         for output in outputs {
             if self.is_fuse_spent(node.into()) {

@@ -9,7 +9,7 @@ use tessellate_sim::{Dev, Fate, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
-use tessellate_wire::peer::{Load, PeerMessage};
+use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::Header;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
@@ -207,7 +207,7 @@ fn make_relay_4_say_it_is_busy(world: &mut World) {
         if let Message::Peer(PeerMessage::Pong(pong)) = &mut packet.message
             && packet.from.relay() == Some(relay(4))
         {
-            pong.load = pong.load.max(Load::Busy);
+            pong.health.is_caught_up = false;
         }
         Fate::Deliver
     });

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, World, ms, relay};
 use tessellate_wire::GroupId;
-use tessellate_wire::peer::{Load, PeerMessage};
+use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::repair::RepairMessage;
 
 use crate::{meter, team};
@@ -60,7 +60,7 @@ fn a_long_turn_does_not_make_a_busy_node_seem_ready() {
     let answers = |is_wanted: bool| {
         move |packet: &Packet| match packet.message {
             Message::Peer(PeerMessage::Pong(pong)) if packet.from == Place::from(node) => {
-                usize::from((pong.load >= Load::Busy) == is_wanted)
+                usize::from(pong.health.is_ready() != is_wanted)
             }
             _ => 0,
         }

@@ -66,7 +66,6 @@ fn while_an_empty_owner_catches_up() {
 fn while_an_owner_is_too_slow_for_its_batches() {
     let (mut world, pair, group) = viewer_and_author(Setup { gateways: [1, 0, 0, 0, 0], ..Setup::new(2) });
     let owner = world.federation().owner(relay(0), group.shard());
-    let peer = world.federation().owner(relay(1), group.shard());
     world.tamper(starve_first_relay);
     let mut lost = None;
     world.tamper(move |packet| match packet.message {
@@ -79,7 +78,7 @@ fn while_an_owner_is_too_slow_for_its_batches() {
         _ => Fate::Deliver,
     });
     for second in 0..10 {
-        world.feed_node(owner, |node| node.handle_late_peer_frame(peer, &[]));
+        world.feed_node(owner, |node| node.fall_behind());
         let blind = type_for(&mut world, pair, group, 1);
         assert!(second < 2 || blind < 3, "blind in second {second}");
     }

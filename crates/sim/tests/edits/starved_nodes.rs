@@ -5,7 +5,7 @@ use std::time::Duration;
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::Down;
-use tessellate_wire::peer::{Load, PeerMessage};
+use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{GroupId, NodeId};
 
 use crate::{message_to, meter, move_to, pin, relay_of, team};
@@ -20,7 +20,7 @@ fn starve(world: &mut World, seats: &'static [usize], lateness: Duration) {
         let (is_starved, sender) = (is_from(packet, seats), packet.from.relay());
         match &mut packet.message {
             _ if !is_starved => return Fate::Deliver,
-            Message::Peer(PeerMessage::Pong(pong)) => pong.load = Load::Busy,
+            Message::Peer(PeerMessage::Pong(pong)) => pong.health.is_caught_up = false,
             Message::ToDevice(ToDevice::Pong(pong)) => pong.busy = pong.busy.iter().chain(sender).collect(),
             _ => {}
         }
@@ -37,6 +37,14 @@ fn time_to_leave(world: &mut World, device: Dev, group: GroupId, seats: &[usize]
         world.run_for(ms(100));
     }
     world.now() - began
+}
+
+/// For so many tenths of a second, the node keeps finding that a frame has waited too long.
+fn overload(world: &mut World, node: NodeId, tenths: u32) {
+    for _ in 0..tenths {
+        world.feed_node(node, |node| node.fall_behind());
+        world.run_for(ms(100));
+    }
 }
 
 fn count_dials(world: &mut World, device: Dev, seats: &'static [usize]) -> impl Fn() -> usize + use<> {
@@ -103,16 +111,16 @@ fn a_relay_is_not_blamed_at_once_for_the_silence_of_busy_witnesses() {
 fn origins_send_fewer_batches_while_two_relays_are_behind_and_for_no_longer() {
     let mut world = World::new(4);
     let ([ann], group) = team(&mut world);
-    let [peer, other] = [1, 2].map(|seat| world.federation().owner(relay(seat), group.shard()));
+    let [peer, other, healthy] = [1, 2, 3].map(|seat| world.federation().owner(relay(seat), group.shard()));
     let batches = meter(&mut world, move |packet| {
         usize::from(
-            matches!(packet.message, Message::Peer(PeerMessage::Batch(_))) && packet.to == peer.into(),
+            matches!(packet.message, Message::Peer(PeerMessage::Batch(_))) && packet.to == healthy.into(),
         )
     });
     let batches_in_a_second = |world: &mut World, behind: &[NodeId]| {
+        behind.iter().for_each(|node| world.starve(*node, 0.005));
         batches.set(0);
         for _ in 0..200 {
-            behind.iter().for_each(|node| world.feed_node(*node, |node| node.note_behind()));
             world.set(ann, group, "typing", "1");
             world.run_for(ms(5));
         }
@@ -120,8 +128,10 @@ fn origins_send_fewer_batches_while_two_relays_are_behind_and_for_no_longer() {
     };
     batches_in_a_second(&mut world, &[peer]);
     assert!(batches_in_a_second(&mut world, &[peer]) > 150, "one relay may be lying");
-    batches_in_a_second(&mut world, &[peer, other]);
-    assert!(batches_in_a_second(&mut world, &[peer, other]) < 40);
+    (0..4).for_each(|_| _ = batches_in_a_second(&mut world, &[peer, other]));
+    let in_twenty_seconds: usize = (0..20).map(|_| batches_in_a_second(&mut world, &[peer, other])).sum();
+    assert!(in_twenty_seconds < 20 * 60, "{in_twenty_seconds}");
+    [peer, other].into_iter().for_each(|node| world.stop_starving(node));
     world.run_for(Duration::from_secs(15));
     assert!(batches_in_a_second(&mut world, &[]) > 150);
 }
@@ -131,15 +141,12 @@ fn origins_send_fewer_batches_while_two_relays_are_behind_and_for_no_longer() {
 fn an_owner_that_drops_every_batch_tells_its_gateways_that_it_lags() {
     let mut world = World::with(Setup { gateways: [1, 0, 0, 0, 0], ..Setup::new(5) });
     let (_, group) = team::<1>(&mut world);
-    let [owner, peer] = [0, 1].map(|seat| world.federation().owner(relay(seat), group.shard()));
+    let owner = world.federation().owner(relay(0), group.shard());
     let warnings = meter(&mut world, |packet| match &packet.message {
         Message::Peer(PeerMessage::Down(frame)) => usize::from(frame.messages.contains(&Down::Lagging(true))),
         _ => 0,
     });
-    for _ in 0..15 {
-        world.feed_node(owner, |node| node.handle_late_peer_frame(peer, &[]));
-        world.run_for(ms(100));
-    }
+    overload(&mut world, owner, 15);
     assert_eq!(warnings.get(), 1);
 }
 
@@ -148,17 +155,15 @@ fn a_gateway_that_is_short_of_time_restarts_no_session_for_a_busy_stand_in() {
     let mut world = World::new(6);
     let ([ann], group) = team(&mut world);
     pin(&mut world, ann, relay(0));
-    let [owner, peer] = [0, 1].map(|seat| world.federation().owner(relay(seat), group.shard()));
+    let owner = world.federation().owner(relay(0), group.shard());
     let restarts_in_overload = |world: &mut World| {
         let restarts =
             meter(world, move |packet| usize::from(message_to(packet, ann) == Some(&ToDevice::Restart)));
-        for _ in 0..30 {
-            world.feed_node(owner, |node| node.handle_late_peer_frame(peer, &[]));
-            world.run_for(ms(100));
-        }
+        overload(world, owner, 30);
         restarts.get()
     };
     starve(&mut world, &[1, 2, 3, 4], Duration::ZERO);
+    world.run_for(ms(500));
     assert_eq!(restarts_in_overload(&mut world), 0);
     world.stop_tampering();
     assert_eq!(restarts_in_overload(&mut world), 1);

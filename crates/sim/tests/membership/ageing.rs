@@ -89,21 +89,22 @@ fn a_group_that_rotates_weekly_stops_growing_but_for_its_keys() {
     world.commit(lost, group, Change::Rotate);
     world.kill(lost);
 
-    let mut peaks = [0; YEARS];
-    for (year, peak) in peaks.iter_mut().enumerate() {
+    // A peak may hold one checkpoint's epochs more or less, by how the checkpoints fall.
+    let mut troughs = [i64::MAX; YEARS];
+    for (year, trough) in troughs.iter_mut().enumerate() {
         for _week in 0..52 {
             RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 7 * DAY_S, ms(0)));
             members.iter().for_each(|member| _ = world.commit(*member, group, Change::Rotate));
-            *peak = holdings(&mut world, relay(4), group).values().sum::<i64>().max(*peak);
+            *trough = holdings(&mut world, relay(4), group).values().sum::<i64>().min(*trough);
         }
         let epoch = world.epoch(members[4], group);
         println!(
-            "year {}: {epoch} epochs, at most {peak} bytes; now {:?}",
+            "year {}: {epoch} epochs, at least {trough} bytes; now {:?}",
             year + 1,
             holdings(&mut world, relay(4), group)
         );
     }
-    let per_rotation = (peaks[YEARS - 1] - peaks[1]) / (5 * 52 * (YEARS as i64 - 2));
+    let per_rotation = (troughs[YEARS - 1] - troughs[1]) / (5 * 52 * (YEARS as i64 - 2));
     println!("a rotation, in the long run: {per_rotation} bytes");
     assert!(per_rotation < 200);
 

@@ -178,8 +178,11 @@ fn a_token_expires_by_the_agreed_date_at_a_relay_whose_clock_is_wrong() {
             world.prefer_relay(ann, relay(0));
             world.restart(ann);
             world.run_for(seconds(5));
-            let used = world.act(ann, |core| core.with_membership(|_, host| host.relay()));
-            assert_eq!(used, is_admitted.then_some(relay(0)), "{error_s} s");
+            let used =
+                |world: &mut World| world.act(ann, |core| core.with_membership(|_, host| host.relay()));
+            // A device that is refused goes on greeting relays, and names each until its answer comes.
+            world.run_within(seconds(1), |world| used(world).is_none());
+            assert_eq!(used(&mut world), is_admitted.then_some(relay(0)), "{error_s} s");
         }
     }
 }

@@ -33,6 +33,8 @@ pub fn age(world: &mut World, device: Dev, group: GroupId) {
     for _ in 0..2 {
         rotate(world, device, group, 5);
         RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 91 * DAY_S, ms(0)));
+        // For the relays to agree on the new date.
+        world.run_for(seconds(1));
         rotate(world, device, group, 1);
     }
 }

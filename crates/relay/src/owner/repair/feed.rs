@@ -16,7 +16,7 @@ use tessellate_wire::{NodeId, Set, Time, Topic};
 
 use crate::owner::Owner;
 use crate::owner::rows::Table;
-use crate::owner::serving::backfill::LOOKUP_BYTES;
+use crate::scheduler::LOOKUP_BYTES;
 
 const ERA: Duration = Duration::from_secs(10);
 const ROW_TOPICS: usize = 512;

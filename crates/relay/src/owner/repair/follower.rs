@@ -12,7 +12,9 @@ use tessellate_wire::{NodeId, RelayId, Time, encode};
 
 use super::pulls::Pulls;
 use crate::owner::Owner;
+use crate::owner::replication::copies::patience;
 use crate::owner::rows::Table;
+use crate::peers::Peers;
 
 const POLL_EVERY: Duration = Duration::from_secs(2);
 /// Doubles a few times, since each question costs the peer a listing.
@@ -57,6 +59,8 @@ pub struct Source {
     next_question: Time,
     is_routine: bool,
     is_listed_since_outage: bool,
+    /// The peer has batches that this node missed, and has not been asked since it said so.
+    pub has_missed: bool,
 }
 
 impl Source {
@@ -80,15 +84,27 @@ impl Repair {
 
     /// Whether three other relays had nothing at `time` that this node lacks.
     pub fn has_caught_up_since(&self, time: Time) -> bool {
-        let is_caught_up = |relay: &RelayId| {
-            let mut sources = self.sources.iter().filter(|(node, _)| node.relay == *relay).peekable();
-            sources.peek().is_some() && sources.all(|(_, source)| source.caught_up_at >= Some(time))
-        };
-        self.sources.is_empty() || RelayId::ALL.into_iter().filter(is_caught_up).count() >= MAJORITY
+        self.sources.is_empty() || self.caught_up_with(MAJORITY) >= Some(time)
+    }
+
+    /// The latest time at which three other relays, or all that answer if those are fewer, had nothing that this
+    /// node lacks.
+    pub fn pulled_until(&self, peers: &Peers) -> Option<Time> {
+        let answering = RelayId::ALL.into_iter().filter(|relay| peers.nearest_round_trip(*relay).is_some());
+        self.caught_up_with(answering.count().clamp(1, MAJORITY))
+    }
+
+    fn caught_up_with(&self, relays: usize) -> Option<Time> {
+        let mut times = RelayId::ALL.map(|relay| {
+            let sources = self.sources.iter().filter(|(node, _)| node.relay == relay);
+            sources.map(|(_, source)| source.caught_up_at).min().flatten()
+        });
+        times.sort_unstable();
+        times[times.len() - relays]
     }
 
     /// Live copying has had a gap, so the next questions cannot leave the last seconds to it.
-    fn ask_up_to_now(&mut self) {
+    pub fn ask_up_to_now(&mut self) {
         for source in self.sources.values_mut() {
             source.supersede();
             (source.is_routine, source.next_question) = (false, Time(0));
@@ -98,11 +114,6 @@ impl Repair {
 }
 
 impl<S: Store> Owner<S> {
-    pub(in crate::owner) fn note_outage(&mut self) {
-        self.repair.ask_up_to_now();
-        self.copies.patience.note_outage();
-    }
-
     pub(in crate::owner) fn update_sources(&mut self) {
         let mut earlier = std::mem::take(&mut self.repair.sources);
         for (node, peer) in self.cx.peers.iter() {
@@ -121,7 +132,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub(in crate::owner) fn handle_changes(&mut self, from: NodeId, changes: Changes) {
-        let now = self.cx.now();
+        let (now, patience) = (self.cx.now(), patience(&self.cx));
         let Some(source) = self.repair.sources.get_mut(&from) else { return };
         let mut open = source.question.iter().chain(&source.superseded);
         let Some(&(id, asked_at)) = open.find(|(id, _)| *id == changes.id) else { return };
@@ -131,7 +142,7 @@ impl<S: Store> Owner<S> {
         let in_shards =
             changes.holdings.into_iter().filter(|holding| source.shards.contains(&holding.topic.shard().0));
         if source.is_listed_since_outage && source.backlog.is_empty() && changes.complete_age_us.is_some() {
-            source.pull_from = now + self.copies.patience.wait();
+            source.pull_from = now + patience;
         }
         source.backlog.extend(in_shards);
         source.listed = Some(changes.next);
@@ -156,6 +167,9 @@ impl<S: Store> Owner<S> {
                     source.stored.clone_from(&source.listed);
                     let mark = source.stored.as_ref().expect("a listed mark is never withdrawn");
                     Table::Marks.put(&mut self.store, &encode(&(node, &source.shards)), mark);
+                }
+                if source.question.is_none() && std::mem::take(&mut source.has_missed) {
+                    (source.is_routine, source.next_question) = (false, now);
                 }
             }
             // A long repair lets its backlog run dry after the last page, so that it can be called complete.

@@ -3,8 +3,6 @@
 mod claims;
 pub mod feed;
 pub mod follower;
-mod lag;
 pub mod peer_reads;
 mod pull_window;
 mod pulls;
-pub mod readiness;

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::budget::Budget;
+use tessellate_wire::budget::{BURST, Budget};
 use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, RepairMessage, TopicPage};
@@ -11,8 +11,9 @@ use tessellate_wire::{NodeId, Time, Topic};
 
 use super::feed::Listing;
 use crate::owner::Owner;
-use crate::owner::serving::backfill::{BURST, LOOKUP_BYTES, read_page};
+use crate::owner::serving::backfill::read_page;
 use crate::owner::topics::hash_at;
+use crate::scheduler::{Class, LOOKUP_BYTES};
 
 pub const PULL_BYTES: usize = 512 * 1024;
 const MAX_QUEUED_PER_PEER: usize = 32;
@@ -61,24 +62,23 @@ impl PeerReads {
 }
 
 impl<S: Store> Owner<S> {
-    /// Each queue gets a share of every turn, so that none can starve another.
+    /// The queues take turns, so that none can starve another.
     pub(in crate::owner) fn serve_peers(&mut self) {
-        let (now, allowed) = (self.cx.now(), self.cx.turn_bytes);
-        if !self.peer_reads.budget.wait(now, BURST).is_zero() {
-            return;
-        }
-        for class in 0..self.peer_reads.queues.len() {
+        let now = self.cx.now();
+        while self.cx.scheduler.has_credit(Class::Answering)
+            && self.peer_reads.deadline(now).is_some_and(|due| due <= now)
+        {
             let mut spent = 0;
-            while spent < allowed
-                && let Some((peer, read)) = self.peer_reads.queues[class].pop_front()
-            {
+            for queue in 0..self.peer_reads.queues.len() {
+                let Some((peer, read)) = self.peer_reads.queues[queue].pop_front() else { continue };
                 let rest = match read {
                     Read::Pull(pull) => self.pull_next(peer, pull, &mut spent).map(Read::Pull),
                     Read::Changes(ask) => Some(Read::Listing(Box::new(self.begin_listing(peer, ask)))),
                     Read::Listing(listing) => self.list_next(peer, listing, &mut spent).map(Read::Listing),
                 };
-                rest.into_iter().for_each(|rest| self.peer_reads.queues[class].push_front((peer, rest)));
+                rest.into_iter().for_each(|rest| self.peer_reads.queues[queue].push_front((peer, rest)));
             }
+            self.cx.scheduler.charge(Class::Answering, spent);
             self.peer_reads.budget.spend(now, spent as u64, self.cx.limits.repair_bytes_per_s);
         }
     }

@@ -10,18 +10,26 @@ const FIRST_BYTES: usize = 2 * PULL_BYTES;
 const MOST_BYTES: usize = 8 * PULL_BYTES;
 /// On top of the round trip. A later answer has waited in a queue.
 const PROMPT: Duration = Duration::from_millis(400);
+const SHORTEST_TIMEOUT: Duration = Duration::from_secs(4);
+pub const LONGEST_PULL: Duration = Duration::from_secs(20);
 
 pub struct PullWindow {
     pub bytes: usize,
+    last_took: Duration,
 }
 
 impl Default for PullWindow {
     fn default() -> PullWindow {
-        PullWindow { bytes: FIRST_BYTES }
+        PullWindow { bytes: FIRST_BYTES, last_took: Duration::ZERO }
     }
 }
 
 impl PullWindow {
+    /// Asking a slow peer again would only lengthen its queue.
+    pub fn timeout(&self) -> Duration {
+        SHORTEST_TIMEOUT.max(2 * self.last_took)
+    }
+
     /// Doubles with a window's worth of prompt answers, and halves with late ones.
     pub fn note_answer(&mut self, bytes: usize, took: Duration, round_trip: Duration) {
         let next = if took < round_trip + PROMPT {
@@ -29,7 +37,7 @@ impl PullWindow {
         } else {
             self.bytes.saturating_sub(bytes / 2)
         };
-        self.bytes = next.clamp(PULL_BYTES, MOST_BYTES);
+        (self.bytes, self.last_took) = (next.clamp(PULL_BYTES, MOST_BYTES), took);
     }
 }
 

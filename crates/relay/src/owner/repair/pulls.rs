@@ -13,17 +13,14 @@ use tessellate_wire::{Map, NodeId, Time, Topic};
 use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::follower::{Repair, Source};
 use super::peer_reads::PULL_BYTES;
-use super::pull_window::PullWindow;
+use super::pull_window::{LONGEST_PULL, PullWindow};
 use crate::owner::Owner;
 use crate::owner::replication::new_logs::NewLogs;
 use crate::owner::topics::TopicState;
+use crate::scheduler::Class;
 
 /// For urgent and other pulls apart, like each peer's window.
 const PULLS_PER_PEER: usize = 28;
-/// Starts again whenever an earlier pull is answered, since on a slow link they queue.
-const PULL_TIMEOUT: Duration = Duration::from_secs(4);
-/// Also how long a node that has had a late answer, or is overloaded, waits. Asking again would lengthen the queue.
-const LONGEST_PULL: Duration = Duration::from_secs(20);
 const ASK_EPOCHS_EVERY: Duration = Duration::from_secs(1);
 const MAX_URGENT: usize = 65_536;
 
@@ -34,8 +31,6 @@ pub struct Pulls {
     in_flight: BTreeMap<u64, Pull>,
     /// Given up on, and their topics are free. Their answers are of use all the same.
     overdue: BTreeMap<u64, Pull>,
-    /// When each peer last answered one of those.
-    late_at: BTreeMap<NodeId, Time>,
     windows: BTreeMap<NodeId, PullWindow>,
     /// A topic is pulled from one peer at a time. Other claims wait here.
     busy: Map<Topic, Vec<Claim>>,
@@ -55,6 +50,7 @@ struct Pull {
     /// The likely size of the answer.
     bytes: usize,
     sent_at: Time,
+    /// When an earlier pull was last answered, since on a slow link they queue.
     heard_at: Time,
 }
 
@@ -67,10 +63,6 @@ struct Claim {
 impl Pulls {
     pub fn has_backlog_in_flight(&self, peer: NodeId) -> bool {
         self.in_flight.values().any(|pull| pull.peer == peer && !pull.is_urgent)
-    }
-
-    pub fn urgent_backlog(&self) -> usize {
-        self.urgent.values().map(|(order, _)| order.len()).sum()
     }
 
     fn has_room(&self, peer: NodeId, is_urgent: bool) -> bool {
@@ -123,15 +115,17 @@ impl<S: Store> Owner<S> {
         let first = self.repair.pulls.rotation % peers.len().max(1);
         peers.rotate_left(first);
         for is_urgent in [true, false] {
-            let mut allowed = self.cx.turn_bytes;
+            let granted = self.cx.scheduler.credit(Class::Asking) / if is_urgent { 2 } else { 1 };
+            let mut allowed = granted;
             for &peer in &peers {
-                let must_wait = self.is_disk_behind
+                let must_wait = self.disk_behind_since.is_some()
                     || self.is_disk_nearly_full
                     || self.cx.now() < self.source(peer).pull_from;
                 if self.repair.pulls.has_room(peer, is_urgent) && (is_urgent || !must_wait) {
                     self.start_pull(peer, is_urgent, &mut allowed);
                 }
             }
+            self.cx.scheduler.charge(Class::Asking, granted - allowed);
         }
     }
 
@@ -151,26 +145,24 @@ impl<S: Store> Owner<S> {
             now - pull.sent_at,
             round_trip,
         );
-        let repaired = self.cx.counters.records_repaired;
-        pages.into_iter().for_each(|page| self.take_page(&mut pull, page));
+        let has_helped =
+            pages.into_iter().fold(false, |has_helped, page| self.take_page(&mut pull, page) | has_helped);
         if is_late {
-            self.repair.pulls.late_at.insert(from, now);
             return;
         }
         // Urgent pulls go first, so one that brings nothing would keep its topics from every other peer.
-        pull.is_urgent &= self.cx.counters.records_repaired > repaired;
+        pull.is_urgent &= has_helped;
         self.requeue(pull);
         self.follow_feeds();
     }
 
-    pub(in crate::owner) fn expire_pulls(&mut self) {
-        let (now, is_overloaded) = (self.cx.now(), self.is_overloaded());
-        let Pulls { in_flight, overdue, late_at, .. } = &mut self.repair.pulls;
+    /// Answers have been waiting at this node for `unread_for`.
+    pub(in crate::owner) fn expire_pulls(&mut self, unread_for: Duration) {
+        let now = self.cx.now();
+        let Pulls { in_flight, overdue, windows, .. } = &mut self.repair.pulls;
         overdue.retain(|_, pull| now - pull.sent_at < 2 * LONGEST_PULL);
-        late_at.retain(|_, at| now - *at < LONGEST_PULL);
         let is_lost = |_: &u64, pull: &mut Pull| {
-            let may_be_queued = is_overloaded || late_at.contains_key(&pull.peer);
-            (now - pull.heard_at > PULL_TIMEOUT && !may_be_queued)
+            now - pull.heard_at > windows.entry(pull.peer).or_default().timeout() + unread_for
                 || now - pull.sent_at > LONGEST_PULL
                 || self.cx.peers.round_trip(pull.peer).is_none()
         };
@@ -185,19 +177,20 @@ impl<S: Store> Owner<S> {
         self.repair.pulls.has_work = true;
     }
 
-    fn take_page(&mut self, pull: &mut Pull, page: TopicPage) {
+    /// Returns whether the topic grew.
+    fn take_page(&mut self, pull: &mut Pull, page: TopicPage) -> bool {
         let (from, now) = (pull.peer, self.cx.now());
         let topic = page.holding.topic;
-        let Some(asked) = pull.holdings.iter_mut().find(|asked| asked.topic == topic) else { return };
+        let Some(asked) = pull.holdings.iter_mut().find(|asked| asked.topic == topic) else { return false };
         if self.awaits_revocation(from, &topic, page.revoked) {
             // The claim moves to where it waits for the epochs.
             let heads = std::mem::take(&mut asked.heads);
             if let Some(source) = self.repair.sources.get_mut(&from) {
                 source.awaiting_epochs.push((Holding { topic, epoch: Some(page.revoked), heads }, now));
             }
-            return;
+            return false;
         }
-        let copied = self.cx.counters.records_copied;
+        let (length, copied) = (self.topic(&topic).length(), self.cx.counters.records_copied);
         self.adopt_snapshots(topic, from.relay, &page);
         let had = pull.had.get(&topic).cloned().unwrap_or_default();
         let runs = page.runs.iter().filter(|run| run.records.is_well_formed() && !run.records.0.is_empty());
@@ -208,6 +201,7 @@ impl<S: Store> Owner<S> {
         *asked = page.holding;
         asked.heads.retain(|(log, _)| !out_of_reach.contains(log));
         self.retry_parked(topic);
+        self.topic(&topic).length() != length
     }
 
     fn start_pull(&mut self, peer: NodeId, is_urgent: bool, allowed: &mut usize) {
@@ -254,7 +248,6 @@ impl<S: Store> Owner<S> {
             let id = self.cx.random();
             let lane = if is_urgent { Lane::Live } else { Lane::Bulk };
             self.cx.send(peer, lane, &PeerMessage::Repair(RepairMessage::Pull { id, is_urgent, cursors }));
-            self.copies.patience.has_pulled = true;
             self.repair.pulls.in_flight.insert(id, pull);
         }
     }

@@ -13,6 +13,7 @@ use tessellate_wire::{Hash, RelayId, Topic};
 
 use crate::owner::Owner;
 use crate::owner::topics::{TopicState, hash_at};
+use crate::scheduler::{Class, LOOKUP_BYTES};
 
 /// The store finds a hash inside an append by hashing from its start. After a pull, every live entry that was
 /// waiting for it asks for one.
@@ -26,8 +27,7 @@ pub enum Absorbed {
     Held,
     /// Earlier records of its story must come first.
     Gap,
-    /// It lies in a part that has been trimmed or erased, its teller may start no log yet, or it is one repeat
-    /// too many.
+    /// It lies in a part that has been trimmed or erased, or its teller may start no log yet.
     Unverifiable,
 }
 
@@ -42,10 +42,7 @@ impl<S: Store> Owner<S> {
             self.append(topic, run, end, None);
             return Absorbed::Held;
         }
-        let is_overtaken = is_plain && head.position > end.position;
-        if is_overtaken && !self.copies.patience.may_check_repeat(self.cx.now()) {
-            return Absorbed::Unverifiable;
-        }
+        self.cx.scheduler.charge(Class::Copies, LOOKUP_BYTES);
         let absorbed = self.absorb_from(*topic, run.log.relay, run, digests);
         // A snapshot holds what is trimmed from a board. Nothing holds intents that were skipped at a cut.
         let is_cut =
@@ -69,7 +66,7 @@ impl<S: Store> Owner<S> {
         if end.position >= claimed.position && end != claimed {
             return false;
         }
-        let copied = self.cx.counters.records_copied;
+        let length = self.topic(&topic).length();
         let mut absorbed = self.absorb_from(topic, teller, run, &digests);
         // The teller went back as far as it could, and that brought nothing. So its story parts from those
         // held here, after the page's end or where this node has trimmed.
@@ -78,7 +75,7 @@ impl<S: Store> Owner<S> {
         let went_back = run.after == head_of(&page.trimmed, run.log)
             && (run.log.is_branch() || may_part_later || head_of(had, run.log).position > run.after.position);
         if went_back
-            && self.cx.counters.records_copied == copied
+            && self.topic(&topic).length() == length
             && !self.topic(&topic).is_gone()
             && !self.peek(&topic, |state, store| state.holds(store, &topic, run.log, claimed))
         {
@@ -140,8 +137,18 @@ impl<S: Store> Owner<S> {
         let is_taken = is_own || state.span(run.log).is_some();
         let is_graft = run.after != Head::START;
         let rename = if is_graft { LogId::graft } else { LogId::branch };
-        let log = if is_taken { rename(run.log, &run.after.followed_by(digests).hash) } else { run.log };
-        if state.span(log).is_some() || (is_graft && !self.is_under_snapshot(topic, log, run.after)) {
+        let end = run.after.followed_by(digests);
+        let mut log = if is_taken { rename(run.log, &end.hash) } else { run.log };
+        // A liar may have given that name to another story. This one would then be pulled for ever.
+        while let Some(span) = self.topic(&topic).span(log).copied()
+            && span.base.position <= end.position
+            && hash_at(&self.store, &topic, &span, end.position) != Some(end.hash)
+        {
+            log = rename(run.log, &Hash::of("tessellate next name", &(log, end.hash)));
+        }
+        if self.topic(&topic).span(log).is_some()
+            || (is_graft && !self.is_under_snapshot(topic, log, run.after))
+        {
             return Absorbed::Unverifiable;
         }
         if !self.heeds(topic, teller, log, run, digests) || !self.admits_new_log(topic, teller) {

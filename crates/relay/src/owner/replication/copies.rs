@@ -20,14 +20,16 @@ use tessellate_wire::{GroupId, Hash, Map, NodeId, Time, Topic};
 
 use super::absorb::Absorbed;
 use super::parked::{BatchId, Need, Slot};
-use super::patience::Patience;
 use crate::beats::Haste;
+use crate::context::Context;
 use crate::epochs::Access;
 use crate::owner::Owner;
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
-/// Well within the time that a device gives its relay to deliver what a witness named.
-const PULL_WITNESSED_WITHIN: Duration = Duration::from_millis(700);
+/// Long enough for mere reordering to sort itself out.
+const LEAST_PATIENCE: Duration = Duration::from_millis(40);
+/// Well within the time that a device gives its relay to deliver what a witness named, and more than a pull takes.
+const MOST_PATIENCE: Duration = Duration::from_millis(700);
 const MAX_WITNESSED: usize = 16_384;
 const MAX_PENDING_BYTES: usize = 128 << 20;
 
@@ -39,7 +41,6 @@ pub struct Copies {
     improved: Vec<BatchId>,
     /// The greatest among those.
     pub haste: Option<Haste>,
-    pub patience: Patience,
     /// What witnesses hold beyond this node, and when to pull whatever has not come.
     witnessed: VecDeque<(Time, NodeId, Holding)>,
     /// Groups whose entries may have waited for an epoch that has just come.
@@ -69,15 +70,21 @@ struct Waiting {
     need: Need,
 }
 
+/// How long to wait for missing records before pulling them. While batches queue, they are probably in one.
+pub fn patience(cx: &Context) -> Duration {
+    MOST_PATIENCE.min(LEAST_PATIENCE + cx.peers.batch_lateness())
+}
+
 impl Copies {
-    pub fn deadline(&self) -> Option<Time> {
-        let pulls = self.to_pull.front().map(|(arrived, _)| *arrived + self.patience.wait());
+    pub fn deadline(&self, cx: &Context) -> Option<Time> {
+        let pulls = self.to_pull.front().map(|(arrived, _)| *arrived + patience(cx));
         pulls.into_iter().chain(self.witnessed.front().map(|(due, ..)| *due)).min()
     }
 
-    /// When the oldest batch came that still waits for something.
-    pub fn waiting_since(&self) -> Option<Time> {
-        self.to_drop.iter().find(|(_, batch)| self.pending.contains_key(batch)).map(|(arrived, _)| *arrived)
+    /// Whether no batch has waited for longer than a pull should take.
+    pub fn are_prompt(&self, now: Time) -> bool {
+        let oldest = self.to_drop.iter().find(|(_, batch)| self.pending.contains_key(batch));
+        oldest.is_none_or(|(arrived, _)| now - *arrived <= MOST_PATIENCE)
     }
 
     fn note_improved(&mut self, batch: BatchId, haste: Haste) {
@@ -177,10 +184,10 @@ impl<S: Store> Owner<S> {
     /// Call after the topic has grown.
     pub(in crate::owner) fn retry_parked(&mut self, topic: Topic) {
         while !self.topic(&topic).parked.is_empty() {
-            let appended = self.cx.counters.records_copied;
             let state = self.topic(&topic);
+            let length = state.length();
             state.parked.take_ready(&state.logs).into_iter().for_each(|slot| _ = self.retry(slot));
-            if self.cx.counters.records_copied == appended {
+            if self.topic(&topic).length() == length {
                 return;
             }
         }
@@ -221,12 +228,12 @@ impl<S: Store> Owner<S> {
         if !is_ahead || self.copies.witnessed.len() == MAX_WITNESSED {
             return self.want_now(from, holding);
         }
-        let due = self.cx.now() + self.copies.patience.wait().min(PULL_WITNESSED_WITHIN);
+        let due = self.cx.now() + patience(&self.cx);
         self.copies.witnessed.push_back((due, from, holding));
     }
 
     pub(in crate::owner) fn expire_copies(&mut self) {
-        let (now, wait) = (self.cx.now(), self.copies.patience.wait());
+        let (now, wait) = (self.cx.now(), patience(&self.cx));
         while let Some((_, from, holding)) = self.copies.witnessed.pop_front_if(|(due, ..)| *due <= now) {
             self.want_now(from, holding);
         }
@@ -323,12 +330,8 @@ impl<S: Store> Owner<S> {
             if self.awaits_revocation(copy.from, topic, *revoked) {
                 return Some(Need::Revocation);
             }
-            let copied = self.cx.counters.records_copied;
             match self.absorb(topic, run, copy.digests(leaves), end) {
-                Absorbed::Held => {
-                    self.copies.patience.has_repeats |= self.cx.counters.records_copied == copied;
-                    *is_held = true;
-                }
+                Absorbed::Held => *is_held = true,
                 Absorbed::Gap => return Some(Need::of(run.log, run.after.position)),
                 Absorbed::Unverifiable => {
                     copy.statement.except.extend(leaves.clone());

@@ -6,5 +6,5 @@ pub mod new_logs;
 mod open_batch;
 pub mod origin;
 pub mod parked;
-pub mod patience;
 pub mod pledges;
+mod progress;

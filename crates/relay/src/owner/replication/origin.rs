@@ -1,6 +1,6 @@
 //! The relay as an origin: it numbers devices' records, sends them out in batches and collects receipts.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,20 +12,21 @@ use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::{LogId, Records, Run};
 use tessellate_wire::merkle::Tree;
-use tessellate_wire::peer::{Batch, BatchEntry, Lane, PeerMessage};
+use tessellate_wire::peer::{Batch, BatchEntry, BatchNews, Lane, PeerMessage};
 use tessellate_wire::receipt::{Receipt, SavedProof, Stored, Taken};
 use tessellate_wire::record::Record;
-use tessellate_wire::{Federation, Hash, Map, NodeId, RelaySet, Time, Topic, encode};
+use tessellate_wire::{Federation, Hash, Map, NodeId, RelayId, RelaySet, Time, Topic, encode};
 
 use super::open_batch::{Leaf, OpenBatch, Size};
+use super::progress::Progress;
 use crate::beats::{Haste, UNHURRIED_SYNC};
+use crate::context::Context;
+use crate::intake::LATE;
 use crate::owner::Owner;
 use crate::owner::serving::downlinks::Downlinks;
 
 /// After this a batch is left to repair, and its authors resend.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
-/// On top of two round trips.
-const RESEND_AFTER: Duration = Duration::from_millis(500);
 const MAX_SENT_BYTES: usize = 256 << 20;
 
 pub struct Origin {
@@ -37,13 +38,7 @@ pub struct Origin {
     sent: Map<Hash, SentBatch>,
     sent_order: VecDeque<(Time, Hash)>,
     sent_bytes: usize,
-    answers: Map<NodeId, Answer>,
-}
-
-/// A peer's latest first receipt for a batch.
-struct Answer {
-    at: Time,
-    batch_sent_at: Time,
+    progress: BTreeMap<NodeId, Progress>,
 }
 
 struct SentBatch {
@@ -56,8 +51,9 @@ struct SentBatch {
     unbacked: Vec<u16>,
     message: Bytes,
     sent_at: Time,
-    /// Peers that have yet to answer, and when to send to each again.
-    unanswered: SmallVec<[(NodeId, Time); 4]>,
+    peers: SmallVec<[NodeId; 4]>,
+    /// Peers that have yet to answer, and when each was last sent the batch.
+    unanswered: SmallVec<[(NodeId, Option<Time>); 4]>,
 }
 
 struct Author {
@@ -77,7 +73,7 @@ impl Origin {
             sent: Map::default(),
             sent_order: VecDeque::new(),
             sent_bytes: 0,
-            answers: Map::default(),
+            progress: BTreeMap::new(),
         }
     }
 
@@ -89,9 +85,70 @@ impl Origin {
         self.sent_bytes > MAX_SENT_BYTES
     }
 
+    /// How long batches queue for the peer. Zero unless it is live.
+    pub fn lateness(&self, cx: &Context, peer: NodeId) -> Duration {
+        let lateness = || self.progress.get(&peer)?.lateness(cx.now(), cx.peers.round_trip(peer)?);
+        lateness().unwrap_or_default()
+    }
+
+    pub fn news_for(&self, cx: &Context, peer: NodeId) -> BatchNews {
+        let missed = self.progress.get(&peer).map_or(0, |progress| progress.missed);
+        BatchNews { missed, late_ms: self.lateness(cx, peer).as_millis() as u16 }
+    }
+
+    /// Gives up on old batches. Sends again those that were lost, and those that a peer missed and an author needs.
+    pub fn tick(&mut self, cx: &mut Context) {
+        let now = cx.now();
+        while let Some((sent, root)) = self.sent_order.pop_front_if(|(sent, _)| now - *sent > GIVE_UP_AFTER) {
+            let Some(batch) = self.sent.get(&root).filter(|batch| batch.sent_at == sent) else { continue };
+            (0..batch.unsaved_authors()).for_each(|_| cx.counters.time_to_save.record(now - sent));
+            for (peer, _) in batch.unanswered.iter().filter(|(_, sent_at)| sent_at.is_some()) {
+                self.progress.entry(*peer).or_default().missed += 1;
+            }
+            self.forget(&root);
+        }
+        self.progress.retain(|peer, _| cx.peers.get(*peer).is_some());
+        for (node, progress) in &mut self.progress {
+            if cx.peers.round_trip(*node).is_none() {
+                progress.start_over();
+            }
+        }
+        for (_, root) in &self.sent_order {
+            let Some(batch) = self.sent.get_mut(root) else { continue };
+            let peers = recipients(cx, batch.peers.iter().copied());
+            for (peer, sent_at) in &mut batch.unanswered {
+                let progress = self.progress.entry(*peer).or_default();
+                let Some(&(_, round_trip)) = peers.iter().find(|(recipient, _)| recipient == peer) else {
+                    progress.missed += u64::from(sent_at.take().is_some());
+                    continue;
+                };
+                // Sending each batch twice to a peer that is only slow would keep it slow.
+                let is_lost = |at| now - at > 2 * round_trip + LATE && progress.is_likely_lost(at, now);
+                if sent_at.map_or(!batch.authors.is_empty(), is_lost)
+                    && progress.admit(now, round_trip, *root, batch.message.len())
+                {
+                    *sent_at = Some(now);
+                    cx.send_encoded(*peer, Lane::Live, &batch.message);
+                }
+            }
+        }
+    }
+
     fn forget(&mut self, root: &Hash) {
         self.sent_bytes -= self.sent.remove(root).map_or(0, |batch| batch.message.len());
+        assert_eq!(self.sent_bytes == 0, self.sent.is_empty());
     }
+}
+
+/// The peers that answer and take batches, with their round trips. Others that answer make up the two that settle
+/// an edit, since its author would otherwise send it again.
+fn recipients(cx: &Context, nodes: impl Iterator<Item = NodeId>) -> SmallVec<[(NodeId, Duration); 4]> {
+    let mut peers: SmallVec<[_; 4]> =
+        nodes.filter_map(|node| Some((node, cx.peers.get(node).filter(|peer| peer.is_up)?))).collect();
+    peers.sort_by_key(|(_, peer)| (peer.is_behind, !peer.is_repaired));
+    let wanted =
+        peers.iter().enumerate().filter(|(rank, (_, peer))| !peer.is_behind || *rank < SETTLED_RELAYS - 1);
+    wanted.filter_map(|(_, (node, peer))| Some((*node, peer.round_trip()?))).collect()
 }
 
 impl<S: Store> Owner<S> {
@@ -147,6 +204,7 @@ impl<S: Store> Owner<S> {
             if receipt.relay != from.relay || except.len().max(stale.len()) > MAX_BATCH_RECORDS {
                 return;
             }
+            self.origin.progress.entry(from).or_default().handle_answer(self.cx.now(), &root);
             if except.is_empty() {
                 self.note_covered(from.relay, &root);
             }
@@ -167,10 +225,7 @@ impl<S: Store> Owner<S> {
             }
         }
         let Some(batch) = self.origin.sent.get_mut(&root) else { return };
-        if let Some(index) = batch.unanswered.iter().position(|(peer, _)| peer.relay == receipt.relay) {
-            let answer = Answer { at: self.cx.now(), batch_sent_at: batch.sent_at };
-            self.origin.answers.insert(batch.unanswered.remove(index).0, answer);
-        }
+        batch.unanswered.retain(|(peer, _)| peer.relay != receipt.relay);
         let earlier = batch.receipts.iter().position(|earlier| earlier.relay == receipt.relay);
         if earlier
             .is_none_or(|index| receipt.statement.except.len() < batch.receipts[index].statement.except.len())
@@ -181,34 +236,8 @@ impl<S: Store> Owner<S> {
             batch.tell_authors(&mut self.audiences.links);
             (batch.unsaved_authors()..unsaved).for_each(|_| self.cx.counters.time_to_save.record(waited));
         }
-        let is_awaited = |(peer, _): &(NodeId, Time)| self.cx.peers.round_trip(*peer).is_some();
-        if batch.authors.is_empty() && !batch.unanswered.iter().any(is_awaited) {
+        if batch.authors.is_empty() && batch.unanswered.iter().all(|(_, sent_at)| sent_at.is_none()) {
             self.origin.forget(&root);
-        }
-    }
-
-    pub(in crate::owner) fn resend_batches(&mut self) {
-        let now = self.cx.now();
-        while let Some((sent, root)) =
-            self.origin.sent_order.pop_front_if(|(sent, _)| now - *sent > GIVE_UP_AFTER)
-        {
-            let unsaved = self.origin.sent.get(&root).map_or(0, SentBatch::unsaved_authors);
-            (0..unsaved).for_each(|_| self.cx.counters.time_to_save.record(now - sent));
-            self.origin.forget(&root);
-        }
-        self.origin.answers.retain(|_, answer| now - answer.at < RESEND_AFTER);
-        for batch in self.origin.sent.values_mut() {
-            for (peer, resend_at) in &mut batch.unanswered {
-                // Sending a peer that is only behind each batch twice would keep it behind.
-                let is_queued =
-                    self.origin.answers.get(peer).is_some_and(|last| last.batch_sent_at <= batch.sent_at);
-                if self.cx.peers.round_trip(*peer).is_none() {
-                    *resend_at = now;
-                } else if *resend_at <= now && !is_queued {
-                    *resend_at = Time(u64::MAX);
-                    self.cx.send_encoded(*peer, Lane::Live, &batch.message);
-                }
-            }
         }
     }
 
@@ -228,8 +257,8 @@ impl<S: Store> Owner<S> {
 
     fn seal(&mut self, batch: OpenBatch) {
         let now = self.cx.now();
-        let peers: SmallVec<[_; 4]> =
-            batch.peers.iter().map(|peer| (*peer, self.cx.peers.round_trip(*peer))).collect();
+        let mut unanswered: SmallVec<[_; 4]> = batch.peers.iter().map(|peer| (*peer, None)).collect();
+        let peers = recipients(&self.cx, batch.peers.iter().copied());
         let size = batch.size();
         let (entries, leaves) = batch.close();
         self.origin.last_size = size;
@@ -243,11 +272,11 @@ impl<S: Store> Owner<S> {
         // A peer is hurried unless its receipt would come after the nearest one's anyway.
         // One that is catching up may have to fetch what the records build on first.
         let prompt = peers.iter().filter(|(peer, _)| !self.cx.peers.is_catching_up(peer.relay));
-        let nearest = prompt.filter_map(|(_, round_trip)| *round_trip).min().unwrap_or_default();
-        let near = peers
-            .iter()
-            .filter(|(_, round_trip)| round_trip.is_none_or(|own| own < nearest + UNHURRIED_SYNC / 2));
-        let hurried = near.map(|(peer, _)| peer.relay).collect();
+        let nearest = prompt.map(|(_, round_trip)| *round_trip).min().unwrap_or_default();
+        let is_far = |relay: &RelayId| {
+            peers.iter().any(|(peer, own)| peer.relay == *relay && *own >= nearest + UNHURRIED_SYNC / 2)
+        };
+        let hurried = self.cx.id.relay.others().filter(|relay| !is_far(relay)).collect();
         let taken = self.cx.signer.sign(Taken { root, except: except.clone() });
         let sealed = Batch { entries, taken, hurried };
         self.open_pledge(&sealed, tree.leaves());
@@ -257,13 +286,19 @@ impl<S: Store> Owner<S> {
         let mut message = Vec::with_capacity(size.bytes);
         encode_into(&PeerMessage::Batch(sealed), &mut message);
         let message = Bytes::from(message);
-        let mut unanswered = SmallVec::new();
-        for (peer, round_trip) in peers {
-            if round_trip.is_some() {
-                self.cx.send_encoded(peer, Lane::Live, &message);
+        for (peer, sent_at) in &mut unanswered {
+            let progress = self.origin.progress.entry(*peer).or_default();
+            let recipient = peers.iter().find(|(recipient, _)| recipient == peer);
+            if recipient.is_some_and(|(_, round_trip)| progress.admit(now, *round_trip, root, message.len()))
+            {
+                *sent_at = Some(now);
+                self.cx.send_encoded(*peer, Lane::Live, &message);
+            } else {
+                progress.missed += 1;
             }
-            // A silent peer is sent the batch as soon as it answers.
-            unanswered.push((peer, round_trip.map_or(now, |wait| now + wait * 2 + RESEND_AFTER)));
+            if recipient.is_none() {
+                progress.start_over();
+            }
         }
         self.when_synced.ask_for_sync(Haste::Unhurried);
         let unbacked = those(|leaf| !leaf.is_excepted && leaf.session.is_some());
@@ -293,6 +328,7 @@ impl<S: Store> Owner<S> {
                 unbacked,
                 message,
                 sent_at: now,
+                peers: unanswered.iter().map(|(peer, _)| *peer).collect(),
                 unanswered,
             },
         );

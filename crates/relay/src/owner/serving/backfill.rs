@@ -4,11 +4,10 @@
 //! gateway says when it has passed them on.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::budget::Budget;
+use tessellate_wire::budget::{BURST, Budget};
 use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::limits::MAX_PAGE_BYTES;
 use tessellate_wire::link::{Down, Pace};
@@ -19,10 +18,8 @@ use super::downlinks::{LinkNumber, name_of};
 use super::fetches::{Fetch, Fetches};
 use crate::epochs::Caller;
 use crate::owner::Owner;
+use crate::scheduler::{Class, LOOKUP_BYTES};
 
-/// Finding a topic on the disk takes about as long as passing on this many bytes.
-pub const LOOKUP_BYTES: usize = 4096;
-pub const BURST: Duration = Duration::from_millis(20);
 /// A reader this close to the head skips the gateways' queues.
 const NEARLY_CURRENT_RECORDS: u64 = 256;
 /// One this close is filling a gap in live records. It does not wait behind the last pages of a crowd either.
@@ -114,35 +111,28 @@ impl<S: Store> Owner<S> {
         Ok(())
     }
 
-    /// Each kind of fetch gets a share of every turn, so that none can starve another.
+    /// The kinds of fetch take turns, so that none can starve another.
     pub(in crate::owner) fn serve_fetches(&mut self) {
-        let (now, allowed) = (self.cx.now(), self.cx.turn_bytes);
-        let is_overdrawn = !self.backfill.budget.wait(now, BURST).is_zero();
-        if is_overdrawn && !self.backfill.reserve.wait(now, BURST).is_zero() {
-            return;
-        }
-        let mut urgent_bytes = 0;
-        while urgent_bytes < allowed {
-            let next =
+        let (now, rate) = (self.cx.now(), self.cx.limits.backfill_bytes_per_s);
+        while self.cx.scheduler.has_credit(Class::Backfill) {
+            let is_overdrawn = !self.backfill.budget.wait(now, BURST).is_zero();
+            if is_overdrawn && !self.backfill.reserve.wait(now, BURST).is_zero() {
+                return;
+            }
+            let near =
                 [self.backfill.gaps.pop(), if is_overdrawn { None } else { self.backfill.urgent.pop() }];
-            if next.iter().all(Option::is_none) {
-                break;
+            let far = self.backfill.next_gateway(self.cx.scheduler.quantum()).filter(|_| !is_overdrawn);
+            let mut bytes = far.map_or(0, |link| LOOKUP_BYTES + self.serve_gateway(link));
+            for (fetch, callers) in near.into_iter().flatten() {
+                bytes += LOOKUP_BYTES + self.serve_directly(&fetch, callers);
             }
-            for (fetch, callers) in next.into_iter().flatten() {
-                urgent_bytes += LOOKUP_BYTES + self.serve_directly(&fetch, callers);
+            if bytes == 0 {
+                return;
             }
-        }
-        let mut bytes = 0;
-        while !is_overdrawn
-            && bytes < allowed
-            && let Some(link) = self.backfill.next_gateway(allowed)
-        {
-            bytes += LOOKUP_BYTES + self.serve_gateway(link);
-        }
-        let rate = self.cx.limits.backfill_bytes_per_s;
-        self.backfill.budget.spend(now, (urgent_bytes + bytes) as u64, rate);
-        if is_overdrawn {
-            self.backfill.reserve.spend(now, urgent_bytes as u64, rate / RESERVED_ONE_IN);
+            self.backfill.budget.spend(now, bytes as u64, rate);
+            if is_overdrawn {
+                self.backfill.reserve.spend(now, bytes as u64, rate / RESERVED_ONE_IN);
+            }
         }
     }
 
@@ -158,6 +148,8 @@ impl<S: Store> Owner<S> {
         sessions
             .iter()
             .for_each(|session| self.audiences.links.reply_encoded(*session, Pace::Now, page.clone()));
+        // These skip the gateway's own queue, so their writes are paid for here.
+        self.cx.scheduler.charge(Class::Backfill, page.len() * sessions.len().saturating_sub(1));
         page.len() * sessions.len()
     }
 
@@ -187,10 +179,12 @@ impl<S: Store> Owner<S> {
                 Err(refusal) => self.refuse(caller.session, topic, Operation::Fetch, refusal),
             }
         }
+        self.cx.scheduler.charge(Class::Backfill, LOOKUP_BYTES);
         if sessions.is_empty() {
             return (sessions, Bytes::new());
         }
         let page = self.peek(&topic, |state, store| read_page(store, &topic, &state.logs, cursor, max_bytes));
+        self.cx.scheduler.charge(Class::Backfill, page.bytes);
         self.cx.counters.backfill_bytes += (page.bytes * sessions.len()) as u64;
         (sessions, encode(&ToDevice::Page { topic, runs: page.runs, more: page.more }).into())
     }

@@ -49,13 +49,19 @@ pub struct Downlinks {
     numbers: BTreeMap<NodeId, LinkNumber>,
     last_number: u32,
     is_lagging: bool,
+    is_braking: bool,
 }
 
 impl Downlinks {
     pub fn set_lagging(&mut self, is_lagging: bool) {
         if std::mem::replace(&mut self.is_lagging, is_lagging) != is_lagging {
-            self.local.push(Down::Lagging(is_lagging));
-            self.links.values_mut().for_each(|(_, end)| end.push(Down::Lagging(is_lagging), 0));
+            self.tell_all(Down::Lagging(is_lagging));
+        }
+    }
+
+    pub fn set_braking(&mut self, is_braking: bool) {
+        if std::mem::replace(&mut self.is_braking, is_braking) != is_braking {
+            self.tell_all(Down::Brake(is_braking));
         }
     }
 
@@ -86,7 +92,7 @@ impl Downlinks {
                 Down::Reply { message, .. } | Down::FanOut { message, .. } | Down::Page { message, .. } => {
                     message.len()
                 }
-                Down::Join { .. } | Down::Leave { .. } | Down::Lagging(_) => 0,
+                Down::Join { .. } | Down::Leave { .. } | Down::Lagging(_) | Down::Brake(_) => 0,
             };
             end.push(message, bytes);
         }
@@ -131,6 +137,11 @@ impl Downlinks {
         }
     }
 
+    fn tell_all(&mut self, message: Down) {
+        self.links.values_mut().for_each(|(_, end)| end.push(message.clone(), 0));
+        self.local.push(message);
+    }
+
     fn open(&mut self, gateway: NodeId, id: u64, now: Time) -> LinkNumber {
         self.end(gateway);
         let number = loop {
@@ -142,6 +153,7 @@ impl Downlinks {
         self.links.insert(number, (gateway, LinkEnd::new(id, now)));
         self.numbers.insert(gateway, number);
         self.send(number, Down::Lagging(self.is_lagging));
+        self.send(number, Down::Brake(self.is_braking));
         number
     }
 

@@ -200,7 +200,7 @@ impl<S: Store> Owner<S> {
         if self.is_disk_nearly_full && !matches!(topic, Topic::Intents(_) | Topic::Keys(_)) {
             return Err(Refusal::DiskFull);
         }
-        if self.origin.is_saturated() || self.is_disk_behind || !self.when_synced.has_synced() {
+        if self.origin.is_saturated() || self.disk_behind_since.is_some() || !self.when_synced.has_synced() {
             return Err(Refusal::Later { retry_ms: 50 });
         }
         if !records.is_well_formed() {

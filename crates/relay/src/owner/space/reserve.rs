@@ -33,7 +33,7 @@ impl<S: Store> Owner<S> {
     pub fn set_disk_nearly_full(&mut self, is_nearly_full: bool) {
         // Peers would otherwise list what was turned away only once their eras end.
         if std::mem::replace(&mut self.is_disk_nearly_full, is_nearly_full) && !is_nearly_full {
-            self.note_outage();
+            self.repair.ask_up_to_now();
         }
     }
 

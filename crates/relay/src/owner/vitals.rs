@@ -1,0 +1,168 @@
+//! Where a node's report of its own health comes from.
+
+use std::time::Duration;
+
+use tessellate_wire::Time;
+use tessellate_wire::peer::Health;
+
+use crate::Boot;
+use crate::intake::LATE;
+
+/// The wait that is reported halves in about two seconds, so that a node is not ready between two fits.
+const EASING_TICKS: u32 = 16;
+/// Beyond this a wait is a pause, in which the node has missed records.
+const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// A node that has not fetched everything by then makes do with the boards in use.
+const SHORT_RETURN: Duration = Duration::from_secs(2);
+/// A lying peer could make a repair last for ever.
+const LONGEST_RETURN: Duration = Duration::from_secs(60);
+
+pub struct Vitals {
+    stage: Stage,
+    /// Since it last caught up, something has shown that it lacks live records.
+    has_gaps: bool,
+    wait: Duration,
+    /// Of the turns since the last tick. A wait counts only if every one of them had it.
+    least_wait: Duration,
+    last_wait: Duration,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Stage {
+    /// Batches would be wasted on it, so it asks for none, and pulls what the others held at this time.
+    Behind(Time),
+    /// It takes batches, and pulls what it missed before this time.
+    Returning(Time),
+    CaughtUp,
+}
+
+/// What the rest of the owner knows at a tick.
+pub struct Signs {
+    pub is_disk_stuck: bool,
+    pub hears_majority: bool,
+    /// It has all that its peers held at this time.
+    pub pulled_until: Option<Time>,
+    pub knows_its_groups: bool,
+    /// Live records fit onto what it holds, or what they lack comes promptly.
+    pub do_batches_fit: bool,
+}
+
+impl Vitals {
+    pub fn new(now: Time, boot: Boot) -> Vitals {
+        let stage = match boot {
+            Boot::First => Stage::CaughtUp,
+            Boot::Current | Boot::Unproven => Stage::Returning(now),
+            Boot::Lost => Stage::Behind(now),
+        };
+        Vitals {
+            stage,
+            has_gaps: stage != Stage::CaughtUp,
+            wait: Duration::ZERO,
+            least_wait: Duration::ZERO,
+            last_wait: Duration::ZERO,
+        }
+    }
+
+    pub fn health(&self, can_store: bool) -> Health {
+        Health {
+            wait_ms: self.wait.as_millis() as u16,
+            is_caught_up: self.stage == Stage::CaughtUp,
+            can_store,
+        }
+    }
+
+    /// Whether gateways would do better at another relay's owner. The change restarts their sessions, so having been
+    /// out of touch is not reason enough.
+    pub fn lags(&self) -> bool {
+        self.has_gaps || self.wait >= Health::LONG_WAIT
+    }
+
+    pub fn takes_batches(&self) -> bool {
+        !matches!(self.stage, Stage::Behind(_))
+    }
+
+    /// How long the oldest live work had waited when this turn came to it.
+    pub fn note_turn(&mut self, wait: Duration) {
+        (self.least_wait, self.last_wait) = (self.least_wait.min(wait), wait);
+    }
+
+    /// The node has no time for batches. Returns whether that is news.
+    pub fn fall_behind(&mut self, now: Time) -> bool {
+        let is_news = self.takes_batches();
+        if is_news {
+            self.stage = Stage::Behind(now);
+        }
+        (self.has_gaps, self.wait) = (true, self.wait.max(LATE));
+        is_news
+    }
+
+    /// Returns whether to ask the peers what they hold now.
+    pub fn tick(&mut self, now: Time, signs: Signs) -> bool {
+        let standing_wait = std::mem::replace(&mut self.least_wait, self.last_wait);
+        self.wait = standing_wait.min(LONGEST_WAIT).max(self.wait - self.wait / EASING_TICKS);
+        let has_pulled = |since| signs.pulled_until >= Some(since);
+        let (was_paused, was_behind) = (self.last_wait > LONGEST_WAIT, !self.takes_batches());
+        self.stage = match self.stage {
+            _ if signs.is_disk_stuck => Stage::Behind(now),
+            Stage::Behind(since) => {
+                let is_done = has_pulled(since) && signs.knows_its_groups || now - since > LONGEST_RETURN;
+                if is_done && self.wait < Health::LONG_WAIT { Stage::Returning(now) } else { self.stage }
+            }
+            _ if was_paused || !signs.hears_majority => Stage::Returning(now),
+            Stage::Returning(since) => {
+                let is_level = has_pulled(since) || signs.do_batches_fit && now - since > SHORT_RETURN;
+                let is_done = is_level && signs.knows_its_groups || now - since > LONGEST_RETURN;
+                if is_done { Stage::CaughtUp } else { self.stage }
+            }
+            Stage::CaughtUp => Stage::CaughtUp,
+        };
+        self.has_gaps =
+            self.stage != Stage::CaughtUp && (self.has_gaps || signs.is_disk_stuck || !signs.do_batches_fit);
+        was_paused || was_behind && self.takes_batches()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(200);
+
+    fn signs(pulled_until: Option<Time>) -> Signs {
+        Signs {
+            is_disk_stuck: false,
+            hears_majority: true,
+            pulled_until,
+            knows_its_groups: true,
+            do_batches_fit: true,
+        }
+    }
+
+    #[test]
+    fn one_late_turn_changes_nothing_and_a_standing_wait_is_lived_down_slowly() {
+        let ticks_unready = |late_ticks| {
+            let mut vitals = Vitals::new(Time(0), Boot::First);
+            let is_unready = |tick: &u32| {
+                vitals.note_turn(if *tick <= late_ticks { 2 * TICK } else { Duration::ZERO });
+                vitals.tick(Time(0) + TICK * *tick, signs(None));
+                !vitals.health(true).is_ready()
+            };
+            (1..100).filter(is_unready).count()
+        };
+        assert_eq!([1, 3].map(ticks_unready), [0, 12]);
+    }
+
+    #[test]
+    fn a_node_that_fell_behind_pulls_twice_before_it_has_caught_up() {
+        let (mut vitals, at) = (Vitals::new(Time(0), Boot::First), |tick| Time(0) + TICK * tick);
+        assert!(vitals.fall_behind(at(1)));
+        let mut after = |tick, pulled_until| {
+            let asks = vitals.tick(at(tick), signs(Some(at(pulled_until))));
+            (asks, vitals.takes_batches(), vitals.health(true).is_caught_up)
+        };
+        assert!((2..30).all(|tick| after(tick, 0) == (false, false, false)));
+        assert_eq!(after(30, 1), (true, true, false));
+        assert_eq!(after(31, 29), (false, true, false));
+        assert_eq!(after(32, 30), (false, true, true));
+    }
+}
