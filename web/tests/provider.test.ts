@@ -80,6 +80,35 @@ test('awareness reaches those who come later, names its signer, and ends with it
   await becomes(bo.page, others, []);
 });
 
+test('awareness holds a selection of 1,000 shapes, and a state past the limit is withdrawn', async () => {
+  const [ada, bo] = await pair('viewer');
+  const select = (count: number) =>
+    ada.page.evaluate((length) => {
+      const selected = Object.fromEntries(Array.from({ length }, () => [crypto.randomUUID(), true]));
+      provider.awareness.setLocalState({ selected, x: 0 });
+    }, count);
+  const others = () =>
+    [...provider.awareness.getStates()]
+      .filter(([id]) => id !== provider.awareness.clientID)
+      .map(([, state]) => [Object.keys((state.selected ?? {}) as object).length, state.x as number]);
+  await select(1000);
+  for (let x = 1; x <= 5; x++) {
+    await ada.page.evaluate((x) => provider.awareness.setLocalStateField('x', x), x);
+    await becomes(bo.page, others, [[1000, x]]);
+  }
+  const refusal = await ada.page.evaluate(
+    () =>
+      new Promise<string>((resolve) => {
+        provider.once('error', (error) => resolve(error.message));
+        provider.awareness.setLocalStateField('more', 'x'.repeat(30_000));
+      }),
+  );
+  assert.match(refusal, /presence state is larger than the limit/);
+  await becomes(bo.page, others, []);
+  await select(900);
+  await becomes(bo.page, others, [[900, 0]]);
+});
+
 test('a browser and a native device share a board and its attachments', async () => {
   const [ada, native] = await Promise.all([newUser(world, root), world.nativeUser('native')]);
   const board = await createBoard(ada);

@@ -116,6 +116,7 @@ impl Board {
     }
 
     /// Shows the board's viewers this device's cursor or selection. It is encrypted and never stored.
+    /// Of a large state only what changes is sent. One over 63 KiB is an error, and viewers get an empty one.
     pub fn set_presence(&self, presence: Vec<u8>) -> Result<()> {
         self.shared().act(|state| Ok(state.device.set_presence(self.id(), presence)?))
     }

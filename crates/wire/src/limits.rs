@@ -14,7 +14,6 @@ pub const MAX_PAGE_BYTES: u32 = 256 * 1024;
 pub const SNAPSHOT_MARK: &[u8] = b"sn";
 /// Begins the stream id of an oversized edit's chunks, which count towards a board's next snapshot.
 pub const EDIT_MARK: &[u8] = b"ed";
-pub const MAX_PRESENCE_BYTES: usize = 4 * 1024;
 /// Devices in a credential. It may have as many links again for link codes and replaced recovery keys.
 pub const MAX_CREDENTIAL_LINKS: usize = 16;
 

@@ -58,6 +58,8 @@ pub enum Kind {
     Mail,
     /// Never stored: a sealed cursor or selection.
     Presence,
+    /// Never stored: how that differs from the author's last `Presence`.
+    PresenceChange,
 }
 
 /// What a relay held of a board when it learned of an epoch that takes a device's right to write.

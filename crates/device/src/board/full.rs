@@ -1,4 +1,4 @@
-//! All that an open board does beyond reading its logs: the document, snapshots and presence.
+//! All that an open board does beyond reading its logs: the document and snapshots.
 
 use std::time::Duration;
 
@@ -7,7 +7,6 @@ use tessellate_wire::{Time, Topic};
 
 use super::audit::{Audit, Finding};
 use super::content::Content;
-use super::presence::Presence;
 use super::snapshot::{BYTES_PER_RECORD, Offers, Snapshot, Stance, parse_notice, post_notice};
 use crate::agenda::doubled;
 use crate::context::{Core, Standing};
@@ -32,7 +31,6 @@ const DEPENDENCY_WITHIN: Duration = Duration::from_secs(30);
 
 pub(super) struct Full<D> {
     pub content: Content<D>,
-    pub presence: Presence,
     offers: Offers,
     /// The relay has named its snapshots since a blob was found to be gone.
     are_offers_fresh: bool,
@@ -53,10 +51,9 @@ enum Draft {
 
 impl<D: Document> Full<D> {
     pub fn new(content: Content<D>) -> Full<D> {
-        let (presence, offers, audit) = Default::default();
+        let (offers, audit) = Default::default();
         Full {
             content,
-            presence,
             offers,
             are_offers_fresh: false,
             audit,
@@ -137,9 +134,6 @@ impl<D: Document> Full<D> {
             self.advance_audit(core, outbox, feed, witnesses);
         } else {
             (self.draft, self.audit) = (Draft::None, None);
-        }
-        if feed.is_subscribed() {
-            self.presence.advance(core, group);
         }
         let early_bytes = self.content.replica.early_bytes(core);
         if early_bytes > MAX_EARLY_BYTES {

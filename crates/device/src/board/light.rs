@@ -7,7 +7,6 @@ use tessellate_wire::log::Run;
 use tessellate_wire::record::Kind;
 use tessellate_wire::{GroupId, Map, StreamId};
 
-use super::presence::Presence;
 use crate::context::Core;
 use crate::reading::feed::Feed;
 use crate::sealing::{edits_of, parse_authored};
@@ -22,8 +21,6 @@ pub(super) struct Tally {
     skimmed: Vec<(Run, u64)>,
     /// Trimmed records were skipped, so a stream may start anywhere.
     has_skipped: bool,
-    /// Only for sending.
-    pub presence: Presence,
 }
 
 impl Tally {

@@ -26,6 +26,7 @@ use self::content::Content;
 use self::full::Full;
 use self::kept::Kept;
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
+use self::presence::Presence;
 use self::snapshot::Offers;
 use crate::blob::ABSENT_FOR;
 use crate::context::{Context, Core, Standing};
@@ -44,6 +45,7 @@ pub(crate) struct Board<D> {
     full: Option<Box<Full<D>>>,
     #[cfg(feature = "light")]
     tally: light::Tally,
+    presence: Option<Box<Presence>>,
     is_caught_up: bool,
     /// Witnesses have confirmed it, and no record is about to be merged or shed.
     is_synced: bool,
@@ -128,12 +130,13 @@ impl<D: Document> Board<D> {
         }
     }
 
-    pub fn set_presence(&mut self, state: Vec<u8>) {
-        if let Some(full) = &mut self.full {
-            full.presence.unsent = Some(state);
-        } else {
-            #[cfg(feature = "light")]
-            self.tally.presence.unsent.replace(state);
+    pub fn set_presence(&mut self, state: Vec<u8>, now: Time) {
+        self.presence.get_or_insert_default().set(state, now);
+    }
+
+    pub fn send_presence<S: Store>(&mut self, core: &mut Core<S>) {
+        if let Some(presence) = self.presence.as_mut().filter(|_| self.feed.is_subscribed()) {
+            presence.advance(core, self.group);
         }
     }
 
@@ -246,7 +249,9 @@ impl<D: Document> Board<D> {
     }
 
     pub fn handle_presence<S: Store>(&mut self, core: &mut Core<S>, record: &[u8]) {
-        self.full.as_mut().and_then(|full| full.presence.handle_record(core, self.group, record));
+        if self.full.is_some() {
+            self.presence.get_or_insert_default().handle_record(core, self.group, record);
+        }
     }
 
     pub fn handle_snapshot_wanted(&mut self, outbox: &Outbox, confirm: Option<&[u8]>) {
@@ -262,10 +267,6 @@ impl<D: Document> Board<D> {
         #[cfg(feature = "light")]
         if !self.may_skim() {
             self.tally.finish_skimming(&mut self.feed);
-        }
-        #[cfg(feature = "light")]
-        if self.feed.is_subscribed() {
-            self.tally.presence.advance(core, self.group);
         }
         let (feed, witnesses) = (&mut self.feed, &mut self.witnesses);
         let is_loading = self.full.as_mut().is_some_and(|full| full.advance(core, outbox, feed, witnesses));
@@ -322,6 +323,7 @@ impl<D: Document> Board<D> {
             full: content.map(|content| Box::new(Full::new(content))),
             #[cfg(feature = "light")]
             tally: light::Tally::default(),
+            presence: None,
             is_caught_up: false,
             is_synced: false,
             renew_at: None,

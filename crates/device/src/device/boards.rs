@@ -166,14 +166,15 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// Tells an open board's viewers this device's cursor or selection. Only the newest state is sent.
+    /// In place of one that is too large they get an empty state, so that they do not go on showing the last.
     pub fn set_presence(&mut self, group: GroupId, state: Vec<u8>) -> Result<(), Error> {
-        check_size("a presence state", &state, MAX_PRESENCE_STATE_BYTES)?;
+        let verdict = check_size("a presence state", &state, MAX_PRESENCE_STATE_BYTES);
         self.leave_backstage(group);
         if let Some(board) = self.boards.get_mut(&group) {
-            board.set_presence(state);
+            board.set_presence(if verdict.is_ok() { state } else { Vec::new() }, self.core.context.now());
             self.core.context.agenda.touch(Topic::Board(group));
         }
-        Ok(())
+        verdict
     }
 
     /// Stores and uploads an attachment. The app puts the id in the document.

@@ -213,6 +213,11 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         self.subscriptions.advance(&mut self.core.context, topic);
         self.outbox.advance(&mut self.core, topic, permit);
+        if let Topic::Board(group) = topic
+            && let Some(board) = self.boards.get_mut(&group)
+        {
+            board.send_presence(&mut self.core);
+        }
     }
 
     fn attend_to_board(&mut self, group: GroupId) {

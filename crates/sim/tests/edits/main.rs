@@ -15,6 +15,7 @@ mod new_operator;
 mod outbox;
 mod overlaps;
 mod pending;
+mod presence;
 mod reading;
 mod removal;
 mod restarts;

@@ -4,6 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use tessellate_device::YrsDocument;
 use tessellate_sdk::{Event, Options, Role};
+use tessellate_wire::Hash;
 use tessellate_wire::device::ToDevice;
 
 use crate::harness::{Downlink, Puppet, Relays, contents, eventually, holds, set, soon, team};
@@ -25,6 +26,14 @@ fn has(seen: &Seen, state: &str) -> bool {
     seen.lock().unwrap().iter().any(|seen| seen == state)
 }
 
+fn overheard(tap: &Puppet) -> Vec<Vec<u8>> {
+    let records = |message: &ToDevice| match message {
+        ToDevice::Presence { record, .. } => vec![record.to_vec()],
+        _ => Vec::new(),
+    };
+    tap.lock().heard.iter().flat_map(records).collect()
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn only_the_newest_presence_travels_sealed_and_none_is_stored() {
     let mut relays = Relays::start();
@@ -40,14 +49,8 @@ async fn only_the_newest_presence_travels_sealed_and_none_is_stored() {
     let seen = seen.lock().unwrap().clone();
     assert!(seen.is_sorted() && seen.len() < 1000, "{seen:?}");
 
-    let overheard = || {
-        tap.lock().heard.iter().find_map(|message| match message {
-            ToDevice::Presence { record, .. } => Some(record.clone()),
-            _ => None,
-        })
-    };
-    eventually(|| overheard().is_some());
-    let record = overheard().unwrap();
+    eventually(|| !overheard(&tap).is_empty());
+    let record = overheard(&tap).remove(0);
     assert!(memchr::memmem::find(&record, b"cursor").is_none());
     // Whatever was written before this edit is on the disk with it.
     soon(alices.saved(set(&alices, "after", "1"))).await.unwrap();
@@ -78,4 +81,38 @@ async fn a_reader_that_falls_behind_loses_presence_and_no_edit() {
     eventually(|| contents(&slow).len() == 500);
     show("after", &seen_late);
     assert!(!has(&seen_late, "during"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_selection_of_a_thousand_shapes_is_not_sent_with_each_move() {
+    let relays = Relays::start();
+    let (watcher, seen) = watching(relays.options(1));
+    let (latecomer, seen_late) = watching(relays.options(2));
+    let [(_, alices), _bob, (carol, carols)] = team([relays.options(0), watcher, latecomer]).await;
+    let (tap, group) = (Puppet::new_user(&relays, 3), alices.group().id());
+    soon(alices.group().add(&[tap.user()], Role::Viewer).unwrap()).await.unwrap();
+    tap.lock().core.open_board(group, YrsDocument::new(1)).unwrap();
+    eventually(|| tap.lock().core.board_status(group).is_synced);
+    drop(carols);
+
+    let selection: String =
+        (0..1000).map(|nth| format!("\"{:.36}\":true,", Hash::of("id", &nth).to_string())).collect();
+    let state = |nth: usize| format!("clock {nth} {selection} pointer {}", nth * 997);
+    let show = |nth, seen: &Seen| {
+        alices.set_presence(state(nth).into()).unwrap();
+        eventually(|| has(seen, &state(nth)));
+    };
+    (0..20).for_each(|nth| show(nth, &seen));
+    let bytes = || overheard(&tap).iter().map(Vec::len).sum::<usize>();
+    eventually(|| bytes() > selection.len());
+    assert!(selection.len() > 40_000 && bytes() < selection.len() + 20 * 300, "{}", bytes());
+
+    let carols = carol.group(group).open_board().unwrap();
+    soon(carols.sync()).await.unwrap();
+    show(20, &seen_late);
+
+    let refusal = alices.set_presence(selection.repeat(2).into()).unwrap_err().to_string();
+    assert!(refusal.contains("a presence state is larger than the limit"), "{refusal}");
+    eventually(|| [&seen, &seen_late].iter().all(|seen| seen.lock().unwrap().last().unwrap().is_empty()));
+    show(21, &seen);
 }

@@ -29,6 +29,8 @@ interface View {
   /** Its document holds an edit that is past a limit. */
   isRefused?: boolean;
   presence?: Uint8Array;
+  /** Its awareness state is past the limit, and the page has been told. */
+  isPresenceRefused?: boolean;
   told?: ViewState;
 }
 
@@ -168,13 +170,25 @@ export class OpenBoard {
 
   /** A device has one presence state, so it holds the awareness update of every view. */
   private setPresence(from: View, update: Uint8Array): void {
+    try {
+      this.sendPresence(from, update);
+      from.isPresenceRefused = false;
+    } catch (error) {
+      rethrowTrap(error);
+      this.sendPresence(from, withoutState(update));
+      if (!from.isPresenceRefused) from.send({ type: 'error', view: from.id, reason: messageOf(error) });
+      from.isPresenceRefused = true;
+    }
+  }
+
+  private sendPresence(from: View, update: Uint8Array): void {
     from.presence = update;
-    this.showPresence(this.driver.core.user(), [update], from);
     const state = encoding.encode((encoder) => {
       for (const { presence } of this.views.values())
         if (presence) encoding.writeVarUint8Array(encoder, presence);
     });
     this.driver.act((core) => core.setPresence(this.id, state));
+    this.showPresence(this.driver.core.user(), [update], from);
   }
 
   private showPresence(user: UserId, updates: Uint8Array[], except?: View): void {
@@ -221,6 +235,16 @@ export class OpenBoard {
 function takeUnsent(view: View): Uint8Array[] {
   view.unsentBytes = 0;
   return view.unsent.splice(0);
+}
+
+/** The awareness update of one client, changed to say that it has no state. Others then drop the last. */
+function withoutState(update: Uint8Array): Uint8Array {
+  const decoder = decoding.createDecoder(update);
+  return encoding.encode((encoder) => {
+    // The number of clients, the client and its clock.
+    for (let field = 0; field < 3; field++) encoding.writeVarUint(encoder, decoding.readVarUint(decoder));
+    encoding.writeVarString(encoder, 'null');
+  });
 }
 
 /** A native device may use presence for something else, which is ignored. */

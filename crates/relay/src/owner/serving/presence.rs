@@ -6,9 +6,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::limits::MAX_PRESENCE_BYTES;
+use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::link::Pace;
 use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{GroupId, Refusal, Time, Topic};
 
 use crate::owner::Owner;
@@ -17,7 +18,8 @@ const SPACING: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub struct Presence {
-    newest: BTreeMap<(GroupId, u64), Bytes>,
+    /// A change is kept apart from the whole state that it refers to, and follows it.
+    newest: BTreeMap<(GroupId, u64, bool), Bytes>,
     sent_at: Time,
 }
 
@@ -34,13 +36,15 @@ impl<S: Store> Owner<S> {
         group: GroupId,
         record: Bytes,
     ) -> Result<(), Refusal> {
-        if record.len() > MAX_PRESENCE_BYTES {
+        if record.len() > MAX_RECORD_BYTES {
             return Err(Refusal::TooLarge {
                 what: "a presence record".into(),
-                limit: MAX_PRESENCE_BYTES as u64,
+                limit: MAX_RECORD_BYTES as u64,
             });
         }
-        self.presence.newest.insert((group, session), record);
+        let is_change = Header::of(&record).is_some_and(|header| header.kind == Kind::PresenceChange);
+        self.presence.newest.remove(&(group, session, true));
+        self.presence.newest.insert((group, session, is_change), record);
         Ok(())
     }
 
@@ -49,7 +53,7 @@ impl<S: Store> Owner<S> {
             return;
         }
         self.presence.sent_at = self.cx.now();
-        for ((group, session), record) in std::mem::take(&mut self.presence.newest) {
+        for ((group, session, _), record) in std::mem::take(&mut self.presence.newest) {
             let revoked = self.last_revocation(&Topic::Board(group));
             for relay in self.cx.id.relay.others() {
                 let owner = self.cx.federation.owner(relay, group.shard());
@@ -66,7 +70,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub(in crate::owner) fn show_presence(&mut self, group: GroupId, record: Bytes, author: Option<u64>) {
-        if record.len() <= MAX_PRESENCE_BYTES {
+        if record.len() <= MAX_RECORD_BYTES {
             self.audiences.fan_out(
                 Topic::Board(group),
                 Pace::Droppable,
