@@ -13,6 +13,14 @@ export default defineConfig(
     rules: {
       '@typescript-eslint/no-confusing-void-expression': 'off',
       '@typescript-eslint/restrict-template-expressions': ['error', { allowNumber: true }],
+      'no-restricted-syntax': [
+        'error',
+        {
+          selector: `CallExpression[callee.name='eventually'] CallExpression[callee.property.name='ok'][arguments.length=1]`,
+          message:
+            'Give it a message. Node.js can take a minute to make one from the source, and the wait runs out.',
+        },
+      ],
       '@typescript-eslint/no-floating-promises': [
         'error',
         { allowForKnownSafeCalls: [{ from: 'package', package: 'node:test', name: 'test' }] },

@@ -174,7 +174,7 @@ test('a stroke arrives whole when its author’s relay is killed in the middle o
   await mouse.move(350, 600);
   await mouse.down();
   await mouse.move(600, 680, { steps: 20 });
-  await eventually(async () => assert.ok(await strokeOf(bo)));
+  await eventually(async () => assert.ok(await strokeOf(bo), 'no stroke'));
   world.signalRelay(relay ?? '', 'SIGKILL');
   await mouse.move(900, 600, { steps: 20 });
   await mouse.up();

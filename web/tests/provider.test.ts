@@ -515,7 +515,7 @@ test('everything called saved outlives its authors, though two relays die under 
       const relay = await page.evaluate(
         () => client.connectivity.relays.find(({ current }) => current)?.name,
       );
-      assert.ok(relay && !killed.has(relay));
+      assert.ok(relay && !killed.has(relay), 'it has not moved');
       killed.add(relay);
       world.signalRelay(relay, 'SIGKILL');
     });

@@ -39,9 +39,23 @@ class Ledger {
   readonly homes = new Map<string, string>();
   /** A shape's place is set by one person and its colour by another, so each has one right value. */
   readonly values = { x: new Map<string, unknown>(), backgroundColor: new Map<string, unknown>() };
+  private readonly steps: { who: number; action: string; shapes: Shape[]; selected: string[] }[] = [];
   private readonly letters = [...LETTERS];
 
   constructor(private readonly people: Person[]) {}
+
+  /** Keeps what each person did and then saw, to explain a failure. */
+  note(person: Person, action: string, { shapes, selected }: { shapes: Shape[]; selected: string[] }): void {
+    this.steps.push({ who: this.people.indexOf(person), action, shapes, selected });
+  }
+
+  private storyOf(id: string, property: Property): string {
+    const lines = this.steps.map(({ who, action, shapes, selected }) => {
+      const value = JSON.stringify(shapes.find((shape) => shape.id === id)?.[property]);
+      return `${who} ${action}${selected.includes(id) ? ' (selected)' : ''}: ${value}`;
+    });
+    return [`${property} of ${id}`, ...lines].join('\n');
+  }
 
   newLetters(person: Person): string[] {
     const letters = this.letters.splice(0, 2);
@@ -68,7 +82,7 @@ class Ledger {
     for (const shape of board.shapes) {
       for (const property of PROPERTIES) {
         const value = this.values[property].get(shape.id);
-        if (value !== undefined) assert.equal(shape[property], value, `${property} of ${shape.id}`);
+        if (value !== undefined) assert.equal(shape[property], value, this.storyOf(shape.id, property));
       }
     }
   }
@@ -118,7 +132,10 @@ class User {
     for (let step = 0; step < STEPS; step++) {
       const action = prng.oneOf(this.random, [...actions]);
       await this[action]();
+      this.ledger.note(this.person, action, await this.person.scene());
     }
+    // A short arrow stays in hand, waiting for more points.
+    await press(this.person, 'Escape');
   }
 
   private async draw(): Promise<void> {
@@ -142,7 +159,12 @@ class User {
     if (kind === 'image') await pasteNoise(person, at, 40);
     else if (kind === 'file') await dropFile(person, at, 'two.excalidraw', drawingOf(2));
     else await press(person, 'Control+d');
-    await eventually(async () => assert.ok((await person.scene()).selected.some((id) => !known.has(id))));
+    await eventually(async () =>
+      assert.ok(
+        (await person.scene()).selected.some((id) => !known.has(id)),
+        `no ${kind} was pasted`,
+      ),
+    );
     await this.claimSelection();
   }
 
@@ -346,7 +368,10 @@ for (let seed = FIRST_SEED; seed < FIRST_SEED + SEEDS; seed++) {
     for (const person of people) {
       await eventually(async () => {
         const { shapes, files } = await person.scene();
-        assert.ok(shapes.every(({ type, fileId = '' }) => type !== 'image' || fileId in files));
+        assert.ok(
+          shapes.every(({ type, fileId = '' }) => type !== 'image' || fileId in files),
+          'an image is missing',
+        );
       });
     }
   });

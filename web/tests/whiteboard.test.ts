@@ -172,8 +172,8 @@ test('a PNG of 5 MB goes in, is saving and warns on leaving until it is stored, 
     ada.page.evaluate(() => !dispatchEvent(new Event('beforeunload', { cancelable: true })));
   const sentBefore = ada.line.bytes.sent;
   await ada.sees('Saving…');
-  await eventually(async () => assert.ok(await isWarned()));
-  await eventually(async () => assert.ok(!(await isWarned())));
+  await eventually(async () => assert.equal(await isWarned(), true));
+  await eventually(async () => assert.equal(await isWarned(), false));
   assert.ok(ada.line.bytes.sent - sentBefore > size * 0.9, 'the warning lasts as long as the upload');
   await ada.sees('Saved');
 
@@ -234,19 +234,19 @@ test('a drag of 3,000 shapes sends their places once, and a newcomer downloads a
     assert.equal(await page.evaluate(() => provider.doc.getMap('shapes').size), count);
     await page.close();
     t.diagnostic(`the board took ${size} bytes, the drag ${sent}, and a newcomer ${line.bytes.received}`);
-    assert.ok(line.bytes.received < size * 3);
+    assert.ok(line.bytes.received < size * 3, 'the download is too large');
   });
 });
 
 test('a board that lies outside the first view is brought into it', async () => {
   await ada.page.mouse.move(...BLANK);
   await ada.page.mouse.wheel(5000, 5000);
-  await eventually(async () => assert.ok((await ada.scene()).origin[0] < -4000));
+  await eventually(async () => assert.ok((await ada.scene()).origin[0] < -4000, 'the view has not moved'));
   const box = await drawBox();
   await bo.page.reload();
   await bo.seesShapes(['rectangle']);
   await eventually(async () => {
     const [x, y] = await middleOf(bo, box);
-    assert.ok(x > 0 && x < 1000 && y > 0 && y < 800);
+    assert.ok(x > 0 && x < 1000 && y > 0 && y < 800, 'it is out of view');
   });
 });

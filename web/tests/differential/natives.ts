@@ -32,7 +32,8 @@ export class Natives {
 
   constructor(private readonly federation: string) {
     const build = ['build', '--quiet', '--locked', '--package', 'tessellate', '--example', 'peer'];
-    execFileSync('cargo', build, { cwd: join(WEB, '..'), stdio: 'inherit' });
+    if (!process.env.TESSELLATE_PROGRAM)
+      execFileSync('cargo', build, { cwd: join(WEB, '..'), stdio: 'inherit' });
     this.process = spawn(join(dirname(tessellate()), 'examples/peer'), {
       stdio: ['pipe', 'pipe', 'inherit'],
     });
