@@ -105,6 +105,15 @@ impl Client {
         })
     }
 
+    /// Call when the system says that the network has changed. The client checks its connection, dials at once if
+    /// that is gone, and looks for the nearest relay again. Without the call, an idle client may need a minute to notice.
+    pub fn network_changed(&self) -> Result<()> {
+        self.shared.act(|state| {
+            state.device.reconnect_now();
+            Ok(())
+        })
+    }
+
     /// Moves to this relay now, and tries it first from now on.
     pub fn prefer_relay(&self, relay: Option<RelayId>) -> Result<()> {
         self.shared.act(|state| {

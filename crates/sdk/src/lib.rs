@@ -21,6 +21,7 @@ mod link;
 mod options;
 mod shared;
 mod storage;
+mod tcp;
 mod tokens;
 
 pub use board::Board;

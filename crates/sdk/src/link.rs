@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
@@ -13,7 +12,6 @@ use tessellate_trust::tls;
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::{Federation, NodeId, PublicKey};
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_tungstenite::WebSocketStream;
@@ -24,8 +22,6 @@ use tokio_tungstenite::tungstenite::{Error as SocketError, Message};
 const READ_BUFFER_BYTES: usize = 2048;
 /// A link that has this much unsent is dropped. The device resends what matters from its outbox.
 const MAX_UNSENT_BYTES: usize = 8 * MAX_FRAME_BYTES;
-
-const RECONNECT_EVERY: Duration = Duration::from_secs(2);
 
 /// A byte stream to a node.
 pub trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -108,22 +104,6 @@ impl Link {
     }
 }
 
-/// The system's own retries back off to many seconds, so fresh tries run beside the first.
-async fn connect_tcp(address: &str) -> io::Result<TcpStream> {
-    let fresh_tries = async {
-        tokio::time::sleep(RECONNECT_EVERY).await;
-        loop {
-            if let Ok(outcome) = tokio::time::timeout(RECONNECT_EVERY, TcpStream::connect(address)).await {
-                return outcome;
-            }
-        }
-    };
-    tokio::select! {
-        outcome = TcpStream::connect(address) => outcome,
-        outcome = fresh_tries => outcome,
-    }
-}
-
 async fn connect(
     node: NodeId,
     address: Option<String>,
@@ -134,11 +114,7 @@ async fn connect(
     let url = format!("wss://{address}/");
     let socket = match dialer {
         Some(dialer) => dialer(node, address).await?,
-        None => {
-            let tcp = connect_tcp(&address).await?;
-            tcp.set_nodelay(true)?;
-            Box::new(tcp)
-        }
+        None => Box::new(crate::tcp::connect(&address).await?),
     };
     Ok(Phase::Dialling(secure(socket, key, url).boxed()))
 }

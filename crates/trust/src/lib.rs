@@ -1,5 +1,6 @@
 //! Whom to trust: the federation file, and TLS that is pinned to its keys.
 
+pub mod addresses;
 mod federation_file;
 #[cfg(feature = "tls")]
 pub mod tls;

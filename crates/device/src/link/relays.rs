@@ -118,7 +118,7 @@ impl Relays {
         self.bound_latencies(own, word);
     }
 
-    /// No relay is further than the way through the own one, or nearer than the difference of the two legs.
+    /// No relay is further than the way through the own one, or nearer than its distance from that less the device's.
     pub fn bound_latencies(&mut self, own: RelayId, word: &Pong) {
         let near = self.latency(own).unwrap_or_default();
         for relay in own.others() {
@@ -128,7 +128,7 @@ impl Relays {
                 let is_exact = near <= CLEAR_GAIN;
                 let most = known.latency.filter(|_| !is_exact).map_or(near + far, |was| was.min(near + far));
                 (known.latency, known.least_latency, known.is_measured) =
-                    (Some(most), near.abs_diff(far), is_exact);
+                    (Some(most), far.saturating_sub(near), is_exact);
             }
         }
     }

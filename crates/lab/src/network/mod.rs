@@ -38,6 +38,8 @@ pub struct Conditions {
     pub access: Matrix,
     /// From author to viewer, on the best path through working relays.
     pub seen: Matrix,
+    /// The same through the working relay that is nearest to each of them.
+    pub seen_by_nearest: Matrix,
     /// From an author to two working relays and back.
     pub saved: [Micros; RELAYS],
     /// Whether a device in the region can get word to a majority of working relays.
@@ -122,6 +124,15 @@ impl Conditions {
                 pairs().map(|pair| path(from, pair).saturating_add(access[to][pair.1])).min().unwrap_or(NEVER)
             })
         });
+        let nearest = |region: usize| {
+            working.iter().map(RelayId::index).min_by_key(|at| (access[region][*at], *at != region))
+        };
+        let seen_by_nearest = std::array::from_fn(|from| {
+            std::array::from_fn(|to| {
+                let pair = nearest(from).zip(nearest(to));
+                pair.map_or(NEVER, |pair| path(from, pair).saturating_add(access[to][pair.1]))
+            })
+        });
         let saved = std::array::from_fn(|from| {
             let round_trips = pairs().filter(|(a, b)| a != b).map(|pair| path(from, pair).saturating_mul(2));
             round_trips.min().unwrap_or(NEVER)
@@ -131,7 +142,7 @@ impl Conditions {
                 |relay: &RelayId| pairs().any(|pair| pair.1 == relay.index() && path(from, pair) != NEVER);
             working.iter().filter(reached).count() >= MAJORITY
         });
-        Conditions { trunk, access, seen, saved, has_majority, is_split }
+        Conditions { trunk, access, seen, seen_by_nearest, saved, has_majority, is_split }
     }
 }
 
@@ -169,6 +180,9 @@ pub mod tests {
         let (before, during) = (network.at(0), network.at(10_000_000));
         assert_eq!((before.seen[0][0], before.seen[0][1], before.saved[0]), (10_000, 55_500, 101_000));
         assert_eq!((during.seen[0][0], during.seen[0][1]), (101_000, 55_500));
+        // To São Paulo: straight there, or through Frankfurt, which is the nearer to Washington.
+        assert_eq!((during.seen[0][3], during.seen_by_nearest[0][3]), (69_000, 153_500));
+        assert_eq!(before.seen_by_nearest, before.seen);
         // Through Tokyo to Sydney, which beats the nearer Frankfurt and its far neighbours.
         assert_eq!(during.saved[0], 176_000 + 115_000);
         assert_eq!(network.at(20_000_000).saved, before.saved);

@@ -82,6 +82,14 @@ impl Measurer<'_> {
                 let is_owed = || edit.saved != NEVER || group.is_owed_saving(*author, edit);
                 if seat.watched(edit.due, seen) && (seen != NEVER || is_owed()) {
                     let sample = self.sample_between(edit.due..seen, group.seats[*author], seat);
+                    let ends = [group.seats[*author], seat];
+                    let by_nearest =
+                        |now: &Conditions| now.seen_by_nearest[ends[0].region.index()][seat.region.index()];
+                    if let Some(excess) = self.sample(edit.due..seen, ends, by_nearest).excess()
+                        && let Some(phase) = self.timeline.phase_at(edit.due)
+                    {
+                        self.phases[phase].record(Wait::SeenNearestExcess, seat.region, excess);
+                    }
                     let part = if edit.continues_drag { Wait::SeenRestExcess } else { Wait::SeenFirstExcess };
                     samples.push(Sample { part: Some(part), ..sample });
                 }

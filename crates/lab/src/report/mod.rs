@@ -19,10 +19,11 @@ use crate::workload::Workload;
 const EXIT_VIOLATION: u8 = 1;
 const EXIT_VOID: u8 = 3;
 
-const COLUMNS: [(&str, &str); 9] = [
+const COLUMNS: [(&str, &str); 10] = [
     ("edits/s", "/edits_per_s"),
     ("deliveries/s", "/deliveries_per_s"),
     ("seen+ p99", "/seen_excess_ms/p99"),
+    ("near+ p99", "/seen_nearest_excess_ms/p99"),
     ("saved+ p99", "/saved_excess_ms/p99"),
     ("commit p99", "/commit_ms/p99"),
     ("catch-up max", "/catch_up_ms/max"),

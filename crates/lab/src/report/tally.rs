@@ -53,6 +53,8 @@ pub enum Wait {
     Saved,
     SeenExcess,
     SavedExcess,
+    /// Over the path through the working relay nearest to each device.
+    SeenNearestExcess,
     /// Of edits that stand alone or begin a drag, and of a drag's later frames.
     SeenFirstExcess,
     SeenRestExcess,
@@ -255,11 +257,12 @@ impl Wait {
         format!("{}_ms", serde_json::json!(self).as_str().expect("a unit variant is a string"))
     }
 
-    pub const ALL: [Wait; 16] = [
+    pub const ALL: [Wait; 17] = [
         Wait::Seen,
         Wait::Saved,
         Wait::SeenExcess,
         Wait::SavedExcess,
+        Wait::SeenNearestExcess,
         Wait::SeenFirstExcess,
         Wait::SeenRestExcess,
         Wait::SavedFirstExcess,

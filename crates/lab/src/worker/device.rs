@@ -67,7 +67,8 @@ impl Device {
         });
         let mut options = Options::new(run.config.federation.clone());
         options.config = run.config.clone();
-        options.config.preferred_relay = Some(region);
+        // Relays that stand side by side are equally near, and nothing else would spread the devices over them.
+        options.config.preferred_relay = (!run.network.links.regions).then_some(region);
         let options = options.dialer(dialer).on_event(move |event| observer.observe(event));
         let client = {
             let _runtime = (processors == Processors::Background).then(background::enter);

@@ -133,7 +133,11 @@ impl Place {
 
     /// The `node.toml` of a node here, for `nodes/NAME/` in a cluster's folder.
     pub fn config(&self, number: u16) -> NodeFile {
-        let ip = if self.is_local() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+        let ip = if self.is_local() {
+            Ipv4Addr::LOCALHOST.into()
+        } else {
+            tessellate_trust::addresses::everywhere()
+        };
         let address = SocketAddr::from((ip, self.port));
         let listen =
             Listen { devices: Some(address), trunks: address, admin: loopback(self.port + 1), metrics: None };

@@ -6,6 +6,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tessellate_trust::addresses::in_turn;
 use tessellate_wire::NodeId;
 use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::Lane;
@@ -22,14 +23,22 @@ const HELD_BYTES: usize = 2 * MAX_FRAME_BYTES;
 
 pub struct Dial {
     next_attempt: Instant,
-    lookup: Option<JoinHandle<Option<SocketAddr>>>,
+    lookup: Option<JoinHandle<Vec<SocketAddr>>>,
+    /// What the last lookup found and no attempt has gone to yet. Each attempt takes the next, as some may be silent.
+    untried: VecDeque<SocketAddr>,
     held: VecDeque<(Instant, Lane, Bytes)>,
     held_bytes: usize,
 }
 
 impl Dial {
     pub fn new(now: Instant) -> Dial {
-        Dial { next_attempt: now, lookup: None, held: VecDeque::new(), held_bytes: 0 }
+        Dial {
+            next_attempt: now,
+            lookup: None,
+            untried: VecDeque::new(),
+            held: VecDeque::new(),
+            held_bytes: 0,
+        }
     }
 
     pub fn hold(&mut self, now: Instant, lane: Lane, frame: Bytes) {
@@ -74,15 +83,21 @@ impl Dial {
     /// The resolver blocks, so it gets a thread.
     fn look_up(&mut self, now: Instant, address: &str, own: SocketAddr) -> Option<SocketAddr> {
         if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished()) {
-            return lookup.join().ok()?;
+            self.untried = lookup.join().ok()?.into();
+            return self.untried.pop_front();
+        }
+        if let Some(next) = self.untried.pop_front() {
+            return Some(next);
         }
         if self.lookup.is_none() {
             let address = address.to_owned();
             let lookup = move || {
-                let found = address.to_socket_addrs();
-                let mut found =
-                    found.inspect_err(|error| tracing::warn!(address, %error, "no such host")).ok()?;
-                found.find(|found| own.is_ipv6() || found.is_ipv4())
+                let found = address.to_socket_addrs().into_iter().flatten();
+                let usable = in_turn(found.filter(|found| own.is_ipv6() || found.is_ipv4()));
+                if usable.is_empty() {
+                    tracing::warn!(address, %own, "the name has no address that this socket can reach");
+                }
+                usable
             };
             self.lookup = Some(std::thread::Builder::new().name("lookup".into()).spawn(lookup).ok()?);
         }

@@ -8,6 +8,7 @@ use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
 use quinn_proto::{Connection, Transmit};
 use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
+use socket2::{Domain, Type};
 
 /// The kernel grants at most `net.core.rmem_max` and `wmem_max`.
 const BUFFER_BYTES: usize = 16 << 20;
@@ -36,7 +37,13 @@ impl Inbox {
 
 impl Socket {
     pub fn bind(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<Socket> {
-        let mut socket = UdpSocket::bind(address)?;
+        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(false)?;
+        }
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        let mut socket = UdpSocket::from_std(socket.into());
         registry.register(&mut socket, token, Interest::READABLE)?;
         let state = UdpSocketState::new((&socket).into())?;
         let receive = state.set_recv_buffer_size((&socket).into(), BUFFER_BYTES);

@@ -1,6 +1,6 @@
 //! From five key pairs to a running federation. Secret keys never leave the folder they are made in.
 
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
@@ -202,8 +202,11 @@ fn init_node(paths: SeatFiles, number: u16, dir: &Path, is_first_boot: bool) -> 
 fn listen_address(advertised: &str) -> anyhow::Result<SocketAddr> {
     Ok(match advertised.parse::<SocketAddr>() {
         Ok(address) if address.ip().is_loopback() => address,
-        Ok(SocketAddr::V6(address)) => (Ipv6Addr::UNSPECIFIED, address.port()).into(),
-        _ => (Ipv4Addr::UNSPECIFIED, advertised.rsplit(':').next().unwrap_or_default().parse()?).into(),
+        _ => (
+            tessellate_trust::addresses::everywhere(),
+            advertised.rsplit(':').next().unwrap_or_default().parse()?,
+        )
+            .into(),
     })
 }
 

@@ -1,12 +1,13 @@
 //! Work goes on, or waits and says so, while relays are away.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
-use tessellate_sdk::{Client, Connectivity, EditState, RelayId};
+use tessellate_sdk::{Client, Connectivity, EditState, Options, RelayId};
 
-use crate::harness::{Relays, contents, eventually, set, soon, team};
+use crate::harness::{Downlink, Relays, contents, eventually, new_user, set, soon, team};
 
 fn node_of(relays: &Relays, client: &Client) -> usize {
     let Ok(Connectivity::Online { node: id, .. }) = client.connectivity() else { panic!("not online") };
@@ -225,4 +226,22 @@ fn full_disks_refuse_edits_clearly_and_still_serve_reads() {
     (0..5).for_each(|node| relays.set_disk_full(node, false));
     alice.ok(&["sync"]);
     assert_eq!(bob.board(&group), json!({ "a": "1", "b": "2" }));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_device_without_a_preference_finds_the_nearest_relay_on_each_network() {
+    let relays = Relays::start();
+    let links = RelayId::ALL.map(|_| Downlink::default());
+    let bring_near =
+        |near: usize| (0..5).for_each(|at| links[at].set_delay_ms(if at == near { 0 } else { 150 }));
+    let dialers = links.each_ref().map(Downlink::dialer);
+    let options = Options::from(relays.cluster.federation.clone())
+        .dialer(Arc::new(move |node, address| dialers[node.relay.index()](node, address)));
+    bring_near(3);
+    let client = new_user(options).await;
+    let is_at = |seat| matches!(client.connectivity(), Ok(Connectivity::Online { node, .. }) if node.relay.index() == seat);
+    eventually(|| is_at(3));
+    bring_near(1);
+    client.network_changed().unwrap();
+    eventually(|| is_at(1));
 }
