@@ -2,10 +2,10 @@
 
 use tessellate_device::membership::Change;
 use tessellate_sim::{Fate, Message, Packet, Place, World, relay};
-use tessellate_wire::log::{Head, Records};
+use tessellate_wire::log::{Head, LogId, Records};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Cut, Record};
-use tessellate_wire::repair::RepairMessage;
+use tessellate_wire::repair::{Holding, RepairMessage};
 use tessellate_wire::{GroupId, Hash, Topic, encode};
 
 use crate::support::{Membership, seconds};
@@ -82,4 +82,36 @@ fn a_liar_cannot_hide_a_waiting_intent_under_a_cut() {
     world.open(ann, group);
     world.run_for(seconds(20));
     world.assert_members(group, &[ann]);
+}
+
+/// Where an origin has lied, relays keep its true story as a branch, and may cut all of that before another has
+/// asked for it. Here they only say so.
+#[test]
+fn a_story_that_has_been_cut_whole_is_not_pulled_for_ever() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.commit(ann, group, Change::Rotate);
+    let head = Head { position: 1, hash: Hash([1; 32]) };
+    let story = (LogId { relay: relay(0), run: 1 }.branch(&head.hash), head);
+    world.tamper(move |packet| {
+        let is_intents = |holding: &Holding| holding.topic == Topic::Intents(group);
+        match &mut packet.message {
+            _ if packet.to.relay() != Some(relay(4)) => {}
+            Message::Peer(PeerMessage::Repair(RepairMessage::Changes(changes))) => {
+                let holdings = changes.holdings.iter_mut().filter(|holding| is_intents(holding));
+                holdings.for_each(|holding| holding.heads.push(story));
+            }
+            Message::Peer(PeerMessage::Repair(RepairMessage::Pulled { pages, .. })) => {
+                for page in pages.iter_mut().filter(|page| is_intents(&page.holding)) {
+                    page.holding.heads.push(story);
+                    page.trimmed.push(story);
+                }
+            }
+            _ => {}
+        }
+        Fate::Deliver
+    });
+    world.wipe(relay(4));
+    world.settle();
 }

@@ -194,8 +194,13 @@ impl<S: Store> Owner<S> {
         self.adopt_snapshots(topic, from.relay, &page);
         let had = pull.had.get(&topic).cloned().unwrap_or_default();
         let runs = page.runs.iter().filter(|run| run.records.is_well_formed() && !run.records.0.is_empty());
-        let out_of_reach: Vec<_> =
+        let mut out_of_reach: Vec<_> =
             runs.filter(|run| !self.absorb_pulled(from.relay, &page, run, &had)).map(|run| run.log).collect();
+        if matches!(topic, Topic::Intents(_)) {
+            // Nothing is left of a story that is cut whole, and no cut names one that was kept as a branch.
+            let spent = page.trimmed.iter().filter(|base| page.holding.heads.contains(base));
+            out_of_reach.extend(spent.map(|(log, _)| *log));
+        }
         self.cx.counters.records_repaired += self.cx.counters.records_copied - copied;
         // The peer's word on what it holds replaces the claim that led to the pull.
         *asked = page.holding;
