@@ -186,3 +186,19 @@ fn a_token_expires_by_the_agreed_date_at_a_relay_whose_clock_is_wrong() {
         }
     }
 }
+
+/// For a moment the relay has only its own clock, by which the user's last writes lie years ahead.
+#[test]
+fn a_relay_whose_clock_has_just_jumped_back_loses_no_invitation_to_a_quota() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    world.prefer_relay(ann, relay(0));
+    let group = world.group_of(ann, &[]);
+    world.set(ann, group, "large", &"x".repeat(50_000));
+    world.run_for(seconds(60));
+
+    world.jump_clock(relay(0), -730 * DAY_S, ms(0));
+    world.set(ann, group, "small", "1");
+    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+    assert!(world.run_within(seconds(10), |world| world.is_member(bob, group)));
+}

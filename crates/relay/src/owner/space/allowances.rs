@@ -52,7 +52,10 @@ impl<S: Store> Owner<S> {
     ) -> Result<(), Refusal> {
         // Like a full group, a user can always change who is a member.
         if !matches!(topic, Topic::Intents(_)) && self.writing(user).is_spent {
-            return Err(Refusal::Quota("what one user may store in a month".into()));
+            if self.cx.calendar.agreed_unix_s().is_none() {
+                self.allowances.0.remove(&user);
+            }
+            return Err(self.refusal("what one user may store in a month"));
         }
         if let Topic::Inbox(recipient) = topic {
             self.charge_invitations(user, recipient, count.max(bytes.div_ceil(MAX_INVITATION_BYTES) as u64))?;
@@ -69,7 +72,7 @@ impl<S: Store> Owner<S> {
 
     pub(in crate::owner) fn charge_group(&mut self, user: UserId) -> Result<(), Refusal> {
         if self.is_spent(user, Account::Groups) {
-            return Err(Refusal::Quota("the groups that one user may create in a month".into()));
+            return Err(self.refusal("the groups that one user may create in a month"));
         }
         self.spend(user, Account::Groups, 1);
         Ok(())
@@ -91,7 +94,7 @@ impl<S: Store> Owner<S> {
             (self.record_count(Topic::Inbox(recipient)), Account::InvitationsTo(recipient));
         if records >= SMALL_INBOX_RECORDS {
             if self.is_spent(sender, account) {
-                return Err(Refusal::Quota("invitations from one user to another in a month".into()));
+                return Err(self.refusal("invitations from one user to another in a month"));
             }
             self.spend(
                 sender,
@@ -100,6 +103,14 @@ impl<S: Store> Owner<S> {
             );
         }
         Ok(())
+    }
+
+    /// By this machine's clock alone, a debt that was paid long ago may seem to stand. That is no reason to give up.
+    fn refusal(&self, quota: &str) -> Refusal {
+        match self.cx.calendar.agreed_unix_s() {
+            Some(_) => Refusal::Quota(quota.into()),
+            None => Refusal::Later { retry_ms: 1000 },
+        }
     }
 
     fn writing(&mut self, user: UserId) -> &mut Writing {
