@@ -95,6 +95,13 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
+    /// For the simulator's checks: the board that is open without the app's knowledge.
+    #[cfg(feature = "faults")]
+    pub fn unshown_document(&self) -> Option<(GroupId, &D)> {
+        let group = self.core.context.backstage.as_ref()?.group;
+        Some((group, self.boards.get(&group)?.document()?))
+    }
+
     /// The board, if it is the app that has opened it.
     pub(super) fn shown_board(&self, group: GroupId) -> Option<&Board<D>> {
         self.boards.get(&group).filter(|_| !self.core.context.is_backstage(group))

@@ -62,8 +62,8 @@ impl Edits {
         });
     }
 
-    pub fn see_merged(&mut self, group: GroupId, edits: &tessellate_device::Edits, mergers_epoch: u64) {
-        for made in self.made.iter_mut().filter(|made| made.group == group && edits.contains(made.id)) {
+    pub fn see_merged(&mut self, group: GroupId, is_merged: impl Fn(&Made) -> bool, mergers_epoch: u64) {
+        for made in self.made.iter_mut().filter(|made| made.group == group && is_merged(made)) {
             made.was_merged_unknowingly |= mergers_epoch < made.enforced_epoch;
         }
     }

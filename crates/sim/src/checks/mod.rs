@@ -142,6 +142,18 @@ impl Checks {
         self.trims.see_device_start(device, core);
     }
 
+    /// Before the turn's events. A board that the app has closed reports no merges, but own edits build on them.
+    pub fn see_turn(&mut self, device: Dev, core: &SimDevice) {
+        if let Some((group, document)) = core.unshown_document() {
+            let text = read_text(document);
+            self.edits.see_merged(
+                group,
+                |made| made.id.author != core.id() && text.contains(&made.mark),
+                self.epochs.entered(device, group),
+            );
+        }
+    }
+
     pub fn see_event(&mut self, device: Dev, core: &mut SimDevice, event: &Event) {
         match event {
             Event::Edits { group, edits, state } => {
@@ -149,7 +161,11 @@ impl Checks {
             }
             Event::Merged { group, .. } | Event::SnapshotMerged { group, .. } => {
                 if let Event::Merged { edits, .. } = event {
-                    self.edits.see_merged(*group, edits, self.epochs.entered(device, *group));
+                    self.edits.see_merged(
+                        *group,
+                        |made| edits.contains(made.id),
+                        self.epochs.entered(device, *group),
+                    );
                 }
                 if let Some(document) = core.document(*group).filter(|_| !self.epochs.are_forks_allowed) {
                     self.edits.see_board(device, *group, document);
@@ -158,7 +174,7 @@ impl Checks {
             Event::Synced { group }
                 if core.board_status(*group).is_synced && !self.epochs.are_forks_allowed =>
             {
-                self.synced.see_synced(device, core, *group, self.liars)
+                self.synced.see_synced(device, core, *group, &self.edits.made, self.liars)
             }
             Event::Membership(event) => {
                 self.epochs.see_event(device, event);

@@ -50,12 +50,20 @@ impl Synced {
 
     /// An edit that raced its author's removal is excused until the device has heard from two sound relays
     /// that held it in time. It counts later, when a fence or a pledge has come.
-    pub fn see_synced(&mut self, device: Dev, core: &mut SimDevice, group: GroupId, liars: RelaySet) {
+    /// A stream is merged in order, so the edits behind such a one wait with it.
+    pub fn see_synced(
+        &mut self,
+        device: Dev,
+        core: &mut SimDevice,
+        group: GroupId,
+        all: &[Made],
+        liars: RelaySet,
+    ) {
         let Some(text) = core.document(group).map(read_text) else { return };
         let owed = self.owed.remove(&(device, group)).unwrap_or_default();
         let witnessed = self.witnessed.get(&(device, group));
-        for made in owed.iter().filter(|made| !text.contains(&made.mark)) {
-            let is_excused = removal_of(core, made).is_some_and(|removal| {
+        let mut has_raced = |made: &Made| {
+            removal_of(core, made).is_some_and(|removal| {
                 let holders: RelaySet = self.holders(made, removal).chain(liars.iter()).collect();
                 let has_shown_fence = |relay: &RelayId| {
                     !liars.contains(*relay)
@@ -63,7 +71,16 @@ impl Synced {
                         && witnessed.and_then(|epochs| epochs.get(relay)) >= Some(&removal)
                 };
                 holders.len() < RELAYS && holders.iter().filter(has_shown_fence).count() < SAVED_RELAYS
-            });
+            })
+        };
+        let is_missing = |made: &&Made| made.group == group && !text.contains(&made.mark);
+        for made in owed.iter().filter(is_missing) {
+            let is_no_later = |other: &&Made| {
+                EditId { sequence: made.id.sequence, ..other.id } == made.id
+                    && other.id.sequence <= made.id.sequence
+                    && other.state == Some(EditState::Saved)
+            };
+            let is_excused = all.iter().filter(is_missing).filter(is_no_later).any(&mut has_raced);
             assert!(is_excused, "{device:?} calls {group:?} synced without the saved edit {made:?}");
         }
     }

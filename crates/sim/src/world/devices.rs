@@ -162,6 +162,7 @@ impl World {
         core.end_turn();
         let outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
         let events: Vec<_> = std::iter::from_fn(|| core.poll_event()).collect();
+        self.checks.see_turn(device, core);
         let mut is_dying = events.iter().any(|event| matches!(event, Event::Failed(_)));
         for output in outputs {
             if self.is_fuse_spent(place) {
