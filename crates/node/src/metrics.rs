@@ -38,6 +38,11 @@ fn describe_node(page: &mut Page, report: &Report) {
         ("stored_bytes", "Size of the store's table.", report.stored_bytes),
         ("disk_free_bytes", "Free space on the data disk.", report.disk_free_bytes),
         ("records_taken_total", "Records taken from devices.", core.records_taken),
+        (
+            "records_repeated_total",
+            "Records that devices sent again, and were not stored again.",
+            core.records_repeated,
+        ),
         ("records_copied_total", "Records copied live from other relays.", core.records_copied),
         ("records_repaired_total", "Records fetched by repair.", core.records_repaired),
         ("records_trimmed_total", "Records dropped under a confirmed snapshot.", core.records_trimmed),

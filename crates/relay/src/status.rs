@@ -17,6 +17,9 @@ pub struct Status {
     pub busy_groups: usize,
     pub topics_to_repair: usize,
     pub records_taken: u64,
+    /// Submitted again, and signed for where they lay.
+    #[serde(default)]
+    pub records_repeated: u64,
     pub records_copied: u64,
     pub records_repaired: u64,
     pub records_trimmed: u64,

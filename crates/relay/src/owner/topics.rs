@@ -10,6 +10,7 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Set, Topic};
 
 use super::Owner;
 use super::replication::parked::Parked;
+use super::replication::repeats::Recent;
 use super::space::snapshot_questions::SnapshotWatch;
 use crate::epochs::{Access, Standing};
 use crate::scheduler::LOOKUP_BYTES;
@@ -25,7 +26,8 @@ pub struct TopicState {
     pub access: Vec<(DeviceId, Access)>,
     /// For each log, the furthest head that its own origin has told this node.
     pub first_hand: Heads,
-    /// Digests of the records that devices have handed in for others.
+    pub recent: Recent,
+    /// Digests of the records that this node has rescued into its own log.
     pub handed_in: Set<Hash>,
     pub records: Budget,
     pub parked: Parked,
@@ -169,6 +171,7 @@ impl<S: Store> Owner<S> {
             Some(span) => span.head = head,
             None => state.logs.push(LogSpan { log: run.log, base: Head::START, head }),
         }
+        state.recent.note(run);
         let likely_audience = state.likely_audience;
         self.note_change(topic);
         self.count_usage(topic, run.records.0.len());

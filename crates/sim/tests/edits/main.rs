@@ -14,6 +14,7 @@ mod names;
 mod new_operator;
 mod outbox;
 mod overlaps;
+mod overload;
 mod pending;
 mod presence;
 mod reading;

@@ -51,6 +51,20 @@ impl<S: Store> Owner<S> {
         if may_be_skipped && absorbed == Absorbed::Held { Absorbed::Unverifiable } else { absorbed }
     }
 
+    /// For a run that one relay vouches for in another's log. It adds nothing here: only a pull may do that.
+    pub(super) fn look_for(&mut self, topic: &Topic, log: LogId, end: Head) -> Absorbed {
+        self.cx.scheduler.charge(Class::Copies, LOOKUP_BYTES);
+        let kin: SmallVec<[LogSpan; 1]> = self.topic(topic).kin(log).copied().collect();
+        if kin.iter().any(|span| {
+            span.base.position < end.position
+                && hash_at(&self.store, topic, span, end.position) == Some(end.hash)
+        }) {
+            return Absorbed::Held;
+        }
+        let is_trimmed = kin.iter().any(|span| span.log == log && span.base.position >= end.position);
+        if is_trimmed || self.topic(topic).is_gone() { Absorbed::Unverifiable } else { Absorbed::Gap }
+    }
+
     /// Returns whether the rest of the run's log can be had from the teller. `had` is what was here on asking.
     pub(in crate::owner) fn absorb_pulled(
         &mut self,

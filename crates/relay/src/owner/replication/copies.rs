@@ -112,9 +112,7 @@ impl<S: Store> Owner<S> {
             records.extend(
                 entry.run.records.iter().take(MAX_BATCH_RECORDS + 1).map(|record| (&entry.topic, record)),
             );
-            let is_sound = entry.run.log.relay == from.relay
-                && self.cx.owns(entry.topic.shard())
-                && entry.run.records.is_well_formed();
+            let is_sound = self.cx.owns(entry.topic.shard()) && entry.run.records.is_well_formed();
             if !is_sound || records.len() > MAX_BATCH_RECORDS || records.len() == first {
                 return tracing::debug!(?from, "ignoring a batch that is malformed or for another node");
             }
@@ -330,9 +328,16 @@ impl<S: Store> Owner<S> {
             if self.awaits_revocation(copy.from, topic, *revoked) {
                 return Some(Need::Revocation);
             }
-            match self.absorb(topic, run, copy.digests(leaves), end) {
+            let absorbed = match run.log.relay == copy.from.relay {
+                true => self.absorb(topic, run, copy.digests(leaves), end),
+                false => self.look_for(topic, run.log, end),
+            };
+            match absorbed {
                 Absorbed::Held => *is_held = true,
-                Absorbed::Gap => return Some(Need::of(run.log, run.after.position)),
+                Absorbed::Gap if run.log.relay == copy.from.relay => {
+                    return Some(Need::of(run.log, run.after.position));
+                }
+                Absorbed::Gap => return Some(Need::of(run.log, end.position)),
                 Absorbed::Unverifiable => {
                     copy.statement.except.extend(leaves.clone());
                     return None;

@@ -8,3 +8,4 @@ pub mod origin;
 pub mod parked;
 pub mod pledges;
 mod progress;
+pub mod repeats;

@@ -76,7 +76,8 @@ impl OpenBatch {
         likely: usize,
     ) -> usize {
         let is_continued = |(earlier, earlier_end): &&mut (BatchEntry, Head)| {
-            *earlier_end == entry.run.after && earlier.topic == entry.topic
+            *earlier_end == entry.run.after
+                && (earlier.topic, earlier.run.log) == (entry.topic, entry.run.log)
         };
         let index = match self.entries.get_mut(likely).filter(is_continued) {
             Some((earlier, earlier_end)) => {

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use smallvec::SmallVec;
-use tessellate_storage::Store;
+use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::{MAX_BATCH_RECORDS, SAVED_RELAYS, SETTLED_RELAYS};
 use tessellate_wire::link::Pace;
-use tessellate_wire::log::{LogId, Records, Run};
+use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, BatchNews, Lane, PeerMessage};
 use tessellate_wire::receipt::{Receipt, SavedProof, Stored, Taken};
@@ -166,13 +166,27 @@ impl<S: Store> Owner<S> {
         session: Option<u64>,
     ) {
         let log = self.origin.log;
-        let state = self.topic(&topic);
-        let run = Run { log, after: state.head(log), records };
-        let others =
-            state.logs.iter().filter(|span| span.log != log && span.head.position > span.base.position);
-        let builds_on = others.map(|span| (span.log, span.head.position)).collect();
-        let head = run.after.followed_by(digests);
+        let run = Run { log, after: self.topic(&topic).head(log), records };
+        let head = self.add_to_batch(topic, &run, digests, session);
+        self.cx.counters.records_taken += head.position - run.after.position;
+        self.append(&topic, &run, head, session);
+    }
 
+    /// Has the peers sign once more for a run that is stored here, in any relay's log.
+    pub(super) fn vouch_again(&mut self, topic: Topic, run: &Run, session: u64) {
+        let digests = Record::digests(run.records.iter().map(|record| (&topic, record)));
+        self.add_to_batch(topic, run, &digests, Some(session));
+        self.cx.counters.records_repeated += digests.len() as u64;
+    }
+
+    /// Returns the log's head after the run.
+    fn add_to_batch(&mut self, topic: Topic, run: &Run, digests: &[Hash], session: Option<u64>) -> Head {
+        let is_built_on = |span: &&LogSpan| {
+            span.head.position > span.base.position && (span.log != run.log || span.head != run.after)
+        };
+        let logs = self.topic(&topic).logs.iter();
+        let builds_on = logs.filter(is_built_on).map(|span| (span.log, span.head.position)).collect();
+        let head = run.after.followed_by(digests);
         let (except, stale) = self.doubts(&topic, &run.records, 0);
         let leaves = (0..).zip(digests).map(|(leaf, digest)| Leaf {
             digest: *digest,
@@ -180,14 +194,13 @@ impl<S: Store> Owner<S> {
             is_excepted: except.contains(&leaf),
             is_stale: stale.contains(&leaf),
         });
-        let start = Run { records: Records::default(), ..run };
+        let start = Run { records: Records::default(), ..*run };
         let entry = BatchEntry { topic, run: start, builds_on, revoked: self.last_revocation(&topic) };
         let index = self.batch_with_room(topic, digests.len());
         let likely = self.topic(&topic).likely_entry;
         self.topic(&topic).likely_entry =
             self.origin.open[index].push(entry, &run.records, head, leaves, likely);
-        self.cx.counters.records_taken += head.position - run.after.position;
-        self.append(&topic, &run, head, session);
+        head
     }
 
     pub(in crate::owner) fn seal_batches(&mut self) {

@@ -10,7 +10,7 @@ use tessellate_wire::limits::{MAX_BATCH_RECORDS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::SavedProof;
-use tessellate_wire::record::{Authored, Header, Kind, Record};
+use tessellate_wire::record::{Kind, Record};
 use tessellate_wire::{GroupId, Hash, Refusal, Topic};
 
 use super::audiences::Seat;
@@ -21,7 +21,6 @@ use crate::owner::Owner;
 const GROUP_BURST: Duration = Duration::from_secs(2);
 /// Past this many refused topics, the owner forgets a session and all its subscriptions.
 const MAX_BLOCKED_TOPICS: usize = 100_000;
-const MAX_HANDED_IN: usize = 4096;
 /// Few enough that they are still in the processor's cache when they have been hashed.
 const UPS_AT_ONCE: usize = 128;
 const SHORT_RECORDS: usize = 32;
@@ -107,9 +106,8 @@ impl<S: Store> Owner<S> {
                 if !self.audiences.stays_blocked(&topic, caller.session, resend) {
                     self.check_submission(caller, topic, &records)?;
                     let session = Some(caller.session);
-                    if resend {
-                        let records = self.without_repeats(caller, topic, records);
-                        self.take_all(topic, records, session);
+                    if resend || self.topic(&topic).recent.may_repeat(caller.session) {
+                        self.take_again(caller, topic, &records);
                     } else if digests.is_empty() {
                         self.take_all(topic, records, session);
                     } else {
@@ -263,26 +261,6 @@ impl<S: Store> Owner<S> {
             return Err(Refusal::Malformed("the proof shows no record as saved".into()));
         }
         Ok(())
-    }
-
-    /// Every writer that comes from a failed relay hands in the same records. Nobody awaits receipts for those.
-    fn without_repeats(&mut self, caller: Caller, topic: Topic, records: Records) -> Records {
-        if records.iter().filter_map(Header::of).all(|header| header.author == caller.device) {
-            return records;
-        }
-        let handed_in = &mut self.topic(&topic).handed_in;
-        if handed_in.len() > MAX_HANDED_IN {
-            handed_in.clear();
-        }
-        let is_news = |bytes: &&[u8]| match Record::parse(bytes) {
-            Ok(Record::Authored(Authored { header, .. }))
-                if header.kind == Kind::Edit && header.author != caller.device =>
-            {
-                handed_in.insert(Record::digest(&topic, bytes))
-            }
-            _ => true,
-        };
-        records.iter().filter(is_news).collect()
     }
 
     pub(in crate::owner) fn take_all(&mut self, topic: Topic, mut records: Records, session: Option<u64>) {

@@ -1,0 +1,121 @@
+//! Finding the records that a device submits again, so that they are signed for where they lie and not appended.
+//!
+//! Overload makes devices resend. If each copy were a new record, every relay would store it, every viewer read it,
+//! and the next receipt need it, which would keep the overload up.
+
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
+
+use smallvec::SmallVec;
+use tessellate_storage::Store;
+use tessellate_wire::Topic;
+use tessellate_wire::hashing::MapHasher;
+use tessellate_wire::log::{LogId, Records, Run};
+use tessellate_wire::record::{Header, Kind};
+
+use crate::epochs::Caller;
+use crate::owner::Owner;
+use crate::scheduler::LOOKUP_BYTES;
+
+/// Of each log. An older record is appended once more.
+const REMEMBERED: usize = 2048;
+/// A record's header, which names it, and the start of its body.
+const MARKED_BYTES: usize = 96;
+const MAX_PASSES: usize = 64;
+
+/// Short marks of the records that a topic has gained since it came into the cache.
+#[derive(Default)]
+pub struct Recent {
+    logs: SmallVec<[Marks; 1]>,
+    /// The sessions that have begun to send again, and have not come to anything new yet.
+    passes: Vec<u64>,
+}
+
+struct Marks {
+    log: LogId,
+    /// The position after the last.
+    end: u64,
+    marks: VecDeque<u32>,
+}
+
+impl Recent {
+    pub fn note(&mut self, run: &Run) {
+        let index = self.logs.iter().position(|known| known.log == run.log).unwrap_or_else(|| {
+            self.logs.push(Marks { log: run.log, end: 0, marks: VecDeque::new() });
+            self.logs.len() - 1
+        });
+        let Marks { end, marks, .. } = &mut self.logs[index];
+        if std::mem::replace(end, run.after.position) != run.after.position {
+            marks.clear();
+        }
+        for record in run.records.iter() {
+            if marks.len() == REMEMBERED {
+                marks.pop_front();
+            }
+            marks.push_back(mark_of(record));
+            *end += 1;
+        }
+    }
+
+    /// Whether to look for repeats in the session's next records.
+    pub fn may_repeat(&self, session: u64) -> bool {
+        self.passes.contains(&session)
+    }
+
+    fn set_passing(&mut self, session: u64, is_passing: bool) {
+        self.passes.retain(|known| *known != session);
+        self.passes.drain(..self.passes.len().saturating_sub(MAX_PASSES));
+        self.passes.extend(is_passing.then_some(session));
+    }
+
+    /// Where the record probably lies.
+    fn find(&self, record: &[u8]) -> Option<(LogId, u64)> {
+        let mark = mark_of(record);
+        self.logs.iter().find_map(|Marks { log, end, marks }| {
+            Some((*log, end - 1 - marks.iter().rev().position(|known| *known == mark)? as u64))
+        })
+    }
+}
+
+impl<S: Store> Owner<S> {
+    /// Takes records of which some may be here already. The session gets receipts for its own either way. Others' it
+    /// only hands in, as every writer does that comes from a failed relay.
+    pub(in crate::owner) fn take_again(&mut self, caller: Caller, topic: Topic, records: &Records) {
+        let (mut new, mut has_new_own) = (Vec::new(), false);
+        for record in records.iter() {
+            let header = Header::of(record).filter(|header| matches!(header.kind, Kind::Edit | Kind::Chunk));
+            let is_own = header.is_some_and(|header| header.author == caller.device);
+            match header.and_then(|_| self.find_stored(&topic, record)) {
+                Some(run) if is_own => {
+                    // What is new goes first, since a repeat's receipt must cover all that came before it.
+                    self.take_all(topic, Records(std::mem::take(&mut new).into()), Some(caller.session));
+                    self.vouch_again(topic, &run, caller.session);
+                }
+                Some(_) => {}
+                None => Records::push(&mut new, record),
+            }
+            has_new_own = is_own && !new.is_empty();
+        }
+        self.take_all(topic, Records(new.into()), Some(caller.session));
+        self.topic(&topic).recent.set_passing(caller.session, !has_new_own);
+    }
+
+    /// A run of just this record.
+    fn find_stored(&mut self, topic: &Topic, record: &[u8]) -> Option<Run> {
+        let state = self.topic(topic);
+        // After a lie, a peer may refuse the story that holds it.
+        let is_plain =
+            |log: &LogId| state.logs.iter().all(|span| span.log.relay != log.relay || !span.log.is_branch());
+        let (log, position) = state.recent.find(record).filter(|(log, _)| is_plain(log))?;
+        self.cx.scheduler.charge_unqueued(LOOKUP_BYTES);
+        let run = self.store.read(topic, log, position, 1).filter(|run| run.after.position == position)?;
+        let records = run.records.split_at(1).0;
+        let is_same = records.iter().next() == Some(record);
+        is_same.then_some(Run { records, ..run })
+    }
+}
+
+/// Anyone can make two records with one mark, which only gets the first of them appended twice.
+fn mark_of(record: &[u8]) -> u32 {
+    MapHasher::default().hash_one(&record[..record.len().min(MARKED_BYTES)]) as u32
+}
