@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::crypto::random_bytes;
+use tessellate_wire::crypto::{Seed, random_bytes};
 use tessellate_wire::epoch::LeafProof;
 use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::record::{Authored, Header, Kind, Record};
@@ -10,7 +10,7 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Rng, StreamId, Topic, UserId, byt
 
 use crate::error::require;
 use crate::mls::{Handover, InitKey};
-use crate::{Error, Identity, KeyLink, KeyPackage, Revocation, Standby};
+use crate::{Error, Identity, KeyLink, KeyPackage, Revocation, Roster, Standby};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
@@ -33,7 +33,7 @@ pub enum Action {
     RemoveUser(UserId),
     /// Admins, or the device's user. The device can never return to this group.
     RemoveDevice(DeviceId),
-    /// Any member, or the revocation's signer even if it has no seat.
+    /// Any member, or a relay.
     Revoke(Revocation),
     /// Removes the author's user.
     Leave,
@@ -62,9 +62,9 @@ pub enum Action {
     Rotate { update: KeyUpdate, standby: Box<Standby> },
     /// Made by [`crate::Member::rejoin`].
     RejoinAfresh(Box<FreshRejoin>),
-    /// The committer. Refuses these later intents of the epoch, if they are requests about a user's devices from
-    /// authors without a seat. The user's directory may disown a device that the roster has not heard of.
-    TurnAway(Vec<IntentId>),
+    /// The committer. Says that these [premises](crate::Roster::premises) of later intents in the epoch are false,
+    /// each by its intent and its place there. An add then leaves out that package, and any other intent is refused.
+    TurnAway(Vec<(IntentId, usize)>),
     /// Any member, for its own user. Made by [`crate::Member::set_name`].
     SetName { epoch: u64, sealed: Bytes },
 }
@@ -171,6 +171,14 @@ impl Intent {
         let body = encode(&action);
         let record = Record::author(&Topic::Intents(group), header, &body, &author.key).into();
         Intent { id: IntentId::of(&header, &body), group, header, action, record }
+    }
+
+    /// A revocation as a relay brings it to a group. It speaks for itself, so the author is a key that means
+    /// nothing. Every relay derives the same one, and so makes the same intent.
+    pub fn carrying(revocation: Revocation, roster: &Roster) -> Intent {
+        let seed = Seed(Hash::of("tessellate carrier", &(roster.fingerprint(), &revocation)).0);
+        let (author, action) = (Identity::of_user(seed.into()), Action::Revoke(revocation));
+        Intent::sign_as(&author, roster.group(), roster.epoch(), action, StreamId([0; 8]))
     }
 
     /// Decodes a record and checks its signature.

@@ -23,6 +23,7 @@ mod mls;
 mod names;
 mod observer;
 mod package;
+mod premise;
 mod revocation;
 mod roster;
 mod step;
@@ -42,6 +43,7 @@ pub use mls::Standby;
 pub use names::MAX_NAME_BYTES;
 pub use observer::Observer;
 pub use package::{KeyPackage, Keyring, PackageKind};
+pub use premise::{Assumption, Premise};
 pub use revocation::{MAX_SPARED, Revocation};
 pub use roster::{
     Access, AccessChange, Effect, Invite, Payer, Progress, Roster, Seat, SeatKind, Subject, Transition,

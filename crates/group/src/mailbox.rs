@@ -242,7 +242,14 @@ impl Directory {
         standing
     }
 
-    /// As many of them as an add has room for.
+    /// Those that stand and that every group must follow. Of two devices that revoke each other, neither's is.
+    pub fn in_force(&self) -> impl Iterator<Item = &Revocation> {
+        let standing = self.trust.standing();
+        let settled = standing.filter(|held| held.is_confirmed || self.trusts(&held.revocation.signer));
+        settled.map(|held| &held.revocation)
+    }
+
+    /// As many of the standing ones as an add has room for.
     pub fn revocations_to_carry(&self) -> Vec<Revocation> {
         let mut bytes = 0;
         let fits = |revocation: &Revocation| {

@@ -38,6 +38,10 @@ pub enum Table {
     Cuts = b'd',
     /// The feed's own state.
     Feed = b'f',
+    /// A user and a group in which it has been proposed for a seat.
+    Seatings = b'g',
+    /// A user whose revocations have yet to be brought to its groups.
+    Carrying = b'h',
     /// The log that a clean shutdown left ready to continue.
     Log = b'l',
     /// A peer, to how far its feed has been copied.

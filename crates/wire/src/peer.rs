@@ -82,6 +82,34 @@ pub enum PeerMessage {
         session: u64,
         listing: Box<Listing>,
     },
+    Directory(DirectoryMessage),
+}
+
+/// Between the owner of a group and the owner of a user's directory, within one relay.
+/// The group rules give the encoded parts their meaning.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DirectoryMessage {
+    /// "Does the directory bear out these assumptions?" A node that is catching up does not answer.
+    Check {
+        check: DirectoryCheck,
+        assumptions: Bytes,
+    },
+    Checked {
+        check: DirectoryCheck,
+        agrees: bool,
+    },
+    /// Revocations in force, of a user who may have seats in the group.
+    Carry {
+        group: GroupId,
+        revocations: Bytes,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryCheck {
+    pub group: GroupId,
+    pub user: UserId,
+    pub nonce: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -136,7 +136,8 @@ impl Membership {
             self.shared.events.push_back(Event::Devices);
         }
         if has_revoked {
-            self.groups.touch_where(Group::is_seated).for_each(Group::review);
+            // A device that is letting itself in must notice too.
+            self.groups.touch_where(|_| true).for_each(Group::review);
         }
         self.report_standing();
     }

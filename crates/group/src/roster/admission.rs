@@ -4,10 +4,10 @@ use tessellate_wire::epoch::LeafProof;
 use tessellate_wire::identity::Credential;
 use tessellate_wire::{DeviceId, UserId};
 
-use super::{Access, Draft, Invite, Roster, Seat, SeatKind, Spare, Subject};
+use super::{Draft, Invite, Roster, Seat, SeatKind, Spare, Subject};
 use crate::revocation::chain;
 use crate::{
-    Action, Intent, IntentId, KeyPackage, MAX_SEATS, MAX_SEATS_PER_USER, PackageKind, Reason, Revocation,
+    Intent, IntentId, KeyPackage, MAX_SEATS, MAX_SEATS_PER_USER, PackageKind, Premise, Reason, Revocation,
     Role,
 };
 
@@ -15,6 +15,7 @@ impl Draft<'_> {
     pub(super) fn seat_founder(&mut self, device: DeviceId, credential: &Credential) {
         self.roster.users.insert(credential.user, Role::Admin);
         self.roster.seats.insert(device, self.new_seat(credential, SeatKind::Device));
+        self.assumptions.push((Premise::Holder { credential: credential.clone(), code_expiry: None }, true));
     }
 
     pub(super) fn add_user(
@@ -45,11 +46,11 @@ impl Draft<'_> {
             }
         }
         let (mut has_seated, mut left_out) = (false, Vec::new());
-        for package in packages {
-            let seated = if package.credential.user == user {
-                self.seat_member(package)
-            } else {
-                Err(Reason::BadKeyPackage)
+        for (place, package) in packages.iter().enumerate() {
+            let seated = match package.credential.user == user {
+                true if self.denied.contains(&place) => Err(Reason::Revoked),
+                true => self.seat_member(package),
+                false => Err(Reason::BadKeyPackage),
             };
             match seated {
                 Ok(_) => has_seated = true,
@@ -74,17 +75,25 @@ impl Draft<'_> {
         Ok(())
     }
 
-    pub(super) fn turn_away(&mut self, author: DeviceId, intents: &[IntentId]) -> Result<(), Reason> {
+    pub(super) fn turn_away(
+        &mut self,
+        author: DeviceId,
+        premises: &[(IntentId, usize)],
+    ) -> Result<(), Reason> {
         if author != self.committer {
             return Err(Reason::NotAllowed);
         }
-        self.turned_away.extend(intents);
+        self.turned_away.extend(premises);
         Ok(())
     }
 
-    pub(super) fn check_not_turned_away(&self, intent: &Intent) -> Result<(), Reason> {
-        let is_refused = self.turned_away.contains(&intent.id()) && self.before.needs_vetting(intent);
-        if is_refused { Err(Reason::Revoked) } else { Ok(()) }
+    /// The intent's premises that the committer has called false, each with its place.
+    pub(super) fn denied_premises(&self, intent: &Intent) -> Vec<(usize, Premise)> {
+        if self.turned_away.is_empty() {
+            return Vec::new();
+        }
+        let premises = self.before.premises(intent).into_iter().enumerate();
+        premises.filter(|(place, _)| self.turned_away.contains(&(intent.id(), *place))).collect()
     }
 
     pub(super) fn evict_expired_codes(&mut self) {
@@ -226,6 +235,7 @@ impl Draft<'_> {
         let (device, leaf) = package.leaf(self.unix_s)?;
         self.claim_key(device, &leaf)?;
         self.added.insert(device, leaf);
+        self.assumptions.extend((kind != SeatKind::Invite).then(|| (Premise::of_package(package), true)));
         // A link or recovery key cannot come online to rejoin.
         let spare =
             if kind == SeatKind::Device { Spare::Published } else { Spare::Package(package.clone().into()) };
@@ -249,21 +259,9 @@ impl Draft<'_> {
 }
 
 impl Roster {
-    /// The user whose invite link the device joined by, while that link is open.
-    pub fn inviter_of(&self, device: DeviceId) -> Option<UserId> {
-        let invite = self.invites.get(&self.seat(device)?.invited_by?)?;
-        Some(self.seat(invite.created_by)?.user)
-    }
-
     /// When the seat of an invite link or a link code ends.
     pub fn expiry_of(&self, seat: DeviceId) -> Option<u64> {
         self.invites.get(&seat).map_or_else(|| self.seat(seat)?.code_expiry(), |invite| invite.expires_unix_s)
-    }
-
-    /// Whether the intent is about a user's devices, and rests only on its author's credential.
-    pub fn needs_vetting(&self, intent: &Intent) -> bool {
-        matches!(intent.action(), Action::AddDevice(_) | Action::Revoke(_))
-            && self.access(intent.author()) < Access::Read
     }
 }
 

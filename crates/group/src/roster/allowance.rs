@@ -68,9 +68,10 @@ impl Roster {
 
     /// Such an intent never waits, or a thief could put off its own revocation by spending its user's allowance.
     /// There can be no more of them than there were adds, so one that is going to be refused does not count.
+    /// Nor does a revocation that another user brings, which may be turned away. Relays bring only those in force.
     pub fn frees_a_seat(&self, intent: &Intent) -> bool {
         matches!(self.removal(intent.author(), intent.action()), Some(Ok(removal)) if !removal.seats.is_empty())
-            && !self.needs_vetting(intent)
+            && !(self.is_hearsay(intent) && self.seat(intent.author()).is_some())
             && !self.supersedes(intent)
     }
 
@@ -90,7 +91,7 @@ impl Roster {
 
 impl Draft<'_> {
     /// After an error the draft is unchanged.
-    pub(super) fn charge(&mut self, intent: &Intent) -> Result<(), Error> {
+    pub(super) fn charge(&mut self, intent: &Intent, is_turned_away: bool) -> Result<(), Error> {
         let is_in_own_reset = self.is_reset
             && intent.author() == self.committer
             && intent.action().is_rejoin()
@@ -100,12 +101,15 @@ impl Draft<'_> {
         }
         let payer = self.before.payer(intent);
         if !(payer.asks_in_bulk && self.charged.contains(&payer)) {
-            let wait_s = match self.check_not_turned_away(intent) {
-                Ok(()) => self.roster.wait_s(payer, intent, self.unix_s),
-                Err(_) => self.roster.overdraft_s(payer, self.unix_s),
+            let wait_s = match is_turned_away {
+                false => self.roster.wait_s(payer, intent, self.unix_s),
+                true => self.roster.overdraft_s(payer, self.unix_s),
             };
             require(wait_s == 0, "a user changes the group too often")?;
             self.spend(payer, payer.cost_s());
+        }
+        if is_turned_away && self.before.seat(intent.author()).is_none() && payer.asks_in_bulk {
+            self.charge_refused_join(payer.user);
         }
         Ok(())
     }

@@ -13,7 +13,8 @@ use crate::history::MAX_SHARED_LINKS;
 use crate::mls::{Handover, Leaves, NewLeaf, TreeChanges};
 use crate::value::Basis;
 use crate::{
-    Action, ContentKey, Error, Intent, IntentId, KeyLink, KeyPackage, KeyUpdate, Outcome, Reason, Role,
+    Action, Assumption, ContentKey, Error, Intent, IntentId, KeyLink, KeyPackage, KeyUpdate, Outcome, Reason,
+    Role,
 };
 use crate::{MAX_INTENT_BYTES_PER_EPOCH, MAX_INTENTS_PER_EPOCH, MAX_TITLE_BYTES};
 
@@ -48,7 +49,10 @@ pub struct Draft<'a> {
     /// A reset's cost covers one request of its committer's for a new leaf.
     pub(super) has_rejoined_free: bool,
     intent_bytes: usize,
-    pub(super) turned_away: BTreeSet<IntentId>,
+    pub(super) turned_away: BTreeSet<(IntentId, usize)>,
+    /// The places of the false premises of the intent that is being decided.
+    pub(super) denied: Vec<usize>,
+    pub(super) assumptions: Vec<Assumption>,
 }
 
 /// A finished draft.
@@ -109,6 +113,8 @@ impl<'a> Draft<'a> {
             has_rejoined_free: false,
             intent_bytes: 0,
             turned_away: BTreeSet::new(),
+            denied: Vec::new(),
+            assumptions: Vec::new(),
         };
         if rules >= 3 {
             draft.roster.standing.extension.get_or_insert_default().rules = rules;
@@ -154,14 +160,22 @@ impl<'a> Draft<'a> {
         // A path would replace keys that every holder of the link must be able to derive.
         let only_seats = matches!(intent.action(), Action::Join { .. } | Action::AddDevice(_));
         require(self.is_committer_a_device || only_seats, "a link or recovery key commits only joins")?;
-        let welcome = self.check_not_turned_away(intent);
-        let is_own_removal = welcome.is_ok() && self.roster.would_unseat(intent, self.committer);
+        let denied = self.denied_premises(intent);
+        let is_turned_away = !denied.is_empty() && !matches!(intent.action(), Action::Add { .. });
+        let is_own_removal = !is_turned_away && self.roster.would_unseat(intent, self.committer);
         require(!is_own_removal, "a device cannot commit its own removal")?;
-        self.charge(intent)?;
+        self.charge(intent, is_turned_away)?;
 
-        let applied = welcome
-            .and_then(|()| self.check_precedence(intent))
-            .and_then(|()| self.apply(intent.author(), intent.epoch(), intent.action()));
+        self.denied = denied.iter().map(|(place, _)| *place).collect();
+        self.assumptions.extend(denied.into_iter().map(|(_, premise)| (premise, false)));
+        let applied = match is_turned_away {
+            true => Err(Reason::Revoked),
+            false => (self.check_precedence(intent))
+                .and_then(|()| self.apply(intent.author(), intent.epoch(), intent.action())),
+        };
+        if applied.is_ok() && self.before.is_hearsay(intent) {
+            self.assumptions.extend(self.before.premises(intent).into_iter().map(|premise| (premise, true)));
+        }
         let outcome = match applied {
             Ok(left_out) => Outcome::Committed { left_out },
             Err(reason) => Outcome::Refused(reason),
@@ -208,6 +222,7 @@ impl<'a> Draft<'a> {
             access,
             is_checkpoint,
             mends_keys,
+            assumptions: self.assumptions,
         };
         let mut roster = self.roster;
         roster.epochs += 1;

@@ -25,7 +25,9 @@ use tessellate_wire::{DeviceId, GroupId, Hash, StreamId, UserId};
 use crate::chapter::Bookmark;
 use crate::history::HistoryDigest;
 use crate::revocation::{Revoked, chain};
-use crate::{Action, EpochValue, INTENT_WINDOW_EPOCHS, Intent, IntentId, Outcome, Reason, Revocation, Role};
+use crate::{
+    Action, Assumption, EpochValue, INTENT_WINDOW_EPOCHS, Intent, IntentId, Outcome, Reason, Revocation, Role,
+};
 
 /// The public state of a group at one epoch.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -136,6 +138,8 @@ pub struct Transition {
     pub is_checkpoint: bool,
     /// It gave a seat a new leaf or shared old keys, as follows when a key update leaves a copy behind.
     pub mends_keys: bool,
+    /// What relays must find in users' directories before they vote for it.
+    pub assumptions: Vec<Assumption>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -349,7 +353,7 @@ impl Roster {
     }
 
     /// The user of a device that asks for something, if its role is enough.
-    fn authorise(&self, author: DeviceId, needed: Role) -> Result<UserId, Reason> {
+    pub(crate) fn authorise(&self, author: DeviceId, needed: Role) -> Result<UserId, Reason> {
         let seat = self.seat(author).filter(|seat| seat.kind == SeatKind::Device).ok_or(Reason::NotMember)?;
         if self.role(seat.user) >= Some(needed) { Ok(seat.user) } else { Err(Reason::NotAllowed) }
     }

@@ -89,6 +89,11 @@ impl Roster {
         Ok(Removal { ends_links, seats, user: None, revoked: Some((user, revoked)) })
     }
 
+    /// Whether committing the revocation would take a seat away.
+    pub fn awaits(&self, revocation: &Revocation) -> bool {
+        self.seats_any_disowned_by(revocation) && self.honours(revocation) && !self.is_deleted()
+    }
+
     /// Whether any seat is still held that the revocation disowns.
     pub fn seats_any_disowned_by(&self, revocation: &Revocation) -> bool {
         !self.seats_disowned(revocation.user(), &Revoked::from_iter([revocation])).is_empty()

@@ -38,7 +38,8 @@ fn a_revocation_that_is_turned_away_is_not_free() {
         world.decide(target, Action::AddDevice(world.package(target)));
         let revocation = revoking(&world, outsider, world.id(target));
         let junk: Vec<_> = (0..200).map(|_| world.ask(outsider, revocation.clone())).collect();
-        let mut intents = vec![world.ask(VIEWER, Action::TurnAway(junk.iter().map(Intent::id).collect()))];
+        let mut intents =
+            vec![world.ask(VIEWER, Action::TurnAway(junk.iter().map(|junk| (junk.id(), 0)).collect()))];
         intents.extend(is_seated_first.then(|| world.add_self(outsider)));
         let others = intents.len();
         intents.extend(junk);

@@ -10,6 +10,7 @@ use tessellate_group::Roster;
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::{DeviceId, GroupId, NodeId, Time};
 
+use super::clearance::Clearance;
 use super::inquiry::Inquiry;
 use super::learning::Learner;
 use super::load::Load;
@@ -33,6 +34,7 @@ pub struct Busy {
     /// Read on first use. It is that of the epoch before the acceptor's slot.
     pub roster: Option<Arc<Roster>>,
     pub voter: Voter,
+    pub clearance: Clearance,
     pub inquiry: Inquiry,
     pub learner: Learner,
     pub audience: Audience,
@@ -70,6 +72,7 @@ impl Busy {
             is_forked: needs_attention && rows::FORKS.get(store, id, &()).is_some(),
             roster: None,
             voter: Voter::new(&row.acceptor),
+            clearance: Clearance::default(),
             inquiry: Inquiry::default(),
             learner: Learner::default(),
             audience: Audience::new(row.acceptor.slot()),

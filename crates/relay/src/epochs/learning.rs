@@ -5,14 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tessellate_consensus::{Acceptor, Offers, Tally, is_certified, is_fork};
-use tessellate_group::{Access, Chapters, Error, Observer};
+use tessellate_group::{Access, Assumption, Chapters, Error, Observer};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::{Certificate, Choice, Epoch, EpochPeerMessage, EpochReply, Value, Vote};
 use tessellate_wire::{GroupId, Hash, NodeId, RelayId, RelaySet, Time};
 
 use super::busy::Group;
 use super::chapters::{self, Gathering};
-use super::inquiry::Inquiry;
 use super::job::{self, Advance, Base, Job, JobDone, State, Step, Work};
 use super::rows::{self, SeatRow};
 use super::{Host, Learned};
@@ -50,6 +49,12 @@ impl Learner {
 
     pub fn note_answer(&mut self, peer: RelayId) {
         self.fetching.take_if(|(asked, _)| *asked == peer);
+    }
+
+    /// Those of the validated value.
+    pub fn assumptions(&self) -> &[Assumption] {
+        let step = self.validated.as_ref().and_then(|(.., advance)| advance.steps.last());
+        step.map_or(&[], |step| &step.transition.assumptions)
     }
 
     /// The validated value with its Welcome filled in.
@@ -325,7 +330,7 @@ impl<H: Host> Group<'_, H> {
         (learner.validated, learner.fetching, learner.behind_since) = (None, None, None);
         learner.tally.forget_below(slot);
         self.voter.close_slot();
-        self.inquiry = Inquiry::default();
+        (self.inquiry, self.clearance) = Default::default();
         let hears = self.host.relays_in_touch(id);
         for peer in self.peers() {
             let holds = EpochPeerMessage::Holds { group: id, epoch: newest.slot, value: newest.value, hears };

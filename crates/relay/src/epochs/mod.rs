@@ -5,6 +5,7 @@
 mod busy;
 mod chapters;
 mod checkpoints;
+mod clearance;
 mod horizon;
 mod host;
 mod inquiry;
@@ -32,8 +33,9 @@ use memory::Memory;
 use pages::PageBudgets;
 use serde::{Deserialize, Serialize};
 use sweep::Sweep;
-use tessellate_group::IntentId;
+use tessellate_group::{Assumption, Intent, IntentId};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, Findings};
+use tessellate_wire::peer::DirectoryCheck;
 use tessellate_wire::record::Authored;
 use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time};
 use voting::Via;
@@ -53,6 +55,7 @@ pub struct Epochs {
     busy: Map<GroupId, Box<Busy>>,
     timers: BTreeSet<(Time, GroupId)>,
     learned: VecDeque<Learned>,
+    questions: VecDeque<(DirectoryCheck, Vec<Assumption>)>,
     dropped: u64,
     pub time_to_commit: Histogram,
 }
@@ -95,6 +98,7 @@ impl Epochs {
             busy: Map::default(),
             timers: BTreeSet::new(),
             learned: VecDeque::new(),
+            questions: VecDeque::new(),
             dropped: 0,
             time_to_commit: Histogram::default(),
         };
@@ -190,6 +194,9 @@ impl Epochs {
             Message::Vote(vote) => {
                 self.visit(host, vote.statement.choice.group, |group| group.handle_vote(from, vote))
             }
+            Message::Checked { group, value, agrees } => {
+                self.visit(host, group, |group| group.clearance.note_verdict(from.relay, value, agrees))
+            }
             Message::Holds { group, epoch, value, hears } => {
                 self.visit(host, group, |group| group.handle_holds(from, epoch, value, hears));
             }
@@ -255,6 +262,10 @@ impl Epochs {
         rows::INTENTS.get(host.store(), group, &IntentId::of(&record.header, record.body)).is_some()
     }
 
+    pub fn is_pooled(&self, host: &mut impl Host, intent: &Intent) -> bool {
+        rows::INTENTS.get(host.store(), intent.group(), &intent.id()).is_some()
+    }
+
     /// A device subscribed to the board, or joined its waiting list.
     pub fn handle_subscribed(&mut self, host: &mut impl Host, caller: Caller, group: GroupId) {
         if rows::ATTENTION.get(host.store(), group, &()).is_some() {
@@ -314,6 +325,17 @@ impl Epochs {
     /// The node drains this after every other call, before it takes another record.
     pub fn poll_learned(&mut self) -> Option<Learned> {
         self.learned.pop_front()
+    }
+
+    /// What a proposal assumes about one user. The node asks its own relay's directory, and may get no answer.
+    pub fn poll_question(&mut self) -> Option<(DirectoryCheck, Vec<Assumption>)> {
+        self.questions.pop_front()
+    }
+
+    pub fn handle_answer(&mut self, host: &mut impl Host, check: DirectoryCheck, agrees: bool) {
+        if self.busy.contains_key(&check.group) {
+            self.visit_lazily(host, check.group, |group| group.handle_directory_answer(check, agrees));
+        }
     }
 
     /// False from a start on an unproven disk until three peers have recorded the new incarnation.
@@ -385,6 +407,7 @@ impl Epochs {
         if group.merging.is_wanted && group.is_recovered() {
             self.sweep.handle_recovered(id, now);
         }
+        self.questions.extend(busy.clearance.questions.drain(..));
         if let Some(at) = busy.wake_at {
             self.timers.insert((at, id));
             self.busy.insert(id, busy);

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tessellate_group::{INTENT_WINDOW_EPOCHS, Intent, IntentId, Payer, Progress, Roster};
+use tessellate_group::{Action, INTENT_WINDOW_EPOCHS, Intent, IntentId, Payer, Progress, Roster};
 use tessellate_storage::Store;
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Authored, Record};
@@ -167,7 +167,10 @@ impl<H: Host> Group<'_, H> {
             // A resend that crossed the outcome.
             return Ok(());
         }
-        if roster.is_deleted() || !roster.admits(&intent) {
+        // Only relays bring a revocation from outside, so that nobody can keep theirs waiting behind false ones.
+        let is_from_outside =
+            matches!(intent.action(), Action::Revoke(_)) && roster.seat(intent.author()).is_none();
+        if is_from_outside || !roster.admits(&intent) {
             self.probe();
             return Err(Refusal::NotMember { epoch: self.newest() });
         }

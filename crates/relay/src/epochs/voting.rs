@@ -54,6 +54,14 @@ struct Pending<T> {
     from: NodeId,
     request: T,
     is_checked: bool,
+    /// Its value is valid, and waits for the users' directories.
+    is_uncleared: bool,
+}
+
+impl<T> Pending<T> {
+    fn new(from: NodeId, request: T) -> Pending<T> {
+        Pending { from, request, is_checked: false, is_uncleared: false }
+    }
 }
 
 impl Voter {
@@ -193,19 +201,21 @@ impl<H: Host> Group<'_, H> {
 impl<H: Host> Group<'_, H> {
     pub fn handle_create(&mut self, from: NodeId, value: Value) {
         if self.slot() > 0 {
-            self.tell_newest(from);
-        } else if self.voter.creation.is_none() {
-            self.voter.creation = Some((from, value));
+            return self.tell_newest(from);
         }
+        // The founder may have come here from another relay.
+        let asker = &mut self.busy.voter.creation.get_or_insert((from, value)).0;
+        if from == self.host.id() {
+            *asker = from;
+        }
+        self.clearance.note_request();
     }
 
     pub fn handle_prepare(&mut self, from: NodeId, prepare: Prepare, via: Via) {
         self.expect(from, prepare.slot);
         let held = self.voter.prepares.get(&(from.relay, via)).map(|pending| pending.request.claim.ballot);
         if held <= Some(prepare.claim.ballot) {
-            self.voter
-                .prepares
-                .insert((from.relay, via), Pending { from, request: prepare, is_checked: false });
+            self.voter.prepares.insert((from.relay, via), Pending::new(from, prepare));
         }
     }
 
@@ -226,9 +236,8 @@ impl<H: Host> Group<'_, H> {
         let held =
             self.voter.accepts.get(&from.relay).map(|pending| order(pending.request.0.proposal.choice));
         if choice.slot > 0 && held <= Some(order(choice)) && value.hash() == choice.value {
-            self.voter
-                .accepts
-                .insert(from.relay, Pending { from, request: (accept, value), is_checked: false });
+            self.voter.accepts.insert(from.relay, Pending::new(from, (accept, value)));
+            self.clearance.note_request();
         }
     }
 
@@ -245,7 +254,7 @@ impl<H: Host> Group<'_, H> {
         }
         if let Some((from, value)) = self.voter.creation.take().filter(|_| self.slot() == 0) {
             let choice = Choice { group: self.id, slot: 0, ballot: Ballot::ZERO, value: Hash(self.id.0) };
-            if self.is_recovered() && self.is_valid(choice.value, &value) {
+            if self.is_recovered() && self.is_valid(choice.value, &value) && self.is_cleared(&choice, from) {
                 self.cast(choice);
             } else {
                 self.voter.creation = Some((from, value));
@@ -256,17 +265,23 @@ impl<H: Host> Group<'_, H> {
     pub fn handle_invalid(&mut self, value: &Value, reason: &str) {
         let me = self.host.id();
         let is_local = self.voter.accepts.get(&me.relay).is_some_and(|pending| pending.request.1 == *value);
-        let sessions = match self.slot() {
-            0 => self.audience.drop_followers(),
-            _ => self.turns.session().filter(|_| is_local).into_iter().collect(),
-        };
-        for session in sessions {
-            self.deny_value(session, self.slot(), reason);
+        if is_local || self.slot() == 0 {
+            for session in self.proposers() {
+                self.deny_value(session, self.slot(), reason);
+            }
         }
         if is_local {
             self.fail_turn();
         }
         self.voter.discard(value);
+    }
+
+    /// The sessions to tell that their value gets no vote. Founders are owed nothing more until they ask again.
+    pub fn proposers(&mut self) -> Vec<u64> {
+        match self.slot() {
+            0 => self.audience.drop_followers(),
+            _ => self.turns.session().into_iter().collect(),
+        }
     }
 
     /// Whether the request is done with.
@@ -354,7 +369,15 @@ impl<H: Host> Group<'_, H> {
             }
             return true;
         }
+        // A rival has been validated since. The two must not take turns at that.
+        if pending.is_uncleared && self.learner.validated(&choice.value).is_none() {
+            return true;
+        }
         if !self.is_recovered() || !self.is_valid(choice.value, value) {
+            return false;
+        }
+        pending.is_uncleared = is_free_choice(accept) && !self.is_cleared(&choice, pending.from);
+        if pending.is_uncleared {
             return false;
         }
         self.set_acceptor(acceptor);

@@ -42,6 +42,7 @@ impl<S: Store> Owner<S> {
         while let Some(learned) = self.epochs.poll_learned() {
             self.enter_epoch(&learned);
         }
+        self.ask_directories();
         result
     }
 

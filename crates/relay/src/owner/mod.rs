@@ -1,5 +1,6 @@
 //! The side of a node that holds shards: their logs, their epochs and their listeners.
 
+mod directories;
 mod durable;
 mod host;
 mod lookahead;
@@ -14,6 +15,7 @@ mod vitals;
 
 use std::time::Duration;
 
+use directories::carrying::Carrying;
 use durable::WhenSynced;
 use host::OwnerHost;
 use indexmap::IndexMap;
@@ -80,6 +82,7 @@ pub struct Owner<S> {
     snapshot_questions: SnapshotQuestions,
     allowances: Allowances,
     lookups: RunningLookups,
+    carrying: Carrying,
 }
 
 impl<S: Store> Owner<S> {
@@ -105,6 +108,7 @@ impl<S: Store> Owner<S> {
             cuts: Cuts::default(),
             trims: Trims::open(&store, now),
             pledges: Pledges::open(&store),
+            carrying: Carrying::open(&store, now),
             cx,
             store,
             audiences,
@@ -171,6 +175,9 @@ impl<S: Store> Owner<S> {
             PeerMessage::Pong(pong) if from.relay == self.cx.id.relay => {
                 self.cx.calendar.handle_pong(from.relay, true, &pong)
             }
+            PeerMessage::Directory(message) if from.relay == self.cx.id.relay => {
+                self.handle_directory_message(from, message)
+            }
             _ if !shares_shards => tracing::debug!(?from, "ignoring a node that shares no shard"),
             PeerMessage::Pong(pong) => {
                 self.cx.calendar.handle_pong(from.relay, false, &pong);
@@ -196,6 +203,7 @@ impl<S: Store> Owner<S> {
             }
             PeerMessage::Repair(message) => self.handle_repair(from, message),
             PeerMessage::Down(_)
+            | PeerMessage::Directory(_)
             | PeerMessage::Unlinked { .. }
             | PeerMessage::AskDate { .. }
             | PeerMessage::Date { .. } => {}
@@ -290,6 +298,7 @@ impl<S: Store> Owner<S> {
         self.origin.tick(&mut self.cx);
         self.tend_pledges();
         self.expire_pulls(unread_for);
+        self.tend_carrying();
         self.follow_feeds();
         self.tidy_backfill();
         self.tend_reserve();

@@ -191,7 +191,8 @@ impl<S: Store> Owner<S> {
                 Topic::Blob(group, _) => {
                     Header::of(bytes).inspect(|header| self.inspect_chunk(group, header, bytes.len()));
                 }
-                _ => break,
+                Topic::Keys(user) => self.inspect_keys_record(user, bytes),
+                Topic::Inbox(_) => break,
             }
         }
         if let Some(audience) = self.audiences.find(topic, likely_audience) {

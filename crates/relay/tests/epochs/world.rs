@@ -257,6 +257,10 @@ impl World {
         let Some(Relay { epochs, host }) = self.relays.get_mut(&id) else { return };
         (host.clock, host.answering) = (self.clock, answering);
         call(epochs, host);
+        // No user has revoked anything.
+        while let Some((check, _)) = epochs.poll_question() {
+            epochs.handle_answer(host, check, true);
+        }
         while let Some(learned) = epochs.poll_learned() {
             for (session, (caller, is_member)) in host.sessions.clone() {
                 let stays = is_member && epochs.access(host, learned.group, caller.device) != Access::None;

@@ -1,10 +1,11 @@
 //! Two devices of one user revoke each other.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use tessellate_device::membership::{Enrolment, Revoking};
-use tessellate_sim::{Dev, Fate, Message, Packet, World, relay};
+use tessellate_sim::{Dev, Fate, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
 use tessellate_wire::{GroupId, Refusal, Topic};
 
@@ -191,4 +192,39 @@ fn one_relay_cannot_stop_a_revocation_by_calling_its_signer_revoked() {
     let change = revoke(&mut world, kept, lost);
     world.await_outcome(kept, change).unwrap();
     world.assert_members(group, &[kept, bob]);
+}
+
+/// Nothing is held back, so the outcome follows from the distances and the head start.
+#[test]
+fn of_two_devices_that_race_to_revoke_each_other_one_keeps_its_seat() {
+    let mut survivors = BTreeSet::new();
+    for (head_start, is_first_far) in (0..600).step_by(30).flat_map(|lead| [(lead, false), (lead, true)]) {
+        let mut world = World::new(head_start);
+        let ([first, second, bob], group) = shared_group(&mut world);
+        part(&mut world, if is_first_far { [second, first] } else { [first, second] });
+        let mut changes = vec![(first, revoke(&mut world, first, second))];
+        world.run_for(ms(head_start));
+        let victim = world.device_id(first);
+        let revenge =
+            world.act(second, |core| core.with_membership(|groups, host| groups.revoke_device(host, victim)));
+        changes.extend(revenge.map(|change| (second, change)));
+        let ended: Vec<_> =
+            changes.iter().map(|(by, change)| (*by, world.await_outcome(*by, *change))).collect();
+        // Relays would have carried a revocation by now.
+        world.run_for(seconds(60));
+        world.settle();
+
+        let members = world.members(group);
+        assert!(members.len() == 2 && members.contains(&bob), "{members:?}");
+        let trusted: Vec<_> = [first, second]
+            .into_iter()
+            .filter(|rival| !world.device(*rival).membership().is_revoked())
+            .collect();
+        for (by, _) in ended.iter().filter(|(_, outcome)| outcome.is_ok()) {
+            assert!(trusted == [*by] && members.contains(by), "{by:?} was told that it had won");
+        }
+        assert!(trusted.iter().all(|device| members.contains(device)), "{head_start} ms");
+        survivors.insert(trusted.first().map(|survivor| *survivor == first));
+    }
+    assert!(survivors.contains(&Some(true)) && survivors.len() > 1, "the race was never close");
 }

@@ -21,7 +21,7 @@ pub fn linked(world: &mut World, linker: Dev) -> Dev {
 }
 
 /// The device goes on running, and never hears that it is revoked.
-fn lose(world: &mut World, by: Dev, lost: Dev) {
+pub fn lose(world: &mut World, by: Dev, lost: Dev) {
     world.deafen(lost);
     let change = revoke(world, by, lost);
     world.await_outcome(by, change).unwrap();
@@ -189,30 +189,6 @@ fn a_relay_that_takes_a_revoked_devices_revenge_does_its_revoker_no_harm() {
     assert_eq!(world.device(kept).membership().standing(), DeviceStanding::Active);
     let group = world.group_of(bob, &[kept]);
     assert!(!is_seated(&mut world, bob, group, lost));
-}
-
-#[test]
-fn a_revoked_device_that_joins_by_a_link_is_taken_out_by_the_links_maker() {
-    let mut world = World::new(1);
-    let [kept, bob] = world.add_users();
-    let lost = linked(&mut world, kept);
-    lose(&mut world, kept, lost);
-    let group = world.group_of(bob, &[]);
-    let link = invite(&mut world, bob, group, Role::Editor);
-    world.kill(bob);
-    let change = accept(&mut world, lost, &link);
-    world.await_outcome(lost, change).unwrap();
-    world.start(bob);
-    world.run_until("it is out", |world| !world.is_member(lost, group));
-
-    // One that has not been tampered with does not try.
-    world.stop_tampering();
-    world.restart(lost);
-    let other = world.group_of(bob, &[]);
-    let link = invite(&mut world, bob, other, Role::Editor);
-    let change = accept(&mut world, lost, &link);
-    assert!(world.await_outcome(lost, change).unwrap_err().0.contains("revoked"));
-    assert_eq!(world.device(lost).membership().standing(), DeviceStanding::Revoked);
 }
 
 #[test]

@@ -250,7 +250,7 @@ fn a_change_whose_outcome_was_dropped_is_not_made_twice() {
         _ => Fate::Deliver,
     });
     let adding = world.change(bob, group, world.adding(&[cat]));
-    world.run_until("another commits it", |world| world.is_member(cat, group));
+    world.run_until("another commits it", |world| world.roster(ann, group).len() == 3);
     world.kill(bob);
     world.stop_tampering();
     world.commit(ann, group, world.removing(cat));

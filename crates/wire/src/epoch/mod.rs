@@ -153,6 +153,8 @@ pub enum EpochReply {
     },
     /// The chapter that was asked for, and as many of those before it as fit a page.
     Chapters(Vec<Bytes>),
+    /// Relays hold back their votes for this value, since a user's directory speaks against it.
+    Doubted(Hash),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -89,6 +89,12 @@ pub enum EpochPeerMessage {
         group: GroupId,
         page: Vec<Bytes>,
     },
+    /// Whether the directories at the sender's relay bear out what a proposed value assumes.
+    Checked {
+        group: GroupId,
+        value: Hash,
+        agrees: bool,
+    },
 }
 
 /// A node's new incarnation. It is signed so that no other relay can raise it.

@@ -105,10 +105,14 @@ impl Committer {
         self.offered.as_ref().is_some_and(|(_, offered)| offered.hash() == value)
     }
 
-    /// A guest needs nobody's word for its own device.
-    pub fn trust_requests_of(&mut self, device: DeviceId, now: Time) {
-        let own = self.turn.iter().flat_map(|turn| &turn.intents).filter(|intent| intent.author() == device);
-        own.for_each(|intent| self.vetting.trust(intent, now));
+    /// Relays hold back their votes for the value. Another one takes a new ballot, as at the start of a turn.
+    pub fn handle_doubt(&mut self, host: &dyn Host, value: Hash) {
+        if self.has_offered(value) {
+            self.vetting.handle_doubt(host.clock().now);
+            (self.offered, self.unsent) = (None, None);
+            let proposer = self.proposer.as_mut().filter(|proposer| proposer.is_active());
+            proposer.into_iter().for_each(|proposer| proposer.begin(host.federation(), Claim::ZERO));
+        }
     }
 
     pub fn has_turn(&self) -> bool {
@@ -269,8 +273,8 @@ impl Replica {
     }
 
     /// Commits the prompted intents.
-    pub fn commit(&mut self, host: &mut dyn Host, style: Style) -> Option<Time> {
-        let (roster, seat) = (self.member.roster(), self.committer.seat());
+    pub fn commit(&mut self, context: &mut Context, style: Style) -> Option<Time> {
+        let (host, roster, seat) = (&mut *context.host, self.member.roster(), self.committer.seat());
         let turn = self.committer.turn.as_mut().filter(|turn| turn.epoch <= roster.epoch())?;
         let unix_s = host.date()?;
         let may_be_held = !matches!(style, Style::Reset(_)) && roster.has_spent_allowances(unix_s);
@@ -283,6 +287,9 @@ impl Replica {
             }
             is_open
         });
+        for user in self.committer.vetting.open_cases(roster, &turn.intents, host.clock().now) {
+            context.lookups.want(user, roster.group());
+        }
         let mut waiting = turn.intents.iter().filter(|intent| intent.epoch() <= roster.epoch()).peekable();
         if !matches!(style, Style::Reset(_)) {
             if waiting.peek().is_none() && !turn.has_skipped {
@@ -362,12 +369,7 @@ impl Group {
         let checkpoint =
             gathered.or(is_checkpoint_due(roster, roster.epoch() + 1, context.settings).then_some(&[]));
         let style = reset.map(Style::Reset).or(checkpoint.map(Style::Checkpoint)).unwrap_or(Style::Plain);
-        let (group, Replica { committer, member, .. }) = (roster.group(), &mut **self.replica.as_mut()?);
-        let intents = committer.turn.as_ref().map_or(&[][..], |turn| &turn.intents);
-        for user in committer.vetting.open_cases(member.roster(), intents, context.host.clock().now) {
-            context.lookups.want(user, group);
-        }
-        self.replica.as_mut()?.commit(context.host, style)
+        self.replica.as_mut()?.commit(context, style)
     }
 }
 

@@ -107,7 +107,6 @@ impl Group {
         self.summarise(context, status);
         self.catch_up.handle_entered(if status == Status::Member { transition.epoch } else { u64::MAX });
         self.announce(context, transition.revokes());
-        self.note_joiners(context, transition);
         let outcomes = self.weigh_epoch(context, transition);
         self.settle_wishes(context, outcomes);
         self.review();

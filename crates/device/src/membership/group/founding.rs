@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use tessellate_consensus::is_certified;
-use tessellate_group::{Action, MAX_INTENT_BYTES_PER_EPOCH, Member, Role, Roster};
+use tessellate_group::{Action, Directory, MAX_INTENT_BYTES_PER_EPOCH, Member, Revocation, Role, Roster};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Epoch, EpochRequest};
-use tessellate_wire::{Map, Time, encode};
+use tessellate_wire::{Map, Time, UserId, encode};
 
 use super::replica::{Replica, keep_epoch};
 use super::{Context, Goal, Group};
-use crate::membership::{ChangeId, Error, Lookup, Status};
+use crate::membership::changes::Part;
+use crate::membership::{ChangeId, Error, Lookup, Refused, Status};
 use crate::rows::Table;
 
 const FIRST_RETRY: Duration = Duration::from_secs(1);
@@ -76,6 +77,29 @@ impl Group {
             context.host.rows_mut().delete(Table::Genesis.of(&self.id()));
             keep_epoch(context.host, self.id(), epoch);
             self.take_seat(context, context.account.identity().device());
+        }
+    }
+
+    /// Relays doubt that all who are seated in epoch 0 are still their users' devices.
+    pub(super) fn vet_founders(&mut self, context: &mut Context) {
+        let group = self.id();
+        let roster = self.member(context.host, context.account).map(Member::roster);
+        roster.into_iter().flat_map(Roster::users).for_each(|(user, _)| context.lookups.want(user, group));
+    }
+
+    /// Gives up a group whose epoch 0 seats a revoked device. Its id is that epoch's hash, so there can be no other.
+    pub(super) fn review_creation(&mut self, context: &mut Context, user: UserId, directory: &Directory) {
+        let Some(member) = self.member(context.host, context.account) else { return };
+        let is_barred = |revocation: &Revocation| member.roster().seats_any_disowned_by(revocation);
+        if directory.revocations().iter().any(is_barred) {
+            let why = Refused(format!("a device of {user} has been revoked since the group was made"));
+            for id in self.wish_ids(|_| true) {
+                self.end_wish(context, id, Part::Refused(why.clone()));
+            }
+            context.host.rows_mut().delete(Table::Genesis.of(&self.id()));
+            let info = &mut self.summary_mut().info;
+            (info.status, info.role) = (Status::Removed, None);
+            self.handle_unseated(context, 0);
         }
     }
 

@@ -105,15 +105,15 @@ impl Guest {
             }
             _ if roster.is_deleted() => return Verdict::Refused(Reason::Deleted),
             _ if roster.seat(self.seat.device()).is_none() => return Verdict::Refused(Reason::BadInvite),
-            None if is_invite && context.account.is_revoked() => return Verdict::Refused(Reason::Revoked),
+            _ if is_invite && context.account.is_revoked() => return Verdict::Refused(Reason::Revoked),
             None if !context.is_mail_read => return Verdict::Waiting(None),
             None | Some(Progress::Expired) => self.post_intent(context, roster.epoch(), is_invite),
             Some(Progress::Waiting | Progress::Early) => {}
         }
         match self.replica.as_mut().filter(|replica| replica.committer.has_turn()) {
             Some(replica) => {
-                replica.committer.trust_requests_of(device, context.host.clock().now);
-                Verdict::Waiting(replica.commit(context.host, Style::Plain))
+                replica.committer.vetting.guest = Some(device);
+                Verdict::Waiting(replica.commit(context, Style::Plain))
             }
             None => self.ask_once(context.host, EpochRequest::Volunteer { has_own_commit: false, leaf }),
         }

@@ -9,7 +9,6 @@ mod founding;
 mod guest;
 mod joining;
 mod leaving;
-mod link_joiners;
 mod lockout;
 mod nudge;
 mod own_devices;
@@ -21,7 +20,7 @@ mod upkeep;
 mod vetting;
 mod wishes;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use catch_up::CatchUp;
 use chapters::Gathering;
@@ -59,8 +58,6 @@ pub(super) struct Group {
     nudge: Option<Nudge>,
     /// Answers to lookups, kept only until the adds or the reset that wanted them have been made.
     directories: BTreeMap<UserId, Directory>,
-    /// Users who have joined by a link of this user's, and have yet to be looked up.
-    unchecked_joiners: BTreeSet<UserId>,
     upkeep: Upkeep,
     lockout: Option<Box<Lockout>>,
     checkpoint: Option<Box<Checkpoint>>,
@@ -106,7 +103,6 @@ impl Group {
             is_leave_lodged: false,
             nudge: None,
             directories: BTreeMap::new(),
-            unchecked_joiners: BTreeSet::new(),
             upkeep: Upkeep::default(),
             lockout: None,
             checkpoint: None,
@@ -163,7 +159,6 @@ impl Group {
                 self.is_current()
                     && !self.has_urgent_wishes()
                     && self.nudge.is_none()
-                    && self.unchecked_joiners.is_empty()
                     && !self.is_committing()
             }
             Status::Joining | Status::Removed => {
@@ -277,17 +272,23 @@ impl Group {
             }
             EpochReply::Trimmed { notice, checkpoint } => self.handle_trimmed(context, &notice, checkpoint),
             EpochReply::Chapters(page) => self.handle_chapters(context, page),
+            EpochReply::Doubted(_) if self.info().status == Status::Creating => self.vet_founders(context),
+            EpochReply::Doubted(value) => self
+                .acting_replica()
+                .into_iter()
+                .for_each(|held| held.committer.handle_doubt(context.host, value)),
             EpochReply::Withheld => self.catch_up.handle_withheld(context.host.clock().now),
             EpochReply::Denied(Denial::CatchingUp) => {}
         }
     }
 
     pub fn handle_directory(&mut self, context: &mut Context, user: UserId, directory: Directory) {
-        let now = context.host.clock().now;
-        self.check_joiner(context, user, &directory);
-        self.replica
-            .iter_mut()
-            .for_each(|replica| replica.committer.vetting.handle_directory(user, &directory, now));
+        if self.info().status == Status::Creating {
+            return self.review_creation(context, user, &directory);
+        }
+        if let Some(replica) = self.acting_replica() {
+            replica.committer.vetting.handle_directory(user, &directory);
+        }
         self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.handle_directory(user, &directory));
         self.directories.insert(user, directory);
     }

@@ -14,7 +14,7 @@ use crate::membership::retry::up_to;
 
 /// A tree with many blank nodes makes commits large, and only a device that commits its own key update
 /// fills the nodes above it. So once seats have come or gone, devices take turns to rotate early if that would
-/// replace more than this many keys by one.
+/// replace this many keys by one.
 pub const WIDE_GAP_KEYS: usize = 32;
 /// Newcomers get this long to join first.
 const FILL_DELAY: Duration = Duration::from_secs(10);
@@ -95,6 +95,7 @@ impl Group {
     }
 }
 
+/// A group with room for only two such gaps has small commits anyway.
 fn has_wide_gap(member: &Member) -> bool {
-    member.widest_gap() > WIDE_GAP_KEYS
+    member.roster().seats().nth(2 * WIDE_GAP_KEYS).is_some() && member.widest_gap() >= WIDE_GAP_KEYS
 }

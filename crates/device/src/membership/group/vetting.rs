@@ -1,33 +1,33 @@
-//! Checking requests from devices that have no seat, before committing them.
+//! Finding out which intents rest on something that a user's directory denies, such as a revoked device's credential.
 //!
-//! A roster knows only the revocations that were brought to it. So a committer asks a majority of relays whether
-//! a device that wants a seat is still its user's.
+//! Relays vote for no commit that a directory speaks against. That is rare, so a committer takes every premise for
+//! true until relays doubt one of its commits. For a while it then asks a majority about each one first.
 
-use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use tessellate_group::{Action, Directory, Intent, IntentId, Member, Roster, SeatKind};
-use tessellate_wire::identity::Credential;
+use tessellate_group::{Action, Directory, Intent, IntentId, Member, Premise, Roster, SeatKind};
 use tessellate_wire::{DeviceId, Map, Time, UserId};
 
 use crate::membership::Host;
 
 const MAX_TURNED_AWAY: usize = 1024;
-/// A lookup that is older may have been overtaken by a revocation.
-const VERDICT_KEPT: Duration = Duration::from_secs(30);
+/// One commit in this time is all that a stream of false requests can spoil.
+const WARY_FOR: Duration = Duration::from_secs(600);
 
 /// Outlives a turn, which may be shorter than a lookup.
 #[derive(Default)]
-pub(super) struct Vetting(Map<IntentId, Case>);
-
-enum Case {
-    Asked(Credential),
-    Decided { is_trusted: bool, at: Time },
+pub(super) struct Vetting {
+    wary_until: Time,
+    /// Each intent's premises, and whether they are true once that has been looked up.
+    cases: Map<IntentId, Vec<(Premise, Option<bool>)>>,
+    /// The device that commits from a seat which is not its own.
+    pub guest: Option<DeviceId>,
 }
 
 #[derive(PartialEq, Eq)]
 pub(super) enum Verdict {
     Commit,
+    /// With an intent that calls its false premises so.
     TurnAway,
     /// For its lookup.
     Wait,
@@ -36,50 +36,47 @@ pub(super) enum Verdict {
 }
 
 impl Vetting {
+    /// What earlier lookups said may be the cause.
+    pub fn handle_doubt(&mut self, now: Time) {
+        self.wary_until = now + WARY_FOR;
+        self.cases.clear();
+    }
+
     /// The users to look up for these intents.
     pub fn open_cases(&mut self, roster: &Roster, intents: &[Intent], now: Time) -> Vec<UserId> {
-        self.0.retain(|_, case| !matches!(case, Case::Decided { at, .. } if now - *at > VERDICT_KEPT));
-        let mut users = Vec::new();
-        for intent in intents.iter().filter(|intent| roster.needs_vetting(intent)) {
-            if let Action::AddDevice(package) = intent.action()
-                && let Entry::Vacant(case) = self.0.entry(intent.id())
-            {
-                case.insert(Case::Asked(package.credential.clone()));
-                users.push(package.credential.user);
-            }
+        let (mut earlier, mut users) = (std::mem::take(&mut self.cases), Vec::new());
+        for intent in intents.iter().filter(|_| now < self.wary_until) {
+            let case = earlier.remove(&intent.id()).unwrap_or_else(|| {
+                let premises = roster.premises(intent);
+                users.extend(premises.iter().map(Premise::user));
+                premises.into_iter().map(|premise| (premise, None)).collect()
+            });
+            self.cases.insert(intent.id(), case);
         }
         users
     }
 
-    pub fn trust(&mut self, intent: &Intent, now: Time) {
-        self.0.insert(intent.id(), Case::Decided { is_trusted: true, at: now });
-    }
-
-    pub fn handle_directory(&mut self, user: UserId, directory: &Directory, now: Time) {
-        for case in self.0.values_mut() {
-            if let Case::Asked(credential) = case
-                && credential.user == user
-            {
-                *case = Case::Decided { is_trusted: directory.trusts(credential), at: now };
-            }
+    pub fn handle_directory(&mut self, user: UserId, directory: &Directory) {
+        for (premise, is_true) in
+            self.cases.values_mut().flatten().filter(|(premise, _)| premise.user() == user)
+        {
+            *is_true = Some(directory.bears_out(premise));
         }
     }
 
     pub fn verdict(&self, roster: &Roster, intent: &Intent, committer: DeviceId) -> Verdict {
-        let kind = roster.seat(committer).map(|seat| seat.kind);
-        let is_trusted = matches!(self.0.get(&intent.id()), Some(Case::Decided { is_trusted: true, .. }));
-        match (intent.action(), self.0.get(&intent.id())) {
-            _ if is_trusted => Verdict::Commit,
-            _ if kind == Some(SeatKind::Code) => Verdict::Skip,
-            _ if !roster.needs_vetting(intent) => Verdict::Commit,
-            _ if kind != Some(SeatKind::Device) => Verdict::Skip,
-            (Action::AddDevice(_), Some(Case::Asked(_)) | None) => Verdict::Wait,
-            // So is a revocation. The user's devices that have seats bring every one that stands.
-            _ => Verdict::TurnAway,
+        let is_by_code = roster.seat(committer).is_some_and(|seat| seat.kind == SeatKind::Code);
+        let has = |wanted| self.case(intent).iter().any(|(_, is_true)| *is_true == wanted);
+        match self.guest {
+            Some(guest) if is_by_code && intent.author() != guest => Verdict::Skip,
+            _ if has(None) => Verdict::Wait,
+            _ if !has(Some(false)) => Verdict::Commit,
+            Some(_) => Verdict::Skip,
+            None => Verdict::TurnAway,
         }
     }
 
-    /// What to propose. The unwanted intents come with one that refuses them, and only if that is sure to count.
+    /// What to propose. Intents with false premises come with one that says so, and only if that is sure to count.
     pub fn select(
         &self,
         host: &mut dyn Host,
@@ -91,10 +88,18 @@ impl Vetting {
         let with = |wanted: Verdict| {
             intents.iter().filter(move |intent| self.verdict(roster, intent, identity.device()) == wanted)
         };
-        let unwanted: Vec<_> = with(Verdict::TurnAway).take(MAX_TURNED_AWAY).collect();
+        let mut denied = Vec::new();
+        let fits = |intent: &&Intent| {
+            let has_room = denied.len() < MAX_TURNED_AWAY;
+            let places =
+                self.case(intent).iter().enumerate().filter(|(_, (_, is_true))| *is_true == Some(false));
+            denied.extend(places.map(|(place, _)| (intent.id(), place)).filter(|_| has_room));
+            has_room
+        };
+        let unwanted: Vec<_> = with(Verdict::TurnAway).take_while(fits).collect();
         let mut selected = Vec::new();
         if may_refuse && !unwanted.is_empty() {
-            let action = Action::TurnAway(unwanted.iter().map(|intent| intent.id()).collect());
+            let action = Action::TurnAway(denied);
             let refusal = Intent::sign(identity, roster.group(), roster.epoch(), action, host.rng());
             if roster.wait_s(roster.payer(&refusal), &refusal, host.clock().unix_s) == 0 {
                 selected.extend([refusal].into_iter().chain(unwanted.into_iter().cloned()));
@@ -102,5 +107,9 @@ impl Vetting {
         }
         selected.extend(with(Verdict::Commit).cloned());
         selected
+    }
+
+    fn case(&self, intent: &Intent) -> &[(Premise, Option<bool>)] {
+        self.cases.get(&intent.id()).map_or(&[], Vec::as_slice)
     }
 }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use tessellate_group::{Directory, InboxAccess, Mail, PackageKind};
+use tessellate_group::{Assumption, Directory, InboxAccess, Mail, PackageKind};
 use tessellate_storage::Store;
 use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::ids::MAJORITY;
@@ -11,8 +11,8 @@ use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::link::Pace;
 use tessellate_wire::listing::{Breadth, Endorsement, Endorses, Listed, Listing};
 use tessellate_wire::log::{Heads, Records, Run};
-use tessellate_wire::peer::{Lane, ListingQuestion, PeerMessage};
-use tessellate_wire::{DeviceId, Federation, Hash, NodeId, Refusal, RelaySigner, Topic, UserId};
+use tessellate_wire::peer::{DirectoryCheck, Lane, ListingQuestion, PeerMessage};
+use tessellate_wire::{DeviceId, Federation, GroupId, Hash, NodeId, Refusal, RelaySigner, Topic, UserId};
 
 use super::backfill::{Page, read_page};
 use crate::epochs::Caller;
@@ -45,7 +45,7 @@ pub struct Lookup {
 }
 
 #[derive(Debug)]
-enum Purpose {
+pub(in crate::owner) enum Purpose {
     /// `asker` is the node that has the device's session.
     Listing {
         asker: NodeId,
@@ -55,10 +55,17 @@ enum Purpose {
         unix_s: u64,
     },
     InboxFetch(InboxFetch),
+    /// `asker` is the node of this relay that owns the group.
+    Check {
+        asker: NodeId,
+        check: DirectoryCheck,
+        assumptions: Vec<Assumption>,
+    },
+    Carry,
 }
 
 #[derive(Debug)]
-struct InboxFetch {
+pub(in crate::owner) struct InboxFetch {
     caller: Caller,
     cursor: Heads,
     max_bytes: u32,
@@ -72,8 +79,20 @@ pub struct Found {
 
 #[derive(Debug)]
 enum Answer {
-    Listing { asker: NodeId, session: u64, listing: Box<Listing> },
+    Listing {
+        asker: NodeId,
+        session: u64,
+        listing: Box<Listing>,
+    },
     InboxFetch(InboxFetch, InboxAccess),
+    /// The directories here have no devices' packages.
+    Check {
+        asker: NodeId,
+        check: DirectoryCheck,
+        assumptions: Vec<Assumption>,
+        directory: Directory,
+    },
+    Carry(UserId, Directory),
 }
 
 impl Lookup {
@@ -103,6 +122,10 @@ impl Lookup {
                 };
                 Answer::InboxFetch(fetch, access)
             }
+            Purpose::Check { asker, check, assumptions } => {
+                Answer::Check { asker, check, assumptions, directory: fold_trust(user, &runs, &federation) }
+            }
+            Purpose::Carry => Answer::Carry(user, fold_trust(user, &runs, &federation)),
         };
         Found { answer, read_bytes }
     }
@@ -158,7 +181,7 @@ impl<S: Store> Owner<S> {
         self.start_lookup(caller.user, Purpose::InboxFetch(InboxFetch { caller, cursor, max_bytes }))
     }
 
-    fn start_lookup(&mut self, user: UserId, purpose: Purpose) -> Result<(), Refusal> {
+    pub(in crate::owner) fn start_lookup(&mut self, user: UserId, purpose: Purpose) -> Result<(), Refusal> {
         const LATER: Refusal = Refusal::Later { retry_ms: 500 };
         let topic = Topic::Keys(user);
         // A node that is still catching up may lack a revocation.
@@ -186,6 +209,10 @@ impl<S: Store> Owner<S> {
         self.lookups.bytes -= read_bytes;
         match answer {
             Answer::Listing { asker, session, listing } => self.answer_lookup(asker, session, listing),
+            Answer::Check { asker, check, assumptions, directory } => {
+                self.finish_check(asker, check, &assumptions, &directory)
+            }
+            Answer::Carry(user, directory) => self.start_round(user, &directory),
             Answer::InboxFetch(InboxFetch { caller, cursor, max_bytes }, access) => {
                 let topic = Topic::Inbox(caller.user);
                 let served = match access {
@@ -234,22 +261,29 @@ impl<S: Store> Owner<S> {
         revoked: &[DeviceId],
     ) -> Result<(), Refusal> {
         self.audiences.links.check_room(caller.session)?;
-        let topic = Topic::Inbox(caller.user);
+        let groups = self.invitations(caller.user, cursor, revoked);
+        self.audiences.links.reply(caller.session, Pace::Now, &ToDevice::Invitations(groups));
+        Ok(())
+    }
+
+    /// Leaves out those whose writer knew that one of these devices is revoked.
+    pub(in crate::owner) fn invitations(
+        &mut self,
+        user: UserId,
+        cursor: &Heads,
+        revoked: &[DeviceId],
+    ) -> Vec<GroupId> {
+        let topic = Topic::Inbox(user);
         let page =
             self.peek(&topic, |state, store| read_page(store, &topic, &state.logs, cursor, SIFTED_BYTES));
         let records = page.runs.iter().flat_map(|run| run.records.iter());
-        let groups = records.filter_map(|record| Mail::in_record(record)?.invites(revoked)).collect();
-        self.audiences.links.reply(caller.session, Pace::Now, &ToDevice::Invitations(groups));
-        Ok(())
+        records.filter_map(|record| Mail::in_record(record)?.invites(revoked)).collect()
     }
 
     /// Spares the user's other devices the revocations that a revoked one would send in revenge.
     pub(super) fn check_keys_mail(&mut self, user: UserId, record: &[u8]) -> Result<(), Refusal> {
         let Some(Mail::Revocation(revocation)) = Mail::in_record(record) else { return Ok(()) };
-        let runs = self.read_keys(user, usize::MAX).runs;
-        let earlier =
-            runs.iter().flat_map(|run| run.records.iter()).filter(|earlier| bears_on_trust(earlier));
-        let directory = fold(user, &earlier.collect::<Vec<_>>(), &self.cx.federation);
+        let directory = fold_trust(user, &self.read_keys(user, usize::MAX).runs, &self.cx.federation);
         let is_resent = directory.revocation(&revocation.hash()).is_some();
         if is_resent || !directory.is_disowned(&revocation.signer) {
             Ok(())
@@ -269,6 +303,12 @@ fn fold(user: UserId, records: &[&[u8]], federation: &Federation) -> Directory {
     let mut directory = Directory::new(user);
     directory.insert(records.iter().rev(), |endorsement| endorsement.is_valid(federation));
     directory
+}
+
+/// All that says which credentials are trusted, at a fraction of the cost.
+fn fold_trust(user: UserId, runs: &[Run], federation: &Federation) -> Directory {
+    let records = runs.iter().flat_map(|run| run.records.iter()).filter(|record| bears_on_trust(record));
+    fold(user, &records.collect::<Vec<_>>(), federation)
 }
 
 /// Without such a record, every device of the user is trusted.

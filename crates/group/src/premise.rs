@@ -1,0 +1,72 @@
+//! What an epoch takes for granted about users' directories.
+//!
+//! A roster knows only the revocations that were brought to it, and a directory changes while an epoch must stay
+//! valid for good. So the rules only list these assumptions, and relays check them before they vote.
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::UserId;
+use tessellate_wire::identity::Credential;
+
+use crate::{Action, Directory, Intent, KeyPackage, PackageKind, Revocation, Role, Roster};
+
+/// Something that only a user's directory can say.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Premise {
+    /// This device, link code or recovery key is its user's. A code also says when it expires.
+    Holder { credential: Credential, code_expiry: Option<u64> },
+    /// This revocation is in force.
+    Revocation(Revocation),
+}
+
+/// A premise, and whether an epoch took it to be true.
+pub type Assumption = (Premise, bool);
+
+impl Premise {
+    pub fn user(&self) -> UserId {
+        match self {
+            Premise::Holder { credential, .. } => credential.user,
+            Premise::Revocation(revocation) => revocation.user(),
+        }
+    }
+
+    pub(crate) fn of_package(package: &KeyPackage) -> Premise {
+        let code_expiry = (package.kind == PackageKind::Code).then_some(package.expires_unix_s);
+        Premise::Holder { credential: package.credential.clone(), code_expiry }
+    }
+}
+
+impl Directory {
+    pub fn bears_out(&self, premise: &Premise) -> bool {
+        match premise {
+            Premise::Holder { credential, code_expiry } => {
+                // Whoever holds a code could sign itself a later expiry.
+                let published = credential.claimed_device().and_then(|code| self.code_package(code));
+                self.trusts(credential)
+                    && published.is_none_or(|published| Some(published.expires_unix_s) == *code_expiry)
+            }
+            Premise::Revocation(revocation) => self.in_force().any(|known| known == revocation),
+        }
+    }
+}
+
+impl Roster {
+    /// What deciding the intent in the next epoch would rest on. An add has one premise for each package.
+    pub fn premises(&self, intent: &Intent) -> Vec<Premise> {
+        match intent.action() {
+            Action::Add { packages, .. } if self.authorise(intent.author(), Role::Admin).is_ok() => {
+                packages.iter().map(Premise::of_package).collect()
+            }
+            Action::AddDevice(package) | Action::Join { package, .. } => vec![Premise::of_package(package)],
+            Action::Revoke(revocation) if self.is_hearsay(intent) => {
+                vec![Premise::Revocation(revocation.clone())]
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// Whether the intent brings a revocation, and its author is no seated device of that user.
+    pub(crate) fn is_hearsay(&self, intent: &Intent) -> bool {
+        matches!(intent.action(), Action::Revoke(revocation)
+            if self.authorise(intent.author(), Role::Viewer) != Ok(revocation.user()))
+    }
+}

@@ -1,0 +1,40 @@
+//! Comparing what a proposed epoch assumes with this relay's copy of a user's directory.
+
+use tessellate_group::{Assumption, Directory};
+use tessellate_storage::Store;
+use tessellate_wire::peer::{DirectoryCheck, DirectoryMessage};
+use tessellate_wire::{NodeId, Topic, encode};
+
+use crate::owner::Owner;
+use crate::owner::serving::lookup::Purpose;
+
+impl<S: Store> Owner<S> {
+    /// Passes on the acceptor's questions.
+    pub(in crate::owner) fn ask_directories(&mut self) {
+        while let Some((check, assumptions)) = self.epochs.poll_question() {
+            let message = DirectoryMessage::Check { check, assumptions: encode(&assumptions).into() };
+            self.tell_own_node(self.own_node_for(Topic::Keys(check.user).shard()), message);
+        }
+    }
+
+    /// The acceptor asks again if it gets no answer.
+    pub(super) fn start_check(&mut self, asker: NodeId, check: DirectoryCheck, assumptions: Vec<Assumption>) {
+        _ = self.start_lookup(check.user, Purpose::Check { asker, check, assumptions });
+    }
+
+    pub(in crate::owner) fn finish_check(
+        &mut self,
+        asker: NodeId,
+        check: DirectoryCheck,
+        assumptions: &[Assumption],
+        directory: &Directory,
+    ) {
+        let agrees = assumptions.iter().all(|(premise, is_true)| directory.bears_out(premise) == *is_true);
+        self.note_seat(check.user, check.group);
+        if !agrees && directory.in_force().next().is_some() {
+            // The value may have had a vote before the revocation, and then has to be chosen.
+            self.plan_carrying(check.user);
+        }
+        self.tell_own_node(asker, DirectoryMessage::Checked { check, agrees });
+    }
+}

@@ -1,0 +1,287 @@
+//! Relays vote for no seat that a user's directory denies, and take away those that it comes to deny.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use rand::SeedableRng;
+use tessellate_device::membership::{Change, Enrolment, Host, Identity, Role, Status};
+use tessellate_group::{Action, Intent, Keyring, Member, Revocation};
+use tessellate_sim::{Dev, Fate, Message, Setup, World, relay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, LeafProof};
+use tessellate_wire::log::Records;
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{GroupId, Rng, Topic};
+
+use crate::devices::{make_code, revoke};
+use crate::invites::{accept, invite};
+use crate::revoking::{is_seated, linked, lose};
+use crate::support::{Membership, seconds};
+
+/// A user's directory and its groups are mostly at different nodes.
+fn world(seed: u64) -> World {
+    World::with(Setup { owners: [3, 1, 2, 3, 2], ..Setup::new(seed) })
+}
+
+fn identity(world: &World, device: Dev) -> Identity {
+    world.device(device).membership().identity().clone()
+}
+
+fn send(world: &mut World, device: Dev, request: Request) {
+    world.act(device, |core| core.with_membership(|_, host| host.send(request)));
+}
+
+/// Changed code at `device` sends an intent by `author`.
+fn submit(world: &mut World, device: Dev, author: &Identity, group: GroupId, action: Action) {
+    let intent = Intent::sign(author, group, world.epoch(device, group), action, &mut rng(world));
+    let records = Records::one(intent.record());
+    send(world, device, Request::Submit { topic: Topic::Intents(group), records, resend: true });
+}
+
+fn rng(world: &World) -> Rng {
+    Rng::seed_from_u64(world.now().0)
+}
+
+/// The device goes on proposing whatever it likes.
+fn ignore_doubts(world: &mut World, device: Dev) {
+    world.tamper(move |packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Doubted(_), .. })
+            if packet.to == device.into() =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+}
+
+/// A device that no directory trusts, running, and Ann's own.
+fn outcast(world: &mut World, kind: &str) -> (Dev, Dev) {
+    let [ann] = world.add_users();
+    if kind == "revoked" {
+        let lost = linked(world, ann);
+        lose(world, ann, lost);
+        return (lost, ann);
+    }
+    let code = make_code(world, ann);
+    if kind == "expired code" {
+        world.places().into_iter().for_each(|place| world.jump_clock(place, 7200, seconds(0)));
+        world.run_for(seconds(10));
+    }
+    let thief = world.add_device(Enrolment::Link(code));
+    // It never has its code confirmed, so that stays listed as unused.
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Submit { topic: Topic::Keys(_), .. }))
+            if packet.from == thief.into() =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    world.run_for(seconds(2));
+    (thief, ann)
+}
+
+const OUTCASTS: [&str; 3] = ["revoked", "expired code", "unconfirmed code"];
+
+#[test]
+fn neither_a_link_nor_a_members_help_seats_an_outcast() {
+    for kind in OUTCASTS {
+        let mut world = world(1);
+        let (thief, ann) = outcast(&mut world, kind);
+        let [bob, eve, cat] = world.add_users();
+        let group = world.group_of(bob, &[eve]);
+        world.commit(bob, group, Change::Add { users: vec![world.user(ann)], role: Role::Admin });
+        let elsewhere = world.group_of(eve, &[bob]);
+        let link = invite(&mut world, eve, elsewhere, Role::Editor);
+        world.kill(ann);
+        world.kill(bob);
+        world.mark_stolen(thief);
+
+        // Eve commits for it, alone.
+        ignore_doubts(&mut world, eve);
+        let (stolen, helper) = (identity(&world, thief), identity(&world, eve));
+        let package = Keyring::new(&stolen, &mut rng(&world)).last_resort().clone();
+        submit(&mut world, eve, &helper, group, Action::AddDevice(package.clone()));
+        let pass = LeafProof::new(&link.seat().0.key, elsewhere, stolen.device());
+        submit(&mut world, eve, &stolen, elsewhere, Action::Join { pass, package: package.clone() });
+        let (user, packages) = (stolen.user(), vec![package]);
+        let add = Action::Add { user, role: Role::Admin, packages, revocations: Vec::new() };
+        submit(&mut world, eve, &helper, elsewhere, add);
+        let before = world.epoch(eve, elsewhere);
+        world.run_for(seconds(30));
+        assert_eq!(world.epoch(eve, elsewhere), before, "{kind}");
+
+        // An honest member turns the requests away, and nobody else's waits for them.
+        world.kill(eve);
+        world.start(bob);
+        let joining = accept(&mut world, cat, &link);
+        world.await_outcome(cat, joining).unwrap();
+        world.commit(bob, group, world.removing(eve));
+        world.run_for(seconds(10));
+        assert!([group, elsewhere].iter().all(|group| !is_seated(&mut world, bob, *group, thief)), "{kind}");
+        assert!(world.roster(bob, elsewhere).iter().any(|member| member.user == user), "the add was decided");
+    }
+}
+
+#[test]
+fn a_revoked_device_cannot_commit_its_own_join_through_a_relay_that_missed_the_revocation() {
+    let mut world = world(2);
+    let [ann, bob] = world.add_users();
+    let lost = linked(&mut world, ann);
+    let group = world.group_of(bob, &[]);
+    let link = invite(&mut world, bob, group, Role::Editor);
+    world.kill(bob);
+    world.prefer_relay(ann, relay(0));
+    world.prefer_relay(lost, relay(4));
+    world.run_for(seconds(20));
+    // Two relays copy no more records, and still vote.
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_))
+            if packet.to.relay() >= Some(relay(3)) =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    lose(&mut world, ann, lost);
+    world.mark_stolen(lost);
+    ignore_doubts(&mut world, lost);
+    let (proposals, votes) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
+    let (proposed, voted) = (proposals.clone(), votes.clone());
+    world.tamper(move |packet| {
+        match packet.message {
+            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Accept { .. })) => {
+                proposed.set(proposed.get() + 1)
+            }
+            Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(_))) => voted.set(voted.get() + 1),
+            _ => {}
+        }
+        Fate::Deliver
+    });
+    let joining = accept(&mut world, lost, &link);
+    world.run_for(seconds(10));
+    assert!(proposals.get() > 0 && votes.get() == 0, "one vote would bind the next committer");
+
+    // Once it hears that it is revoked, it gives up.
+    world.stop_tampering();
+    world.restart(lost);
+    assert!(world.await_outcome(lost, joining).unwrap_err().0.contains("revoked"));
+    world.settle();
+    assert_eq!(world.members(group), [bob]);
+}
+
+#[test]
+fn an_outcast_founds_no_group_and_is_no_first_member() {
+    for kind in OUTCASTS {
+        let mut world = world(3);
+        let (thief, _) = outcast(&mut world, kind);
+        let [eve] = world.add_users();
+        let (stolen, rng) = (identity(&world, thief), &mut rng(&world));
+        let packages = vec![Keyring::new(&stolen, rng).last_resort().clone()];
+        let add = Action::Add { user: stolen.user(), role: Role::Admin, packages, revocations: Vec::new() };
+        let honest = (identity(&world, eve), Vec::new(), true);
+        for (founder, actions, is_sound) in
+            [(stolen, Vec::new(), false), (honest.0.clone(), vec![add], false), honest]
+        {
+            let value = Member::create(&founder, actions, 0, rng).unwrap().1;
+            let (group, request) = (value.group(), EpochRequest::Create(value.to_wire()));
+            send(&mut world, eve, Request::Epoch { group, request });
+            world.run_for(seconds(5));
+            let (owner, certificate) =
+                (world.federation().owner(relay(0), group.shard()), [b"C", &group.0[..], &[0]]);
+            assert_eq!(world.store(owner).get(&certificate.concat()).is_some(), is_sound, "{kind}");
+        }
+    }
+}
+
+#[test]
+fn a_group_made_offline_by_a_device_that_is_revoked_meanwhile_is_refused_and_stays_readable_there() {
+    let mut world = world(4);
+    let [ann] = world.add_users();
+    let lost = linked(&mut world, ann);
+    world.isolate(lost);
+    let (group, created) = world.create_group(lost);
+    world.set(lost, group, "draft", "yes");
+    let change = revoke(&mut world, ann, lost);
+    world.await_outcome(ann, change).unwrap();
+    world.heal();
+    assert!(world.await_outcome(lost, created).unwrap_err().0.contains("revoked"));
+    assert_eq!(world.group(lost, group).unwrap().status, Status::Removed);
+    assert!(world.board(lost, group).contains_key("draft"));
+}
+
+#[test]
+fn an_add_that_was_asked_before_a_revocation_leaves_the_device_out() {
+    let mut world = world(5);
+    let [ann, bob] = world.add_users();
+    let lost = linked(&mut world, ann);
+    let group = world.group_of(bob, &[]);
+    world.tamper(move |packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { .. }, .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let adding = world.change(bob, group, world.adding(&[ann]));
+    world.run_for(seconds(3));
+    world.kill(bob);
+    world.stop_tampering();
+    lose(&mut world, ann, lost);
+    world.mark_stolen(lost);
+    world.start(bob);
+    let left_out = world.await_outcome(bob, adding).unwrap().left_out;
+    assert!(left_out[0].1.contains("revoked"));
+    world.assert_members(group, &[ann, bob]);
+    assert!(!is_seated(&mut world, bob, group, lost));
+    world.settle();
+}
+
+#[test]
+fn a_member_cannot_bring_a_revocation_that_the_directory_refused() {
+    let mut world = world(6);
+    let (thief, ann) = outcast(&mut world, "expired code");
+    let [bob, eve] = world.add_users();
+    let group = world.group_of(bob, &[ann, eve]);
+    let revenge = Revocation::sign(&identity(&world, thief), world.device_id(ann), Vec::new());
+    let helper = identity(&world, eve);
+    submit(&mut world, eve, &helper, group, Action::Revoke(revenge));
+    let before = world.epoch(bob, group);
+    world.run_until("it is decided", |world| world.epoch(bob, group) > before);
+    assert!(is_seated(&mut world, bob, group, ann));
+}
+
+#[test]
+fn relays_finish_a_revocation_whose_device_is_lost_midway() {
+    let mut world = world(7);
+    let [ann, bob] = world.add_users();
+    let lost = linked(&mut world, ann);
+    let shared = world.group_of(bob, &[ann]);
+    // The thief joins another group, and tells its user's other devices nothing.
+    let hidden = world.group_of(bob, &[]);
+    let link = invite(&mut world, bob, hidden, Role::Editor);
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(request)) => match request.topic() {
+            Topic::Inbox(_) if matches!(request, Request::Submit { .. }) => Fate::Drop,
+            Topic::Intents(_) if packet.from == ann.into() => Fate::Drop,
+            _ => Fate::Deliver,
+        },
+        _ => Fate::Deliver,
+    });
+    accept(&mut world, lost, &link);
+    world.run_until("it has both seats", |world| {
+        world.is_member(lost, hidden) && world.is_member(lost, shared)
+    });
+    world.kill(bob);
+    world.deafen(lost);
+    revoke(&mut world, ann, lost);
+    world.run_for(seconds(1));
+    world.destroy(ann);
+
+    // Even if every relay loses power meanwhile.
+    (0..5).for_each(|seat| world.power_off(relay(seat)));
+    (0..5).for_each(|seat| world.start(relay(seat)));
+    world.run_for(seconds(40));
+    world.start(bob);
+    world.run_until("it is out of both", |world| {
+        !world.is_member(lost, hidden) && !world.is_member(lost, shared)
+    });
+    assert!(is_seated(&mut world, bob, shared, ann) && !is_seated(&mut world, bob, hidden, lost));
+}
