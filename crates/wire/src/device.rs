@@ -130,7 +130,7 @@ pub enum ToDevice {
     /// The last message of a connection.
     Goodbye(Refusal),
     Pong(Pong),
-    /// The relays that this node hears from, unasked: when that changes, and after a challenge if some are missing.
+    /// The relays that this node hears from, unasked, when that changes.
     Reachable(RelaySet),
     /// The session's subscriptions and unanswered requests are void, as after a reconnection.
     /// The relay ignores requests until [`ToRelay::Restarted`].

@@ -70,7 +70,6 @@ impl Gateway {
             self.dismiss(cx, id, Refusal::Later { retry_ms: 5000 });
         } else {
             self.sessions.send(cx, id, &ToDevice::Challenge { version: PROTOCOL_VERSION, challenge });
-            self.outlook.tell_newcomer(cx, &mut self.sessions, id);
         }
         id
     }

@@ -8,7 +8,7 @@ use tessellate_wire::link::Pace;
 use tessellate_wire::{RelayId, RelaySet, encode};
 
 use super::sessions::Sessions;
-use crate::SessionId;
+
 use crate::context::Context;
 
 /// A session that has been quiet for longer learns of a change from its next pong.
@@ -25,13 +25,6 @@ impl Default for Outlook {
 }
 
 impl Outlook {
-    /// A device may have dialled only to find out whether its own relay is still there.
-    pub fn tell_newcomer(&self, cx: &mut Context, sessions: &mut Sessions, id: SessionId) {
-        if self.told.len() < RelayId::ALL.len() {
-            sessions.send(cx, id, &ToDevice::Reachable(self.told));
-        }
-    }
-
     pub fn tell_changes(&mut self, cx: &mut Context, sessions: &mut Sessions) {
         let (now, reachable) = (cx.now(), reachable(cx));
         let earlier = std::mem::replace(&mut self.told, reachable);
@@ -41,15 +34,7 @@ impl Outlook {
         let is_urgent = earlier.len().min(reachable.len()) < MAJORITY;
         let message = encode(&ToDevice::Reachable(reachable)).into();
         for id in sessions.matching(|session| now - session.written_at < ACTIVE_WITHIN) {
-            // One that has asked for nothing yet is waiting for just this.
-            let is_waiting = sessions.get_mut(id).is_some_and(|session| session.owners.is_empty());
-            sessions.push(
-                cx,
-                id,
-                if is_urgent || is_waiting { Pace::Soon } else { Pace::Lazy },
-                &message,
-                usize::MAX,
-            );
+            sessions.push(cx, id, if is_urgent { Pace::Soon } else { Pace::Lazy }, &message, usize::MAX);
         }
     }
 }

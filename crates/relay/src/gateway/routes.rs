@@ -1,36 +1,20 @@
-//! Which of a shard's five owners a gateway uses.
-//!
-//! A change of owner restarts sessions, so a route stays as it is until another owner is of a better rank.
+//! Which of a shard's five owners a gateway uses. The [chooser](tessellate_wire::chooser) decides, as for a device.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tessellate_wire::chooser::{self, Condition, Standing};
 use tessellate_wire::ids::SHARDS;
+use tessellate_wire::peer::Health;
 use tessellate_wire::{NodeId, RelayId, Shard};
 
 use crate::context::Context;
 use crate::peers::Peer;
 
-/// What a gateway knows of an owner.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Health {
-    Prompt,
-    Unheard,
-    Lagging,
-    Silent,
-}
+/// What an owner has shown of itself. `None` until it has said.
+pub trait Conditions: Fn(NodeId) -> Option<Condition> {}
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Rank {
-    PromptAtHome,
-    Usable,
-    LaggingAtHome,
-    LaggingAbroad,
-    /// The owner at home answers, and is not left on a guess.
-    Untried,
-    SilentAtHome,
-    SilentAbroad,
-}
+impl<T: Fn(NodeId) -> Option<Condition>> Conditions for T {}
 
 /// For each shard that has been asked for.
 pub struct Routes(Vec<Option<NodeId>>);
@@ -43,7 +27,7 @@ pub struct Review {
     pub to_probe: BTreeSet<NodeId>,
     /// Whether links to other relays' owners are still of use.
     pub looks_abroad: bool,
-    /// Whether a better owner was passed over for now.
+    /// Whether a route may improve with no word from any owner.
     pub is_put_off: bool,
 }
 
@@ -59,56 +43,64 @@ impl Routes {
         &mut self.0[usize::from(shard.0)]
     }
 
-    pub fn review(&mut self, cx: &Context, health: impl Fn(NodeId) -> Health) -> Review {
+    pub fn review(&mut self, cx: &Context, shown: &impl Conditions) -> Review {
         let mut review = Review::default();
         for (shard, route) in (0..).map(Shard).zip(&mut self.0) {
             let Some(owner) = route else { continue };
             let still_owns = cx.federation.owner(owner.relay, shard) == *owner;
-            let best = choose(cx, shard, &health);
-            let is_better = rank(cx, shard, best, &health) < rank(cx, shard, *owner, &health);
-            let is_put_off = is_better && health(*owner) == Health::Lagging && is_move_futile(cx, best);
-            review.is_put_off |= is_put_off;
-            if !still_owns || is_better && !is_put_off {
+            let (best, home) = (choose(cx, shard, still_owns.then_some(*owner), shown), home(cx, shard));
+            if best != *owner {
                 review.left.insert(std::mem::replace(owner, best));
             }
-            if health(*owner) == Health::Lagging {
+            let is_lagging = shown(best) == Some(Condition::Impaired);
+            if is_lagging {
                 review.to_probe.extend(RelayId::ALL.map(|relay| cx.federation.owner(relay, shard)));
-            } else if owner.relay != cx.id.relay {
-                review.to_probe.insert(cx.federation.owner(cx.id.relay, shard));
+            } else if best != home {
+                review.to_probe.insert(home);
             }
-            review.looks_abroad |=
-                owner.relay != cx.id.relay || matches!(health(*owner), Health::Lagging | Health::Silent);
+            review.looks_abroad |= best != home || shown(best) >= Some(Condition::Impaired);
+            review.is_put_off |=
+                is_lagging && is_short_of_time(cx) || shown(home) == Some(Condition::Avoided);
         }
         review
     }
 }
 
-/// The best owner, and among equals this relay's or else the nearest.
-pub fn choose(cx: &Context, shard: Shard, health: impl Fn(NodeId) -> Health) -> NodeId {
-    let home = cx.federation.owner(cx.id.relay, shard);
-    if matches!(health(home), Health::Prompt | Health::Unheard) {
+/// The owner to use from now on: this relay's if it is as good as any, or else the nearest of the best.
+pub fn choose(cx: &Context, shard: Shard, in_use: Option<NodeId>, shown: &impl Conditions) -> NodeId {
+    let home = home(cx, shard);
+    if shown(home) == Some(Condition::Ready) {
         return home;
     }
-    let distance = |owner: NodeId| cx.peers.nearest_round_trip(owner.relay).unwrap_or(Duration::MAX);
-    let owners = RelayId::ALL.into_iter().map(|relay| cx.federation.owner(relay, shard));
-    owners.min_by_key(|owner| (rank(cx, shard, *owner, &health), distance(*owner))).unwrap_or(home)
+    let standing = |owner: NodeId| {
+        let condition = match shown(owner) {
+            // An owner at home that answers is not left on a guess.
+            None if owner != home && shown(home) != Some(Condition::Silent) => Condition::Useless,
+            condition => condition.unwrap_or(Condition::Ready),
+        };
+        let latency = cx.peers.nearest_round_trip(owner.relay).unwrap_or(Duration::MAX);
+        let latency = if owner == home { Duration::ZERO } else { latency };
+        Standing { condition, is_preferred: owner == home && shown(home).is_some(), latency }
+    };
+    // Where every node is short of time, a stand-in soon lags under its guests, and the restarts keep them all behind.
+    let is_futile = |owner| is_short_of_time(cx) && cx.peers.get(owner).is_some_and(Peer::is_busy);
+    let options = RelayId::ALL.map(|relay| cx.federation.owner(relay, shard)).map(|owner| {
+        let at_best = if is_futile(owner) { Condition::Impaired } else { Condition::Ready };
+        (owner, Standing { condition: standing(owner).condition.max(at_best), ..standing(owner) })
+    });
+    // A change restarts sessions, which neither a nearer stand-in nor the past of the one in use is worth.
+    let current = in_use.map(standing).map(|current| Standing {
+        condition: if current.condition == Condition::Avoided { Condition::Ready } else { current.condition },
+        latency: Duration::ZERO,
+        ..current
+    });
+    chooser::choose(current, options).or(in_use).unwrap_or(home)
 }
 
-/// Where every node is short of time, a stand-in soon lags under its guests, and the restarts keep them all behind.
-fn is_move_futile(cx: &Context, stand_in: NodeId) -> bool {
-    cx.health.wait() >= tessellate_wire::peer::Health::LONG_WAIT
-        && cx.peers.get(stand_in).is_some_and(Peer::is_busy)
+fn home(cx: &Context, shard: Shard) -> NodeId {
+    cx.federation.owner(cx.id.relay, shard)
 }
 
-fn rank(cx: &Context, shard: Shard, owner: NodeId, health: impl Fn(NodeId) -> Health) -> Rank {
-    let home = cx.federation.owner(cx.id.relay, shard);
-    match (health(owner), owner == home) {
-        (Health::Prompt, true) => Rank::PromptAtHome,
-        (Health::Unheard, false) if health(home) != Health::Silent => Rank::Untried,
-        (Health::Prompt | Health::Unheard, _) => Rank::Usable,
-        (Health::Lagging, true) => Rank::LaggingAtHome,
-        (Health::Lagging, false) => Rank::LaggingAbroad,
-        (Health::Silent, true) => Rank::SilentAtHome,
-        (Health::Silent, false) => Rank::SilentAbroad,
-    }
+fn is_short_of_time(cx: &Context) -> bool {
+    cx.health.wait() >= Health::LONG_WAIT
 }

@@ -3,20 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tessellate_wire::chooser::{Condition, Penalty, Strikes};
 use tessellate_wire::link::{Down, LinkFrame, Up};
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{Federation, NodeId, Shard, Time};
+use tessellate_wire::{Federation, NodeId, Shard};
 
-use super::routes::{Health, Routes, choose};
+use super::routes::{Routes, choose};
 use crate::context::Context;
 use crate::link_end::LinkEnd;
 
 const SILENCE: Duration = Duration::from_millis(1500);
-/// An owner that fails again this soon is taken for overloaded. Every change of owner restarts its
-/// sessions, which is more work for it, so it must first answer for a while without a lapse.
-const RELAPSE_WITHIN: Duration = Duration::from_secs(60);
-const FIRST_PROBATION: Duration = Duration::from_secs(4);
-const LONGEST_PROBATION: Duration = Duration::from_secs(32);
+/// Every change of owner restarts sessions, which is more work for an owner that is overloaded. So one that keeps
+/// failing must serve for a while without a lapse before it is used again.
+const IF_RELAPSED: Penalty =
+    Penalty { first: Duration::ZERO, second: Duration::from_secs(4), longest: Duration::from_secs(32) };
 
 #[derive(Default)]
 pub struct Uplinks {
@@ -36,56 +36,38 @@ pub struct Uplinks {
 struct Links {
     remote: BTreeMap<NodeId, Uplink>,
     is_local_lagging: bool,
+    /// An owner gets one each time that it recovers.
+    strikes: BTreeMap<NodeId, Strikes>,
 }
 
 struct Uplink {
     end: LinkEnd<Up>,
-    /// An earlier link timed out. This one is only a probe until it is answered, after any probation.
-    is_suspect: bool,
-    timed_out_at: Option<Time>,
-    probation: Duration,
+    /// An earlier link timed out, and this one has yet to be answered.
+    is_silent: bool,
     /// `None` until the owner has said.
     is_lagging: Option<bool>,
 }
 
 impl Links {
-    fn health(&self, cx: &Context, owner: NodeId) -> Health {
+    fn condition(&self, cx: &Context, owner: NodeId) -> Option<Condition> {
         let is_lagging = match self.remote.get(&owner) {
-            _ if owner == cx.id => Some(self.is_local_lagging),
-            Some(link) if link.is_suspect => return Health::Silent,
-            link => link.and_then(|link| link.is_lagging),
+            _ if owner == cx.id => self.is_local_lagging,
+            Some(link) if link.is_silent => return Some(Condition::Silent),
+            link => link?.is_lagging?,
         };
-        is_lagging
-            .map_or(Health::Unheard, |is_lagging| if is_lagging { Health::Lagging } else { Health::Prompt })
+        Some(match self.strikes.get(&owner) {
+            _ if is_lagging => Condition::Impaired,
+            Some(strikes) if strikes.is_avoided(cx.now()) => Condition::Avoided,
+            _ => Condition::Ready,
+        })
     }
 
     fn open(&mut self, cx: &mut Context, owner: NodeId) -> &mut Uplink {
-        self.remote.entry(owner).or_insert_with(|| Uplink::new(cx))
-    }
-}
-
-impl Uplink {
-    fn new(cx: &mut Context) -> Uplink {
-        Uplink {
+        self.remote.entry(owner).or_insert_with(|| Uplink {
             end: open(cx),
-            is_suspect: false,
-            timed_out_at: None,
-            probation: Duration::ZERO,
+            is_silent: false,
             is_lagging: None,
-        }
-    }
-
-    fn time_out(&mut self, cx: &mut Context) {
-        let is_relapse = self.timed_out_at.replace(cx.now()).is_some_and(|at| cx.now() - at < RELAPSE_WITHIN);
-        if !std::mem::replace(&mut self.is_suspect, true) {
-            let longer = (self.probation * 2).clamp(FIRST_PROBATION, LONGEST_PROBATION);
-            self.probation = if is_relapse { longer } else { Duration::ZERO };
-        }
-        self.end = open(cx);
-    }
-
-    fn is_on_probation(&self, now: Time) -> bool {
-        self.timed_out_at.is_some_and(|at| now - at < self.probation)
+        })
     }
 }
 
@@ -93,8 +75,9 @@ impl Uplinks {
     /// This relay's owner, or while that is down or lags, the nearest other relay's.
     pub fn route(&mut self, cx: &Context, shard: Shard) -> NodeId {
         *self.routes.slot(shard).get_or_insert_with(|| {
-            let owner = choose(cx, shard, |owner| self.links.health(cx, owner));
-            self.has_news |= self.links.health(cx, owner) == Health::Lagging;
+            let owner = choose(cx, shard, None, &|owner| self.links.condition(cx, owner));
+            self.has_news |=
+                owner.relay != cx.id.relay || self.links.condition(cx, owner) == Some(Condition::Impaired);
             owner
         })
     }
@@ -104,7 +87,7 @@ impl Uplinks {
         if !std::mem::take(&mut self.has_news) {
             return BTreeSet::new();
         }
-        let mut review = self.routes.review(cx, |owner| self.links.health(cx, owner));
+        let mut review = self.routes.review(cx, &|owner| self.links.condition(cx, owner));
         self.is_put_off = review.is_put_off;
         review.to_probe.remove(&cx.id);
         review.to_probe.into_iter().for_each(|owner| _ = self.links.open(cx, owner));
@@ -115,10 +98,14 @@ impl Uplinks {
     }
 
     pub fn handle_lagging(&mut self, cx: &Context, from: NodeId, is_lagging: bool) {
-        if from == cx.id {
-            (self.links.is_local_lagging, self.has_news) = (is_lagging, true);
-        } else if let Some(link) = self.links.remote.get_mut(&from) {
-            self.has_news |= link.is_lagging.replace(is_lagging) != Some(is_lagging);
+        let was_lagging = match self.links.remote.get_mut(&from) {
+            _ if from == cx.id => Some(std::mem::replace(&mut self.links.is_local_lagging, is_lagging)),
+            Some(link) => link.is_lagging.replace(is_lagging),
+            None => return,
+        };
+        self.has_news |= was_lagging != Some(is_lagging);
+        if was_lagging == Some(true) && !is_lagging {
+            self.links.strikes.entry(from).or_default().add(IF_RELAPSED, cx.now());
         }
     }
 
@@ -138,7 +125,10 @@ impl Uplinks {
             self.handle_unlinked(cx, from, frame.link);
             return Vec::new();
         }
-        self.has_news |= !link.is_on_probation(cx.now()) && std::mem::take(&mut link.is_suspect);
+        if std::mem::take(&mut link.is_silent) {
+            // It says on each new link whether it lags, and may have restarted.
+            (link.is_lagging, self.has_news) = (Some(true), true);
+        }
         frame.messages
     }
 
@@ -162,8 +152,8 @@ impl Uplinks {
         for (owner, link) in &mut self.links.remote {
             link.end.owes_frame = true;
             if cx.now() - link.end.heard_at > SILENCE {
-                self.has_news |= !link.is_suspect;
-                link.time_out(cx);
+                self.has_news |= !std::mem::replace(&mut link.is_silent, true);
+                link.end = open(cx);
                 self.broken.push(*owner);
             }
         }
