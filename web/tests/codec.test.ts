@@ -28,7 +28,21 @@ function randomValue(depth: number): unknown {
     several,
     () => Object.fromEntries(several().map((value) => [randomText(), value])),
     () =>
-      prng.oneOf(random, [null, undefined, true, 0, -7, 2 ** 40, 0.5, Math.PI, 9n, new Uint8Array([1, 2])]),
+      prng.oneOf(random, [
+        null,
+        undefined,
+        true,
+        0,
+        -7,
+        2 ** 40,
+        0.5,
+        Math.PI,
+        NaN,
+        -Infinity,
+        5e-324,
+        9n,
+        new Uint8Array([1, 2]),
+      ]),
   ])();
 }
 

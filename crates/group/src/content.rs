@@ -1,13 +1,9 @@
 //! The key that seals an epoch's edits.
 
-use aes_gcm::aead::{AeadInOut, KeyInit};
-use aes_gcm::{Aes256Gcm, Nonce, Tag};
 use serde::{Deserialize, Serialize};
+use tessellate_cipher::{NONCE_BYTES, TAG_BYTES, decrypt, encrypt};
 use tessellate_wire::crypto::{Seed, random_bytes};
 use tessellate_wire::{Hash, Rng};
-
-const NONCE_BYTES: usize = 12;
-const TAG_BYTES: usize = 16;
 
 /// Exported from one MLS epoch.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,10 +27,7 @@ impl ContentKey {
         let mut sealed = Vec::with_capacity(plaintext.len() + Self::OVERHEAD_BYTES);
         sealed.extend_from_slice(&nonce);
         sealed.extend_from_slice(plaintext);
-        let tag = self
-            .cipher()
-            .encrypt_inout_detached(&Nonce::from(nonce), context, (&mut sealed[NONCE_BYTES..]).into())
-            .expect("bodies are far below GCM's limit of 64 GiB");
+        let tag = encrypt(&self.0.0, &nonce, context, &mut sealed[NONCE_BYTES..]);
         sealed.extend_from_slice(&tag);
         sealed
     }
@@ -44,23 +37,11 @@ impl ContentKey {
         let (nonce, rest) = sealed.split_first_chunk::<NONCE_BYTES>()?;
         let (ciphertext, tag) = rest.split_last_chunk::<TAG_BYTES>()?;
         let mut body = ciphertext.to_vec();
-        self.cipher()
-            .decrypt_inout_detached(
-                &Nonce::from(*nonce),
-                context,
-                body.as_mut_slice().into(),
-                &Tag::from(*tag),
-            )
-            .ok()?;
-        Some(body)
+        decrypt(&self.0.0, nonce, context, &mut body, tag).then_some(body)
     }
 
     pub(crate) fn hash(&self) -> Hash {
         Hash::of("tessellate content key", self)
-    }
-
-    fn cipher(&self) -> Aes256Gcm {
-        Aes256Gcm::new(&self.0.0.into())
     }
 }
 

@@ -1,11 +1,11 @@
 // Yjs spends most of a large board's load in `TextDecoder` and `TextEncoder`, which it calls for every key of
-// every shape. These read and write the same format, and handle short strings without those calls.
+// every shape, and in making a `DataView` for every fraction. These read and write the same format without either.
 
 import * as decoding from 'lib0/decoding';
 import * as encoding from 'lib0/encoding';
 import * as Y from 'yjs';
 
-const [ARRAY, OBJECT, STRING] = [117, 118, 119];
+const [ARRAY, OBJECT, STRING, FLOAT64] = [117, 118, 119, 123];
 const MAX_SHORT_BYTES = 24;
 const SLOTS = 1024;
 
@@ -17,7 +17,8 @@ const waiting = new WeakMap<Y.Doc, Map<Uint8Array, Map<number, number>>>();
 /**
  * Yjs keeps a part that has to wait in its version 2 encoding, which changes some values of formats and embeds.
  * So the update waits here as it came, and is applied again once it can get further.
- */
+ */ const float = new DataView(new ArrayBuffer(8));
+
 export function applyUpdate(doc: Y.Doc, update: Uint8Array, origin?: unknown): void {
   const { store } = doc;
   const held = waiting.get(doc) ?? new Map<Uint8Array, Map<number, number>>();
@@ -66,6 +67,7 @@ class Decoder extends Y.UpdateDecoderV1 {
 
 function readAny(decoder: decoding.Decoder): unknown {
   const kind = decoder.arr[decoder.pos];
+  if (kind === FLOAT64 && decoder.pos + 8 < decoder.arr.length) return readFloat(decoder);
   if (kind !== STRING && kind !== OBJECT && kind !== ARRAY) return decoding.readAny(decoder);
   decoder.pos++;
   if (kind === STRING) return readString(decoder);
@@ -78,6 +80,12 @@ function readAny(decoder: decoding.Decoder): unknown {
   const object: Record<string, unknown> = {};
   while (count-- > 0) object[readString(decoder)] = readAny(decoder);
   return object;
+}
+
+function readFloat(decoder: decoding.Decoder): number {
+  decoder.pos++;
+  for (let index = 0; index < 8; index++) float.setUint8(index, decoding.readUint8(decoder));
+  return float.getFloat64(0);
 }
 
 function readString(decoder: decoding.Decoder): string {
@@ -103,6 +111,10 @@ function writeAny(encoder: encoding.Encoder, value: unknown): void {
   if (typeof value === 'string') {
     encoding.write(encoder, STRING);
     writeString(encoder, value);
+  } else if (typeof value === 'number' && !Number.isInteger(value) && Math.fround(value) !== value) {
+    encoding.write(encoder, FLOAT64);
+    float.setFloat64(0, value);
+    for (let index = 0; index < 8; index++) encoding.write(encoder, float.getUint8(index));
   } else if (Array.isArray(value)) {
     encoding.write(encoder, ARRAY);
     encoding.writeVarUint(encoder, value.length);

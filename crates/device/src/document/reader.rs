@@ -244,16 +244,22 @@ impl<'a> Reader<'a> {
         self.take(length as usize)
     }
 
+    #[inline(always)]
     fn byte(&mut self) -> Checked<u8> {
         Ok(self.take(1)?[0])
     }
 
+    #[inline(always)]
     fn array<const N: usize>(&mut self) -> Checked<[u8; N]> {
         Ok(self.take(N)?.try_into().expect("it has that length"))
     }
 
+    /// Inlined by force, as are its callers here, since the npm package is otherwise optimised for size.
+    #[inline(always)]
     fn take(&mut self, length: usize) -> Checked<&'a [u8]> {
-        self.rest.split_off(..length).ok_or("it is cut short")
+        let Some((taken, rest)) = self.rest.split_at_checked(length) else { return Err("it is cut short") };
+        self.rest = rest;
+        Ok(taken)
     }
 }
 
