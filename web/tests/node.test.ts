@@ -157,7 +157,7 @@ test('a client whose folder is deleted stops, and claims nothing', async () => {
   assert.deepEqual(printed, ['storage-cleared']);
 });
 
-test('a store that has lost writes from its middle is refused', async () => {
+test('a store that has lost writes from its middle is refused, and can be erased', async () => {
   await output(`
     const client = await open('damaged');
     const board = client.board(await client.createBoard());
@@ -168,4 +168,8 @@ test('a store that has lost writes from its middle is refused', async () => {
   const bytes = readFileSync(log);
   writeFileSync(log, bytes.fill(1, bytes.length >> 1, (bytes.length >> 1) + 100));
   assert.match((await output(`console.log(await codeOf(open('damaged')))`)).join(), /is damaged/);
+  assert.deepEqual(
+    await output(`await Tessellate.erase({ name: 'damaged' }); console.log(await codeOf(open('damaged')))`),
+    ['opened'],
+  );
 });

@@ -30,9 +30,7 @@ export class LevelDb implements Database {
     let level: Level | undefined;
     try {
       level = await open(folder, 'store');
-      // Each commit replaces the last one's number. LevelDB skips a damaged part of its log, which leaves two.
-      const [last, another] = await level.keys(range(COMMIT)).all();
-      if (another) throw new Error(`the store in ${folder} is damaged: some of its writes are missing`);
+      const [last] = await level.keys(range(COMMIT)).all();
       return new LevelDb(gate, level, last ? Buffer.from(last).readUIntBE(1, NUMBER_BYTES) : 0);
     } catch (error) {
       await level?.close();
@@ -46,6 +44,12 @@ export class LevelDb implements Database {
     private readonly level: Level,
     private commits: number,
   ) {}
+
+  /** Each commit replaces the last one's number. LevelDB skips a damaged part of its log, which leaves two. */
+  async checkWhole(): Promise<void> {
+    if ((await this.level.keys(range(COMMIT)).all()).length > 1)
+      throw new Error(`${this.level.location} is damaged: some of its writes are missing`);
+  }
 
   async readRows(): Promise<[Uint8Array, Uint8Array][]> {
     return (await this.read(ROW)).map(([key, value]) => [key.subarray(1), value]);

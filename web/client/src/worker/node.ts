@@ -61,7 +61,8 @@ async function load(): Promise<void> {
 
 async function run(): Promise<void> {
   const [database] = await Promise.all([claim, start.job === 'host' && load()]);
-  if (start.job === 'host') return Host.start(start, database, surroundings);
+  if (start.job === 'host')
+    return database.checkWhole().then(() => Host.start(start, database, surroundings));
   await database.erase();
   end();
 }
