@@ -1,5 +1,6 @@
 //! How far this node can trust its own disk, and its answers to peers that cannot trust theirs.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,9 @@ pub struct Memory {
     intact: Range<u16>,
     /// While recovering: the lowest group id that the sweep has yet to cover.
     unswept: Option<GroupId>,
+    /// The peers whose last answer was that they have lost their own memory.
+    #[serde(skip)]
+    pub forgetful: BTreeSet<NodeId>,
 }
 
 impl Memory {
@@ -51,6 +55,7 @@ impl Memory {
             owned,
             map_version,
             unswept: None,
+            forgetful: BTreeSet::new(),
         });
         if boot == Boot::Lost {
             memory.intact = 0..0;
@@ -142,8 +147,12 @@ impl Memory {
         let ends = match &report.findings {
             Findings::Group { group, .. } => [group, group],
             Findings::Page { from, through, .. } => [from, through],
-            Findings::Nothing => return false,
+            Findings::Nothing => {
+                self.forgetful.insert(peer);
+                return false;
+            }
         };
+        self.forgetful.remove(&peer);
         !self.is_whole()
             && peer.relay != self.relay
             && self.ledger.is_recorded_in(report, &self.owned)
@@ -238,6 +247,7 @@ impl Memory {
         let nonce = rand::Rng::next_u64(host.rng());
         self.ledger.reincarnate(host.signer(), host.id().number, self.owned.clone(), nonce);
         self.unswept = Some(first_id(self.owned.start));
+        self.forgetful.clear();
     }
 
     fn save(&self, host: &mut impl Host) {

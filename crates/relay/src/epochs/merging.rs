@@ -37,9 +37,17 @@ impl<H: Host> Group<'_, H> {
         let in_touch = self.host.relays_in_touch(self.id);
         let is_awaited =
             |peer: &NodeId| in_touch.contains(peer.relay) || self.host.silence(*peer) < FIRST_HEARTBEAT;
-        let awaited = self.peers().into_iter().filter(is_awaited).count();
-        // Unless this disk is known to be the faulty one, a peer may be, and never answer.
-        let needed = if self.memory.is_intact(self.id) { awaited.saturating_sub(1) } else { awaited.max(1) };
+        let (forgetful, others): (Vec<_>, Vec<_>) = self
+            .peers()
+            .into_iter()
+            .filter(is_awaited)
+            .partition(|peer| self.memory.forgetful.contains(peer));
+        let needed = match self.memory.is_intact(self.id) {
+            // The faulty relay may be a peer, and never answer.
+            true => others.len().saturating_sub(1),
+            false if others.is_empty() && forgetful.is_empty() => return self.is_recovered(),
+            false => others.len(),
+        };
         self.is_recovered() || self.merging.merged.len() >= needed
     }
 

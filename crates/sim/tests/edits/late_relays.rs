@@ -447,3 +447,15 @@ fn relays_that_reboot_without_a_majority_still_pass_edits_on() {
         await_key(&mut world, eve, group, "after");
     }
 }
+
+#[test]
+fn relays_that_all_know_their_disks_are_old_still_pass_edits_on() {
+    let (mut world, [_, bob, eve], group) = with_eve_at_relay_4(16);
+    let old_disks: Vec<_> = world.nodes().into_iter().map(|node| (node, world.copy_disk(node))).collect();
+    world.set(bob, group, "before", "1");
+    world.run_for(Duration::from_secs(2));
+    old_disks.into_iter().for_each(|(node, disk)| world.restore_disk(node, disk));
+    RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+    world.set(bob, group, "after", "1");
+    await_key(&mut world, eve, group, "after");
+}
