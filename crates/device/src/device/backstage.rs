@@ -96,7 +96,7 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     /// For the simulator's checks: the board that is open without the app's knowledge.
-    #[cfg(feature = "faults")]
+    #[doc(hidden)]
     pub fn unshown_document(&self) -> Option<(GroupId, &D)> {
         let group = self.core.context.backstage.as_ref()?.group;
         Some((group, self.boards.get(&group)?.document()?))
