@@ -19,6 +19,7 @@ pub struct Mischief {
     misdated: Option<RelayId>,
     /// It asks for changes as fast as it can, until it first loses its seat.
     viewer: Option<Dev>,
+    is_flooding: bool,
     /// An admin and its backup, each with an add that another admin has since made and undone.
     stale: Vec<(Dev, ChangeId)>,
 }
@@ -30,7 +31,8 @@ impl Mischief {
         rng.set_stream(3);
         let [has_dates, has_viewer, has_stale] = [(); 3].map(|()| rng.random_ratio(1, 4));
         let misdated = has_dates.then(|| pick(&mut rng, &RelayId::ALL));
-        let mut mischief = Mischief { rng, founder, group, misdated, viewer: None, stale: Vec::new() };
+        let mut mischief =
+            Mischief { rng, founder, group, misdated, viewer: None, is_flooding: true, stale: Vec::new() };
         mischief.viewer = has_viewer.then(|| mischief.seat(world, Role::Viewer));
         if has_stale {
             mischief.leave_stale_adds(world);
@@ -49,14 +51,15 @@ impl Mischief {
             world.start(*device);
         }
         if let Some(viewer) = self.viewer.filter(|viewer| world.is_awake(*viewer)) {
-            match world.is_member(viewer, self.group) {
-                true => self.flood(world, viewer),
-                false => self.viewer = None,
+            self.is_flooding &= world.is_member(viewer, self.group);
+            if self.is_flooding {
+                self.flood(world, viewer);
             }
         }
     }
 
     /// The faults have ended. The viewer's backlog would last for minutes, and must not put off its removal.
+    /// If only its device has lost its seat, the user's others are left with the allowance that it spent.
     pub fn end(&self, world: &mut World) {
         let Some(viewer) = self.viewer else { return };
         world.end_faults();

@@ -36,6 +36,10 @@ fn a_rotation_costs_the_copy_that_it_leaves_behind_at_most_one_rejoin() {
         world.commit(device, group, Change::Rotate);
         world.save(device, group, &format!("key {turn}"));
         devices.into_iter().for_each(|reader| world.await_key(reader, group, &format!("key {turn}")));
+        // A rotation that is signed before the twin's commit is known costs an epoch that is no rejoin.
+        world.run_until("all are in one epoch", |world| {
+            devices.iter().all(|device| world.epoch(*device, group) == world.epoch(ann, group))
+        });
     }
     world.run_for(seconds(60));
     assert!(devices.iter().all(|device| world.epoch(*device, group) <= before + 8));
@@ -248,4 +252,49 @@ pub fn only_listen(world: &mut World, thief: Dev) {
         )) if packet.from == thief.into() => Fate::Drop,
         _ => Fate::Deliver,
     });
+}
+
+/// The backup's own reset also holds its rotation, which gives it a key and outdates its rejoin.
+#[test]
+fn a_rejoin_that_was_refused_is_not_signed_again() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let backup = world.copy_device(ann);
+    world.isolate(backup);
+    world.commit(ann, group, Change::Rotate);
+    [ann, bob].into_iter().for_each(|device| world.destroy(device));
+    let before = world.epoch(backup, group);
+    world.change(backup, group, Change::Rotate);
+    world.heal();
+    world.run_for(seconds(60));
+    // Ann's rotation, the reset, and the old keys that the backup then shares.
+    assert!(world.epoch(backup, group) <= before + 3, "{} epochs", world.epoch(backup, group) - before);
+    world.settle();
+}
+
+/// Only the twin commits, and it leaves a copy's rejoin to others until a checkpoint has outdated it.
+#[test]
+fn checkpoints_and_a_copys_rejoins_do_not_call_for_each_other_without_end() {
+    for rotations in 2..4 {
+        let mut world = World::new(1);
+        world.device_config.membership.checkpoint_every = 2;
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        world.kill(bob);
+        let copy = world.copy_device(ann);
+        world.tamper(move |packet| match packet.message {
+            Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { .. }, .. })
+                if packet.to == copy.into() =>
+            {
+                Fate::Drop
+            }
+            _ => Fate::Deliver,
+        });
+        (0..rotations).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
+        world.run_for(seconds(40));
+        let epoch = world.epoch(ann, group);
+        world.run_for(seconds(40));
+        assert_eq!(world.epoch(ann, group), epoch);
+    }
 }

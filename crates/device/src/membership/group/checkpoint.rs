@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tessellate_group::{Directory, KeyPackage, Roster, Transition};
+use tessellate_group::{Directory, KeyPackage, Outcome, Reason, Roster, Transition};
 use tessellate_wire::{DeviceId, Set, Time, UserId};
 
 use super::{Context, Goal, Group};
@@ -49,7 +49,15 @@ impl Group {
             self.upkeep.checkpoints_resume_at = now + PAUSE_AFTER_MENDING;
         }
         let is_attempting = self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.has_rotated);
-        if !is_own || is_attempting || epoch.is_checkpoint || now < self.upkeep.checkpoints_resume_at {
+        // The rejoin of a copy that the last checkpoint left behind may be refused, and mend nothing.
+        let is_futile = !epoch.outcomes.is_empty()
+            && epoch.outcomes.iter().all(|(_, outcome)| *outcome == Outcome::Refused(Reason::BadKeyUpdate));
+        if !is_own
+            || is_attempting
+            || is_futile
+            || epoch.is_checkpoint
+            || now < self.upkeep.checkpoints_resume_at
+        {
             return;
         }
         let Some(member) = self.replica.as_ref().map(|replica| &replica.member) else { return };

@@ -161,7 +161,8 @@ impl Group {
                     wish.unsign(context.host, group, id);
                     continue;
                 }
-                (Some(Progress::Decided(Outcome::Refused(Reason::BadKeyUpdate))), _)
+                // A rejoin would be the same again. A device that is still locked out makes a new one.
+                (Some(Progress::Decided(Outcome::Refused(Reason::BadKeyUpdate))), Goal::Rotate)
                     if wish.remakes < MAX_REMAKES =>
                 {
                     wish.remakes += 1;
