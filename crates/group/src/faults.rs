@@ -1,10 +1,11 @@
 //! What a faulty committer can do without relays noticing.
 
+use tessellate_wire::crypto::Seed;
 use tessellate_wire::{decode, encode};
 
 pub use crate::mls::{agrees_with, mls_verifies};
 use crate::value::{Body, Welcome, part_hash};
-use crate::{EpochValue, Error, Identity};
+use crate::{EpochValue, Error, Identity, Keyring, PackageKind};
 
 impl EpochValue {
     /// The same epoch with a commit that relays accept and that locks out every earlier member.
@@ -41,6 +42,13 @@ impl EpochValue {
     fn sent_welcome(&self) -> Result<Welcome, Error> {
         self.check_but_for_body()?;
         Ok(decode(self.welcome.as_ref().ok_or(Error::WelcomeMissing)?)?)
+    }
+}
+
+impl Keyring {
+    /// With the same seed, two devices' last-resort packages have the same keys.
+    pub fn from_seed(identity: &Identity, seed: Seed) -> Keyring {
+        Keyring::derived(identity, PackageKind::LastResort, seed)
     }
 }
 

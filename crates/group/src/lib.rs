@@ -38,7 +38,7 @@ pub use identity::Identity;
 pub use intent::{Action, FreshRejoin, Intent, IntentId, KeyUpdate, Outcome, Reason, Role};
 pub use invite::InviteLink;
 pub use mailbox::{Directory, InboxAccess, Mail};
-pub use member::{Member, Status};
+pub use member::{Member, Roots, Status};
 pub use mls::Standby;
 pub use names::MAX_NAME_BYTES;
 pub use observer::Observer;

@@ -18,6 +18,9 @@ use crate::{Action, Identity, KeyPackage, PackageKind, Revocation, Role};
 /// What an add carries of a user's revocations, so that it fits a record. The user's devices bring the rest.
 const MAX_CARRIED_BYTES: usize = 24 << 10;
 
+/// A user whose recovery key has started more devices than this needs quota for the next.
+const MAX_RECOVERIES_PAST_QUOTA: usize = 256;
+
 /// The body of a record of kind `Mail`.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mail {
@@ -69,6 +72,15 @@ impl Mail {
         decode(authored.body).ok()
     }
 
+    /// A revocation, or the packages of a device that a recovery key has started, which finds no group without them.
+    pub fn may_help_to_revoke(&self) -> bool {
+        match self {
+            Mail::Revocation(_) | Mail::Confirmed(..) => true,
+            Mail::Packages { packages, .. } => packages.first().is_some_and(KeyPackage::is_of_recovery_key),
+            _ => false,
+        }
+    }
+
     pub fn invitation(group: GroupId, revoked: Vec<DeviceId>) -> Mail {
         if revoked.is_empty() { Mail::Invitation(group) } else { Mail::InvitationWithout(group, revoked) }
     }
@@ -102,6 +114,19 @@ impl Directory {
             self.trust.settle();
         }
         news > 0
+    }
+
+    /// Takes a record that [may help to revoke](Mail::may_help_to_revoke), and says whether it does: it changes who
+    /// is trusted, or confirms a revocation. Only so many records can.
+    pub fn insert_to_revoke(&mut self, record: &[u8], is_genuine: impl Fn(&Endorsement) -> bool) -> bool {
+        let summary = |directory: &Directory| {
+            let trusted: Vec<_> = directory.trusted_lists().map(|(holder, _)| holder).collect();
+            (trusted, directory.trust.all().filter(|held| held.is_confirmed).count())
+        };
+        let (before, lists) = (summary(self), self.lists.len());
+        self.insert([record], is_genuine);
+        let recovered = self.lists.values().filter(|list| list.packages[0].is_of_recovery_key()).count();
+        summary(self) != before && (self.lists.len() == lists || recovered <= MAX_RECOVERIES_PAST_QUOTA)
     }
 
     /// The records that still matter, to answer a lookup with.

@@ -1,10 +1,11 @@
 //! Key packages, which let a device be added while it is offline.
 
 use bytes::Bytes;
+use rand::RngExt;
 use serde::{Deserialize, Serialize};
 use tessellate_wire::crypto::{Seed, random_bytes};
 use tessellate_wire::identity::{Credential, LinkKind};
-use tessellate_wire::{DeviceId, Rng, Set};
+use tessellate_wire::{DeviceId, Rng, Set, UserId};
 
 use crate::mls::{NewLeaf, PackageSecret};
 use crate::{Error, Identity, Mail, Reason, stored};
@@ -47,6 +48,12 @@ pub struct Keyring {
 }
 
 impl KeyPackage {
+    /// For a device that asks for a seat. No two leaves may share a key, and a member could have taken that of a
+    /// published package. A one-time package's keys follow from its expiry, so nothing need be stored.
+    pub fn unpublished(identity: &Identity, rng: &mut Rng) -> KeyPackage {
+        PackageSecret::one_time(identity, rng.random_range(u64::MAX / 2..u64::MAX)).1
+    }
+
     /// The device that the credential claims.
     pub fn device(&self) -> Option<DeviceId> {
         self.credential.claimed_device()
@@ -60,6 +67,11 @@ impl KeyPackage {
     /// Checks the credential, the MLS package and the expiry.
     pub fn verify(&self, unix_s: u64) -> Result<DeviceId, Reason> {
         self.leaf(unix_s).map(|(device, _)| device)
+    }
+
+    pub(crate) fn leaf_of(&self, user: UserId, device: DeviceId, unix_s: u64) -> Result<NewLeaf, Reason> {
+        let (owner, leaf) = self.leaf(unix_s)?;
+        if (self.credential.user, owner) == (user, device) { Ok(leaf) } else { Err(Reason::BadKeyPackage) }
     }
 
     pub(crate) fn leaf(&self, unix_s: u64) -> Result<(DeviceId, NewLeaf), Reason> {

@@ -149,7 +149,7 @@ impl Account {
         is_news
     }
 
-    /// Relays have refused a record of this device's, since it is revoked.
+    /// Relays have refused a record of this device's. If it is a revocation, it will never be confirmed.
     pub fn withdraw(&mut self, host: &mut dyn Host, digest: Hash) {
         self.directory.withdraw(digest);
         host.rows_mut().put(Table::Directory.key(), &self.directory.all_records());

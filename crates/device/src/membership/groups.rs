@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{GroupId, Map, Time};
 
 use super::group::{Context, Group};
@@ -121,7 +122,8 @@ impl Groups {
         let now = context.host.clock().now;
         self.turn += 1;
         self.touched.extend(self.alarms.iter().take_while(|(at, _)| *at <= now).map(|(_, group)| *group));
-        while let Some(id) = self.touched.pop_first() {
+        let has_majority = context.host.relay().is_some() && context.host.reachable().len() >= MAJORITY;
+        while let Some(id) = self.touched.pop_first().or_else(|| context.pacing.next(now, has_majority)) {
             let Some(entry) = self.all.get_mut(&id) else { continue };
             // Alarms only repeat requests, and a new session touches every group.
             let alarm = entry.group.advance(context).filter(|_| context.host.relay().is_some());

@@ -76,7 +76,7 @@ impl Membership {
         result: Result<(), Refusal>,
     ) {
         if topic == self.shared.account.keys_topic() {
-            if result == Err(Refusal::BadCredential) {
+            if result.is_err() {
                 self.shared.account.withdraw(host, digest);
                 self.shared.events.push_back(Event::Devices);
             }

@@ -19,6 +19,7 @@ mod ledger;
 mod lookups;
 mod operations;
 mod own_links;
+mod pacing;
 mod questions;
 mod retry;
 mod revoking;
@@ -38,6 +39,7 @@ pub use labels::check_device_name;
 pub use ledger::{Asked, ChangeInfo};
 pub use lookups::Lookup;
 use lookups::Lookups;
+use pacing::Pacing;
 pub use revoking::Revoking;
 use revoking::Unsent;
 pub use tessellate_group::{ContentKey, Identity, InviteLink, Role};
@@ -64,6 +66,7 @@ struct Shared {
     account: Account,
     changes: Changes,
     lookups: Lookups,
+    pacing: Pacing,
     /// The user's topics that have not been read from a majority since the store was opened.
     unread: Vec<Topic>,
     events: VecDeque<Event>,
@@ -104,7 +107,13 @@ impl Membership {
 
     pub fn deadline(&self) -> Option<Time> {
         let upkeep_at = self.is_dated.then(|| self.next_upkeep());
-        let deadlines = [self.groups.deadline(), self.shared.lookups.deadline(), self.devices_at, upkeep_at];
+        let deadlines = [
+            self.groups.deadline(),
+            self.shared.lookups.deadline(),
+            self.shared.pacing.deadline(),
+            self.devices_at,
+            upkeep_at,
+        ];
         deadlines.into_iter().flatten().min().filter(|_| self.is_connected)
     }
 
@@ -126,6 +135,7 @@ impl Membership {
             account,
             changes,
             lookups: Lookups::default(),
+            pacing: Pacing::default(),
             unread,
             events: VecDeque::new(),
             next_move_for_welcome: Time::default(),
@@ -167,7 +177,8 @@ impl Membership {
 
 impl Shared {
     fn with<'a>(&'a mut self, host: &'a mut dyn Host) -> Context<'a> {
-        let Shared { settings, account, changes, lookups, unread, events, next_move_for_welcome } = self;
+        let Shared { settings, account, changes, lookups, pacing, unread, events, next_move_for_welcome } =
+            self;
         Context {
             is_mail_read: unread.is_empty(),
             host,
@@ -175,6 +186,7 @@ impl Shared {
             account,
             changes,
             lookups,
+            pacing,
             events,
             next_move_for_welcome,
         }

@@ -145,7 +145,7 @@ impl Membership {
         if !matches!(status, Status::Removed | Status::Deleted) || self.shared.changes.count_in(group) > 0 {
             return Err(Error::Invalid("only a group that was left or deleted can be cleared".into()));
         }
-        self.groups.touch(group).into_iter().for_each(Group::clear);
+        self.groups.touch(group).into_iter().for_each(|group| group.clear(host, &self.shared.account));
         let ended: Vec<_> =
             self.changes().filter(|info| info.group == Some(group)).map(|info| info.id).collect();
         ended.into_iter().for_each(|change| self.dismiss_change(host, change));

@@ -39,6 +39,8 @@ pub(super) struct Queue {
     /// The id of the next own edit.
     pub stream: Option<(StreamId, u64)>,
     pub next_row: u64,
+    /// The relays that have refused a record of the user's directory for good.
+    pub refused_at: RelaySet,
     /// Bytes sent in this pass and not saved yet.
     pub in_flight: usize,
     pub paused_until: Time,
@@ -80,6 +82,7 @@ impl Queue {
             stream: None,
             next_row: 0,
             in_flight: 0,
+            refused_at: RelaySet::default(),
             paused_until: Time(0),
             failures: 0,
             is_careful: false,
@@ -199,7 +202,7 @@ impl Queue {
             (self.sent, self.saved) = (self.sent.saturating_sub(1), self.saved.saturating_sub(1));
         }
         if self.entries.is_empty() {
-            (self.entries, self.is_careful) = (VecDeque::new(), false);
+            (self.entries, self.is_careful, self.refused_at) = Default::default();
         }
     }
 

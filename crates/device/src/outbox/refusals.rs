@@ -22,8 +22,18 @@ impl Outbox {
         let is_lasting = match refusal {
             Refusal::NotMember { epoch } => epoch.is_some() && epoch >= own_epoch,
             Refusal::ReadOnly { epoch } => Some(epoch) >= own_epoch,
-            // Otherwise one relay could stop a revocation by saying that its signer is revoked.
+            // Otherwise one relay could stop a revocation by saying that its signer is revoked, or has no quota.
             Refusal::BadCredential if matches!(topic, Topic::Keys(_)) => core.membership.is_revoked(),
+            Refusal::Malformed(_) | Refusal::TooLarge { .. } | Refusal::Quota(_)
+                if matches!(topic, Topic::Keys(_)) =>
+            {
+                core.context.link.relay().into_iter().for_each(|relay| _ = queue.refused_at.insert(relay));
+                let is_seconded = queue.refused_at.len() > 1;
+                if !is_seconded {
+                    core.context.report(Trouble::Stuck);
+                }
+                is_seconded
+            }
             Refusal::Malformed(_) | Refusal::TooLarge { .. } | Refusal::Quota(_) | Refusal::BadCredential => {
                 true
             }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::seeds::standby;
-use super::{Member, Mls, Root};
+use super::{Member, Mls, Root, Roots};
 use crate::error::require;
 use crate::history::Keys;
 use crate::mls::{Keyed, Position, Public, in_batch, quickly};
@@ -16,15 +16,28 @@ impl Member {
     /// From the certified value that seated this identity, with its Welcome. Holds every earlier key.
     /// If the Welcome's secrets are of no use, the member starts out locked out.
     pub fn join(identity: &Identity, keyring: &mut Keyring, value: &EpochValue) -> Result<Member, Error> {
+        Member::join_again(identity, keyring, value, &Roots::default())
+    }
+
+    /// For a device that may have rotated its keys in an earlier seat.
+    pub fn join_again(
+        identity: &Identity,
+        keyring: &mut Keyring,
+        value: &EpochValue,
+        earlier: &Roots,
+    ) -> Result<Member, Error> {
         let (welcome, roster) = value.open_welcome()?;
-        let open = |keyring: &Keyring| {
-            Keyed::join(identity, keyring.secrets(), &welcome.secrets, &welcome.tree).ok()
+        let open = |keyring: &Keyring, root: Root| {
+            Some((Keyed::join(identity, keyring.secrets(), &welcome.secrets, &welcome.tree).ok()?, root))
         };
+        let by_standby = |root| open(&standby(identity, roster.group(), root), root);
         let position = Position::of(&welcome.group_info);
-        let joined = open(keyring).or_else(|| open(&standby(identity, roster.group(), None)));
-        let (keyed, used) = joined.filter(|(keyed, _)| is_in_step(keyed, &position, value)).unzip();
-        let member = Member::seated(identity, welcome, roster, keyed)?;
+        let joined = open(keyring, None).or_else(|| earlier.iter().find_map(by_standby));
+        let (joined, root) = joined.filter(|((keyed, _), _)| is_in_step(keyed, &position, value)).unzip();
+        let (keyed, used) = joined.unzip();
+        let mut member = Member::seated(identity, welcome, roster, keyed)?;
         used.iter().for_each(|used| keyring.mark_used(used));
+        (member.root, member.pending) = (root.unwrap_or(earlier.root), earlier.pending.clone());
         Ok(member)
     }
 
@@ -93,7 +106,7 @@ impl Member {
 
     fn take_step(&mut self, keyring: &Keyring, step: Step, value: &EpochValue) -> Result<Transition, Error> {
         let (mls, root) = match step.decision.roster.access(self.identity.device()) {
-            Access::None => (Mls::Gone, None),
+            Access::None => (Mls::Gone, self.root),
             _ => self.follow(keyring, &step, value)?,
         };
         self.enter(value, step.decision, mls, root)

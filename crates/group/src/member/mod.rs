@@ -8,6 +8,7 @@ mod seeds;
 
 use bytes::Bytes;
 use rehearsal::Rehearsal;
+pub use seeds::Roots;
 use seeds::{Nonce, Pending, Root};
 use serde::{Deserialize, Serialize};
 use tessellate_wire::{Hash, Rng};

@@ -34,6 +34,20 @@ pub struct Pending {
     updates: Vec<(KeyUpdate, Seed)>,
 }
 
+/// What a device needs of an earlier seat to take a new one: the group will seat it from its standby, and may yet
+/// commit a key update that it made then.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Roots {
+    pub(super) root: Root,
+    pub(super) pending: Pending,
+}
+
+impl Roots {
+    pub(super) fn iter(&self) -> impl Iterator<Item = Root> {
+        [self.root, None].into_iter().chain(self.pending.roots())
+    }
+}
+
 impl Pending {
     pub fn commit(&self, value: Hash) -> Option<CommitSeeds> {
         self.commits.iter().find(|(offered, _)| *offered == value).map(|(_, seeds)| *seeds)
@@ -83,9 +97,8 @@ impl Member {
         Ok(Action::Rotate { update, standby: Box::new(Standby::of(standby.last_resort())) })
     }
 
-    /// A key update made in an earlier seat may still be committed in this one.
-    pub fn take_over_updates(&mut self, earlier: &Member) {
-        self.pending.updates.clone_from(&earlier.pending.updates);
+    pub fn roots(&self) -> Roots {
+        Roots { root: self.root, pending: Pending { commits: Vec::new(), ..self.pending.clone() } }
     }
 
     pub fn is_only_device(&self) -> bool {

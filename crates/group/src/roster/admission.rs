@@ -11,6 +11,9 @@ use crate::{
     Role,
 };
 
+/// The last seats are for admins to give, so that a link's holder cannot leave them none by making up users.
+const ADMINS_SEATS: usize = 500;
+
 impl Draft<'_> {
     pub(super) fn seat_founder(&mut self, device: DeviceId, credential: &Credential) {
         self.roster.users.insert(credential.user, Role::Admin);
@@ -149,9 +152,8 @@ impl Draft<'_> {
         if self.roster.role(user).is_none() {
             // The link's maker knew the epoch before the one that created it, at best.
             self.check_newcomer(user, link.joined.saturating_sub(1))?;
-        } else {
-            self.check_room_for_device(package)?;
         }
+        self.check_room_for_device(package)?;
         self.seat_member(package)?.invited_by = Some(id);
         self.give_role(user, self.roster.role(user).unwrap_or(invite.role));
         Ok(())
@@ -185,7 +187,9 @@ impl Draft<'_> {
         let user = package.credential.user;
         let has_churned = self.roster.role(user) != Some(Role::Admin)
             && self.roster.revoked_devices(user).len() > super::removal::MAX_REVOKED_PER_USER;
-        if self.rules < 3 || others.count() < MAX_SEATS_PER_USER && !has_churned {
+        let is_crowded = self.roster.role(user) != Some(Role::Admin)
+            && self.roster.seats.len() >= MAX_SEATS - ADMINS_SEATS;
+        if self.rules < 3 || others.count() < MAX_SEATS_PER_USER && !has_churned && !is_crowded {
             Ok(())
         } else {
             Err(Reason::TooLarge)
@@ -233,12 +237,16 @@ impl Draft<'_> {
             return Err(Reason::TooLarge);
         }
         let (device, leaf) = package.leaf(self.unix_s)?;
+        let former =
+            (kind == SeatKind::Device).then(|| self.take_former_standby(package.credential.user, device));
+        let (spare, leaf) = former.flatten().unwrap_or_else(|| match kind {
+            SeatKind::Device => (Spare::Published, leaf),
+            // A link or recovery key cannot come online to rejoin.
+            _ => (Spare::Package(package.clone().into()), leaf),
+        });
         self.claim_key(device, &leaf)?;
         self.added.insert(device, leaf);
         self.assumptions.extend((kind != SeatKind::Invite).then(|| (Premise::of_package(package), true)));
-        // A link or recovery key cannot come online to rejoin.
-        let spare =
-            if kind == SeatKind::Device { Spare::Published } else { Spare::Package(package.clone().into()) };
         let seat = Seat { spare, ..self.new_seat(&package.credential, kind) };
         Ok(self.roster.seats.insert(device, seat))
     }

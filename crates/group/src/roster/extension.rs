@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::UserId;
+use tessellate_wire::{DeviceId, UserId};
 
-use super::Subject;
+use super::{Spare, Subject};
 use crate::chapter::Bookmark;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub(crate) struct Extension {
     pub spent_until: BTreeMap<UserId, u64>,
     /// Each sealed with the content key of this epoch.
     pub names: BTreeMap<UserId, (u64, Bytes)>,
+    /// The standbys of devices whose user was removed. They return from these, and so keep their key rotations.
+    pub former_standbys: BTreeMap<DeviceId, Spare>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use tessellate_wire::{DeviceId, encode};
+use tessellate_wire::{DeviceId, UserId, encode};
 
 use super::{Draft, Roster, SeatKind};
 use crate::error::require;
@@ -34,6 +34,14 @@ impl Spare {
             Spare::Package(package) => InitKey::of(package),
             Spare::Standby(standby) => Some(standby.init_key),
             Spare::Published | Spare::Lacking => None,
+        }
+    }
+
+    fn leaf(&self, user: UserId, device: DeviceId, unix_s: u64) -> Result<NewLeaf, Reason> {
+        match self {
+            Spare::Package(package) => package.leaf_of(user, device, unix_s),
+            Spare::Standby(standby) => standby.leaf(user, device).ok_or(Reason::BadKeyPackage),
+            Spare::Published | Spare::Lacking => Err(Reason::BadKeyPackage),
         }
     }
 }
@@ -152,14 +160,32 @@ impl Draft<'_> {
         last_resort: Option<&KeyPackage>,
     ) -> Result<(), Reason> {
         let seat = self.roster.seat(device).ok_or(Reason::NotMember)?;
-        match seat.spare.clone() {
+        match &seat.spare {
             Spare::Published => self.rekey(device, last_resort.ok_or(Reason::BadKeyPackage)?),
-            Spare::Package(package) => self.rekey(device, &package),
-            Spare::Standby(standby) => {
-                self.replace_leaf(device, standby.leaf(seat.user, device).ok_or(Reason::BadKeyPackage)?)
-            }
-            Spare::Lacking => Err(Reason::BadKeyPackage),
+            spare => self.replace_leaf(device, spare.leaf(seat.user, device, self.unix_s)?),
         }
+    }
+
+    /// For seats that are about to go, of a user who may be added again.
+    pub(super) fn keep_standbys(&mut self, devices: &[DeviceId]) {
+        let Some(extension) = &mut self.roster.standing.extension else { return };
+        for (device, seat) in
+            devices.iter().filter_map(|device| Some((device, self.roster.seats.get(device)?)))
+        {
+            if seat.kind == SeatKind::Device && seat.spare.init_key().is_some() {
+                extension.former_standbys.insert(*device, seat.spare.clone());
+            }
+        }
+    }
+
+    /// The standby of a device that had a seat before, with the leaf that it gives, which is claimed.
+    /// Only a faulty member can spoil a standby, and it could as well hand over the keys.
+    pub(super) fn take_former_standby(&mut self, user: UserId, device: DeviceId) -> Option<(Spare, NewLeaf)> {
+        let spare = self.roster.extension()?.former_standbys.get(&device)?.clone();
+        let leaf = spare.leaf(user, device, self.unix_s).ok()?;
+        self.claim_key(device, &leaf).ok()?;
+        self.roster.standing.extension.as_mut()?.former_standbys.remove(&device);
+        Some((spare, leaf))
     }
 
     /// Earlier rules took any new leaf for a rotation, and so put off the next, though a thief can follow most.
@@ -176,12 +202,8 @@ impl Draft<'_> {
     }
 
     fn rekey(&mut self, device: DeviceId, package: &KeyPackage) -> Result<(), Reason> {
-        let (owner, leaf) = package.leaf(self.unix_s)?;
-        if owner != device || self.roster.seat(device).map(|seat| seat.user) != Some(package.credential.user)
-        {
-            return Err(Reason::BadKeyPackage);
-        }
-        self.replace_leaf(device, leaf)
+        let user = self.roster.seat(device).ok_or(Reason::BadKeyPackage)?.user;
+        self.replace_leaf(device, package.leaf_of(user, device, self.unix_s)?)
     }
 
     fn replace_leaf(&mut self, device: DeviceId, leaf: NewLeaf) -> Result<(), Reason> {

@@ -115,6 +115,7 @@ impl Roster {
 impl Draft<'_> {
     pub(super) fn remove(&mut self, mut removal: Removal) {
         if let Some(user) = removal.user {
+            self.keep_standbys(&removal.seats);
             self.roster.users.remove(&user);
             self.roster.standing.extension.iter_mut().for_each(|extension| _ = extension.names.remove(&user));
             self.roster.removed_in.insert(user, self.before.epochs);

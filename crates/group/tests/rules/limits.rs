@@ -1,9 +1,11 @@
 //! No member, and no holder of a link, gets round the limits on what it can add to a roster.
 
+use rand::SeedableRng;
 use tessellate_group::Outcome::Refused;
 use tessellate_group::Role::*;
 use tessellate_group::*;
 use tessellate_wire::DeviceId;
+use tessellate_wire::Rng;
 
 use crate::invites::{invite, join};
 use crate::world::*;
@@ -98,4 +100,48 @@ fn a_full_list_of_revoked_devices_takes_only_those_that_have_a_seat() {
     assert_eq!(world.decide(late, Action::AddDevice(world.package(late))), Refused(Reason::TooLarge));
     let by_admin = world.add(late, Viewer);
     assert_eq!(world.commit(FOUNDER, &[by_admin]), [COMMITTED]);
+}
+
+#[test]
+fn a_links_holder_leaves_seats_for_an_admin_to_give() {
+    let mut world = World::new(1);
+    let link = invite(&mut world, FOUNDER, None);
+    let (mut joins, group) = (Vec::new(), world.group());
+    for _ in 0..MAX_SEATS - 400 {
+        let guest = world.new_user();
+        joins.push(Intent::sign(
+            &world.devices[guest].identity,
+            group,
+            1,
+            join(&world, &link, guest),
+            &mut Rng::seed_from_u64(1),
+        ));
+        // Nobody follows the group as a made-up user.
+        world.devices.pop();
+    }
+    let mut outcomes = Vec::new();
+    for some in joins.chunks(2000) {
+        outcomes.extend(world.commit(FOUNDER, some));
+    }
+    assert_eq!(
+        (world.roster().seats().count(), outcomes.last()),
+        (MAX_SEATS - 500, Some(&Refused(Reason::TooLarge)))
+    );
+    let (newcomer, phone) = (world.new_user(), world.link(FOUNDER));
+    let intents = [world.add(newcomer, Editor), world.add_self(phone)];
+    assert_eq!(world.commit(FOUNDER, &intents), [COMMITTED; 2]);
+}
+
+#[test]
+fn a_member_who_takes_the_key_of_a_published_package_keeps_no_device_out() {
+    let mut world = World::with(&[Viewer]);
+    let (newcomer, seed) = (world.new_user(), tessellate_wire::crypto::Seed([7; 32]));
+    let (squatter, victim) = (world.link(VIEWER), world.devices[newcomer].identity.clone());
+    world.devices[newcomer].keyring = Keyring::from_seed(&victim, seed);
+    world.devices[squatter].keyring = Keyring::from_seed(&world.devices[squatter].identity, seed);
+    let intents = [world.add_self(squatter), world.add(newcomer, Editor)];
+    let left_out = vec![(victim.device(), Reason::BadKeyPackage)];
+    assert_eq!(world.commit(FOUNDER, &intents), [COMMITTED, Outcome::Committed { left_out }]);
+    let package = KeyPackage::unpublished(&victim, &mut world.rng);
+    assert_eq!(world.decide(newcomer, Action::AddDevice(package)), COMMITTED);
 }

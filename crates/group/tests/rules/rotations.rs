@@ -53,6 +53,22 @@ fn no_reset_undoes_a_rotation() {
 }
 
 #[test]
+fn no_return_after_a_removal_undoes_a_rotation() {
+    let mut world = World::with(&[Editor, Viewer]);
+    let theft = steal_and_rotate(&mut world);
+    for _ in 0..2 {
+        let removal = world.remove(FOUNDER, VICTIM);
+        commit(&mut world, &[removal]);
+        world.restart(VICTIM);
+        let add = world.add(VICTIM, Editor);
+        assert_eq!(commit(&mut world, &[add]), [COMMITTED]);
+        assert_only_the_thief_is_out(&world, theft);
+        reset(&mut world, VIEWER, &[]).unwrap();
+        assert_only_the_thief_is_out(&world, theft);
+    }
+}
+
+#[test]
 fn no_rejoin_after_an_unusable_commit_undoes_a_rotation() {
     let mut world = World::with(&[Editor, Viewer]);
     let theft = steal_and_rotate(&mut world);

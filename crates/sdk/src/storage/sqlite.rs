@@ -25,7 +25,16 @@ pub struct SqliteStorage {
     database: Connection,
     log: Arc<File>,
     /// Last, so that it is released after the database has closed.
-    _lock: File,
+    _lock: Lock,
+}
+
+struct Lock(File);
+
+impl Drop for Lock {
+    /// Closing the file is not enough. A process that another thread is starting shares it for a moment.
+    fn drop(&mut self) {
+        _ = self.0.unlock();
+    }
 }
 
 impl SqliteStorage {
@@ -37,13 +46,13 @@ impl SqliteStorage {
         DirBuilder::new().recursive(true).mode(0o700).create(directory).map_err(|error| name(&error))?;
         let lock = private_file(&directory.join("lock")).map_err(|error| name(&error))?;
         match lock.try_lock() {
-            Ok(()) => Ok(Self::open_locked(directory, lock).map_err(|error| name(&error))?),
+            Ok(()) => Ok(Self::open_locked(directory, Lock(lock)).map_err(|error| name(&error))?),
             Err(TryLockError::WouldBlock) => Err(Error::InUse(directory.into())),
             Err(TryLockError::Error(error)) => Err(name(&error).into()),
         }
     }
 
-    fn open_locked(directory: &Path, lock: File) -> Result<SqliteStorage, Box<dyn std::error::Error>> {
+    fn open_locked(directory: &Path, lock: Lock) -> Result<SqliteStorage, Box<dyn std::error::Error>> {
         // SQLite gives its log the database's permissions.
         let path = directory.join(DATABASE);
         private_file(&path)?;
@@ -169,6 +178,15 @@ mod tests {
         let home = tempfile::tempdir().unwrap();
         let first = SqliteStorage::open(&home).unwrap();
         assert!(matches!(SqliteStorage::open(&home), Err(Error::InUse(_))));
+        drop(first);
+        SqliteStorage::open(&home).unwrap();
+    }
+
+    #[test]
+    fn a_closed_store_is_free_while_a_child_process_still_shares_its_lock_file() {
+        let home = tempfile::tempdir().unwrap();
+        let first = SqliteStorage::open(&home).unwrap();
+        let _inherited = first._lock.0.try_clone().unwrap();
         drop(first);
         SqliteStorage::open(&home).unwrap();
     }

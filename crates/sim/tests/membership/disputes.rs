@@ -171,16 +171,19 @@ fn two_devices_that_are_seated_as_they_revoke_each_other_find_the_group_and_one_
 }
 
 #[test]
-fn one_relay_cannot_stop_a_revocation_by_calling_its_signer_revoked() {
+fn one_relay_cannot_stop_a_revocation_by_refusing_it() {
+    [Refusal::BadCredential, Refusal::Quota("none".into())].into_iter().for_each(revoke_at_a_relay_that_says);
+}
+
+fn revoke_at_a_relay_that_says(refusal: Refusal) {
     let mut world = World::new(1);
     let ([lost, kept, bob], group) = shared_group(&mut world);
     part(&mut world, [kept, lost]);
-    world.tamper(|packet| match packet.message {
+    world.tamper(move |packet| match packet.message {
         Message::ToRelay(ToRelay::Request(Request::Submit { topic: topic @ Topic::Keys(_), .. }))
             if packet.to.relay() == Some(relay(0)) =>
         {
-            let refused =
-                ToDevice::Refused { topic, operation: Operation::Submit, refusal: Refusal::BadCredential };
+            let refused = ToDevice::Refused { topic, operation: Operation::Submit, refusal: refusal.clone() };
             Fate::Replace(vec![Packet {
                 from: packet.to,
                 to: packet.from,

@@ -58,3 +58,33 @@ fn a_cleared_one_stays_away_until_the_user_is_added_again() {
     world.save(bob, group, "back");
     world.await_key(ann, group, "back");
 }
+
+#[test]
+fn a_device_that_had_rotated_returns_alone_and_a_store_from_before_that_does_not() {
+    for is_cleared in [false, true] {
+        let mut world = World::new(1);
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        let stolen = world.copy_device(bob);
+        world.kill(stolen);
+        world.commit(bob, group, Change::Rotate);
+        world.save(ann, group, "after the rotation");
+        world.commit(ann, group, world.removing(bob));
+        world.run_until("it is out", |world| !world.is_member(bob, group));
+        if is_cleared {
+            world.act(bob, |core| core.clear_group(group)).unwrap();
+            world.run_for(seconds(1));
+        }
+        world.kill(bob);
+        world.commit(ann, group, world.adding(&[bob]));
+        world.kill(ann);
+
+        world.start(bob);
+        world.await_key(bob, group, "after the rotation");
+        world.kill(bob);
+        world.start(stolen);
+        world.open(stolen, group);
+        world.run_for(seconds(20));
+        assert!(world.is_member(stolen, group) && world.board(stolen, group).is_empty());
+    }
+}

@@ -21,6 +21,7 @@ mod link_codes;
 mod lookups;
 mod recovery_keys;
 mod revoking;
+mod revoking_limits;
 mod seats;
 mod stale;
 mod support;

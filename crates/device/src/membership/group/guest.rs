@@ -5,7 +5,7 @@
 //! a restart the device either finds its Welcome or starts again.
 
 use tessellate_group::{Action, EpochValue, Error, Identity, Intent, InviteLink, Keyring, Member, Outcome};
-use tessellate_group::{Progress, Reason};
+use tessellate_group::{KeyPackage, Progress, Reason};
 use tessellate_wire::epoch::{Epoch, EpochRequest, LeafProof};
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Time, Topic};
@@ -129,7 +129,8 @@ impl Guest {
     }
 
     fn post_intent(&mut self, context: &mut Context, epoch: u64, is_invite: bool) {
-        let (identity, package) = (context.account.identity(), context.account.keyring.last_resort().clone());
+        let identity = context.account.identity();
+        let package = KeyPackage::unpublished(identity, context.host.rng());
         let action = match is_invite {
             true => Action::Join { pass: self.proof.clone(), package },
             false => Action::AddDevice(package),

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tessellate_consensus::is_certified;
-use tessellate_group::{Action, EpochValue, Error, Intent, InviteLink, Member, Reason};
+use tessellate_group::{Action, EpochValue, Error, Intent, InviteLink, KeyPackage, Member, Reason};
 use tessellate_wire::epoch::{Epoch, EpochRequest, Seating};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::record::Record;
@@ -117,7 +117,8 @@ impl Seeking {
             return;
         }
         self.withdraw_knock(context.host, group);
-        let action = Action::AddDevice(context.account.keyring.last_resort().clone());
+        let action =
+            Action::AddDevice(KeyPackage::unpublished(context.account.identity(), context.host.rng()));
         let intent = Intent::sign(context.account.identity(), group, epoch, action, context.host.rng());
         let topic = Topic::Intents(group);
         self.knock = Some(Knock {
@@ -180,14 +181,15 @@ impl Group {
         // An older Welcome is to a guest's seat, or to one that the device has since lost.
         let is_new = status == Status::Joining || value.header.epoch > self.info().epoch;
         let joined = match is_new {
-            true => Member::join(&identity, &mut context.account.keyring, &value),
+            true => {
+                let roots = self.roots(context.host, context.account);
+                Member::join_again(&identity, &mut context.account.keyring, &value, &roots)
+            }
             false => Err(Error::NotMember),
         };
         match joined {
-            Ok(mut member) => {
-                self.member(context.host, context.account)
-                    .into_iter()
-                    .for_each(|earlier| member.take_over_updates(earlier));
+            Ok(member) => {
+                self.summary.cleared_roots = None;
                 context.account.handle_joined(context.host);
                 self.start_as(context, member, value.header.committer);
                 self.note_offer(newest);

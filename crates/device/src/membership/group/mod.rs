@@ -30,7 +30,7 @@ use lockout::Lockout;
 use nudge::Nudge;
 use replica::Replica;
 use serde::{Deserialize, Serialize};
-use tessellate_group::{ContentKey, Directory, Mail, Member};
+use tessellate_group::{ContentKey, Directory, Mail, Member, Roots};
 use tessellate_wire::device::Request;
 use tessellate_wire::epoch::{Denial, EpochReply, EpochRequest};
 use tessellate_wire::{DeviceId, GroupId, Hash, Refusal, Time, Topic, UserId};
@@ -41,6 +41,7 @@ use wishes::Wish;
 use super::account::{Account, sign_mail};
 use super::changes::Changes;
 use super::lookups::Lookups;
+use super::pacing::Pacing;
 use super::{ChangeId, Event, GroupInfo, Host, Settings, Status};
 use crate::rows::Table;
 
@@ -76,6 +77,9 @@ pub(super) struct Summary {
     /// one that was not known.
     invited_unix_s: Option<u64>,
     removed_unix_s: Option<u64>,
+    /// Of a group that was cleared, in case the user is added again.
+    #[serde(deserialize_with = "crate::rows::or_default")]
+    cleared_roots: Option<Box<Roots>>,
 }
 
 /// The rest of the device, as a group sees it.
@@ -85,6 +89,7 @@ pub(super) struct Context<'a> {
     pub account: &'a mut Account,
     pub changes: &'a mut Changes,
     pub lookups: &'a mut Lookups,
+    pub pacing: &'a mut Pacing,
     pub events: &'a mut VecDeque<Event>,
     pub next_move_for_welcome: &'a mut Time,
     pub is_mail_read: bool,
@@ -123,8 +128,14 @@ impl Group {
             role: None,
             is_leaving: false,
         };
-        let summary =
-            Summary { info, key: None, keyed_unix_s: 0, invited_unix_s: None, removed_unix_s: None };
+        let summary = Summary {
+            info,
+            key: None,
+            keyed_unix_s: 0,
+            invited_unix_s: None,
+            removed_unix_s: None,
+            cleared_roots: None,
+        };
         Group { is_summary_stored: false, ..Group::new(summary) }
     }
 
@@ -175,12 +186,19 @@ impl Group {
 
     /// Keeps only that the group ended for this device, and in which epoch. Otherwise an old invitation and
     /// the Welcome that relays still hold would bring it back.
-    pub fn clear(&mut self) {
+    pub fn clear(&mut self, host: &dyn Host, account: &Account) {
         let GroupInfo { group, status, epoch, .. } = *self.info();
+        let roots = (status == Status::Removed).then(|| Box::new(self.roots(host, account)));
         let summary = self.summary_mut();
+        summary.cleared_roots = roots;
         (summary.info, summary.key) =
             (GroupInfo { status, epoch, ..Group::unknown(group).summary.info }, None);
         self.replica = None;
+    }
+
+    fn roots(&mut self, host: &dyn Host, account: &Account) -> Roots {
+        let held = self.member(host, account).map(Member::roots);
+        held.or_else(|| self.summary.cleared_roots.as_deref().cloned()).unwrap_or_default()
     }
 
     pub fn is_cleared(&self) -> bool {
@@ -318,6 +336,9 @@ impl Group {
                 Vec::new()
             }
         };
+        if !self.wishes.values().any(|wish| wish.goal.is_in_every_group()) {
+            context.pacing.finish(self.id());
+        }
         self.store(context.host);
         deadlines.into_iter().flatten().min()
     }

@@ -7,6 +7,7 @@ use super::nudge::Nudge;
 use super::wishes::Wish;
 use super::{Context, Goal, Group};
 use crate::membership::Refused;
+use crate::membership::changes::Part;
 use crate::rows::Table;
 
 /// Wishes in the same lane go out one at a time, since relays keep no order between intents.
@@ -58,6 +59,10 @@ impl Group {
         ready.retain(|id| !incomplete.contains(&self.wishes[id].change));
         let wishes = self.wishes.len();
         for id in ready {
+            if self.is_already_met(id) {
+                self.end_wish(context, id, Part::Done);
+                continue;
+            }
             match self.action_for(context, id) {
                 Ok(Some(action)) => self.sign(context, id, action),
                 Ok(None) => {}
@@ -65,6 +70,13 @@ impl Group {
             }
         }
         self.wishes.len() < wishes
+    }
+
+    /// Another of the user's devices, or a relay, may have brought a revocation while this wish waited.
+    fn is_already_met(&self, id: u64) -> bool {
+        let roster = self.replica.as_ref().map(|replica| replica.member.roster());
+        matches!((&self.wishes[&id].goal, roster), (Goal::Act(Action::Revoke(revocation)), Some(roster))
+            if roster.upholds(revocation) && !roster.seats_any_disowned_by(revocation))
     }
 
     /// `None` while the action cannot be made yet.
@@ -83,6 +95,11 @@ impl Group {
                     && !context.account.directory.upholds(revocation) =>
             {
                 return Err(Reason::BadRevocation.into());
+            }
+            Wish { goal, .. }
+                if goal.is_in_every_group() && !context.pacing.may_start(group, context.host.clock().now) =>
+            {
+                return Ok(None);
             }
             Wish { goal: Goal::Act(action), .. } => return Ok(Some(action.clone())),
             Wish { goal: Goal::Invite { action, valid_for_s }, .. } => {
@@ -137,6 +154,11 @@ impl Group {
 }
 
 impl Goal {
+    /// Whether it changes the user's devices, as like wishes do in all its other groups.
+    pub(super) fn is_in_every_group(&self) -> bool {
+        matches!(self, Goal::Act(Action::Revoke(_) | Action::AddDevice(_)))
+    }
+
     fn is_removal(&self) -> bool {
         matches!(self, Goal::Act(Action::RemoveUser(_) | Action::RemoveDevice(_) | Action::Revoke(_)))
     }

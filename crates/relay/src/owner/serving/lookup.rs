@@ -28,6 +28,8 @@ const SMALL_BYTES: usize = 64 << 10;
 const SIFTED_BYTES: usize = 2 << 20;
 /// Leaves room for the other messages of its frame.
 const MAX_DIRECTORY_BYTES: usize = MAX_FRAME_BYTES - (1 << 20);
+/// A device sends a record again until it is saved, at one relay after another.
+const MAX_COPIES_PAST_QUOTA: usize = 16;
 
 #[derive(Default)]
 pub struct RunningLookups {
@@ -290,6 +292,21 @@ impl<S: Store> Owner<S> {
         } else {
             Err(Refusal::BadCredential)
         }
+    }
+
+    /// Whether to take these records although the user has no quota left.
+    pub(super) fn are_needed_to_revoke(&mut self, user: UserId, records: &Records) -> bool {
+        if !records.iter().all(|record| Mail::in_record(record).is_some_and(|mail| mail.may_help_to_revoke()))
+        {
+            return false;
+        }
+        let runs = self.read_keys(user, usize::MAX).runs;
+        let held: Vec<_> = runs.iter().flat_map(|run| run.records.iter()).collect();
+        let mut directory = fold(user, &held, &self.cx.federation);
+        records.iter().all(|record| match held.iter().filter(|earlier| **earlier == record).count() {
+            0 => directory.insert_to_revoke(record, |endorsement| endorsement.is_valid(&self.cx.federation)),
+            copies => copies < MAX_COPIES_PAST_QUOTA,
+        })
     }
 
     fn read_keys(&mut self, user: UserId, max_bytes: usize) -> Page {

@@ -216,8 +216,14 @@ impl<S: Store> Owner<S> {
             self.check_record(caller, topic, bytes)?;
             count += 1;
         }
-        self.check_quota(topic, records)?;
-        self.charge_records(caller.user, topic, count, records.0.len())?;
+        let within_quota = (self.check_quota(topic, records))
+            .and_then(|()| self.charge_records(caller.user, topic, count, records.0.len()));
+        // A thief can use up its user's quotas, and must not stay in by that.
+        if !(within_quota.is_err()
+            && matches!(topic, Topic::Keys(user) if self.are_needed_to_revoke(user, records)))
+        {
+            within_quota?;
+        }
         self.topic(&topic).records.spend(now, count, per_s);
         Ok(())
     }

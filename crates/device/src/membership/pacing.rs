@@ -1,0 +1,54 @@
+//! Changing a user's devices in a few of its groups at a time.
+//!
+//! A revocation or a link code needs a commit in every group. Thousands at once would make every answer late, and
+//! each late one is asked for again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tessellate_wire::{GroupId, Time};
+
+const GROUPS_AT_ONCE: usize = 128;
+/// A group that takes longer goes on without its place, so that stuck ones hold up no others.
+const PLACE_KEPT: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(super) struct Pacing {
+    /// With when each loses its place.
+    started: BTreeMap<GroupId, Time>,
+    waiting: BTreeSet<GroupId>,
+}
+
+impl Pacing {
+    /// If not, [`Self::next`] gives the group when it may.
+    pub fn may_start(&mut self, group: GroupId, now: Time) -> bool {
+        if self.started.len() < GROUPS_AT_ONCE {
+            self.started.entry(group).or_insert(now + PLACE_KEPT);
+        }
+        self.started.contains_key(&group) || {
+            self.waiting.insert(group);
+            false
+        }
+    }
+
+    pub fn finish(&mut self, group: GroupId) {
+        self.started.remove(&group);
+        self.waiting.remove(&group);
+    }
+
+    /// Without a majority every group is stuck, and starting more would only make a crowd for when it returns.
+    pub fn next(&mut self, now: Time, has_majority: bool) -> Option<GroupId> {
+        if self.deadline().is_some_and(|at| now >= at) {
+            self.started.retain(|_, until| now < *until || !has_majority);
+            self.started
+                .values_mut()
+                .filter(|until| now >= **until)
+                .for_each(|until| *until = now + PLACE_KEPT);
+        }
+        (self.started.len() < GROUPS_AT_ONCE).then(|| self.waiting.pop_first())?
+    }
+
+    pub fn deadline(&self) -> Option<Time> {
+        self.waiting.first().and_then(|_| self.started.values().copied().min())
+    }
+}

@@ -1,0 +1,114 @@
+//! Neither quotas nor a great many groups keep a revocation from ending.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use rand::SeedableRng;
+use tessellate_device::membership::Enrolment;
+use tessellate_group::Mail;
+use tessellate_sim::{Dev, Fate, Message, Setup, World, keys_mail, ms, relay};
+use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::log::Records;
+use tessellate_wire::{DeviceId, GroupId, Refusal, Rng, Topic};
+
+use crate::devices::revoke;
+use crate::revoking::{is_seated, linked};
+use crate::support::seconds;
+
+/// Writes to its user's directory at each relay in turn, until that one refuses it for quota.
+fn use_up_quota(world: &mut World, thief: Dev) {
+    let refusers = Rc::new(RefCell::new(BTreeSet::new()));
+    let noted = refusers.clone();
+    world.tamper(move |packet| {
+        if let Message::ToDevice(ToDevice::Refused { refusal: Refusal::Quota(_), .. }) = packet.message {
+            noted.borrow_mut().extend(packet.from.relay());
+        }
+        Fate::Deliver
+    });
+    let (identity, rng) = (world.device(thief).membership().identity().clone(), &mut Rng::seed_from_u64(1));
+    let junk = Mail::InvitationWithout(GroupId([0; 32]), vec![DeviceId([0; 32]); 1500]);
+    for seat in 0..5 {
+        world.prefer_relay(thief, relay(seat));
+        world.run_for(seconds(3));
+        for _ in 0..10 {
+            let (topic, record) = keys_mail(&identity, &junk, rng);
+            let request = Request::Submit { topic, records: Records::one(&record), resend: true };
+            world.act(thief, |core| {
+                core.with_membership(|_, host| tessellate_device::membership::Host::send(host, request))
+            });
+            world.run_for(ms(100));
+        }
+    }
+    assert_eq!(refusers.borrow().len(), 5);
+}
+
+#[test]
+fn a_thief_who_uses_up_the_users_quota_is_revoked_all_the_same() {
+    for is_by_recovery in [false, true] {
+        let mut setup = Setup::new(1);
+        setup.limits.user_bytes_per_month = 100_000;
+        let mut world = World::with(setup);
+        let (lost, key) = world.add_user();
+        let [bob] = world.add_users();
+        let sibling = (!is_by_recovery).then(|| linked(&mut world, lost));
+        let group = world.group_of(lost, &[bob]);
+        world.run_for(seconds(5));
+        use_up_quota(&mut world, lost);
+        world.kill(lost);
+
+        let kept = sibling.unwrap_or_else(|| world.add_device(Enrolment::Recover(key)));
+        world.run_until("it is in the group", |world| world.is_member(kept, group));
+        let change = revoke(&mut world, kept, lost);
+        world.await_outcome(kept, change).unwrap();
+        assert!(!is_seated(&mut world, kept, group, lost));
+
+        // A revocation that changes nothing is no way round the quota.
+        let code =
+            world.act(kept, |core| core.with_membership(|groups, host| groups.link_device(host))).unwrap();
+        let cancel = world
+            .act(kept, |core| core.with_membership(|groups, host| groups.revoke_device(host, code.id())));
+        assert!(world.await_outcome(kept, cancel.unwrap()).unwrap_err().0.contains("month"));
+    }
+}
+
+#[test]
+fn a_revocation_starts_in_a_few_groups_at_a_time_and_stuck_ones_make_way() {
+    let mut world = World::new(1);
+    let [kept] = world.add_users();
+    let lost = linked(&mut world, kept);
+    world.kill(lost);
+    let create =
+        |_| world.act(kept, |core| core.with_membership(|groups, host| groups.create_group(host, "")));
+    let created: Vec<_> = (0..300).map(create).map(Result::unwrap).collect();
+    created.iter().for_each(|(_, change)| _ = world.await_outcome(kept, *change).unwrap());
+    world.run_for(seconds(10));
+    let count_seats =
+        |world: &mut World| created.iter().filter(|(group, _)| is_seated(world, kept, *group, lost)).count();
+    assert_eq!(count_seats(&mut world), 300);
+
+    // The first 128 groups to be asked get no answer.
+    let mut stuck = BTreeSet::new();
+    world.tamper(move |packet| {
+        let Message::ToRelay(ToRelay::Request(request)) = &packet.message else { return Fate::Deliver };
+        if let Request::Submit { topic: Topic::Intents(group), .. } = request
+            && stuck.len() < 128
+        {
+            stuck.insert(*group);
+        }
+        match request.topic().group().is_some_and(|group| stuck.contains(&group)) {
+            true => Fate::Drop,
+            false => Fate::Deliver,
+        }
+    });
+    let change = revoke(&mut world, kept, lost);
+    world.run_for(seconds(3));
+    assert_eq!(count_seats(&mut world), 300, "the others wait");
+    world.run_for(seconds(5));
+    assert_eq!(count_seats(&mut world), 128, "but not for long");
+
+    world.stop_tampering();
+    world.restart(kept);
+    world.await_outcome(kept, change).unwrap();
+    assert_eq!(count_seats(&mut world), 0);
+}
