@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::{IpAddr, SocketAddr};
+use std::num::NonZeroU8;
 use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Deserializer, Serialize};
@@ -9,6 +10,8 @@ use tessellate_relay::Limits;
 use tessellate_trust::{FileError, toml_file};
 
 const VERSION: u32 = 1;
+/// Of each kind. The main thread is full before it can keep more busy.
+const MOST_THREADS: usize = 4;
 
 /// Relative paths start at the folder of `node.toml`.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -104,8 +107,9 @@ pub struct Tuning {
     pub turn_us: u32,
     /// The largest UDP payload that a trunk probes for.
     pub max_packet_bytes: u16,
-    /// Threads for each of TLS handshakes, greetings, validating commits and helping with socket writes.
-    pub worker_threads: std::num::NonZeroU8,
+    /// Threads for each of TLS handshakes, greetings, validating commits and helping with devices' sockets.
+    /// It follows from the machine's processors if not given.
+    pub worker_threads: Option<NonZeroU8>,
 }
 
 impl NodeFile {
@@ -143,8 +147,23 @@ impl Default for Disk {
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { turn_us: 2_000, max_packet_bytes: 8_952, worker_threads: 2.try_into().expect("not zero") }
+        Tuning { turn_us: 2_000, max_packet_bytes: 8_952, worker_threads: None }
     }
+}
+
+impl Tuning {
+    /// For work that the main thread never does. Two, so that one slow job does not hold up the rest.
+    pub fn worker_threads(&self) -> usize {
+        self.worker_threads.map_or(spare_processors().clamp(2, MOST_THREADS), |count| count.get().into())
+    }
+
+    pub fn socket_helpers(&self) -> usize {
+        self.worker_threads().min(spare_processors())
+    }
+}
+
+fn spare_processors() -> usize {
+    std::thread::available_parallelism().map_or(0, |count| count.get() - 1)
 }
 
 #[derive(Deserialize)]

@@ -13,7 +13,7 @@ use tessellate_wire::ids::common_shards;
 use tessellate_wire::{Charter, Clock, NodeId, Time};
 
 use crate::cluster::node_name;
-use crate::devices::{Devices, Writers};
+use crate::devices::Devices;
 use crate::jobs::Jobs;
 use crate::mailbox::{DiskSpace, Input};
 use crate::report::Effort;
@@ -45,13 +45,12 @@ pub struct Parts {
     pub inputs: mpsc::Receiver<Input>,
     pub trunks: Trunks,
     pub jobs: Jobs,
-    pub writers: Writers,
+    pub devices: Devices,
 }
 
 pub struct Driver {
     parts: Parts,
     core: Node<DiskStore>,
-    devices: Devices,
     boot: Boot,
     started: Instant,
     space: DiskSpace,
@@ -84,7 +83,6 @@ impl Driver {
         Driver {
             core: Node::new(config, store, clock(started, started)),
             parts,
-            devices: Devices::new(),
             boot,
             started,
             space: DiskSpace::default(),
@@ -111,7 +109,7 @@ impl Driver {
             self.turns += 1;
             self.busy += worked;
             if let Some(Leaving { exit, earliest, latest }) = self.leaving
-                && now >= if self.devices.is_empty() { earliest } else { latest }
+                && now >= if self.parts.devices.is_empty() { earliest } else { latest }
             {
                 self.parts.trunks.close(now);
                 // Dropping the store waits for its last sync.
@@ -135,7 +133,7 @@ impl Driver {
             return Duration::ZERO;
         }
         let now = Instant::now();
-        let sockets = [self.devices.deadline(), self.parts.trunks.deadline()];
+        let sockets = [self.parts.devices.deadline(now), self.parts.trunks.deadline()];
         let waits = sockets.into_iter().flatten().map(|deadline| deadline.saturating_duration_since(now));
         waits.fold(self.core.deadline() - clock(self.started, now).now, Duration::min)
     }
@@ -146,13 +144,13 @@ impl Driver {
             match event.token() {
                 MAILBOX => {}
                 TRUNKS => self.parts.trunks.set_readable(),
-                _ => self.devices.handle_event(&mut self.core, event),
+                _ => self.parts.devices.handle_event(event),
             }
         }
         let is_backlogged = self.core.store_mut().is_backlogged();
         self.core.set_disk_behind(is_backlogged);
         self.read_trunks(now);
-        self.devices.read(&mut self.core, now);
+        self.parts.devices.read(&mut self.core, now);
         // Last, so that a sync which ended during the reads is answered in this turn.
         let inputs: Vec<Input> = self.parts.inputs.try_iter().take(INPUTS_PER_TURN).collect();
         self.has_unread_inputs = inputs.len() == INPUTS_PER_TURN;
@@ -172,25 +170,23 @@ impl Driver {
 
     /// Peers go first: they are furthest away, and devices may take thousands of writes.
     fn carry_out(&mut self, now: Instant) {
-        let (mut frames, mut closed) = (Vec::new(), Vec::new());
         while let Some(output) = self.core.poll_output() {
             match output {
                 Output::Peer { to, lane, frame } => self.parts.trunks.send(now, to, lane, frame),
                 Output::Job(job) => self.parts.jobs.submit(job),
-                Output::Device { session, frame } => frames.push((session, frame)),
-                Output::Close { session } => closed.push(session),
+                Output::Device { session, frame } => self.parts.devices.send(session, frame),
+                Output::Close { session } => self.parts.devices.close(session),
             }
         }
         self.parts.trunks.flush(Instant::now());
         self.core.set_backed_up_gateways(self.parts.trunks.backed_up());
-        self.devices.send(&mut self.core, &self.parts.writers, frames);
-        closed.into_iter().for_each(|session| self.devices.close(&mut self.core, now, session));
+        self.parts.devices.write(&mut self.core, now);
     }
 
     fn handle_input(&mut self, now: Instant, input: Input) {
         match input {
             Input::Device(accepted) => {
-                self.devices.insert(&mut self.core, self.parts.poll.registry(), accepted)
+                self.parts.devices.insert(&mut self.core, self.parts.poll.registry(), accepted)
             }
             Input::Synced(ticket) => {
                 self.syncs += 1;
@@ -263,7 +259,7 @@ impl Driver {
             turns: self.turns,
             busy: self.busy,
             effort: Effort {
-                sockets: self.devices.calls,
+                sockets: self.parts.devices.calls,
                 syncs: self.syncs,
                 signatures_made: usage::signatures_made(),
                 signatures_checked: usage::signatures_checked(),

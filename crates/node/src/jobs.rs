@@ -15,7 +15,7 @@ pub struct Jobs {
 }
 
 impl Jobs {
-    pub fn start(threads: u8, mailbox: &Mailbox) -> io::Result<Jobs> {
+    pub fn start(threads: usize, mailbox: &Mailbox) -> io::Result<Jobs> {
         Ok(Jobs {
             greetings: start_pool("greeting", threads, yield_to_live_work, mailbox)?,
             others: start_pool("job", threads, || (), mailbox)?,
@@ -28,7 +28,7 @@ impl Jobs {
     }
 }
 
-fn start_pool(name: &str, threads: u8, prepare: fn(), mailbox: &Mailbox) -> io::Result<mpsc::Sender<Job>> {
+fn start_pool(name: &str, threads: usize, prepare: fn(), mailbox: &Mailbox) -> io::Result<mpsc::Sender<Job>> {
     let (sender, receiver) = mpsc::channel::<Job>();
     let receiver = Arc::new(Mutex::new(receiver));
     for _ in 0..threads {

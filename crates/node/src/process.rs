@@ -13,7 +13,7 @@ use tessellate_storage::Failure;
 use tracing_subscriber::EnvFilter;
 
 use crate::config::LogFormat;
-use crate::devices::Writers;
+use crate::devices::Devices;
 use crate::driver::{Driver, Exit, MAILBOX, Parts, TRUNKS};
 use crate::jobs::Jobs;
 use crate::mailbox::{Input, Mailbox};
@@ -45,8 +45,8 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let trunks = Trunks::bind(home.trunk_config(), poll.registry(), TRUNKS)
         .with_context(|| format!("cannot listen on UDP {}", home.config.listen.trunks))?;
     let services = services::start(&home, watcher.browser_tls(), &mailbox)?;
-    let writers = Writers::start(home.config.tuning.worker_threads.get())?;
-    let jobs = Jobs::start(home.config.tuning.worker_threads.get(), &mailbox)?;
+    let devices = Devices::start(home.config.tuning.socket_helpers(), home.config.limits.batch_spacing())?;
+    let jobs = Jobs::start(home.config.tuning.worker_threads(), &mailbox)?;
     watcher.start(mailbox)?;
     memory::follow_load(store.write_gauge())?;
     // The store's lock is held, so no other process is this node.
@@ -55,7 +55,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     }
 
     tracing::info!(name, shards = ?home.info.shards, version = env!("CARGO_PKG_VERSION"), "started");
-    let exit = Driver::new(Parts { home, poll, inputs, trunks, jobs, writers }, store, boot).run()?;
+    let exit = Driver::new(Parts { home, poll, inputs, trunks, jobs, devices }, store, boot).run()?;
     drop(services);
     if exit == Exit::StartOver {
         return Err(start_over());

@@ -2,7 +2,7 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::ops::Range;
+use std::ops::{AddAssign, Range};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -59,6 +59,15 @@ pub struct SocketCalls {
     pub read_bytes: u64,
     pub writes: u64,
     pub written_bytes: u64,
+}
+
+impl AddAssign for SocketCalls {
+    fn add_assign(&mut self, more: SocketCalls) {
+        self.reads += more.reads;
+        self.read_bytes += more.read_bytes;
+        self.writes += more.writes;
+        self.written_bytes += more.written_bytes;
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -21,7 +21,7 @@ const HANDSHAKE_NICENESS: i32 = 5;
 pub fn start(home: &Home, browser_tls: Option<Tls>, mailbox: &Mailbox) -> anyhow::Result<Runtime> {
     let config = &home.config;
     let runtime = Builder::new_multi_thread()
-        .worker_threads(config.tuning.worker_threads.get().into())
+        .worker_threads(config.tuning.worker_threads())
         .thread_name("handshake")
         .on_thread_start(yield_to_live_work)
         .enable_all()

@@ -66,7 +66,7 @@ pub struct Limits {
 }
 
 impl Limits {
-    pub(crate) fn batch_spacing(&self) -> Duration {
+    pub fn batch_spacing(&self) -> Duration {
         Duration::from_micros(self.batch_spacing_us)
     }
 

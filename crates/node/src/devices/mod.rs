@@ -1,210 +1,207 @@
 //! Devices' connections, from the end of their handshakes on.
 //!
-//! An idle connection holds its TLS keys and no buffer: all reading goes through two shared ones.
+//! They are dealt out to banks. The main thread serves those itself while it has the time, since waking a thread costs
+//! as much as several writes. Otherwise it wakes helpers, and collects what they have done in its next turn.
 
+mod bank;
 mod connection;
+mod desk;
+mod helpers;
 pub mod listener;
 mod websocket;
-mod writers;
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::VecDeque;
+use std::hash::BuildHasher;
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use indexmap::IndexMap;
 use mio::event::Event;
 use mio::{Interest, Registry, Token};
-use smallvec::SmallVec;
 use tessellate_relay::{Node, SessionId};
 use tessellate_storage::Store;
-use tessellate_wire::device::ToDevice;
-use tessellate_wire::{Refusal, encode};
 
-use connection::{Connection, Ending, Scratch};
+use bank::{Bank, Notice, Order, Outcome};
+use connection::Connection;
+use desk::{Desk, Orders, Tools};
+use helpers::Helpers;
 pub use listener::Accepted;
-pub use writers::Writers;
 
 use crate::report::SocketCalls;
 
 /// Keeps a turn short however many devices speak at once.
 const READS_PER_TURN: usize = 2_048;
-/// All the unfinished messages that are large, together.
-const UNFINISHED_BYTES: usize = 512 << 20;
-const SMALL_MESSAGE_BYTES: usize = 128 << 10;
 /// How long a closing connection may take to send its last frames.
 const LINGER: Duration = Duration::from_secs(2);
+/// Several for each thread, so that one which starts late leaves its share to the others.
+const BANKS_PER_THREAD: usize = 4;
+/// What one thread does in about a millisecond and a half. A call is a read, a write, or [`BYTES_PER_CALL`] more of one.
+const CALLS_PER_THREAD: usize = 192;
+const BYTES_PER_CALL: usize = 8 << 10;
+/// Helpers wake nobody, so the main thread looks this often while they work.
+const COLLECT_AFTER: Duration = Duration::from_millis(1);
+/// A buffer of messages that has grown beyond this is given back.
+const KEPT_FRAME_BYTES: usize = 1 << 20;
 
 pub struct Devices {
     pub calls: SocketCalls,
-    connections: HashMap<SessionId, Connection, foldhash::fast::RandomState>,
-    unread: VecDeque<SessionId>,
+    desks: Arc<[Desk]>,
+    /// For each desk, those that have yet to be left there, and what all of them will cost.
+    orders: Vec<Orders>,
+    ordered_calls: usize,
+    helpers: Helpers,
+    beat: Duration,
+    is_being_helped: bool,
+    /// The core has been told something since the end of its turn.
+    has_news: bool,
+    tools: Tools,
+    outcome: Outcome,
+    open: usize,
+    /// With whether the device has hung up.
+    unread: IndexMap<SessionId, bool, foldhash::fast::RandomState>,
     closing: VecDeque<(Instant, SessionId)>,
-    unfinished_bytes: usize,
-    scratch: Scratch,
-}
-
-/// A connection that is lent to whichever thread sends its frames.
-struct Write {
-    session: SessionId,
-    connection: Connection,
-    frames: SmallVec<[Bytes; 1]>,
-    written: io::Result<usize>,
-    calls: SocketCalls,
-}
-
-impl Write {
-    fn run(&mut self) {
-        self.written = self.frames.iter().try_fold(0, |bytes, frame| {
-            self.connection.queue(frame);
-            Ok(bytes + self.connection.flush(&mut self.calls)?)
-        });
-    }
 }
 
 impl Devices {
-    pub fn new() -> Devices {
-        Devices {
+    pub fn start(helpers: usize, beat: Duration) -> io::Result<Devices> {
+        let (banks, unfinished_bytes) = (BANKS_PER_THREAD * (helpers + 1), Arc::default());
+        let desks = (0..banks).map(|_| Desk::new(Bank::new(Arc::clone(&unfinished_bytes)))).collect();
+        Ok(Devices {
             calls: SocketCalls::default(),
-            connections: HashMap::default(),
-            unread: VecDeque::new(),
+            helpers: Helpers::start(helpers, &desks)?,
+            desks,
+            orders: (0..banks).map(|_| Vec::new()).collect(),
+            ordered_calls: 0,
+            beat,
+            is_being_helped: false,
+            has_news: false,
+            tools: Tools::new(),
+            outcome: Outcome::default(),
+            open: 0,
+            unread: IndexMap::default(),
             closing: VecDeque::new(),
-            unfinished_bytes: 0,
-            scratch: Scratch::new(),
-        }
+        })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.connections.is_empty()
+        self.open == 0
     }
 
     /// The connection's token is its session's number.
     pub fn insert<S: Store>(&mut self, core: &mut Node<S>, registry: &Registry, accepted: Accepted) {
         let session = core.handle_device_connected();
-        let mut connection = Connection::new(accepted);
+        let mut connection = Box::new(Connection::new(accepted));
         let interest = Interest::READABLE | Interest::WRITABLE;
-        match registry.register(&mut connection.socket, Token(session.0 as usize), interest) {
-            Ok(()) => drop(self.connections.insert(session, connection)),
-            Err(_) => core.handle_device_closed(session),
+        if registry.register(&mut connection.socket, Token(session.0 as usize), interest).is_err() {
+            return core.handle_device_closed(session);
         }
+        self.open += 1;
+        self.order(session, Order::Insert(connection));
     }
 
-    pub fn handle_event<S: Store>(&mut self, core: &mut Node<S>, event: &Event) {
+    pub fn handle_event(&mut self, event: &Event) {
         let session = SessionId(event.token().0 as u64);
-        let Some(connection) = self.connections.get_mut(&session) else { return };
-        connection.has_hung_up |= event.is_read_closed() || event.is_error();
-        if (event.is_readable() || connection.has_hung_up)
-            && !std::mem::replace(&mut connection.is_unread, true)
-        {
-            self.unread.push_back(session);
+        let has_hung_up = event.is_read_closed() || event.is_error();
+        if event.is_readable() || has_hung_up {
+            *self.unread.entry(session).or_default() |= has_hung_up;
         }
-        if event.is_writable() && std::mem::take(&mut connection.is_blocked) {
-            self.flush(core, session);
+        if event.is_writable() {
+            self.order(session, Order::Resume);
         }
     }
 
-    /// Reads once from each connection that has something, so that none can crowd out the rest.
+    /// Reads once from each connection that has something, and passes on what helpers have read since the last call.
     pub fn read<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
         while let Some((_, session)) = self.closing.pop_front_if(|(deadline, _)| *deadline <= now) {
-            self.remove(core, session);
+            self.order(session, Order::Remove);
         }
-        for _ in 0..self.unread.len().min(READS_PER_TURN) {
-            let session = self.unread.pop_front().expect("counted");
-            let Some(connection) = self.connections.get_mut(&session) else { continue };
-            self.unfinished_bytes -= connection.unfinished_bytes();
-            let mut outcome =
-                connection.read(&mut self.scratch, |frame| core.handle_device_frame(session, frame));
-            self.unfinished_bytes += connection.unfinished_bytes();
-            self.calls.reads += 1;
-            self.calls.read_bytes += connection.last_read_bytes as u64;
-            if self.unfinished_bytes > UNFINISHED_BYTES && connection.unfinished_bytes() > SMALL_MESSAGE_BYTES
-            {
-                outcome = Err(Ending::Refused(Refusal::Later { retry_ms: 1_000 }));
+        let mut unread = std::mem::take(&mut self.unread);
+        for (session, has_hung_up) in unread.drain(..unread.len().min(READS_PER_TURN)) {
+            self.ordered_calls += 1;
+            self.order(session, Order::Read { has_hung_up });
+        }
+        self.unread = unread;
+        self.serve(core, now);
+        self.has_news = false;
+    }
+
+    /// A session's frames leave in the order given, from the next [`Devices::write`] on.
+    pub fn send(&mut self, session: SessionId, frame: Bytes) {
+        self.ordered_calls += 1 + frame.len() / BYTES_PER_CALL;
+        self.order(session, Order::Send(frame));
+    }
+
+    pub fn close(&mut self, session: SessionId) {
+        self.order(session, Order::Close);
+    }
+
+    pub fn write<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
+        self.serve(core, now);
+    }
+
+    pub fn has_unread(&self) -> bool {
+        !self.unread.is_empty()
+    }
+
+    pub fn deadline(&self, now: Instant) -> Option<Instant> {
+        let work = [(self.has_unread() || self.has_news).then_some(now), self.is_being_helped.then(|| now + COLLECT_AFTER)];
+        work.into_iter().flatten().chain(self.closing.front().map(|(deadline, _)| *deadline)).min()
+    }
+
+    fn order(&mut self, session: SessionId, order: Order) {
+        let hash = foldhash::quality::FixedState::default().hash_one(session) as usize;
+        self.orders[hash % self.desks.len()].push((session, order));
+    }
+
+    /// `now` is when the turn began.
+    fn serve<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
+        let (desks, next_beat) = (self.desks.clone(), now + self.beat);
+        desks.iter().zip(&mut self.orders).for_each(|(desk, orders)| desk.leave(orders));
+        let calls = std::mem::take(&mut self.ordered_calls);
+        // A main thread that is late leaves everything to helpers, unless waking one would take it as long.
+        let is_late = calls > CALLS_PER_THREAD / 8 && Instant::now() >= next_beat;
+        let has_help = self.helpers.wake(calls / CALLS_PER_THREAD + usize::from(is_late));
+        self.is_being_helped = false;
+        for desk in desks.iter() {
+            if !(has_help && Instant::now() >= next_beat) {
+                desk.serve(&mut self.tools);
             }
-            if connection.is_unread {
-                self.unread.push_back(session);
-            }
-            match outcome {
-                Ok(()) if connection.has_unsent() => self.flush(core, session),
-                Ok(()) => {}
-                Err(Ending::Gone) => self.remove(core, session),
-                Err(Ending::Closed) => self.close(core, now, session),
-                Err(Ending::Refused(refusal)) => {
-                    connection.queue(&encode(&ToDevice::Goodbye(refusal)));
-                    self.close(core, now, session);
+            self.collect(desk, core, now);
+        }
+        // Meanwhile helpers have finished most of the desks that were passed over.
+        if std::mem::take(&mut self.is_being_helped) {
+            desks.iter().for_each(|desk| self.collect(desk, core, now));
+        }
+    }
+
+    fn collect<S: Store>(&mut self, desk: &Desk, core: &mut Node<S>, now: Instant) {
+        self.is_being_helped |= desk.collect(&mut self.outcome);
+        let Outcome { notices, frames, calls } = &mut self.outcome;
+        self.calls += std::mem::take(calls);
+        let mut rest = &frames[..];
+        for (session, notice) in notices.drain(..) {
+            self.has_news |= !matches!(notice, Notice::Written(_));
+            match notice {
+                Notice::Frame(bytes) => {
+                    core.handle_device_frame(session, rest.split_off(..bytes).expect("the bank counted them"))
+                }
+                Notice::Unread => _ = self.unread.entry(session).or_default(),
+                Notice::Written(bytes) => core.handle_device_written(session, bytes),
+                Notice::Closing => {
+                    core.handle_device_closed(session);
+                    self.closing.push_back((now + LINGER, session));
+                }
+                Notice::Removed { was_closing } => {
+                    self.open -= 1;
+                    if !was_closing {
+                        core.handle_device_closed(session);
+                    }
                 }
             }
         }
-    }
-
-    /// Each session's frames leave in the order given.
-    pub fn send<S: Store>(
-        &mut self,
-        core: &mut Node<S>,
-        writers: &Writers,
-        mut frames: Vec<(SessionId, Bytes)>,
-    ) {
-        frames.sort_by_key(|(session, _)| *session);
-        let writes = frames.chunk_by_mut(|one, next| one.0 == next.0).filter_map(|frames| {
-            let (session, connection) = self.connections.remove_entry(&frames[0].0)?;
-            let frames = frames.iter_mut().map(|(_, frame)| std::mem::take(frame)).collect();
-            Some(Write { session, connection, frames, written: Ok(0), calls: SocketCalls::default() })
-        });
-        for Write { session, connection, written, calls, .. } in
-            writers.write_all(writes.collect(), Write::run)
-        {
-            self.calls.writes += calls.writes;
-            self.calls.written_bytes += calls.written_bytes;
-            let is_closing = connection.is_closing();
-            self.connections.insert(session, connection);
-            self.report_written(core, session, is_closing, written);
-        }
-    }
-
-    /// Sends what is queued, then waits for the device to hang up. Closing at once with unread input
-    /// would reset the connection, and the device might never see why.
-    pub fn close<S: Store>(&mut self, core: &mut Node<S>, now: Instant, session: SessionId) {
-        let Some(connection) = self.connections.get_mut(&session).filter(|open| !open.is_closing()) else {
-            return;
-        };
-        self.unfinished_bytes -= connection.unfinished_bytes();
-        connection.start_closing();
-        core.handle_device_closed(session);
-        self.closing.push_back((now + LINGER, session));
-        self.flush(core, session);
-    }
-
-    pub fn deadline(&self) -> Option<Instant> {
-        if self.unread.is_empty() {
-            self.closing.front().map(|(deadline, _)| *deadline)
-        } else {
-            Some(Instant::now())
-        }
-    }
-
-    fn flush<S: Store>(&mut self, core: &mut Node<S>, session: SessionId) {
-        let Some(connection) = self.connections.get_mut(&session) else { return };
-        let (written, is_closing) = (connection.flush(&mut self.calls), connection.is_closing());
-        self.report_written(core, session, is_closing, written);
-    }
-
-    fn report_written<S: Store>(
-        &mut self,
-        core: &mut Node<S>,
-        session: SessionId,
-        is_closing: bool,
-        written: io::Result<usize>,
-    ) {
-        match written {
-            Ok(bytes) if bytes > 0 && !is_closing => core.handle_device_written(session, bytes),
-            Ok(_) => {}
-            Err(_) => self.remove(core, session),
-        }
-    }
-
-    fn remove<S: Store>(&mut self, core: &mut Node<S>, session: SessionId) {
-        if let Some(connection) = self.connections.remove(&session).filter(|gone| !gone.is_closing()) {
-            self.unfinished_bytes -= connection.unfinished_bytes();
-            core.handle_device_closed(session);
-        }
+        frames.clear();
+        frames.shrink_to(KEPT_FRAME_BYTES);
     }
 }

@@ -1,0 +1,151 @@
+//! Some of the devices' connections, and the system calls and TLS on them. Any one thread at a time can serve a bank.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use indexmap::IndexMap;
+use tessellate_relay::SessionId;
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::prefetch::{guess_index, prefetch_entry};
+use tessellate_wire::{Refusal, encode};
+
+use super::connection::{Connection, Ending, Scratch};
+use crate::report::SocketCalls;
+
+/// All the unfinished messages that are large, in all banks together.
+const UNFINISHED_BYTES: usize = 512 << 20;
+const SMALL_MESSAGE_BYTES: usize = 128 << 10;
+
+pub struct Bank {
+    connections: IndexMap<SessionId, Connection, foldhash::fast::RandomState>,
+    unfinished_bytes: Arc<AtomicUsize>,
+}
+
+/// What the main thread wants done with a connection.
+pub enum Order {
+    Insert(Box<Connection>),
+    /// Once, so that no connection can crowd out the rest.
+    Read { has_hung_up: bool },
+    Send(Bytes),
+    /// The socket has room again.
+    Resume,
+    /// Sends what is queued, then waits for the device to hang up. Closing at once with unread input would reset
+    /// the connection, and the device might never see why.
+    Close,
+    Remove,
+}
+
+/// What came of orders, in order.
+#[derive(Default)]
+pub struct Outcome {
+    pub notices: Vec<(SessionId, Notice)>,
+    /// The messages that were read, back to back.
+    pub frames: Vec<u8>,
+    pub calls: SocketCalls,
+}
+
+pub enum Notice {
+    /// This many bytes of [`Outcome::frames`].
+    Frame(usize),
+    /// There is more to read.
+    Unread,
+    Written(usize),
+    Closing,
+    Removed { was_closing: bool },
+}
+
+impl Bank {
+    pub fn new(unfinished_bytes: Arc<AtomicUsize>) -> Bank {
+        Bank { connections: IndexMap::default(), unfinished_bytes }
+    }
+
+    /// Call it for several orders before carrying out any, so that their misses of the cache overlap.
+    pub fn prefetch(&self, session: SessionId) {
+        prefetch_entry(&self.connections, guess_index(&self.connections, &session));
+    }
+
+    pub fn carry_out(&mut self, session: SessionId, order: Order, scratch: &mut Scratch, outcome: &mut Outcome) {
+        if let Order::Insert(connection) = order {
+            return drop(self.connections.insert(session, *connection));
+        }
+        let Some(connection) = self.connections.get_mut(&session) else { return };
+        let (was_closing, unfinished) = (connection.is_closing(), connection.unfinished_bytes());
+        let mut ending = None;
+        match order {
+            Order::Insert(_) => unreachable!("it was handled above"),
+            Order::Read { has_hung_up } => {
+                connection.has_hung_up |= has_hung_up;
+                ending = read(session, connection, scratch, outcome).err();
+                if connection.unfinished_bytes() > SMALL_MESSAGE_BYTES
+                    && self.unfinished_bytes.load(Relaxed) > UNFINISHED_BYTES
+                {
+                    ending = Some(Ending::Refused(Refusal::Later { retry_ms: 1_000 }));
+                }
+            }
+            Order::Send(frame) => connection.queue(&frame),
+            Order::Resume => connection.is_blocked = false,
+            Order::Close => ending = Some(Ending::Closed),
+            Order::Remove => ending = Some(Ending::Gone),
+        }
+        if let Some(Ending::Refused(refusal)) = &ending {
+            connection.queue(&encode(&ToDevice::Goodbye(refusal.clone())));
+        }
+        let mut is_gone = matches!(ending, Some(Ending::Gone));
+        if ending.is_some() && !is_gone && !was_closing {
+            connection.start_closing();
+            outcome.notices.push((session, Notice::Closing));
+        }
+        if !is_gone && connection.has_unsent() {
+            match connection.flush(&mut outcome.calls) {
+                Ok(bytes @ 1..) if !connection.is_closing() => outcome.notices.push((session, Notice::Written(bytes))),
+                Ok(_) => {}
+                Err(_) => is_gone = true,
+            }
+        }
+        let growth = if is_gone { 0 } else { connection.unfinished_bytes() }.wrapping_sub(unfinished);
+        if growth != 0 {
+            self.unfinished_bytes.fetch_add(growth, Relaxed);
+        }
+        if is_gone {
+            outcome.notices.push((session, Notice::Removed { was_closing: connection.is_closing() }));
+            self.connections.swap_remove(&session);
+        }
+    }
+}
+
+fn read(
+    session: SessionId,
+    connection: &mut Connection,
+    scratch: &mut Scratch,
+    Outcome { notices, frames, calls }: &mut Outcome,
+) -> Result<(), Ending> {
+    // An interrupted read leaves this as it is.
+    connection.is_unread = true;
+    let result = connection.read(scratch, |frame| {
+        frames.extend_from_slice(frame);
+        notices.push((session, Notice::Frame(frame.len())));
+    });
+    calls.reads += 1;
+    calls.read_bytes += connection.last_read_bytes as u64;
+    notices.extend(connection.is_unread.then_some((session, Notice::Unread)));
+    result
+}
+
+impl Outcome {
+    pub fn is_empty(&self) -> bool {
+        self.notices.is_empty()
+    }
+
+    /// Leaves `later` empty.
+    pub fn append(&mut self, later: &mut Outcome) {
+        if self.is_empty() {
+            std::mem::swap(&mut self.notices, &mut later.notices);
+            std::mem::swap(&mut self.frames, &mut later.frames);
+        }
+        self.notices.append(&mut later.notices);
+        self.frames.append(&mut later.frames);
+        self.calls += std::mem::take(&mut later.calls);
+    }
+}
