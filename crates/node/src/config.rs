@@ -103,7 +103,7 @@ pub struct DiskFaults {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Tuning {
-    /// Turns start at least this far apart, so that each wake-up, signature and sync serves more edits.
+    /// The time between turns while a busy node has a backlog. Without one it takes a turn a beat.
     pub turn_us: u32,
     /// The largest UDP payload that a trunk probes for.
     pub max_packet_bytes: u16,
@@ -147,7 +147,7 @@ impl Default for Disk {
 
 impl Default for Tuning {
     fn default() -> Tuning {
-        Tuning { turn_us: 2_000, max_packet_bytes: 8_952, worker_threads: None }
+        Tuning { turn_us: 1_000, max_packet_bytes: 8_952, worker_threads: None }
     }
 }
 

@@ -27,8 +27,6 @@ pub const TRUNKS: Token = Token(usize::MAX - 2);
 
 const EVENTS_PER_TURN: usize = 2_048;
 const INPUTS_PER_TURN: usize = 1_024;
-/// This many turns in quick succession mean load, and not the steps of one request.
-const BUSY_STREAK: u64 = 8;
 const LONGEST_DRAIN: Duration = Duration::from_secs(5);
 /// Peers must fetch a node's new key over trunks made with the old one.
 const ANNOUNCEMENT: Duration = Duration::from_secs(2);
@@ -95,9 +93,7 @@ impl Driver {
     }
 
     pub fn run(mut self) -> io::Result<Exit> {
-        let spacing = Duration::from_micros(self.parts.home.config.tuning.turn_us.into());
-        let (mut events, mut previous) = (Events::with_capacity(EVENTS_PER_TURN), self.started);
-        let mut streak = 0u64;
+        let mut events = Events::with_capacity(EVENTS_PER_TURN);
         loop {
             match self.parts.poll.poll(&mut events, Some(self.wait())) {
                 Err(error) if error.kind() == io::ErrorKind::Interrupted => continue,
@@ -105,27 +101,42 @@ impl Driver {
             }
             let now = Instant::now();
             self.take_turn(now, &events);
-            let worked = now.elapsed();
-            self.turns += 1;
-            self.busy += worked;
-            if let Some(Leaving { exit, earliest, latest }) = self.leaving
-                && now >= if self.parts.devices.is_empty() { earliest } else { latest }
-            {
-                self.parts.trunks.close(now);
+            self.rest(now);
+            if let Some(exit) = self.exit() {
+                self.parts.trunks.close(Instant::now());
                 // Dropping the store waits for its last sync.
                 drop(self.core.stop());
                 return Ok(exit);
             }
-            // Asleep here the thread cannot be woken, so arrivals gather. A quiet node skips the nap,
-            // which would only cost it another wake-up.
-            streak = if now - previous < 2 * spacing { streak + 1 } else { 0 };
-            if streak > BUSY_STREAK {
-                // Catching up gets a share of each turn, so it needs more turns.
-                let has_backlog = self.core.deadline() <= clock(self.started, now).now;
-                std::thread::sleep(if has_backlog { spacing / 2 } else { spacing }.saturating_sub(worked));
-            }
-            previous = now;
         }
+    }
+
+    fn exit(&self) -> Option<Exit> {
+        let Leaving { exit, earliest, latest } = self.leaving?;
+        (Instant::now() >= if self.parts.devices.is_empty() { earliest } else { latest }).then_some(exit)
+    }
+
+    /// Lets arrivals gather until the next beat. Only the node's own threads can interrupt, mostly with a sync's end.
+    fn rest(&mut self, last_turn: Instant) {
+        let beat = self.started + (self.core.next_beat() - Time(0));
+        let soon = beat.min(last_turn + Duration::from_micros(self.parts.home.config.tuning.turn_us.into()));
+        let mut turn = last_turn;
+        while self.exit().is_none() {
+            let has_backlog = self.core.deadline() <= self.time(turn)
+                || self.has_unread_inputs
+                || self.parts.devices.has_unread()
+                || self.parts.trunks.has_backlog();
+            let left = if has_backlog { soon } else { beat }.checked_duration_since(Instant::now());
+            let Some(input) = left.and_then(|left| self.parts.inputs.recv_timeout(left).ok()) else { return };
+            turn = Instant::now();
+            self.core.set_clock(clock(self.started, turn));
+            self.handle_input(turn, input);
+            self.end_turn(turn);
+        }
+    }
+
+    fn time(&self, instant: Instant) -> Time {
+        Time((instant - self.started).as_micros() as u64)
     }
 
     fn wait(&self) -> Duration {
@@ -135,7 +146,7 @@ impl Driver {
         let now = Instant::now();
         let sockets = [self.parts.devices.deadline(now), self.parts.trunks.deadline()];
         let waits = sockets.into_iter().flatten().map(|deadline| deadline.saturating_duration_since(now));
-        waits.fold(self.core.deadline() - clock(self.started, now).now, Duration::min)
+        waits.fold(self.core.deadline() - self.time(now), Duration::min)
     }
 
     fn take_turn(&mut self, now: Instant, events: &Events) {
@@ -151,12 +162,18 @@ impl Driver {
         self.core.set_disk_behind(is_backlogged);
         self.read_trunks(now);
         self.parts.devices.read(&mut self.core, now);
+        self.end_turn(now);
+    }
+
+    fn end_turn(&mut self, now: Instant) {
         // Last, so that a sync which ended during the reads is answered in this turn.
         let inputs: Vec<Input> = self.parts.inputs.try_iter().take(INPUTS_PER_TURN).collect();
         self.has_unread_inputs = inputs.len() == INPUTS_PER_TURN;
         inputs.into_iter().for_each(|input| self.handle_input(now, input));
         self.core.end_turn();
         self.carry_out(now);
+        self.turns += 1;
+        self.busy += now.elapsed();
     }
 
     fn read_trunks(&mut self, now: Instant) {

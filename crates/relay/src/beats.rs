@@ -1,7 +1,7 @@
 //! When a node next seals batches, starts a sync and sends to its own relay's other nodes.
 //!
-//! Each of those costs about the same whatever it carries, so a busy node spaces them out.
-//! A quiet one does them at once.
+//! Each of those costs about the same whatever it carries, and so does waking up. So a busy node does them all in one
+//! turn, the *beat*, and rests until the next. A quiet one has beats saved up, and does them at once.
 
 use std::time::Duration;
 
@@ -9,6 +9,9 @@ use tessellate_wire::Time;
 
 /// How long a sync that nobody waits for may be put off, in the hope of sharing one.
 pub const UNHURRIED_SYNC: Duration = Duration::from_millis(24);
+
+/// Enough for the steps of one request.
+const SAVED_UP_BEATS: u32 = 8;
 
 /// An origin that takes more records than this spaces its batches and syncs out in proportion. Larger batches share
 /// their signatures, and a topic's records in one share an entry.
@@ -31,29 +34,35 @@ pub struct Work {
     pub sync: Option<Haste>,
 }
 
-/// The least time between two batches.
 #[derive(Clone, Copy, Default)]
 pub struct Spacing {
+    /// Between two beats.
     pub usual: Duration,
-    /// What this node needs for want of processor time, and what its peers do.
+    /// Between two batches: what this node needs for want of processor time, and what its peers do.
     pub own: Duration,
     pub peers: Duration,
 }
 
 /// What to do in this turn.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Beat {
     pub batches: bool,
     pub links: bool,
     pub sync: bool,
+    /// The sync also serves what has been put off as [`Haste::Unhurried`].
+    pub unhurried: bool,
 }
 
-/// When each was last done.
 #[derive(Default)]
 pub struct Beats {
+    /// In the past while beats are saved up.
+    pub next: Time,
+    /// When each was last done.
     batches: Time,
-    links: Time,
     sync: Time,
+    unhurried: Time,
+    /// A sync has ended in this turn, and devices at other nodes wait for what it has released.
+    pub has_synced: bool,
     /// When the records that the node has taken were last counted, and how many there were.
     counted: (Time, u64),
     records_per_s: f32,
@@ -65,37 +74,39 @@ impl Beats {
         self.records_per_s = (records_taken - taken) as f32 / (now - then).as_secs_f32().max(0.001);
     }
 
-    /// A tick does everything.
-    pub fn take(&mut self, now: Time, work: Work, spacing: Spacing, is_tick: bool) -> Beat {
-        let [batches, links, sync] =
-            self.due(work, spacing).map(|due| is_tick || due.is_some_and(|due| due <= now));
-        for (is_done, last) in
-            [(batches, &mut self.batches), (links, &mut self.links), (sync, &mut self.sync)]
-        {
+    pub fn take(&mut self, now: Time, work: Work, spacing: Spacing) -> Beat {
+        let has_synced = std::mem::take(&mut self.has_synced);
+        if now < self.next {
+            return Beat { links: has_synced, ..Beat::default() };
+        }
+        let [batches, links, sync] = self.due(work, spacing).map(|due| due.is_some_and(|due| due <= now));
+        let unhurried = sync && now >= self.unhurried + UNHURRIED_SYNC;
+        for (is_done, last) in [(batches, &mut self.batches), (sync, &mut self.sync), (unhurried, &mut self.unhurried)] {
             if is_done {
                 *last = now;
             }
         }
-        Beat { batches, links, sync }
+        let owed = (now - self.next).saturating_sub(spacing.usual * SAVED_UP_BEATS);
+        self.next = self.next + owed + spacing.usual;
+        Beat { batches, links, sync, unhurried }
     }
 
     pub fn deadline(&self, work: Work, spacing: Spacing) -> Option<Time> {
-        self.due(work, spacing).into_iter().flatten().min()
+        self.due(work, spacing).into_iter().flatten().min().map(|due| due.max(self.next))
     }
 
-    /// An edit waits for one batch, but for two syncs and perhaps two links, so those come twice as often.
-    fn due(&self, work: Work, spacing: Spacing) -> [Option<Time>; 3] {
-        let stretch = self.records_per_s / BULK_RECORDS_PER_S;
-        let Spacing { usual, own, peers } = spacing;
-        let batch_spacing =
-            own.max(if stretch > 1.0 { usual.mul_f32(stretch.min(MOST_STRETCH)) } else { usual });
+    /// Batches and syncs may leave beats out. An edit waits for one batch and two syncs, so syncs leave out fewer.
+    fn due(&self, work: Work, Spacing { usual, own, peers }: Spacing) -> [Option<Time>; 3] {
+        let own = own.max(usual.mul_f32(MOST_STRETCH.min(self.records_per_s / BULK_RECORDS_PER_S)));
+        // To the nearest beat.
+        let after = |last: Time, spacing: Duration| if spacing > usual { last + (spacing - usual / 2) } else { last };
         let sync = |haste| match haste {
-            Haste::Hurried => self.sync + batch_spacing / 2,
-            Haste::Unhurried => self.sync + UNHURRIED_SYNC,
+            Haste::Hurried => after(self.sync, own / 2),
+            Haste::Unhurried => self.unhurried + UNHURRIED_SYNC,
         };
         [
-            work.batches.then(|| self.batches + batch_spacing.max(peers)),
-            work.links.then(|| self.links + usual.max(own) / 2),
+            work.batches.then(|| after(self.batches, own.max(peers))),
+            work.links.then_some(self.next),
             work.sync.map(sync),
         ]
     }
@@ -105,15 +116,38 @@ impl Beats {
 mod tests {
     use super::*;
 
+    const SPACING: Spacing = Spacing { usual: Duration::from_millis(5), own: Duration::ZERO, peers: Duration::ZERO };
+    const ALL: Work = Work { batches: true, links: true, sync: Some(Haste::Hurried) };
+
+    /// How many batches, frames on links, syncs and unhurried steps come in a second with a turn each millisecond.
+    fn counts(records_per_s: u64, work: Work) -> [u32; 4] {
+        let (mut beats, mut counts) = (Beats::default(), [0; 4]);
+        beats.count(Time(1_000_000), records_per_s);
+        for ms in 1000..3000 {
+            let Beat { batches, links, sync, unhurried } = beats.take(Time(1000 * ms), work, SPACING);
+            for (count, is_done) in counts.iter_mut().zip([batches, links, sync, unhurried]) {
+                *count += u32::from(is_done && ms >= 2000);
+            }
+        }
+        counts
+    }
+
     #[test]
-    fn only_bulk_spaces_out_batches_and_syncs() {
-        let waits_ms = |records_per_s| {
-            let mut beats = Beats::default();
-            beats.count(Time(1_000_000), records_per_s);
-            let work = Work { batches: true, links: true, sync: Some(Haste::Hurried) };
-            let spacing = Spacing { usual: Duration::from_millis(4), ..Spacing::default() };
-            beats.due(work, spacing).map(|due| (due.unwrap().0 + 500) / 1000)
-        };
-        assert_eq!([10_000, 20_000, 90_000].map(waits_ms), [[4, 2, 2], [8, 2, 4], [16, 2, 8]]);
+    fn a_busy_node_does_everything_once_a_beat() {
+        assert_eq!(counts(10_000, ALL), [200, 200, 200, 40]);
+        assert_eq!(counts(0, Work { sync: Some(Haste::Unhurried), ..ALL }), [200, 200, 40, 40]);
+    }
+
+    #[test]
+    fn bulk_spaces_out_batches_and_syncs() {
+        assert_eq!(counts(25_000, ALL)[..3], [100, 200, 200]);
+        assert_eq!(counts(90_000, ALL)[..3], [50, 200, 100]);
+    }
+
+    #[test]
+    fn a_quiet_node_takes_the_steps_of_a_request_at_once() {
+        let mut beats = Beats::default();
+        let prompt = (0..20).take_while(|step| beats.take(Time(1_000_000 + step), ALL, SPACING).sync);
+        assert_eq!(prompt.count(), SAVED_UP_BEATS as usize + 1);
     }
 }

@@ -51,7 +51,7 @@ pub struct Limits {
     pub repair_bytes_per_s: u64,
     /// The scheduler's quantum: what each kind of catching up may do, times its weight, before live work goes on.
     pub read_bytes_per_turn: usize,
-    /// The least time between two batches. Syncs, and frames between a gateway and an owner, take half of it.
+    /// The time between two beats of a busy node. In each it reads, sends a batch, syncs and writes to devices.
     pub batch_spacing_us: u64,
     /// The least time between two writes of live records to one device.
     pub write_spacing_us: u64,
@@ -91,7 +91,7 @@ impl Default for Limits {
             backfill_bytes_per_s: 128 << 20,
             repair_bytes_per_s: 200 << 20,
             read_bytes_per_turn: 256 << 10,
-            batch_spacing_us: 4_000,
+            batch_spacing_us: 5_000,
             write_spacing_us: 4_000,
             snapshot_after_records: 5_000,
             trim_grace_s: 120,

@@ -187,6 +187,7 @@ impl<S: Store> Node<S> {
 
     /// Everything up to and including this ticket is durable.
     pub fn handle_synced(&mut self, ticket: Ticket) {
+        self.beats.has_synced = true;
         self.owner.handle_synced(ticket);
     }
 
@@ -248,8 +249,7 @@ impl<S: Store> Node<S> {
         self.gateway.release_writers(&mut self.owner.cx);
         self.gateway.start_sessions(&mut self.owner.cx);
         self.exchange_locally();
-        let is_tick = now >= self.next_tick;
-        if is_tick {
+        if now >= self.next_tick {
             self.next_tick = now + TICK;
             self.beats.count(now, self.owner.cx.counters.records_taken);
             self.owner.tick(self.bulk.wait(now));
@@ -266,7 +266,7 @@ impl<S: Store> Node<S> {
         self.owner.audiences.release_due(now);
         self.exchange_locally();
         self.gateway.pass_on_pages(&mut self.owner.cx);
-        let beat = self.beats.take(now, self.work(), self.spacing(), is_tick);
+        let beat = self.beats.take(now, self.work(), self.spacing());
         self.owner.beat(beat);
         if beat.links {
             self.gateway.uplinks.flush(&mut self.owner.cx);
@@ -298,6 +298,12 @@ impl<S: Store> Node<S> {
             self.gateway.deadline(now),
         ];
         others.into_iter().flatten().fold(self.next_tick, Time::min)
+    }
+
+    /// Until then a driver need not look for arrivals, unless [`Node::deadline`] has passed. It should still report
+    /// syncs and jobs as they end. In the past if the node is quiet.
+    pub fn next_beat(&self) -> Time {
+        self.beats.next
     }
 
     pub fn status(&self) -> Status {

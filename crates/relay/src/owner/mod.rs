@@ -296,6 +296,8 @@ impl<S: Store> Owner<S> {
         self.audiences.links.keep_alive(now);
         self.audiences.forget_ended_links();
         self.origin.tick(&mut self.cx);
+        // What nothing waits for must reach the disk too.
+        self.when_synced.ask_for_sync(Haste::Unhurried);
         self.tend_pledges();
         self.expire_pulls(unread_for);
         self.tend_carrying();
@@ -344,7 +346,7 @@ impl<S: Store> Owner<S> {
     /// Lets the next start continue this one's logs.
     pub fn stop(&mut self) {
         Table::Log.put(&mut self.store, &[], &self.origin.log);
-        self.beat(Beat { batches: true, links: true, sync: true });
+        self.beat(Beat { batches: true, links: true, sync: true, unhurried: true });
     }
 
     pub fn status(&self) -> Status {
