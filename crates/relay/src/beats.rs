@@ -81,7 +81,9 @@ impl Beats {
         }
         let [batches, links, sync] = self.due(work, spacing).map(|due| due.is_some_and(|due| due <= now));
         let unhurried = sync && now >= self.unhurried + UNHURRIED_SYNC;
-        for (is_done, last) in [(batches, &mut self.batches), (sync, &mut self.sync), (unhurried, &mut self.unhurried)] {
+        for (is_done, last) in
+            [(batches, &mut self.batches), (sync, &mut self.sync), (unhurried, &mut self.unhurried)]
+        {
             if is_done {
                 *last = now;
             }
@@ -99,7 +101,8 @@ impl Beats {
     fn due(&self, work: Work, Spacing { usual, own, peers }: Spacing) -> [Option<Time>; 3] {
         let own = own.max(usual.mul_f32(MOST_STRETCH.min(self.records_per_s / BULK_RECORDS_PER_S)));
         // To the nearest beat.
-        let after = |last: Time, spacing: Duration| if spacing > usual { last + (spacing - usual / 2) } else { last };
+        let after =
+            |last: Time, spacing: Duration| if spacing > usual { last + (spacing - usual / 2) } else { last };
         let sync = |haste| match haste {
             Haste::Hurried => after(self.sync, own / 2),
             Haste::Unhurried => self.unhurried + UNHURRIED_SYNC,
@@ -116,7 +119,8 @@ impl Beats {
 mod tests {
     use super::*;
 
-    const SPACING: Spacing = Spacing { usual: Duration::from_millis(5), own: Duration::ZERO, peers: Duration::ZERO };
+    const SPACING: Spacing =
+        Spacing { usual: Duration::from_millis(5), own: Duration::ZERO, peers: Duration::ZERO };
     const ALL: Work = Work { batches: true, links: true, sync: Some(Haste::Hurried) };
 
     /// How many batches, frames on links, syncs and unhurried steps come in a second with a turn each millisecond.

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::log::Heads;
-use crate::{Federation, Hash, RelaySet, RelaySigned, Signable, Topic, merkle};
+use crate::{
+    Federation, Hash, RelayId, RelaySet, RelaySigned, RelaySigner, Signable, Signature, Topic, merkle,
+};
 
 /// "I have synced the records of this batch." Each relay computes the root from the records that it holds.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,8 +101,63 @@ pub struct Holds {
     pub snapshots: Vec<Hash>,
 }
 
-impl Signable for Holds {
-    const PURPOSE: &'static str = "tessellate holds";
+impl Holds {
+    fn leaf(&self) -> Hash {
+        Hash::of("tessellate holds", self)
+    }
 }
 
-pub type Witness = RelaySigned<Holds>;
+/// A statement with its relay's signature. Those that a relay makes at one time are the leaves of a Merkle tree, and
+/// share a signature on its root.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Witness {
+    pub statement: Holds,
+    pub relay: RelayId,
+    key: u16,
+    signature: Signature,
+    leaf: u16,
+    leaf_count: u16,
+    siblings: Vec<Hash>,
+}
+
+#[derive(Serialize)]
+struct AllHold {
+    root: Hash,
+}
+
+impl Signable for AllHold {
+    const PURPOSE: &'static str = "tessellate all hold";
+}
+
+impl Witness {
+    /// More would save little, and lengthen every path.
+    pub const PER_SIGNATURE: usize = 16;
+
+    pub fn sign(signer: &RelaySigner, statement: Holds) -> Witness {
+        Witness::sign_together(signer, vec![statement]).next().expect("one was given")
+    }
+
+    /// At most [`Witness::PER_SIGNATURE`]. They come back in the same order.
+    pub fn sign_together(
+        signer: &RelaySigner,
+        statements: Vec<Holds>,
+    ) -> impl Iterator<Item = Witness> + use<> {
+        let tree = merkle::Tree::new(statements.iter().map(Holds::leaf).collect());
+        let RelaySigned { relay, key, signature, .. } = signer.sign(AllHold { root: tree.root() });
+        (0..).zip(statements).map(move |(leaf, statement)| {
+            let merkle::Proof { leaf_count, siblings, .. } = tree.prove(&[leaf]);
+            Witness { statement, relay, key, signature, leaf, leaf_count, siblings }
+        })
+    }
+
+    /// A retired key does not count.
+    #[must_use]
+    pub fn is_current(&self, federation: &Federation) -> bool {
+        let Witness { relay, key, signature, leaf_count, .. } = *self;
+        let leaves = vec![(self.leaf, self.statement.leaf())];
+        let root = merkle::Proof { leaf_count, leaves, siblings: self.siblings.clone() }.root();
+        root.is_some_and(|root| {
+            RelaySigned { statement: AllHold { root }, relay, key, signature }.is_current(federation)
+        })
+    }
+}

@@ -27,7 +27,9 @@ pub struct Bank {
 pub enum Order {
     Insert(Box<Connection>),
     /// Once, so that no connection can crowd out the rest.
-    Read { has_hung_up: bool },
+    Read {
+        has_hung_up: bool,
+    },
     Send(Bytes),
     /// The socket has room again.
     Resume,
@@ -53,7 +55,9 @@ pub enum Notice {
     Unread,
     Written(usize),
     Closing,
-    Removed { was_closing: bool },
+    Removed {
+        was_closing: bool,
+    },
 }
 
 impl Bank {
@@ -66,7 +70,13 @@ impl Bank {
         prefetch_entry(&self.connections, guess_index(&self.connections, &session));
     }
 
-    pub fn carry_out(&mut self, session: SessionId, order: Order, scratch: &mut Scratch, outcome: &mut Outcome) {
+    pub fn carry_out(
+        &mut self,
+        session: SessionId,
+        order: Order,
+        scratch: &mut Scratch,
+        outcome: &mut Outcome,
+    ) {
         if let Order::Insert(connection) = order {
             return drop(self.connections.insert(session, *connection));
         }
@@ -99,7 +109,9 @@ impl Bank {
         }
         if !is_gone && connection.has_unsent() {
             match connection.flush(&mut outcome.calls) {
-                Ok(bytes @ 1..) if !connection.is_closing() => outcome.notices.push((session, Notice::Written(bytes))),
+                Ok(bytes @ 1..) if !connection.is_closing() => {
+                    outcome.notices.push((session, Notice::Written(bytes)))
+                }
                 Ok(_) => {}
                 Err(_) => is_gone = true,
             }

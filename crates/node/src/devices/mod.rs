@@ -146,7 +146,10 @@ impl Devices {
     }
 
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
-        let work = [(self.has_unread() || self.has_news).then_some(now), self.is_being_helped.then(|| now + COLLECT_AFTER)];
+        let work = [
+            (self.has_unread() || self.has_news).then_some(now),
+            self.is_being_helped.then(|| now + COLLECT_AFTER),
+        ];
         work.into_iter().flatten().chain(self.closing.front().map(|(deadline, _)| *deadline)).min()
     }
 

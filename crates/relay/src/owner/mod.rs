@@ -31,6 +31,7 @@ pub use serving::downlinks::LinkNumber;
 use serving::lookup::RunningLookups;
 pub use serving::lookup::{Found, Lookup};
 use serving::presence::Presence;
+use serving::witness::Unsigned;
 use space::allowances::Allowances;
 use space::cuts::Cuts;
 use space::reserve::Reserve;
@@ -75,6 +76,7 @@ pub struct Owner<S> {
     backfill: Backfill,
     peer_reads: PeerReads,
     presence: Presence,
+    witnesses: Unsigned,
     pub vitals: Vitals,
     reserve: Reserve,
     trims: Trims,
@@ -124,6 +126,7 @@ impl<S: Store> Owner<S> {
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
             presence: Presence::default(),
+            witnesses: Unsigned::default(),
             vitals: Vitals::new(now, boot),
             reserve: Reserve::default(),
             snapshot_questions: SnapshotQuestions::default(),
@@ -251,7 +254,7 @@ impl<S: Store> Owner<S> {
         Work {
             batches: self.origin.has_open_batch(),
             links: self.audiences.links.has_output(),
-            sync: self.when_synced.haste.max(self.copies.haste),
+            sync: self.when_synced.haste.max(self.copies.haste).max(self.witnesses.haste()),
         }
     }
 
@@ -261,6 +264,10 @@ impl<S: Store> Owner<S> {
         }
         if beat.sync {
             self.sign_improved_copies();
+            self.witnesses.sign(Haste::Hurried, &self.cx.signer, &mut self.when_synced);
+            if beat.unhurried {
+                self.witnesses.sign(Haste::Unhurried, &self.cx.signer, &mut self.when_synced);
+            }
             self.tell_covered();
             self.feed.write(&mut self.store);
             self.when_synced.handle_committed(self.store.commit());

@@ -9,6 +9,7 @@ use tessellate_device::{Error, Event};
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::receipt::Holds;
+use tessellate_wire::receipt::Witness;
 use tessellate_wire::{BlobId, GroupId, RelayId, Topic};
 
 use crate::{await_key, count_events, message_to, meter, pin, relay_of, request_from, team};
@@ -335,7 +336,7 @@ fn a_removed_writers_blob_that_no_relay_has_holds_up_no_board() {
                 if matches!(witness.statement.topic, Topic::Blob(..)) =>
             {
                 let nothing = Holds { heads: Vec::new(), ..witness.statement.clone() };
-                *witness = signers[witness.relay.index()].sign(nothing);
+                *witness = Witness::sign(&signers[witness.relay.index()], nothing);
             }
             _ => {}
         }

@@ -10,6 +10,7 @@ use tessellate_sim::{Dev, Fate, Lie, Message, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::receipt::Witness;
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, Hash, Topic};
 
@@ -272,7 +273,7 @@ fn two_witnesses_with_a_head_that_cannot_be_matched_hold_up_no_sync() {
             && let Some(&(log, head)) = witness.statement.heads.first()
         {
             witness.statement.heads.push((log.branch(&head.hash), Head { position: 1, ..head }));
-            *witness = signer.sign(witness.statement.clone());
+            *witness = Witness::sign(signer, witness.statement.clone());
         }
         Fate::Deliver
     });

@@ -8,4 +8,4 @@ pub mod lookup;
 mod pacing;
 pub mod presence;
 mod requests;
-mod witness;
+pub mod witness;

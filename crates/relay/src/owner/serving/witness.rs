@@ -7,11 +7,46 @@ use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Asker, Lane, PeerMessage};
 use tessellate_wire::receipt::{Holds, Witness};
 use tessellate_wire::repair::Holding;
-use tessellate_wire::{NodeId, RelaySet, Topic};
+use tessellate_wire::{NodeId, RelaySet, RelaySigner, Topic};
 
 use crate::beats::Haste;
 use crate::owner::Owner;
+use crate::owner::durable::WhenSynced;
 use crate::owner::topics::{TopicState, hash_at};
+
+/// Statements that wait for a sync, so that they can share a signature.
+#[derive(Default)]
+pub struct Unsigned {
+    hurried: Vec<(NodeId, Asker, Holds)>,
+    routine: Vec<(NodeId, Asker, Holds)>,
+}
+
+impl Unsigned {
+    pub fn haste(&self) -> Option<Haste> {
+        let routine = (!self.routine.is_empty()).then_some(Haste::Unhurried);
+        routine.max((!self.hurried.is_empty()).then_some(Haste::Hurried))
+    }
+
+    /// Call it just before a commit.
+    pub fn sign(&mut self, haste: Haste, signer: &RelaySigner, when_synced: &mut WhenSynced) {
+        let mut waiting = std::mem::take(self.of(haste)).into_iter();
+        while waiting.len() > 0 {
+            let some = waiting.by_ref().take(Witness::PER_SIGNATURE);
+            let (askers, statements): (Vec<_>, Vec<_>) =
+                some.map(|(to, asker, holds)| ((to, asker), holds)).unzip();
+            for ((to, asker), witness) in askers.into_iter().zip(Witness::sign_together(signer, statements)) {
+                when_synced.push_with(to, Lane::Live, PeerMessage::Witness { asker, witness }, haste);
+            }
+        }
+    }
+
+    fn of(&mut self, haste: Haste) -> &mut Vec<(NodeId, Asker, Holds)> {
+        match haste {
+            Haste::Hurried => &mut self.hurried,
+            Haste::Unhurried => &mut self.routine,
+        }
+    }
+}
 
 impl<S: Store> Owner<S> {
     pub(super) fn ask_witnesses(
@@ -49,9 +84,8 @@ impl<S: Store> Owner<S> {
                 }
                 _ => Vec::new(),
             };
-            let witness = self.cx.signer.sign(Holds { topic, nonce, epoch, heads, snapshots });
             let haste = if asker.pace == Pace::Lazy { Haste::Unhurried } else { Haste::Hurried };
-            self.when_synced.push_with(to, Lane::Live, PeerMessage::Witness { asker, witness }, haste);
+            self.witnesses.of(haste).push((to, asker, Holds { topic, nonce, epoch, heads, snapshots }));
         }
     }
 
