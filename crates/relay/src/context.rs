@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tessellate_wire::charter::Charter;
 use tessellate_wire::codec::encode_into;
+use tessellate_wire::crypto::KnownKeys;
 use tessellate_wire::peer::{Health, Lane, PeerMessage};
 use tessellate_wire::{Clock, Federation, NodeId, RelaySigner, Rng, Shard, Time};
 
@@ -26,6 +27,8 @@ pub struct Context {
     /// The federation's for this node, less any that a peer has shown to have moved.
     pub shards: Range<u16>,
     pub signer: RelaySigner,
+    /// Of the federation as it is now.
+    pub known_keys: KnownKeys,
     pub limits: Limits,
     /// The calendar's.
     pub clock: Clock,

@@ -71,6 +71,7 @@ impl<S: Store> Node<S> {
             shards: federation.node(config.id).map_or(0..0, |node| node.shards.clone()),
             federation,
             signer: config.signer,
+            known_keys: Default::default(),
             scheduler: Scheduler::new(config.limits.read_bytes_per_turn),
             limits: config.limits,
             clock,
@@ -218,7 +219,7 @@ impl<S: Store> Node<S> {
     pub fn set_charter(&mut self, charter: Arc<Charter>) {
         let cx = &mut self.owner.cx;
         let earlier = std::mem::replace(&mut cx.federation, Arc::new(charter.federation.clone()));
-        cx.charter = charter;
+        (cx.charter, cx.known_keys) = (charter, Default::default());
         self.gateway.uplinks.handle_new_maps(cx, &earlier);
         self.gateway.restart_unlinked(cx);
         self.gateway.share_charter_with_all(cx);

@@ -123,7 +123,7 @@ impl<S: Store> Owner<S> {
         let taken = &batch.taken;
         if (taken.relay, taken.statement.root) != (from.relay, root)
             || taken.statement.except.len() > digests.len()
-            || !taken.is_valid(&self.cx.federation)
+            || !taken.is_valid_by(&self.cx.federation, &mut self.cx.known_keys)
         {
             return tracing::debug!(?from, "ignoring a batch that its origin has not signed");
         }

@@ -15,7 +15,7 @@ use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, BatchNews, Lane, PeerMessage};
 use tessellate_wire::receipt::{Receipt, SavedProof, Stored, Taken};
 use tessellate_wire::record::Record;
-use tessellate_wire::{Federation, Hash, Map, NodeId, RelayId, RelaySet, Time, Topic, encode};
+use tessellate_wire::{Hash, Map, NodeId, RelayId, RelaySet, Time, Topic, encode};
 
 use super::open_batch::{Leaf, OpenBatch, Size};
 use super::progress::Progress;
@@ -223,7 +223,7 @@ impl<S: Store> Owner<S> {
             }
             let Some(batch) = self.origin.sent.get_mut(&root) else { return };
             let haste = if batch.unsaved_authors() > 0 { Haste::Hurried } else { Haste::Unhurried };
-            let own = batch.back(&receipt, &self.cx.federation).map(|own| self.cx.signer.sign(own));
+            let own = batch.back(&receipt, &mut self.cx).map(|own| self.cx.signer.sign(own));
             let is_kept = self.keep_receipt(&receipt);
             if let Some(own) = own {
                 self.when_synced.push_with(self.cx.id, Lane::Live, PeerMessage::Receipt(own), haste);
@@ -355,9 +355,9 @@ impl SentBatch {
 
     /// The origin's own statement, if a peer's receipt lets it cover more. It signs only for what another has
     /// signed for too, so that it can show an edit to be saved if that other relay denies it.
-    fn back(&mut self, receipt: &Receipt, federation: &Federation) -> Option<Stored> {
+    fn back(&mut self, receipt: &Receipt, cx: &mut Context) -> Option<Stored> {
         let is_excepted = |leaf: &u16| receipt.statement.except.contains(leaf);
-        if self.unbacked.iter().all(is_excepted) || !receipt.is_valid(federation) {
+        if self.unbacked.iter().all(is_excepted) || !receipt.is_valid_by(&cx.federation, &mut cx.known_keys) {
             return None;
         }
         self.unbacked.retain(is_excepted);
