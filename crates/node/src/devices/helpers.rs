@@ -36,3 +36,58 @@ impl Helpers {
         self.0.iter().take(count).map(|bell| _ = bell.try_send(())).count() > 0
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::net::{TcpListener, TcpStream};
+
+    use tessellate_relay::SessionId;
+    use tokio::sync::Semaphore;
+
+    use super::super::Accepted;
+    use super::super::bank::{Bank, Notice, Order, Outcome};
+    use super::super::connection::Connection;
+    use super::*;
+
+    const FRAMES: u16 = 2_000;
+
+    /// Each desk has one connection, which is sent numbered frames while three helpers compete for the desks.
+    fn send_through_helpers(does_main_thread_serve: bool) {
+        let desks: Arc<[Desk]> = (0..8).map(|_| Desk::new(Bank::new(Arc::default()))).collect();
+        let (helpers, listener) =
+            (Helpers::start(3, &desks).unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let connect = |desk: &Desk| {
+            let device = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            let descriptor = Arc::new(Semaphore::new(1)).try_acquire_owned().unwrap();
+            let accepted = Accepted { socket: listener.accept().unwrap().0, tls: None, descriptor };
+            desk.leave(&mut vec![(SessionId(1), Order::Insert(Box::new(Connection::new(accepted))))]);
+            device
+        };
+        let (devices, mut tools): (Vec<_>, _) = (desks.iter().map(connect).collect(), Tools::new());
+        for number in 0..FRAMES {
+            let order = || vec![(SessionId(1), Order::Send(number.to_le_bytes().to_vec().into()))];
+            desks.iter().for_each(|desk| desk.leave(&mut order()));
+            assert!(helpers.wake(1 + usize::from(number % 3)));
+            desks.iter().filter(|_| does_main_thread_serve).for_each(|desk| desk.serve(&mut tools));
+        }
+        let expected: Vec<u8> =
+            (0..FRAMES).flat_map(|number| [[0x82, 2], number.to_le_bytes()].concat()).collect();
+        for (mut device, desk) in devices.into_iter().zip(desks.iter()) {
+            let (mut received, mut outcome) = (vec![0; expected.len()], Outcome::default());
+            device.read_exact(&mut received).unwrap();
+            assert!(received == expected);
+            while desk.collect(&mut outcome) {}
+            let written = outcome
+                .notices
+                .iter()
+                .map(|(_, notice)| if let Notice::Written(bytes) = notice { *bytes } else { 0 });
+            assert_eq!(written.sum::<usize>(), 2 * usize::from(FRAMES));
+        }
+    }
+
+    #[test]
+    fn every_frame_leaves_once_and_in_order_whichever_threads_serve() {
+        [false, true].into_iter().for_each(send_through_helpers);
+    }
+}

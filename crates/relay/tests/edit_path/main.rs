@@ -2,6 +2,7 @@ mod lobby;
 mod overload;
 mod overreach;
 mod rig;
+mod witnesses;
 
 use std::collections::BTreeSet;
 
