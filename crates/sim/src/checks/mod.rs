@@ -2,6 +2,7 @@
 
 mod edits;
 mod epochs;
+mod logs;
 mod removal;
 mod secrecy;
 mod synced;
@@ -19,6 +20,7 @@ use tessellate_wire::{Federation, NodeId, RelaySet, Topic};
 use self::edits::Edits;
 pub use self::edits::{MAP, TEXT, read_map, read_text};
 use self::epochs::Epochs;
+use self::logs::Logs;
 use self::removal::Removals;
 pub use self::secrecy::PLAINTEXT;
 use self::secrecy::Secrecy;
@@ -36,6 +38,7 @@ pub struct Checks {
     pub removals: Removals,
     pub trims: Trims,
     synced: Synced,
+    logs: Logs,
 }
 
 impl Checks {
@@ -49,6 +52,7 @@ impl Checks {
             removals: Removals::default(),
             trims: Trims::default(),
             synced: Synced::default(),
+            logs: Logs::default(),
         }
     }
 
@@ -73,6 +77,11 @@ impl Checks {
                 if !self.liars.contains(node.relay) =>
             {
                 self.edits.see_proof(proof, self.liars);
+            }
+            (Message::Peer(PeerMessage::Batch(batch)), Place::Node(node))
+                if !self.liars.contains(node.relay) =>
+            {
+                self.logs.see_batch(batch)
             }
             (Message::Peer(PeerMessage::Epoch(message)), Place::Node(node)) => match message {
                 EpochPeerMessage::Vote(vote) if vote.relay == node.relay => {

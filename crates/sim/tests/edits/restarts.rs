@@ -1,7 +1,10 @@
 //! Sessions that are told again and again to start over.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::time::Duration;
 
+use tessellate_device::membership::Change;
 use tessellate_sim::{Fate, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::peer::PeerMessage;
@@ -98,4 +101,38 @@ fn a_wiped_relay_is_repaired_although_no_peer_still_has_what_it_listed() {
     world.run_for(ms(1_000));
     world.set(ann, group, "live", "1");
     world.run_until("it is repaired", |world| world.status(node).is_some_and(|status| status.is_repaired));
+}
+
+/// A clean stop lets the next start continue the node's log. That start must be on disk before the log grows.
+#[test]
+fn a_node_that_raises_a_fence_before_its_first_sync_and_crashes_reuses_no_position() {
+    let mut world = World::new(1);
+    let ([ann, eve], group) = team(&mut world);
+    let edit = world.set(ann, group, "before", "1");
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.run_for(ms(1000));
+    let node = world.federation().owner(relay(4), group.shard());
+    world.shut_down(node);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+
+    world.slow_disk(node, ms(20_000));
+    let logs = Rc::new(RefCell::new(Vec::new()));
+    let seen = logs.clone();
+    world.tamper(move |packet| {
+        if let Message::Peer(PeerMessage::Batch(batch)) = &packet.message
+            && (packet.from, packet.to.relay()) == (node.into(), Some(relay(0)))
+        {
+            seen.borrow_mut().extend(batch.entries.iter().map(|entry| entry.run.log));
+        }
+        Fate::Deliver
+    });
+    world.start(node);
+    world.run_until("it has sent its fence", |_| !logs.borrow().is_empty());
+    world.kill(node);
+    world.slow_disk(node, ms(0));
+
+    // Whatever it sends next must be in another log.
+    let first = logs.borrow()[0];
+    world.settle();
+    assert!(logs.borrow().len() > 1 && logs.borrow()[1..].iter().all(|log| *log != first));
 }

@@ -165,6 +165,10 @@ impl<S: Store> Owner<S> {
         digests: &[Hash],
         session: Option<u64>,
     ) {
+        if !self.when_synced.has_synced() {
+            // After a crash now, the next start could continue the same log from the same place.
+            self.origin.log = LogId::fresh(self.cx.id.relay, &mut self.cx.rng);
+        }
         let log = self.origin.log;
         let run = Run { log, after: self.topic(&topic).head(log), records };
         let head = self.add_to_batch(topic, &run, digests, session);
