@@ -247,7 +247,7 @@ impl<S: Store> Node<S> {
         self.take_in(now);
         self.owner.review_brake(queued);
         self.exchange_locally();
-        self.gateway.release_writers(&mut self.owner.cx);
+        self.gateway.tend_brake(&mut self.owner.cx);
         self.gateway.start_sessions(&mut self.owner.cx);
         self.exchange_locally();
         if now >= self.next_tick {

@@ -30,6 +30,8 @@ pub enum Up {
     PassedOn {
         bytes: u64,
     },
+    /// A session that reads this owner's live records in bulk is falling behind.
+    LateViewer,
 }
 
 /// Each `message` is one or more encoded [`crate::device::ToDevice`], which the gateway passes on unread.

@@ -45,6 +45,8 @@ pub enum PeerMessage {
     Batch(Batch),
     Receipt(Receipt),
     Pledge(PledgeMessage),
+    /// See [`Up::LateViewer`].
+    LateViewer,
     Epoch(EpochPeerMessage),
     AskWitness {
         asker: Asker,

@@ -1,4 +1,4 @@
-//! Slowing the devices that send in bulk while a live relay cannot keep up.
+//! Slowing the devices that send in bulk while a live relay, or a viewer that reads in bulk, cannot keep up.
 //!
 //! Two relays save an edit, so nothing else ties writers to the slowest, whose viewers would fall behind. Nobody is
 //! slowed below a rate far above typing, so one slow operator cannot throttle ordinary use.
@@ -21,6 +21,8 @@ const MAX_HELD_BYTES: usize = 256 << 20;
 pub struct Brake {
     /// The owners that have asked for it.
     owners: BTreeSet<NodeId>,
+    /// The owners that have yet to hear of a viewer that is falling behind.
+    pub late_viewers: BTreeSet<NodeId>,
     /// Of the sessions that have lately sent records to one of those.
     budgets: Map<SessionId, Budget>,
     /// Each session's requests keep their order.

@@ -105,20 +105,13 @@ impl Gateway {
                 if !is_author {
                     self.sessions.push(cx, id, pace, message, PRESENCE_BACKLOG_BYTES);
                 }
-            } else if self.sessions.push(cx, id, pace, message, LIVE_BACKLOG_BYTES)
-                || self.sessions.get_mut(id).map(|session| session.lately_read(cx.now())).is_some_and(
-                    |read| {
-                        self.sessions.push(
-                            cx,
-                            id,
-                            pace,
-                            message,
-                            LIVE_BACKLOG_BYTES + read.min(FAST_READER_BYTES),
-                        )
-                    },
-                )
+            } else if self.sessions.push(cx, id, pace, message, LIVE_BACKLOG_BYTES) {
+                cx.counters.deliveries += 1;
+            } else if let Some(read) = self.sessions.get_mut(id).map(|session| session.lately_read(cx.now()))
+                && self.sessions.push(cx, id, pace, message, LIVE_BACKLOG_BYTES + read.min(FAST_READER_BYTES))
             {
                 cx.counters.deliveries += 1;
+                self.brake.late_viewers.insert(owner);
             } else {
                 slow.push(id);
             }

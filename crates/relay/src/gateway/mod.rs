@@ -151,7 +151,10 @@ impl Gateway {
         [backlog, braked, self.sessions.deadline()].into_iter().flatten().min()
     }
 
-    pub fn release_writers(&mut self, cx: &mut Context) {
+    pub fn tend_brake(&mut self, cx: &mut Context) {
+        while let Some(owner) = self.brake.late_viewers.pop_first() {
+            self.uplinks.send(cx, owner, Up::LateViewer, 0);
+        }
         while let Some((id, request, bytes)) =
             self.brake.release(cx.now(), &mut cx.scheduler, |id| self.sessions.owners_of(id))
         {

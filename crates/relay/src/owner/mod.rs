@@ -1,5 +1,6 @@
 //! The side of a node that holds shards: their logs, their epochs and their listeners.
 
+mod backpressure;
 mod directories;
 mod durable;
 mod host;
@@ -15,6 +16,7 @@ mod vitals;
 
 use std::time::Duration;
 
+use backpressure::Backpressure;
 use directories::carrying::Carrying;
 use durable::WhenSynced;
 use host::OwnerHost;
@@ -55,9 +57,6 @@ use crate::intake::LATE;
 use crate::rows::{self, Table};
 use crate::{Boot, PeerStatus, Status};
 
-/// Writers in bulk are slowed while batches queue for longer than this, here or at a live peer.
-const TOLERATED_QUEUE: Duration = Duration::from_millis(30);
-
 pub struct Owner<S> {
     pub cx: Context,
     pub store: S,
@@ -78,6 +77,7 @@ pub struct Owner<S> {
     presence: Presence,
     witnesses: Unsigned,
     pub vitals: Vitals,
+    backpressure: Backpressure,
     reserve: Reserve,
     trims: Trims,
     cuts: Cuts,
@@ -128,6 +128,7 @@ impl<S: Store> Owner<S> {
             presence: Presence::default(),
             witnesses: Unsigned::default(),
             vitals: Vitals::new(now, boot),
+            backpressure: Backpressure::default(),
             reserve: Reserve::default(),
             snapshot_questions: SnapshotQuestions::default(),
             allowances: Allowances::default(),
@@ -191,6 +192,7 @@ impl<S: Store> Owner<S> {
             PeerMessage::Batch(_) if self.is_disk_stuck() => {}
             PeerMessage::Batch(batch) => self.handle_batch(from, batch),
             PeerMessage::Receipt(receipt) => self.handle_receipt(from, receipt),
+            PeerMessage::LateViewer => self.backpressure.hold(self.cx.now()),
             PeerMessage::Pledge(message) => self.handle_pledge_message(from, message),
             PeerMessage::Epoch(message) => {
                 self.run_epochs(|epochs, host| epochs.handle_peer(host, from, message))
@@ -229,7 +231,9 @@ impl<S: Store> Owner<S> {
     /// Other relays' batches have been waiting at this node for `queued`.
     pub fn review_brake(&mut self, queued: Duration) {
         let lateness = self.cx.peers.iter().map(|(peer, _)| self.origin.lateness(&self.cx, peer));
-        self.audiences.links.set_braking(lateness.fold(queued, Duration::max) > TOLERATED_QUEUE);
+        self.audiences
+            .links
+            .set_braking(self.backpressure.is_on(self.cx.now(), lateness.fold(queued, Duration::max)));
     }
 
     pub fn handle_synced(&mut self, ticket: Ticket) {
@@ -380,6 +384,14 @@ impl<S: Store> Owner<S> {
             topics_to_repair: self.repair.backlog(),
             peers: peers.collect(),
             ..self.cx.counters.clone()
+        }
+    }
+
+    fn handle_late_viewer(&mut self) {
+        if self.backpressure.handle_late_viewer(self.cx.now()) {
+            let peers: Vec<NodeId> =
+                self.cx.peers.iter().filter(|(_, peer)| peer.is_up).map(|(node, _)| node).collect();
+            peers.into_iter().for_each(|peer| self.cx.send(peer, Lane::Control, &PeerMessage::LateViewer));
         }
     }
 

@@ -85,3 +85,51 @@ fn devices_hear_that_a_relay_is_back_only_once_it_would_take_them() {
     assert!(!named_while_busy);
     assert!(ping(&mut rig, refugee).0);
 }
+
+/// Submits 4 MB, and a note from another device. Returns how many records the relay has taken 100 ms later.
+fn taken_of_a_flood(rig: &mut Rig, [importer, typist]: [usize; 2]) -> u64 {
+    let taken = |rig: &Rig| rig.nodes.values().map(|node| node.status().records_taken).sum::<u64>();
+    let before = taken(rig);
+    (0..80).for_each(|_| _ = rig.submit(importer, keys(1), 50_000, false));
+    let note = rig.submit(typist, keys(2), 50, false);
+    rig.run_ms(100);
+    assert!(rig.saved(typist, 2).contains(&note));
+    taken(rig) - before
+}
+
+#[test]
+fn only_writers_in_bulk_wait_for_a_late_peer_and_only_until_it_is_behind() {
+    // The writers' gateway is not their owner.
+    let mut rig = rig([2, 1, 1, 1, 1]);
+    let [owner, slow] =
+        [0, 1].map(|relay| rig.charter.federation.owner(node(relay, 0).relay, keys(1).shard()));
+    let writers = [1, 2].map(|user| rig.connect(node(0, 1 - owner.number), user));
+    rig.run_ms(10);
+    assert_eq!(taken_of_a_flood(&mut rig, writers), 81);
+    rig.queue = Some((slow, 3_000_000));
+    rig.submit(writers[0], keys(1), 50, false);
+    rig.run_ms(200);
+    assert!((4..10).contains(&taken_of_a_flood(&mut rig, writers)));
+    rig.run_ms(1_000);
+    assert_eq!(taken_of_a_flood(&mut rig, writers), 81);
+    assert_eq!(rig.stored(0, keys(1)).len(), 241);
+}
+
+#[test]
+fn writers_in_bulk_wait_for_a_fast_viewer_at_another_relay_until_it_is_dropped() {
+    let mut rig = rig([1; 5]);
+    let (writers, viewer) = ([1, 2].map(|user| rig.connect(node(0, 0), user)), watch(&mut rig, 1, 1));
+    rig.run_ms(10);
+    for _ in 0..10 {
+        (0..10).for_each(|_| _ = rig.submit(writers[0], keys(1), 50_000, false));
+        rig.run_ms(20);
+    }
+    rig.run_ms(50);
+    rig.clients[viewer].is_reading = false;
+    (0..45).for_each(|_| _ = rig.submit(writers[0], keys(1), 50_000, false));
+    rig.run_ms(80);
+    assert!(taken_of_a_flood(&mut rig, writers) < 81);
+    rig.run_ms(1_000);
+    assert!(rig.clients[viewer].got.contains(&ToDevice::Changed { topic: keys(1) }));
+    assert_eq!(taken_of_a_flood(&mut rig, writers), 81);
+}

@@ -58,6 +58,7 @@ impl<S: Store> Owner<S> {
                 self.audiences.forget(link.session(session));
                 self.backfill.forget(link.session(session));
             }
+            Up::LateViewer => self.handle_late_viewer(),
             Up::PassedOn { bytes } => self.backfill.handle_passed_on(link, bytes as usize),
             Up::Request { session, device, user, request } => {
                 let caller = Caller { session: link.session(session), device, user };
