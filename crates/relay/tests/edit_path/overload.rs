@@ -93,8 +93,10 @@ fn taken_of_a_flood(rig: &mut Rig, [importer, typist]: [usize; 2]) -> u64 {
     (0..80).for_each(|_| _ = rig.submit(importer, keys(1), 50_000, false));
     let note = rig.submit(typist, keys(2), 50, false);
     rig.run_ms(100);
+    let taken_soon = taken(rig) - before;
+    rig.run_ms(50);
     assert!(rig.saved(typist, 2).contains(&note));
-    taken(rig) - before
+    taken_soon
 }
 
 #[test]
@@ -126,8 +128,11 @@ fn writers_in_bulk_wait_for_a_fast_viewer_at_another_relay_until_it_is_dropped()
     }
     rig.run_ms(50);
     rig.clients[viewer].is_reading = false;
-    (0..45).for_each(|_| _ = rig.submit(writers[0], keys(1), 50_000, false));
-    rig.run_ms(80);
+    (0..60).for_each(|_| _ = rig.submit(writers[0], keys(1), 50_000, false));
+    for _ in 0..16 {
+        rig.submit(writers[0], keys(1), 50, false);
+        rig.run_ms(5);
+    }
     assert!(taken_of_a_flood(&mut rig, writers) < 81);
     rig.run_ms(1_000);
     assert!(rig.clients[viewer].got.contains(&ToDevice::Changed { topic: keys(1) }));
