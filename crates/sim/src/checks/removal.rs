@@ -116,7 +116,10 @@ impl Removals {
 
     fn see_taken(&mut self, origin: NodeId, topic: &Topic, run: &Run) {
         let (Topic::Board(group) | Topic::Blob(group, _)) = *topic else { return };
-        let Some(held) = self.held.get(&(origin, group)) else { return };
+        // A relay also signs again for records that lie in another's log. It did not take those.
+        let Some(held) = self.held.get(&(origin, group)).filter(|_| run.log.relay == origin.relay) else {
+            return;
+        };
         for digest in run.records.iter().map(|record| Record::digest(topic, record)) {
             let earlier =
                 |(tick, _): &&(u64, u64)| self.submitted.get(&digest).is_some_and(|sent| tick < sent);
