@@ -1,5 +1,6 @@
 //! The promises, checked against everything that is sent, synced and shown. A broken one panics.
 
+mod dials;
 mod edits;
 mod epochs;
 mod logs;
@@ -17,6 +18,7 @@ use tessellate_wire::epoch::{EpochPeerMessage, EpochReply};
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::{Federation, NodeId, RelaySet, Topic};
 
+use self::dials::Dials;
 use self::edits::Edits;
 pub use self::edits::{MAP, TEXT, read_map, read_text};
 use self::epochs::Epochs;
@@ -37,6 +39,7 @@ pub struct Checks {
     pub secrecy: Secrecy,
     pub removals: Removals,
     pub trims: Trims,
+    pub dials: Dials,
     synced: Synced,
     logs: Logs,
 }
@@ -51,6 +54,7 @@ impl Checks {
             secrecy: Secrecy::default(),
             removals: Removals::default(),
             trims: Trims::default(),
+            dials: Dials::default(),
             synced: Synced::default(),
             logs: Logs::default(),
         }
@@ -105,6 +109,7 @@ impl Checks {
         {
             self.synced.see_witness(device, witness);
         }
+        self.dials.see(packet);
         self.removals.see(packet);
         self.trims.see(packet, self.liars);
         self.see_forgery(packet);

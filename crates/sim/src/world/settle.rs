@@ -18,8 +18,10 @@ impl World {
     pub fn settle(&mut self) {
         self.end_faults();
         let (began, end, frames) = (self.now, self.now + PATIENCE, self.network.frames);
+        self.checks.dials.begin_counting();
         loop {
             self.run_for(ms(250));
+            self.checks.dials.check(self.now - began);
             self.slowest_rest = self.slowest_rest.max(self.now - began);
             // A store may have failed just before the faults ended.
             self.devices().into_iter().for_each(|device| self.start(device));
