@@ -24,7 +24,7 @@ pub struct Config {
     pub takes_snapshots: bool,
     /// How often to ask other relays whether the own one is hiding something about a quiet topic.
     pub idle_check_every: Duration,
-    /// The size of a page of backfill.
+    /// The size of a first page of backfill. Later ones grow as far as the link allows.
     pub page_bytes: u32,
     pub membership: Settings,
     /// Fresh for every start.
@@ -42,7 +42,7 @@ impl Config {
             merge_backlog: true,
             takes_snapshots: true,
             idle_check_every: Duration::from_secs(600),
-            page_bytes: tessellate_wire::limits::MAX_PAGE_BYTES,
+            page_bytes: 64 * 1024,
             membership: Settings::default(),
             seed,
         }

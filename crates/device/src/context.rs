@@ -16,6 +16,7 @@ use tessellate_wire::{
 use crate::agenda::{Agenda, doubled, jittered};
 use crate::blob::Absence;
 use crate::calendar::Calendar;
+use crate::carrier::Carrier;
 use crate::link::{Link, Trouble};
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
 use crate::rows::{Rows, Table, Ticket};
@@ -33,6 +34,7 @@ pub struct Context<S> {
     pub(crate) rng: Rng,
     pub(crate) rows: Rows<S>,
     pub(crate) link: Link,
+    pub(crate) carrier: Carrier,
     pub(crate) agenda: Agenda,
     pub(crate) events: VecDeque<Event>,
     pub(crate) errands: VecDeque<Errand>,
@@ -93,6 +95,11 @@ impl<S: Store> Context<S> {
     /// Whether `at` has come. If not, the topic is attended to then.
     pub(crate) fn is_due(&mut self, topic: Topic, at: Time) -> bool {
         self.agenda.is_due(topic, at, self.clock.now)
+    }
+
+    /// The same for an answer, which may be waiting behind something large on a slow link.
+    pub(crate) fn is_overdue(&mut self, topic: Topic, due: Time) -> bool {
+        self.is_due(topic, self.carrier.allowing_for_link(due))
     }
 
     /// Takes from a relay's charter whatever it proves to be newer.
@@ -175,8 +182,12 @@ impl<S: Store> Host for Context<S> {
         self.link.has_strikes(self.clock.now)
     }
 
+    fn allowing_for_link(&self, due: Time) -> Time {
+        self.carrier.allowing_for_link(due)
+    }
+
     fn send(&mut self, request: Request) {
-        self.link.send(request, self.clock.now);
+        self.carrier.send(&mut self.link, request, self.clock.now);
     }
 
     fn send_when_durable(&mut self, request: Request) {

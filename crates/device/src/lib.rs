@@ -9,6 +9,7 @@ mod agenda;
 mod blob;
 mod board;
 mod calendar;
+mod carrier;
 mod config;
 mod context;
 mod device;

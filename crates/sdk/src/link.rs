@@ -89,18 +89,21 @@ impl Link {
         if self.unsent_bytes > MAX_UNSENT_BYTES {
             return Poll::Ready(Err(io::Error::other("the relay is not reading").into()));
         }
-        while !self.unsent.is_empty() {
+        loop {
+            // Frames that shared a TLS record would reach the relay only together.
+            if self.needs_flush {
+                ready!(socket.poll_flush_unpin(cx))?;
+                self.needs_flush = false;
+            }
+            if self.unsent.is_empty() {
+                return Poll::Ready(Ok(()));
+            }
             ready!(socket.poll_ready_unpin(cx))?;
             let frame = self.unsent.pop_front().expect("checked above");
             self.unsent_bytes -= frame.len();
             socket.start_send_unpin(Message::Binary(frame.into()))?;
             self.needs_flush = true;
         }
-        if self.needs_flush {
-            ready!(socket.poll_flush_unpin(cx))?;
-            self.needs_flush = false;
-        }
-        Poll::Ready(Ok(()))
     }
 }
 

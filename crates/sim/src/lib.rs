@@ -19,6 +19,7 @@
 //! Set `TESSELLATE_SIM_TRACE=1` to print every message, event and fault.
 
 mod checks;
+mod interceptor;
 mod liar;
 mod runner;
 mod seeded;
@@ -26,8 +27,11 @@ mod thief;
 mod world;
 
 pub use checks::Skips;
+pub use interceptor::Interceptor;
 pub use liar::Lie;
 pub use runner::{Command, Violation, run_seeds};
 pub use seeded::{Outcome, run_seed};
 pub use thief::{Theft, keys_mail};
-pub use world::{Dev, Fate, Message, Packet, Place, Setup, SimDevice, Weather, World, ms, relay};
+pub use world::{
+    Dev, Fate, Message, Packet, Place, Setup, SimDevice, Traffic, Weather, World, ms, relay, time_for,
+};

@@ -9,10 +9,15 @@ pub struct Malformed(pub String);
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Vec<u8> {
     // Measuring is far cheaper than growing.
-    let size = postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default());
-    let mut bytes = Vec::with_capacity(size.expect("measuring cannot fail"));
+    let mut bytes = Vec::with_capacity(size_of(value));
     encode_into(value, &mut bytes);
     bytes
+}
+
+/// The length of the value's encoding.
+pub fn size_of<T: Serialize + ?Sized>(value: &T) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default())
+        .expect("measuring cannot fail")
 }
 
 pub fn encode_into<T: Serialize + ?Sized>(value: &T, frame: &mut impl BufMut) {

@@ -11,6 +11,7 @@ use crate::identity::{AdmissionToken, Credential};
 use crate::ids::RELAYS;
 use crate::listing::{Breadth, Listing};
 use crate::log::{Heads, Records, Run};
+use crate::parts::{Part, Took};
 use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::time::Dated;
 use crate::{GroupId, Refusal, RelaySet, RelaySigned, Signature, Topic, UserId};
@@ -30,6 +31,9 @@ pub enum ToRelay {
     AskDates {
         nonce: u64,
     },
+    /// Of a large request.
+    Part(Part),
+    Took(Took),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -191,6 +195,9 @@ pub enum ToDevice {
     Date(RelaySigned<Dated>),
     /// Answers a `Fetch` of the inbox by a device whose revocation is in dispute: the groups that may have seated it.
     Invitations(Vec<GroupId>),
+    /// Of a page or a large frame.
+    Part(Part),
+    Took(Took),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,6 +19,7 @@ pub mod listing;
 pub mod log;
 pub mod merkle;
 mod packed;
+pub mod parts;
 pub mod peer;
 pub mod prefetch;
 pub mod receipt;

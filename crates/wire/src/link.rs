@@ -79,4 +79,6 @@ pub enum Pace {
     Droppable,
     /// With the next write, or after a second.
     Lazy,
+    /// As the device's link has room for it. Other messages overtake it.
+    Bulk,
 }

@@ -17,7 +17,7 @@ pub const CLOCKS_AGREE_S: u64 = 5;
 pub const EPOCH_DATE_TOLERANCE_S: u64 = 120;
 
 /// Microseconds on a monotonic clock with an arbitrary start.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Time(pub u64);
 
 #[derive(Debug, Clone, Copy, Default)]

@@ -7,7 +7,7 @@ use tessellate_wire::identity::SessionProof;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
 use tessellate_wire::log::{Heads, Records, Run};
-use tessellate_wire::{NodeId, Refusal, Topic};
+use tessellate_wire::{Malformed, NodeId, Refusal, Topic};
 
 use super::Device;
 use crate::board::Board;
@@ -21,9 +21,28 @@ use crate::{ConnectionId, Document, Event, Store};
 impl<S: Store, D: Document> Device<S, D> {
     pub fn handle_frame(&mut self, connection: ConnectionId, frame: &[u8]) {
         self.core.context.link.handle_progress(connection, self.core.context.clock.now);
-        for message in messages::<ToDevice>(frame) {
+        self.handle_messages(connection, frame, false);
+    }
+
+    /// `is_assembled` says that they came in parts.
+    fn handle_messages(&mut self, connection: ConnectionId, encoded: &[u8], is_assembled: bool) {
+        for message in messages::<ToDevice>(encoded) {
             let context = &mut self.core.context;
             let Some(node) = context.link.node_of(connection).filter(|_| !self.has_failed) else { return };
+            let message = match message {
+                Ok(ToDevice::Part(_)) if is_assembled => Err(Malformed("a part lies within a part".into())),
+                Ok(ToDevice::Part(part)) => {
+                    match context.carrier.handle_part(&mut context.link, connection, part, context.clock.now)
+                    {
+                        Ok(whole) => {
+                            whole.iter().for_each(|whole| self.handle_messages(connection, whole, true));
+                            continue;
+                        }
+                        Err(error) => Err(error),
+                    }
+                }
+                other => other,
+            };
             let message = message.unwrap_or_else(|error| ToDevice::Goodbye(Refusal::Malformed(error.0)));
             if let Some(refusal) = dismissal(&message) {
                 context.link.close(connection, context.clock.now, &mut context.rng);
@@ -91,6 +110,7 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Nothing that was asked of the last session will be answered.
     pub(super) fn begin_session(&mut self) {
         let context = &mut self.core.context;
+        context.carrier.begin_session(&context.link);
         context.held.clear();
         self.closed_boards.restart();
         self.boards.values_mut().for_each(Board::resync);
@@ -118,6 +138,10 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Date(dated) => {
                 let context = &mut core.context;
                 context.calendar.handle_answer(&context.config.federation, &dated, context.clock.now);
+            }
+            ToDevice::Took(took) => {
+                core.context.carrier.handle_took(took, core.context.clock.now);
+                self.outbox.handle_took(&mut core.context);
             }
             ToDevice::Changed { topic } => self.handle_changed(topic),
             ToDevice::Saved(proof) => self.outbox.handle_saved(core, proof),
@@ -163,6 +187,7 @@ impl<S: Store, D: Document> Device<S, D> {
             ToDevice::Challenge { .. }
             | ToDevice::Charter(_)
             | ToDevice::Goodbye(_)
+            | ToDevice::Part(_)
             | ToDevice::Pong { .. }
             | ToDevice::Reachable(_)
             | ToDevice::Restart => {}

@@ -147,6 +147,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = Context {
             calendar: Calendar::new(clock),
             link: Link::default(),
+            carrier: Default::default(),
             stream: StreamId(random_bytes(&mut rng)),
             agenda: Default::default(),
             events: Default::default(),

@@ -23,6 +23,7 @@ impl<S: Store, D: Document> Device<S, D> {
         self.stalled += late.saturating_sub(USUAL_LATENESS);
         let now = Time((clock.now - (Time(0) + self.stalled)).as_micros() as u64).max(context.clock.now);
         context.clock = Clock { now, ..clock };
+        context.carrier.real_now = clock.now;
         if context.calendar.set_own_clock(clock) {
             context.link.probe();
         }
@@ -46,6 +47,7 @@ impl<S: Store, D: Document> Device<S, D> {
 
         let context = &mut self.core.context;
         let poll_at = context.calendar.advance(&mut context.link, &mut context.rng, now);
+        context.carrier.end_turn(&mut context.link, now);
         let may_dial = !self.renewal.awaits_first;
         if may_dial {
             context.link.dial(&context.config.federation, now, &mut context.rng);
@@ -61,6 +63,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let deadlines = [
             context.link.deadline(now).filter(|_| may_dial),
             context.agenda.deadline(),
+            context.carrier.deadline(now),
             self.core.membership.deadline(),
             poll_at,
             self.renewal.ask_at,
@@ -153,6 +156,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             if matches!(event, Joined { .. } | Epoch { revokes: true, .. }) {
                 self.boards.get_mut(&group).into_iter().for_each(|board| board.handle_revocation(core));
+                self.outbox.reseal_unsent(&mut core.context, group);
             }
         }
         let may_refocus =

@@ -13,8 +13,8 @@ use tessellate_wire::{NodeId, Time};
 use super::timers::{GIVE_UP_AFTER, SLACK};
 use crate::{ConnectionId, Output};
 
-/// A frame is cut here, so that a large upload is not one message.
-const FRAME_BYTES: usize = 256 * 1024;
+/// A frame is cut here. The relay answers only whole ones, and on a slow link a large one would pass for silence.
+const FRAME_BYTES: usize = 1024;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Stage {

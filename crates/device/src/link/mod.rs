@@ -71,8 +71,12 @@ impl Link {
         self.in_use().into_iter().chain(&self.candidates).find(|one| one.id == id).map(|one| one.node)
     }
 
+    pub fn session_id(&self) -> Option<ConnectionId> {
+        self.in_use().map(|connection| connection.id)
+    }
+
     pub fn is_session(&self, id: ConnectionId) -> bool {
-        self.in_use().is_some_and(|connection| connection.id == id)
+        self.session_id() == Some(id)
     }
 
     /// The relays that the own relay hears from. All five until it has said.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use tessellate_wire::device::Request;
-use tessellate_wire::{Clock, Federation, GroupId, Hash, RelayId, RelaySet, Rng, Topic};
+use tessellate_wire::{Clock, Federation, GroupId, Hash, RelayId, RelaySet, Rng, Time, Topic};
 
 use crate::Store;
 use crate::rows::Rows;
@@ -33,6 +33,8 @@ pub trait Host {
     fn report_stuck(&mut self);
     /// Whether the device has lately left this relay for not helping.
     fn relay_has_strikes(&self) -> bool;
+    /// When an answer is overdue that would be so at `due`, were the link not busy with something large.
+    fn allowing_for_link(&self, due: Time) -> Time;
     /// Dropped if there is no session.
     fn send(&mut self, request: Request);
     /// Leaves once every row written so far is durable. Dropped if the session has ended by then.

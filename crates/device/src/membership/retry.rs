@@ -11,19 +11,23 @@ use super::Host;
 #[derive(Debug, Clone, Copy, Default)]
 pub(super) struct Retry {
     at: Time,
+    /// Later than `at` while a large answer may be on its way over a slow link.
+    excused_until: Time,
     attempts: u32,
 }
 
 impl Retry {
     /// As if an attempt had just been made.
     pub fn after(host: &dyn Host, wait: Duration) -> Retry {
-        Retry { at: host.clock().now + wait, attempts: 1 }
+        Retry { at: host.clock().now + wait, attempts: 1, ..Retry::default() }
     }
 
     /// Whether to make an attempt now. If so, it is counted.
     pub fn fire(&mut self, host: &dyn Host, first: Duration, longest: Duration) -> bool {
         let now = host.clock().now;
-        let is_due = now >= self.at && host.relay().is_some();
+        self.excused_until =
+            if self.at == Time::default() { self.at } else { host.allowing_for_link(self.at) };
+        let is_due = now >= self.at() && host.relay().is_some();
         if is_due {
             self.attempts = self.attempts.saturating_add(1);
             self.at = now + self.wait(first, longest);
@@ -41,20 +45,21 @@ impl Retry {
     /// still on its way, so the next attempt can follow a quicker schedule.
     pub fn answered(&mut self, host: &dyn Host, first: Duration, longest: Duration) {
         self.at = self.at.min(host.clock().now + self.wait(first, longest));
+        self.excused_until = self.at;
     }
 
     /// Makes the next attempt due now.
     pub fn hasten(&mut self) {
-        self.at = Time::default();
+        *self = Retry { attempts: self.attempts, ..Retry::default() };
     }
 
     /// Makes the latest attempt again, without lengthening the wait after it.
     pub fn repeat(&mut self) {
-        *self = Retry { at: Time::default(), attempts: self.attempts.saturating_sub(1) };
+        *self = Retry { attempts: self.attempts.saturating_sub(1), ..Retry::default() };
     }
 
     pub fn at(&self) -> Time {
-        self.at
+        self.at.max(self.excused_until)
     }
 
     pub fn attempts(&self) -> u32 {

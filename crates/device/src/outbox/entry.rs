@@ -36,7 +36,10 @@ pub(super) struct Entry {
     pub verbatim_digest: Option<Hash>,
     pub ticket: Ticket,
     pub parcel: Option<Parcel>,
+    /// When it was sent, or the link last made headway with it.
     pub sent_at: Time,
+    /// The number of the submission that last carried it.
+    pub submission: u64,
     /// From two relays. It stays set when the entry is sealed anew.
     pub has_receipts: bool,
     /// For edits, those receipts. Other members need them if this device is removed.
@@ -63,6 +66,7 @@ impl Entry {
             ticket,
             parcel: None,
             sent_at: Time(0),
+            submission: 0,
             has_receipts: false,
             proof: None,
         }

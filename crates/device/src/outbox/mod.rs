@@ -41,6 +41,7 @@ pub(crate) struct Outbox {
     uploads: BTreeMap<Topic, bool>,
     upload_window: UploadWindow,
     awaiting_disk: Set<Topic>,
+    awaiting_link: Set<Topic>,
 }
 
 /// What a topic's queue may do this turn.
@@ -254,6 +255,18 @@ impl Outbox {
         self.awaiting_disk.drain().for_each(|topic| context.agenda.touch(topic));
     }
 
+    pub fn handle_took<S: Store>(&mut self, context: &mut Context<S>) {
+        self.awaiting_link.drain().for_each(|topic| context.agenda.touch(topic));
+    }
+
+    /// Someone may have lost the right to read. What has yet to leave is sealed again, with a key that they lack.
+    pub fn reseal_unsent<S: Store>(&mut self, context: &mut Context<S>, group: GroupId) {
+        let blobs = self.uploads.keys().copied().filter(|topic| topic.group() == Some(group));
+        for topic in blobs.chain([Topic::Board(group)]).filter(|topic| context.carrier.withdraw(*topic)) {
+            self.queues.get_mut(&topic).map(Queue::rewind);
+        }
+    }
+
     /// The group's epoch, or what the relay has said of it, has changed.
     pub fn touch_uploads<S: Store>(&self, context: &mut Context<S>) {
         self.uploads.keys().for_each(|topic| context.agenda.touch(*topic));
@@ -276,8 +289,14 @@ impl Outbox {
             self.awaiting_disk.insert(topic);
         }
         if core.context.relay().is_some() {
+            queue.follow_link(&core.context.carrier);
             queue.check_receipts(&mut core.context);
+            // Edits that would only wait for the link may as well wait here, where they are merged.
+            let is_link_full = !queue.starts_pass()
+                && core.context.carrier.has_waiting(topic)
+                && matches!(topic, Topic::Board(_));
             if (queue.has_unsent() || !permit.missing.is_empty())
+                && !is_link_full
                 && core.context.is_due(topic, queue.paused_until)
             {
                 let key = topic.group().filter(|_| permit.may_seal).and_then(|group| core.sealing_key(group));
@@ -296,6 +315,9 @@ impl Outbox {
                     queue.send(core, Clearance { key, window, barrier, awaited: &mut self.awaited });
                 }
                 queue.check_receipts(&mut core.context);
+            }
+            if core.context.carrier.untaken(topic) > 0 {
+                self.awaiting_link.insert(topic);
             }
         }
         queue.has_backlog = queue.has_unsent();

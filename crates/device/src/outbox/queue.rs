@@ -11,6 +11,7 @@ use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
 
 use super::entry::{Cargo, Entry};
 use crate::agenda::{doubled, jittered};
+use crate::carrier::Carrier;
 use crate::context::{Context, Core};
 use crate::link::Trouble;
 use crate::membership::{ContentKey, Host};
@@ -26,7 +27,8 @@ const SETTLE_WITHIN: Duration = Duration::from_secs(8);
 const MOVE_WITHIN: Duration = Duration::from_secs(1);
 /// While too few relays have time or room to sign. Each copy is stored and delivered anew, and keeps them swamped.
 const SWAMPED_WAIT: Duration = Duration::from_secs(15);
-const SUBMIT_BYTES: usize = 128 * 1024;
+/// Nothing in a submission is saved before all of it has arrived.
+const SUBMIT_BYTES: usize = 16 * 1024;
 /// So many in one turn come from a program, such as an import. Merging them spares every reader their signatures.
 const BURST_EDITS: usize = 8;
 
@@ -59,6 +61,9 @@ pub(super) struct Queue {
     /// Rows before this number have been reported as local.
     reported: u64,
     starts_pass: bool,
+    /// How many submissions have been made, and how many of those had reached the relay at the last look.
+    submissions: u64,
+    taken: u64,
     progress_at: Time,
     /// Until then nothing is sent again merely for a third receipt.
     settles_from: Time,
@@ -92,6 +97,8 @@ impl Queue {
             gate: None,
             reported: 0,
             starts_pass: true,
+            submissions: 0,
+            taken: 0,
             progress_at: Time(0),
             settles_from: Time(0),
         }
@@ -222,6 +229,15 @@ impl Queue {
         false
     }
 
+    /// The wait for a record's receipts begins once the link has carried it.
+    pub fn follow_link(&mut self, carrier: &Carrier) {
+        let is_leaving = |entry: &&mut Entry| entry.submission >= self.taken;
+        for entry in self.entries.range_mut(..self.sent).rev().take_while(is_leaving) {
+            entry.sent_at = entry.sent_at.max(carrier.moved_at);
+        }
+        self.taken = self.submissions.saturating_sub(carrier.untaken(self.topic) as u64);
+    }
+
     /// Starts a new pass if receipts are overdue, and leaves a relay that keeps failing to bring them.
     pub fn check_receipts<S: Store>(&mut self, context: &mut Context<S>) {
         let Some(oldest) = self.entries.range(..self.sent).find(|entry| !entry.is_settled()) else { return };
@@ -240,7 +256,7 @@ impl Queue {
             // A third relay that returns has to catch up, and is not helped by every writer resending at once.
             self.settles_from = context.now() + jittered(SETTLE_WITHIN, &mut context.rng);
         }
-        let mut is_overdue = context.is_due(self.topic, settled_by.max(self.settles_from));
+        let mut is_overdue = context.is_overdue(self.topic, settled_by.max(self.settles_from));
         if let Some(unsaved) = self.first_unsaved().filter(|_| self.signed() < self.sent) {
             let since = unsaved.sent_at.max(self.progress_at);
             context.link.expect_answer(context.clock.now);
@@ -252,7 +268,7 @@ impl Queue {
                 false => doubled(RESEND_AFTER, self.failures.min(2)),
                 true => doubled(context.patience(RESEND_AFTER), self.failures),
             };
-            is_overdue |= context.is_due(self.topic, since + wait + save_delay);
+            is_overdue |= context.is_overdue(self.topic, since + wait + save_delay);
         }
         if is_overdue {
             let paid_at = context.link.pay_for_resend(context.clock.now);
@@ -336,6 +352,7 @@ impl Queue {
                 break;
             }
             self.sent += 1;
+            entry.submission = self.submissions;
             if entry.is_settled() {
                 continue;
             }
@@ -353,7 +370,7 @@ impl Queue {
             let (record, is_alone) = (parcel.record.clone(), entry.is_verbatim());
             if is_alone || buffer.len() >= SUBMIT_BYTES || count == MAX_BATCH_RECORDS {
                 self.submit(&mut core.context, &mut buffer);
-                count = 0;
+                (count, self.entries[self.sent - 1].submission) = (0, self.submissions);
             }
             Records::push(&mut buffer, &record);
             count = if is_alone { MAX_BATCH_RECORDS } else { count + 1 };
@@ -371,7 +388,7 @@ impl Queue {
     fn submit<S: Store>(&mut self, context: &mut Context<S>, buffer: &mut Vec<u8>) {
         if !buffer.is_empty() {
             let (records, resend) = (Records(std::mem::take(buffer).into()), self.starts_pass);
-            self.starts_pass = false;
+            (self.starts_pass, self.submissions) = (false, self.submissions + 1);
             context.send(Request::Submit { topic: self.topic, records, resend });
         }
     }

@@ -1,7 +1,7 @@
 //! How much of all blobs together may be sent and not yet saved.
 //!
-//! A small edit waits behind whatever of that is still in the socket. Most of it is not: it is on its way to a
-//! second relay, or its receipt is. So the window grows until chunks take longer to be saved than they can.
+//! Everyone's edits share the links between relays with it. So the window grows only until chunks, once they have
+//! reached the own relay, take longer to be saved than they can. The device's own link is the carrier's concern.
 
 use std::time::Duration;
 

@@ -25,19 +25,30 @@ pub(crate) struct Exchange {
     /// When to ask, or to give up on the answer.
     due: Time,
     is_asked: bool,
+    is_for_page: bool,
     failures: u32,
     /// Timeouts, each weighed against the answers that have come since.
     lost: u32,
 }
 
 impl Exchange {
+    pub fn for_page() -> Exchange {
+        Exchange { is_for_page: true, ..Exchange::default() }
+    }
+
     pub fn is_asked(&self) -> bool {
         self.is_asked
     }
 
     /// Whether to send the request now. If so, it counts as sent.
     pub fn should_ask<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) -> bool {
-        let due = if self.is_asked { context.link.allowing_for_crowd(self.due) } else { self.due };
+        let due = match self.is_asked {
+            true if self.is_for_page => {
+                context.carrier.allowing_for_pages(context.link.allowing_for_crowd(self.due))
+            }
+            true => context.allowing_for_link(context.link.allowing_for_crowd(self.due)),
+            false => self.due,
+        };
         if context.relay().is_none() || !context.is_due(topic, due) {
             return false;
         }
@@ -54,7 +65,11 @@ impl Exchange {
 
     /// The answer helped. It makes up for a little of what the relay has lost.
     pub fn succeed(&mut self) {
-        *self = Exchange { lost: self.lost.saturating_sub(1), ..Exchange::default() };
+        *self = Exchange {
+            is_for_page: self.is_for_page,
+            lost: self.lost.saturating_sub(1),
+            ..Exchange::default()
+        };
     }
 
     /// Asks again in a while, and holds nothing against the relay.

@@ -10,6 +10,7 @@ use crate::link::Trouble;
 use crate::membership::Host;
 use crate::reading::cursor::{Arrival, Cursor, Place, Relation};
 use crate::reading::exchange::Exchange;
+use crate::reading::page_size::PageSize;
 use crate::reading::renaming::Renaming;
 
 /// Live runs that wait for backfill. Beyond this they are dropped, and fetched in their turn.
@@ -32,6 +33,7 @@ pub(crate) struct Feed {
     /// In each log, where the unconfirmed records that came as early runs begin.
     splices: Vec<Place>,
     fetch: Exchange,
+    page_size: PageSize,
     /// Runs in this session that contradicted the cursor.
     pub conflicts: usize,
     /// The logs that they were in.
@@ -40,7 +42,6 @@ pub(crate) struct Feed {
 
 impl Feed {
     pub fn new(topic: Topic, cursor: Cursor) -> Feed {
-        let fetch = Exchange::default();
         Feed {
             topic,
             cursor,
@@ -52,13 +53,15 @@ impl Feed {
             splices: Vec::new(),
             conflicts: 0,
             contradicted: Set::default(),
-            fetch,
+            fetch: Exchange::for_page(),
+            page_size: PageSize::default(),
         }
     }
 
     /// Forgets what the last session said. Its early runs stay, since hashes show whether they fit.
     pub fn restart(&mut self) {
-        (self.target, self.fetch, self.conflicts, self.contradicted) = Default::default();
+        (self.target, self.conflicts, self.contradicted) = Default::default();
+        self.fetch = Exchange::for_page();
     }
 
     pub fn is_subscribed(&self) -> bool {
@@ -166,6 +169,8 @@ impl Feed {
     ) {
         if has_helped {
             self.fetch.succeed();
+            self.page_size.handle_page(context.now());
+            context.carrier.helped_at = context.now();
             if self.is_behind() {
                 context.link.note_bulk(context.clock.now);
             }
@@ -186,7 +191,8 @@ impl Feed {
         }
         if self.fetch.should_ask(context, self.topic) {
             let cursor = other.unwrap_or(&self.cursor).heads();
-            context.send(Request::Fetch { topic: self.topic, cursor, max_bytes: context.config.page_bytes });
+            let max_bytes = self.page_size.ask(context.config.page_bytes, context.now());
+            context.send(Request::Fetch { topic: self.topic, cursor, max_bytes });
         }
     }
 

@@ -5,6 +5,7 @@ pub mod cursor;
 mod exchange;
 pub mod feed;
 pub mod mailbox;
+mod page_size;
 pub mod renaming;
 pub mod subscriptions;
 pub mod witnesses;

@@ -217,7 +217,7 @@ impl Witnesses {
         if is_withheld || !awaits_epoch && (!is_complete || (feed.is_behind() && uncovered > 0)) {
             round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
         }
-        let is_expired = context.is_due(topic, round.expiry);
+        let is_expired = context.is_overdue(topic, round.expiry);
         let reachable = context.link.reachable();
         if covered.len() >= MAJORITY && is_complete {
             let has_answered = |relay| round.answers.iter().any(|witness| witness.relay == relay);

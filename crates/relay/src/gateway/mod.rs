@@ -7,6 +7,7 @@ mod fan_out;
 mod lobby;
 mod outlook;
 mod pages;
+mod parts;
 mod requests;
 mod routes;
 mod sessions;
@@ -56,6 +57,8 @@ pub struct Gateway {
     lobby: Lobby,
     brake: Brake,
     pages: Pages,
+    /// Of requests whose last part has yet to come.
+    unfinished_bytes: usize,
 }
 
 impl Gateway {
@@ -105,7 +108,7 @@ impl Gateway {
         }
         self.share_charter(cx, id);
         // A device that asks for nothing yet is moving here from a relay that serves it. It has no time to lose.
-        if waiting.iter().any(|message| matches!(message, ToRelay::Request(_))) {
+        if waiting.iter().any(|message| matches!(message, ToRelay::Request(_) | ToRelay::Part(_))) {
             self.enter_lobby(cx, id, waiting.contains(&ToRelay::Hurry));
         }
         for message in waiting {
@@ -118,7 +121,9 @@ impl Gateway {
 
     pub fn handle_closed(&mut self, cx: &mut Context, id: SessionId) {
         self.leave_owners(cx, id);
-        if let Some(Stage::Ready { device, .. }) = self.sessions.remove(cx, id).map(|session| session.stage)
+        let Some(session) = self.sessions.remove(cx, id) else { return };
+        self.unfinished_bytes -= session.parts.map_or(0, |parts| parts.assembler.bytes());
+        if let Stage::Ready { device, .. } = session.stage
             && let Some(count) = self.sessions_of.remove(&device).filter(|count| *count > 1)
         {
             self.sessions_of.insert(device, count - 1);
@@ -189,6 +194,7 @@ impl Gateway {
             now - session.heard_at > if is_ready { IDLE_TIMEOUT } else { GREETING_TIMEOUT }
         });
         silent.into_iter().for_each(|id| self.close(cx, id));
+        self.sessions.forget_idle_parts(now);
     }
 
     pub fn share_charter_with_all(&mut self, cx: &mut Context) {
@@ -250,6 +256,8 @@ impl Gateway {
                 self.ask_dates(cx, id, nonce);
             }
             (Stage::Ready { .. }, ToRelay::Hurry) => {}
+            (Stage::Ready { .. }, ToRelay::Part(part)) => self.handle_part(cx, id, part)?,
+            (Stage::Ready { .. }, ToRelay::Took(took)) => self.sessions.handle_took(cx, id, took),
             (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => *is_restarting = false,
             (Stage::Ready { is_restarting: true, .. }, ToRelay::Request(_)) => {}
             (Stage::Ready { .. }, ToRelay::Request(request)) if self.lobby.holds_back(id, &request) => {
@@ -282,6 +290,7 @@ impl Gateway {
         let name = session.name(id);
         session.restarts = session.restarts.wrapping_add(1);
         session.blocked = Default::default();
+        session.parts.iter_mut().for_each(|parts| _ = parts.sender.withdraw(|_| true));
         for owner in std::mem::take(&mut session.owners) {
             self.uplinks.send(cx, owner, Up::Closed { session: name }, 0);
         }

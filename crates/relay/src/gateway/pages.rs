@@ -39,7 +39,7 @@ impl Gateway {
             cx.scheduler.charge(Class::Pages, cost(&message));
             self.pages.bytes -= cost(&message);
             self.uplinks.send(cx, owner, Up::PassedOn { bytes: message.len() as u64 }, 0);
-            self.handle_down(cx, owner, Down::Reply { session, pace: Pace::Now, message });
+            self.handle_down(cx, owner, Down::Reply { session, pace: Pace::Bulk, message });
         }
     }
 }

@@ -64,7 +64,7 @@ fn admit(cx: &Context, session: &mut Session, request: &Request, bytes: usize) -
     session.requests.try_spend(cx.now(), 1, limits.device_requests_per_s.into(), REQUEST_BURST)?;
     session.bytes.try_spend(cx.now(), bytes as u64, limits.device_bytes_per_s.into(), BYTES_BURST)?;
     match request {
-        Request::Fetch { .. } if session.backlog() > FETCH_BACKLOG_BYTES => {
+        Request::Fetch { .. } if session.backlog() + session.unsent_bulk() > FETCH_BACKLOG_BYTES => {
             Err(Refusal::Later { retry_ms: 200 })
         }
         Request::Subscribe { topic, .. } => {

@@ -13,12 +13,14 @@ use tessellate_wire::budget::Budget;
 use tessellate_wire::charter::Edition;
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::link::Pace;
+use tessellate_wire::parts::{Took, WHOLE_BYTES};
 use tessellate_wire::prefetch::prefetch_room;
 use tessellate_wire::{DeviceId, Map, NodeId, RelaySet, Set, Time, Topic, UserId, encode};
 
+use super::parts::{Parts, output};
+use crate::SessionId;
 use crate::blocked::Blocked;
 use crate::context::Context;
-use crate::{Output, SessionId};
 
 const LAZY_WAIT: Duration = Duration::from_secs(1);
 const FULL_FRAME_BYTES: usize = 64 * 1024;
@@ -53,6 +55,7 @@ pub struct Session {
     pub pings: Budget,
     /// The relays whose signed dates it has asked for and not had.
     pub awaited_dates: RelaySet,
+    pub parts: Option<Box<Parts>>,
     /// Handed to the driver but not yet taken by the socket.
     unwritten: usize,
     /// Bytes that the socket has taken. They count half as much after each `READING_MEMORY`.
@@ -81,6 +84,11 @@ pub enum Stage {
 impl Session {
     pub fn backlog(&self) -> usize {
         self.unwritten + self.queued_bytes
+    }
+
+    /// Pages that wait for room on the link. Nothing else waits behind them.
+    pub fn unsent_bulk(&self) -> usize {
+        self.parts.as_ref().map_or(0, |parts| parts.sender.unsent_bytes())
     }
 
     pub fn note_written(&mut self, now: Time, bytes: usize) {
@@ -129,6 +137,7 @@ impl Sessions {
             bytes: Budget::default(),
             pings: Budget::default(),
             awaited_dates: RelaySet::default(),
+            parts: None,
             unwritten: 0,
             lately_read: 0,
             halved_at: now,
@@ -186,15 +195,23 @@ impl Sessions {
         let Some(session) = self.open.get_mut(&id).filter(|session| session.backlog() <= max_backlog) else {
             return false;
         };
-        session.enqueue(message);
         let now = cx.now();
+        if pace == Pace::Bulk && message.len() > WHOLE_BYTES {
+            if session.unsent_bulk() > max_backlog {
+                return false;
+            }
+            session.parts.get_or_insert_default().sender.push(None, message.clone(), now);
+        } else {
+            session.enqueue(message);
+        }
         let due = match pace {
-            Pace::Now => now,
+            Pace::Now | Pace::Bulk => now,
             Pace::Soon | Pace::Droppable => now.max(session.written_at + cx.limits.write_spacing()),
             Pace::Lazy => now + LAZY_WAIT,
         };
         if session.queued_bytes >= FULL_FRAME_BYTES {
             write(cx, id, session, &mut self.joined);
+            self.spaced.extend(session.due.map(|due| Reverse((due, id))));
         } else if session.due.is_none_or(|earlier| due < earlier) {
             session.due = Some(due);
             match pace {
@@ -204,6 +221,18 @@ impl Sessions {
             }
         }
         true
+    }
+
+    pub fn handle_took(&mut self, cx: &mut Context, id: SessionId, took: Took) {
+        let Some(Session { parts: Some(parts), due, .. }) = self.open.get_mut(&id) else { return };
+        parts.sender.handle_took(took, cx.now());
+        if parts.sender.unsent_bytes() > 0 && due.replace(cx.now()) != Some(cx.now()) {
+            self.ready.push(id);
+        }
+    }
+
+    pub fn forget_idle_parts(&mut self, now: Time) {
+        self.open.values_mut().for_each(|session| _ = session.parts.take_if(|parts| parts.is_idle(now)));
     }
 
     pub fn write_due(&mut self, cx: &mut Context) {
@@ -221,6 +250,7 @@ impl Sessions {
                 self.open.get_mut(&id).filter(|session| session.due.is_some_and(|due| due <= now))
             {
                 write(cx, id, session, &mut self.joined);
+                self.spaced.extend(session.due.map(|due| Reverse((due, id))));
             }
         }
     }
@@ -231,10 +261,16 @@ impl Sessions {
     }
 }
 
+/// The session stays due if more of a page can follow in a moment.
 fn write(cx: &mut Context, id: SessionId, session: &mut Session, joined: &mut BytesMut) {
-    session.due = None;
+    write_queued(cx, id, session, joined);
+    session.unwritten += session.parts.as_mut().map_or(0, |parts| parts.write_bulk(cx, id));
+    session.due = session.parts.as_ref().and_then(|parts| parts.sender.deadline());
+}
+
+fn write_queued(cx: &mut Context, id: SessionId, session: &mut Session, joined: &mut BytesMut) {
     let mut queue = std::mem::take(&mut session.queue);
-    let frame = match queue.len() {
+    let frame: Bytes = match queue.len() {
         0 if session.copied.is_empty() => return,
         0 => std::mem::take(&mut session.copied).into(),
         1 => queue.remove(0),
@@ -246,7 +282,9 @@ fn write(cx: &mut Context, id: SessionId, session: &mut Session, joined: &mut By
             joined.split().freeze()
         }
     };
-    session.written_at = cx.now();
-    session.unwritten += std::mem::take(&mut session.queued_bytes);
-    cx.outputs.push_back(Output::Device { session: id, frame });
+    (session.written_at, session.queued_bytes) = (cx.now(), 0);
+    session.unwritten += match frame.len() {
+        ..=WHOLE_BYTES => output(cx, id, frame),
+        _ => session.parts.get_or_insert_default().write(cx, id, frame),
+    };
 }

@@ -269,7 +269,7 @@ fn a_slow_reader_is_demoted_and_can_page_through_the_rest() {
     let (mut cursor, mut pages) = (vec![], 0);
     loop {
         rig.request(reader, Request::Fetch { topic: keys(1), cursor, max_bytes: 120_000 });
-        rig.run_ms(5);
+        rig.run_ms(20);
         pages += 1;
         let Some(ToDevice::Page { runs, more: true, .. }) = rig.clients[reader].got.last() else { break };
         let position = runs[0].after.position + runs[0].records.iter().count() as u64;

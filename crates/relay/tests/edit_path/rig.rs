@@ -13,6 +13,7 @@ use tessellate_wire::device::{Hello, Request, ToDevice, ToRelay};
 use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::identity::{AdmissionToken, Credential, Grant, SessionProof};
 use tessellate_wire::log::Records;
+use tessellate_wire::parts::{Assembler, Took};
 use tessellate_wire::peer::Lane;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::*;
@@ -40,6 +41,7 @@ pub struct Client {
     pub node: NodeId,
     pub session: SessionId,
     pub got: Vec<ToDevice>,
+    assembler: Assembler,
     pub is_reading: bool,
     pub is_closed: bool,
     pub key: SecretKey,
@@ -137,7 +139,15 @@ impl Rig {
     pub fn dial(&mut self, id: NodeId) -> usize {
         let key = SecretKey::generate(&mut self.rng);
         let session = self.nodes.get_mut(&id).unwrap().handle_device_connected();
-        self.clients.push(Client { node: id, session, got: vec![], is_reading: true, is_closed: false, key });
+        self.clients.push(Client {
+            node: id,
+            session,
+            got: vec![],
+            assembler: Assembler::default(),
+            is_reading: true,
+            is_closed: false,
+            key,
+        });
         self.run_ms(1);
         self.clients.len() - 1
     }
@@ -239,7 +249,18 @@ impl Rig {
                 }
                 Output::Device { session, frame } => {
                     if let Some(client) = clients.find(|client| client.session == session) {
-                        client.got.extend(codec::messages(&frame).map(Result::unwrap));
+                        for message in codec::messages(&frame).map(Result::unwrap) {
+                            let ToDevice::Part(part) = message else {
+                                client.got.push(message);
+                                continue;
+                            };
+                            let took = Took { bytes: part.bytes.len() as u32, at: self.now };
+                            let whole = client.assembler.take(part).unwrap().unwrap_or_default();
+                            client.got.extend(codec::messages(&whole).map(Result::unwrap));
+                            if client.is_reading {
+                                node.handle_device_frame(session, &encode(&ToRelay::Took(took)));
+                            }
+                        }
                         node.handle_device_written(session, if client.is_reading { frame.len() } else { 0 });
                     }
                 }

@@ -11,6 +11,7 @@ use tessellate_wire::{DeviceId, GroupId, RelayId, Time, UserId};
 
 use super::brief::Brief;
 use super::device_disk::DeviceDisk;
+use super::line::Line;
 use super::{Dev, Host, Place, Step, World};
 
 pub type SimDevice = Device<DeviceDisk, YrsDocument>;
@@ -21,6 +22,7 @@ pub struct Handset {
     /// Current only while no process runs.
     pub disk: DeviceDisk,
     pub region: usize,
+    pub line: Line,
     /// Opened again at every start.
     pub boards: BTreeSet<GroupId>,
     pub is_destroyed: bool,
@@ -204,6 +206,7 @@ impl World {
             core: None,
             disk,
             region,
+            line: Line::default(),
             boards,
             is_destroyed: false,
             id,

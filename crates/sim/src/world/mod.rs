@@ -5,6 +5,7 @@ mod brief;
 mod device_disk;
 mod devices;
 mod faults;
+mod line;
 mod maps;
 mod network;
 mod node_disk;
@@ -32,6 +33,7 @@ use tessellate_wire::{Charter, Clock, Federation, NodeId, RelayId, RelaySigner, 
 
 use self::devices::Handset;
 pub use self::devices::SimDevice;
+pub use self::line::{Traffic, time_for};
 use self::network::Network;
 pub use self::network::{Fate, Message, Packet, Weather};
 pub use self::node_disk::Written;

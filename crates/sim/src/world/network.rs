@@ -13,6 +13,7 @@ use tessellate_wire::{NodeId, Time};
 
 use super::brief::Brief;
 use super::{Place, Step, World, ms};
+use crate::Interceptor;
 
 /// One message on its way. `from` and `to` are nodes or devices.
 #[derive(Debug, Clone)]
@@ -126,19 +127,39 @@ impl World {
     }
 
     pub(super) fn send_to_peer(&mut self, from: NodeId, to: NodeId, lane: Lane, frame: &[u8]) {
-        let (frame, delay, forged) = self.inspect(from.into(), to.into(), frame);
+        let (frame, delay, forged) = self.inspect(from.into(), to.into(), frame, &mut Interceptor::default());
         self.carry(from, to, lane, frame, delay);
         forged.into_iter().for_each(|packet| self.inject(packet));
     }
 
     /// Checks a frame and lets the tamperers at it. Returns what is left, its delay, and packets to inject.
-    pub(super) fn inspect(&mut self, from: Place, to: Place, frame: &[u8]) -> (Bytes, Duration, Vec<Packet>) {
+    /// A message in parts is looked at when its last part is sent.
+    pub(super) fn inspect(
+        &mut self,
+        from: Place,
+        to: Place,
+        frame: &[u8],
+        interceptor: &mut Interceptor,
+    ) -> (Bytes, Duration, Vec<Packet>) {
         (self.now, frame).hash(&mut self.history);
         self.checks.secrecy.see_bytes(frame, "a frame");
         let (mut kept, mut delay, mut forged) = (Vec::with_capacity(frame.len()), Duration::ZERO, Vec::new());
         let messages = Message::decode_all(from, to, frame);
         self.network.frames += u64::from(!messages.iter().all(Message::is_heartbeat));
-        for message in messages {
+        for mut message in messages {
+            if let Message::ToRelay(ToRelay::Part(part)) | Message::ToDevice(ToDevice::Part(part)) =
+                &mut message
+            {
+                let edited = interceptor.pass(part, |whole| {
+                    let (edited, late, more) = self.inspect(from, to, whole, &mut Interceptor::default());
+                    delay = delay.max(late);
+                    forged.extend(more);
+                    edited.into()
+                });
+                message.encode_into(&mut kept);
+                kept.extend(edited);
+                continue;
+            }
             let mut packet = Packet { from, to, message };
             if self.is_tracing && !packet.message.is_heartbeat() {
                 let cut = if self.is_cut(from, to) { " (cut)" } else { "" };

@@ -9,6 +9,7 @@ use tessellate_relay::SessionId;
 use tessellate_wire::{NodeId, Time};
 
 use super::{Dev, Place, Step, World, ms};
+use crate::Interceptor;
 
 pub struct Socket {
     device: Dev,
@@ -18,6 +19,7 @@ pub struct Socket {
     /// `None` until the node accepts, and once its end is closed.
     session: Option<SessionId>,
     pipes: [Pipe; 2],
+    interceptors: [Interceptor; 2],
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -31,6 +33,8 @@ struct Pipe {
     segments: VecDeque<(Time, Segment)>,
     bytes: usize,
     retry_at: Time,
+    /// When the last segment has passed the device's line.
+    carried_at: Time,
 }
 
 enum Segment {
@@ -41,6 +45,8 @@ enum Segment {
 }
 
 const SEND_BUFFER_BYTES: usize = 32 * 1024;
+/// TCP's, TLS's and WebSocket's, in each direction.
+const HANDSHAKE_BYTES: usize = 2_000;
 const RETRANSMIT_MS: u64 = 200;
 
 impl Socket {
@@ -67,9 +73,16 @@ impl World {
 
     pub(super) fn dial(&mut self, device: Dev, connection: ConnectionId, node: NodeId) {
         self.note(format_args!("{:?} dials {:?}", device, Place::from(node)));
-        let socket =
-            Socket { device, node, connection: Some(connection), session: None, pipes: Default::default() };
-        self.sockets.push(socket);
+        let (pipes, interceptors) = Default::default();
+        self.sockets.push(Socket {
+            device,
+            node,
+            connection: Some(connection),
+            session: None,
+            pipes,
+            interceptors,
+        });
+        self.handsets[device.0].line.traffic.dials += 1;
         self.push(self.sockets.len() - 1, Direction::Up, Segment::Open, Duration::ZERO);
     }
 
@@ -140,6 +153,7 @@ impl World {
                 if let Some(connection) = connection {
                     self.feed_device(device, |core| core.handle_progress(connection));
                 }
+                self.carry_on_line(index, Direction::Down, HANDSHAKE_BYTES);
                 let mut session = None;
                 self.feed_node(node, |core| session = Some(core.handle_device_connected()));
                 self.sockets[index].session = session;
@@ -179,7 +193,9 @@ impl World {
             self.close_end(index, direction);
             return self.push(index, direction, Segment::Close, Duration::ZERO);
         };
-        let (kept, delay, forged) = self.inspect(from, to, frame);
+        let mut interceptor = std::mem::take(&mut self.sockets[index].interceptors[direction as usize]);
+        let (kept, delay, forged) = self.inspect(from, to, frame, &mut interceptor);
+        self.sockets[index].interceptors[direction as usize] = interceptor;
         let mut unreported = if direction == Direction::Down { frame.len() } else { 0 };
         if kept.is_empty() || self.sockets[index].pipes[direction as usize].bytes < SEND_BUFFER_BYTES {
             self.report_written(index, std::mem::take(&mut unreported));
@@ -200,7 +216,12 @@ impl World {
 
     fn push(&mut self, index: usize, direction: Direction, segment: Segment, delay: Duration) {
         let (from, to) = self.sockets[index].ends(direction);
-        let arrival = self.now + delay + self.latency(from, to);
+        let bytes = match &segment {
+            Segment::Open => HANDSHAKE_BYTES,
+            Segment::Frame(frame, _) => frame.len(),
+            Segment::Close => 0,
+        };
+        let arrival = self.carry_on_line(index, direction, bytes) + delay + self.latency(from, to);
         let pipe = &mut self.sockets[index].pipes[direction as usize];
         let arrival = pipe.segments.back().map_or(arrival, |(last, _)| arrival.max(*last));
         if let Segment::Frame(frame, _) = &segment {
@@ -208,6 +229,14 @@ impl World {
         }
         pipe.segments.push_back((arrival, segment));
         self.schedule(arrival, Step::Socket { socket: index, direction });
+    }
+
+    /// When these bytes have passed the device's line.
+    fn carry_on_line(&mut self, index: usize, direction: Direction, bytes: usize) -> Time {
+        let Socket { device, pipes, .. } = &mut self.sockets[index];
+        let carried_at = &mut pipes[direction as usize].carried_at;
+        *carried_at = self.handsets[device.0].line.carry(direction, bytes, *carried_at, self.now);
+        *carried_at
     }
 
     /// Closes the end that sends in `direction`, and returns whether it was open.

@@ -10,7 +10,7 @@ use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::receipt::Holds;
 use tessellate_wire::receipt::Witness;
-use tessellate_wire::{BlobId, GroupId, RelayId, Topic};
+use tessellate_wire::{BlobId, GroupId, Refusal, RelayId, Topic};
 
 use crate::{await_key, count_events, message_to, meter, pin, relay_of, request_from, team};
 
@@ -331,7 +331,9 @@ fn a_removed_writers_blob_that_no_relay_has_holds_up_no_board() {
     let signers = RelayId::ALL.map(|relay| world.signer(relay).clone());
     world.tamper(move |packet| {
         match &mut packet.message {
-            Message::ToDevice(ToDevice::Page { topic: Topic::Blob(..), runs, .. }) => runs.clear(),
+            Message::ToDevice(ToDevice::Page { topic: Topic::Blob(..), runs, more }) => {
+                (*runs, *more) = Default::default()
+            }
             Message::ToDevice(ToDevice::Witness(witness))
                 if matches!(witness.statement.topic, Topic::Blob(..)) =>
             {

@@ -11,6 +11,7 @@ mod leaving;
 mod liars;
 mod lone_copies;
 mod names;
+mod narrow_links;
 mod new_operator;
 mod outbox;
 mod overlaps;

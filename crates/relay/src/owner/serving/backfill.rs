@@ -147,7 +147,7 @@ impl<S: Store> Owner<S> {
         let (sessions, page) = self.read_for(fetch, callers);
         sessions
             .iter()
-            .for_each(|session| self.audiences.links.reply_encoded(*session, Pace::Now, page.clone()));
+            .for_each(|session| self.audiences.links.reply_encoded(*session, Pace::Bulk, page.clone()));
         // These skip the gateway's own queue, so their writes are paid for here.
         self.cx.scheduler.charge(Class::Backfill, page.len() * sessions.len().saturating_sub(1));
         page.len() * sessions.len()

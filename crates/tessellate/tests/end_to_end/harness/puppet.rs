@@ -8,8 +8,10 @@ use futures_util::{SinkExt, StreamExt};
 use tessellate_device::membership::{Change, Host, Identity, Status};
 use tessellate_device::{ConnectionId, Device, MemoryStore, Output, YrsDocument};
 use tessellate_sdk::{Config, Enrolment, Federation, GroupId, NodeId, UserId, generate_recovery_key};
+use tessellate_sim::Interceptor;
 use tessellate_trust::tls;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::parts::Part;
 use tessellate_wire::{Clock, Time, codec, encode};
 use tokio::net::TcpStream;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -38,7 +40,7 @@ pub struct Strings {
     pub config: Config,
     born: Instant,
     clock_ahead: Duration,
-    sockets: HashMap<ConnectionId, UnboundedSender<Vec<u8>>>,
+    sockets: HashMap<ConnectionId, (UnboundedSender<Vec<u8>>, Interceptor)>,
 }
 
 impl Puppet {
@@ -122,15 +124,16 @@ impl Puppet {
             match output {
                 Output::Connect { connection, node } => {
                     let (sender, unsent) = unbounded_channel();
-                    strings.sockets.insert(connection, sender);
+                    strings.sockets.insert(connection, (sender, Interceptor::default()));
                     tokio::spawn(self.clone().connect(connection, node, unsent));
                 }
                 Output::Send { connection, frame } => {
-                    let frame = filtered(&frame, |message| match message {
+                    let Some((socket, interceptor)) = strings.sockets.get_mut(&connection) else { continue };
+                    let frame = filtered(&frame, interceptor, &mut |message| match message {
                         ToRelay::Request(request) => (strings.outgoing)(request),
                         _ => true,
                     });
-                    if let Some(socket) = strings.sockets.get(&connection).filter(|_| !frame.is_empty()) {
+                    if !frame.is_empty() {
                         let _ = socket.send(frame);
                     }
                 }
@@ -143,7 +146,7 @@ impl Puppet {
     /// Once its sender is gone, a connection's id may be another's, so it touches the device no more.
     async fn connect(self, connection: ConnectionId, node: NodeId, mut unsent: UnboundedReceiver<Vec<u8>>) {
         let federation = self.lock().core.federation().clone();
-        let mut socket = dial(&federation, node).await;
+        let (mut socket, mut interceptor) = (dial(&federation, node).await, Interceptor::default());
         while let Some(socket) = &mut socket {
             tokio::select! {
                 frame = unsent.recv() => match frame {
@@ -153,7 +156,7 @@ impl Puppet {
                 received = socket.next() => {
                     let Some(Ok(Message::Binary(frame))) = received else { break };
                     let strings = &mut *self.lock();
-                    let frame = filtered(&frame, |message: &mut ToDevice| {
+                    let frame = filtered(&frame, &mut interceptor, &mut |message: &mut ToDevice| {
                         strings.heard.push(message.clone());
                         (strings.incoming)(message)
                     });
@@ -178,12 +181,37 @@ pub async fn dial(federation: &Federation, node: NodeId) -> Option<Socket> {
     Some(tokio_tungstenite::client_async(format!("wss://{address}/"), tls.await.ok()?).await.ok()?.0)
 }
 
-fn filtered<T>(frame: &[u8], mut passes: impl FnMut(&mut T) -> bool) -> Vec<u8>
-where
-    T: serde::Serialize + serde::de::DeserializeOwned,
-{
-    let messages = codec::messages::<T>(frame).map(Result::unwrap);
-    messages.filter_map(|mut message| passes(&mut message).then(|| encode(&message))).flatten().collect()
+trait Framed: serde::Serialize + serde::de::DeserializeOwned {
+    fn as_part(&mut self) -> Option<&mut Part>;
+}
+
+impl Framed for ToRelay {
+    fn as_part(&mut self) -> Option<&mut Part> {
+        if let ToRelay::Part(part) = self { Some(part) } else { None }
+    }
+}
+
+impl Framed for ToDevice {
+    fn as_part(&mut self) -> Option<&mut Part> {
+        if let ToDevice::Part(part) = self { Some(part) } else { None }
+    }
+}
+
+fn filtered<T: Framed>(
+    frame: &[u8],
+    interceptor: &mut Interceptor,
+    passes: &mut dyn FnMut(&mut T) -> bool,
+) -> Vec<u8> {
+    let mut kept = Vec::new();
+    for mut message in codec::messages::<T>(frame).map(Result::unwrap) {
+        if let Some(part) = message.as_part() {
+            let edited = interceptor.pass(part, |whole| filtered(whole, &mut Interceptor::default(), passes));
+            kept.extend([encode(&message), edited].concat());
+        } else if passes(&mut message) {
+            kept.extend(encode(&message));
+        }
+    }
+    kept
 }
 
 fn clock(born: Instant, ahead: Duration) -> Clock {

@@ -6,6 +6,7 @@ use tessellate_wire::device::{Hello, Request, ToDevice, ToRelay};
 use tessellate_wire::identity::{Credential, SessionProof};
 use tessellate_wire::limits::PROTOCOL_VERSION;
 use tessellate_wire::listing::Breadth;
+use tessellate_wire::parts::Assembler;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{DeviceId, Refusal, SecretKey, StreamId, Topic, codec, encode};
 use tokio_tungstenite::tungstenite::Message;
@@ -72,7 +73,11 @@ impl RawDevice {
     pub async fn refusal_of(mut self, frame: Vec<u8>) -> Option<Refusal> {
         // The relay may hang up before a large frame is out.
         let _ = self.socket.send(Message::binary(frame)).await;
-        while let Some(Ok(Message::Binary(frame))) = soon(self.socket.next()).await {
+        let mut assembler = Assembler::default();
+        while let Some(Ok(Message::Binary(mut frame))) = soon(self.socket.next()).await {
+            if let Ok(ToDevice::Part(part)) = codec::decode(&frame) {
+                frame = assembler.take(part).unwrap().unwrap_or_default();
+            }
             for message in codec::messages(&frame) {
                 if let ToDevice::Goodbye(refusal) | ToDevice::Refused { refusal, .. } = message.unwrap() {
                     return Some(refusal);

@@ -1,0 +1,166 @@
+//! Large messages to and from the relay, which travel in [parts](tessellate_wire::parts), and what their progress
+//! means for timeouts.
+//!
+//! An answer is not late while the link is visibly working on it, or on what is ahead of it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::parts::{Assembler, Part, Sender, Took, WHOLE_BYTES};
+use tessellate_wire::{Malformed, Time, Topic, codec, encode};
+
+use crate::link::Link;
+use crate::{ConnectionId, Output};
+
+/// On any link that works, the next part arrives within this.
+const NEXT_PART_WITHIN: Duration = Duration::from_secs(2);
+/// A relay can feign a slow link, so parts that lead to nothing excuse it only for this long.
+const LONGEST_EXCUSE: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Carrier {
+    /// The driver's time. The device's own stands still during a stall, which would pass for a shorter queue.
+    pub real_now: Time,
+    /// The session's connection, to which `sender` belongs.
+    connection: Option<ConnectionId>,
+    sender: Sender,
+    arriving: Vec<Arriving>,
+    /// When the relay last acknowledged a part.
+    pub moved_at: Time,
+    /// Until then, answers may be waiting behind a large frame.
+    clear_at: Time,
+    page_part_at: Time,
+    /// When a page last brought something new.
+    pub helped_at: Time,
+}
+
+struct Arriving {
+    connection: ConnectionId,
+    assembler: Assembler,
+    unacknowledged: usize,
+    frame_began: Time,
+}
+
+impl Carrier {
+    /// Nothing that the last session had yet to carry is sent. A session may restart on the same connection.
+    pub fn begin_session(&mut self, link: &Link) {
+        if std::mem::replace(&mut self.connection, link.session_id()) == link.session_id() {
+            self.sender.withdraw(|_| true);
+        } else {
+            (self.sender, self.clear_at, self.page_part_at) = Default::default();
+        }
+    }
+
+    /// Only submissions are bulk, which later requests overtake. Dropped if there is no session.
+    pub fn send(&mut self, link: &mut Link, request: Request, now: Time) {
+        if link.relay().is_none() {
+            return;
+        }
+        let size = codec::size_of(&request);
+        let encoded = |request| Bytes::from(encode(&ToRelay::Request(request)));
+        match request {
+            Request::Submit { topic, resend, .. } => {
+                if resend {
+                    self.withdraw(topic);
+                }
+                if size > WHOLE_BYTES || self.untaken(topic) > 0 {
+                    return self.sender.push(Some(topic), encoded(request), self.real_now);
+                }
+            }
+            _ if self.sender.must_cut(size, self.real_now) => {
+                let parts = self.sender.cut(encoded(request), self.real_now);
+                parts.into_iter().for_each(|part| link.send_message(&ToRelay::Part(part)));
+                return link.expect_answer(now);
+            }
+            _ => {}
+        }
+        link.send(request, now);
+    }
+
+    /// Takes back the topic's submissions that have not left whole. Returns whether there were any.
+    pub fn withdraw(&mut self, topic: Topic) -> bool {
+        self.sender.withdraw(|of| of == Some(topic))
+    }
+
+    /// How many of the topic's latest submissions the relay has yet to receive.
+    pub fn untaken(&self, topic: Topic) -> usize {
+        self.sender.untaken(topic)
+    }
+
+    pub fn has_waiting(&self, topic: Topic) -> bool {
+        self.sender.has_waiting(topic)
+    }
+
+    /// Returns the encoded messages that the part completes.
+    pub fn handle_part(
+        &mut self,
+        link: &mut Link,
+        connection: ConnectionId,
+        part: Part,
+        now: Time,
+    ) -> Result<Option<Bytes>, Malformed> {
+        let index =
+            self.arriving.iter().position(|from| from.connection == connection).unwrap_or_else(|| {
+                let (assembler, unacknowledged, frame_began) = Default::default();
+                self.arriving.push(Arriving { connection, assembler, unacknowledged, frame_began });
+                self.arriving.len() - 1
+            });
+        let from = &mut self.arriving[index];
+        from.unacknowledged += part.bytes.len();
+        if part.is_bulk {
+            self.page_part_at = now;
+            link.note_bulk(now);
+        } else if part.is_first {
+            from.frame_began = now;
+        } else {
+            // On a fast link this is next to nothing.
+            self.clear_at = self.clear_at.max(now + (4 * (now - from.frame_began)).min(NEXT_PART_WITHIN));
+        }
+        from.assembler.take(part)
+    }
+
+    pub fn handle_took(&mut self, took: Took, now: Time) {
+        self.sender.handle_took(took, self.real_now);
+        if self.sender.moved_at() == self.real_now {
+            self.moved_at = now;
+            if self.sender.is_backed_up() {
+                self.clear_at = now + NEXT_PART_WITHIN;
+            }
+        }
+    }
+
+    /// When an answer is overdue that would be so at `due` on a clear link.
+    pub fn allowing_for_link(&self, due: Time) -> Time {
+        due.max(self.clear_at.min(due + LONGEST_EXCUSE))
+    }
+
+    /// The same for a page, which takes its turn among the others.
+    pub fn allowing_for_pages(&self, due: Time) -> Time {
+        let excused = (self.page_part_at + NEXT_PART_WITHIN).min(due.max(self.helped_at) + LONGEST_EXCUSE);
+        self.allowing_for_link(due.max(excused))
+    }
+
+    /// On the device's clock.
+    pub fn deadline(&self, now: Time) -> Option<Time> {
+        self.sender.deadline().map(|at| now + (at - self.real_now))
+    }
+
+    /// Acknowledges what has arrived, and puts as much bulk as fits behind the turn's small messages.
+    pub fn end_turn(&mut self, link: &mut Link, now: Time) {
+        self.arriving.retain_mut(|from| {
+            let is_open = link.node_of(from.connection).is_some();
+            if is_open && from.unacknowledged > 0 {
+                let took = Took { bytes: std::mem::take(&mut from.unacknowledged) as u32, at: self.real_now };
+                let frame = encode(&ToRelay::Took(took));
+                link.outputs.push_back(Output::Send { connection: from.connection, frame });
+            }
+            is_open && !from.assembler.is_empty()
+        });
+        while let Some(part) = self.sender.poll(self.real_now) {
+            link.send_message(&ToRelay::Part(part));
+            link.expect_answer(now);
+            link.note_bulk(now);
+        }
+    }
+}

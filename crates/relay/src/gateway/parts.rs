@@ -1,0 +1,71 @@
+//! Large messages to and from one device, which travel in [parts](tessellate_wire::parts).
+
+use bytes::Bytes;
+use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_wire::parts::{Assembler, Part, Sender, Took};
+use tessellate_wire::{Refusal, Time, codec, encode};
+
+use super::Gateway;
+use crate::context::Context;
+use crate::{Output, SessionId};
+
+/// For all devices together. Past it, one that holds more than a few records is sent away.
+const MAX_UNFINISHED_BYTES: usize = 256 << 20;
+const HARMLESS_BYTES: usize = 256 << 10;
+
+/// A session has this only while large messages are under way, and for a little longer.
+#[derive(Default)]
+pub struct Parts {
+    pub sender: Sender,
+    pub assembler: Assembler,
+}
+
+impl Parts {
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.sender.is_idle(now) && self.assembler.is_empty()
+    }
+
+    /// Writes a frame that nothing overtakes.
+    pub fn write(&mut self, cx: &mut Context, id: SessionId, frame: Bytes) -> usize {
+        if self.sender.must_cut(frame.len(), cx.now()) {
+            return self.sender.cut(frame, cx.now()).into_iter().map(|part| write_part(cx, id, part)).sum();
+        }
+        output(cx, id, frame)
+    }
+
+    /// Writes as much of the waiting pages as the link has room for.
+    pub fn write_bulk(&mut self, cx: &mut Context, id: SessionId) -> usize {
+        let now = cx.now();
+        std::iter::from_fn(|| self.sender.poll(now)).map(|part| write_part(cx, id, part)).sum()
+    }
+}
+
+impl Gateway {
+    pub(super) fn handle_part(&mut self, cx: &mut Context, id: SessionId, part: Part) -> Result<(), Refusal> {
+        let Some(session) = self.sessions.get_mut(id) else { return Ok(()) };
+        let assembler = &mut session.parts.get_or_insert_default().assembler;
+        let (took, before) = (Took { bytes: part.bytes.len() as u32, at: cx.now() }, assembler.bytes());
+        let whole = assembler.take(part);
+        self.unfinished_bytes = self.unfinished_bytes + assembler.bytes() - before;
+        if self.unfinished_bytes > MAX_UNFINISHED_BYTES && assembler.bytes() > HARMLESS_BYTES {
+            return Err(Refusal::Later { retry_ms: 1000 });
+        }
+        self.answer(cx, id, &ToDevice::Took(took));
+        let Some(whole) = whole.map_err(|error| Refusal::Malformed(error.0))? else { return Ok(()) };
+        match codec::decode(&whole).map_err(|error| Refusal::Malformed(error.0))? {
+            request @ ToRelay::Request(_) => self.handle_message(cx, id, request, whole.len()),
+            _ => Err(Refusal::Malformed("only a request travels in parts".into())),
+        }
+    }
+}
+
+fn write_part(cx: &mut Context, id: SessionId, part: Part) -> usize {
+    output(cx, id, encode(&ToDevice::Part(part)).into())
+}
+
+/// Returns the frame's size.
+pub fn output(cx: &mut Context, id: SessionId, frame: Bytes) -> usize {
+    let bytes = frame.len();
+    cx.outputs.push_back(Output::Device { session: id, frame });
+    bytes
+}

@@ -1,0 +1,281 @@
+//! Lossless links that carry little. Bulk takes about what its bytes need, and small edits go ahead of it.
+
+use std::time::Duration;
+
+use tessellate_device::Event;
+use tessellate_device::membership::{Change, Role};
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay, time_for};
+use tessellate_wire::device::ToDevice;
+use tessellate_wire::parts::{Part, Then};
+use tessellate_wire::{BlobId, GroupId};
+
+use crate::{count_events, message_to, move_to, relay_of, team};
+
+const RATES_KBIT_S: [u64; 3] = [64, 256, 500];
+const ALLOWED: f64 = 1.3;
+const KEYSTROKE_ALLOWANCE_MS: u64 = 500;
+
+/// Ann has the narrow line, and types on `small` while something large travels.
+struct Scene {
+    world: World,
+    ann: Dev,
+    bob: Dev,
+    small: GroupId,
+    large: GroupId,
+    kbit_s: u64,
+    /// What ten seconds of the line carry, or 300 KB if that is more.
+    bytes: usize,
+    usual_keystroke: Duration,
+}
+
+impl Scene {
+    /// At each rate, with Ann's relay 10 and 224 ms away.
+    fn all() -> impl Iterator<Item = Scene> {
+        RATES_KBIT_S.into_iter().flat_map(|kbit_s| [0, 4].map(|seat| Scene::new(kbit_s, seat)))
+    }
+
+    fn new(kbit_s: u64, seat: usize) -> Scene {
+        let mut world = World::new(kbit_s);
+        let ([ann, bob], small) = team(&mut world);
+        let large = world.group_of(ann, &[bob]);
+        move_to(&mut world, ann, relay(seat));
+        world.run_for(ms(5_000));
+        world.narrow(ann, kbit_s, kbit_s);
+        let bytes = (kbit_s as usize * 1250).max(300_000);
+        let mut scene =
+            Scene { world, ann, bob, small, large, kbit_s, bytes, usual_keystroke: Duration::ZERO };
+        scene.usual_keystroke = scene.keystroke();
+        scene
+    }
+
+    /// How long it takes to be saved.
+    fn keystroke(&mut self) -> Duration {
+        self.keystroke_while(|_| ())
+    }
+
+    fn keystroke_while(&mut self, mut watch: impl FnMut(&mut World)) -> Duration {
+        let (began, edit) = (self.world.now(), self.world.set(self.ann, self.small, "key", "x"));
+        self.world.run_until("a keystroke is saved", |world| {
+            watch(world);
+            world.is_saved(edit)
+        });
+        self.world.now() - began
+    }
+
+    /// Types until the transfer is done, and holds it to its time.
+    #[track_caller]
+    fn finish(&mut self, mut is_done: impl FnMut(&mut World) -> bool) {
+        let (began, need) = (self.world.now(), time_for(self.bytes, self.kbit_s));
+        self.world.take_traffic(self.ann);
+        let (mut slowest, mut done_at) = (Duration::ZERO, None);
+        let mut watch = |world: &mut World| {
+            if is_done(world) || world.now() - began > 2 * need {
+                done_at.get_or_insert(world.now());
+            }
+            done_at.is_some()
+        };
+        while !self.world.run_within(ms(2_300), &mut watch) {
+            slowest = slowest.max(self.keystroke_while(|world| _ = watch(world)));
+        }
+        let share = (done_at.unwrap() - began).div_duration_f64(need);
+        let traffic = self.world.take_traffic(self.ann);
+        let (added, relay) = (slowest.saturating_sub(self.usual_keystroke), relay_of(&self.world, self.ann));
+        let figures = format!(
+            "{} kbit/s at {relay:?}: {share:.2} times, keystroke +{added:?}, {traffic:?}",
+            self.kbit_s
+        );
+        println!("{figures}");
+        assert!(share <= ALLOWED && added <= ms(KEYSTROKE_ALLOWANCE_MS) && traffic.dials == 0, "{figures}");
+        assert!(traffic.up_bytes.max(traffic.down_bytes) as f64 <= self.bytes as f64 * ALLOWED, "{figures}");
+    }
+
+    /// About `bytes` in all, in edits of this size.
+    fn fill(&mut self, device: Dev, edit_bytes: usize) {
+        for nth in 0..self.bytes.div_ceil(edit_bytes) {
+            self.world.set(device, self.large, &nth.to_string(), &"x".repeat(edit_bytes));
+        }
+    }
+
+    fn attach(&mut self, device: Dev) -> BlobId {
+        let (content, group) = (vec![7; self.bytes], self.small);
+        self.world.act(device, |core| core.add_attachment(group, &content)).unwrap()
+    }
+}
+
+fn is_all_saved(world: &World, device: Dev, group: GroupId) -> bool {
+    let status = world.device(device).board_status(group);
+    status.unsaved + status.unsaved_attachments == 0
+}
+
+fn has_attachment(world: &World, device: Dev) -> bool {
+    count_events(world, device, |event| matches!(event, Event::AttachmentReady { .. })) > 0
+}
+
+fn is_attached(world: &World, device: Dev) -> bool {
+    count_events(world, device, |event| matches!(event, Event::AttachmentSaved { .. })) > 0
+}
+
+#[test]
+fn a_board_loads() {
+    for edit_bytes in [2_000, 40_000, usize::MAX] {
+        for mut scene in Scene::all() {
+            let Scene { ann, bob, large, .. } = scene;
+            scene.world.close(ann, large);
+            let edit_bytes = edit_bytes.min(scene.bytes);
+            scene.bytes = scene.bytes.next_multiple_of(edit_bytes);
+            scene.fill(bob, edit_bytes);
+            scene.world.run_for(ms(5_000));
+            scene.world.open(ann, large);
+            scene.finish(|world| world.device(ann).board_status(large).is_synced);
+            assert_eq!(scene.world.board(ann, large), scene.world.board(bob, large));
+        }
+    }
+}
+
+#[test]
+fn an_attachment_comes_down() {
+    for mut scene in Scene::all() {
+        let Scene { ann, bob, small, .. } = scene;
+        let blob = scene.attach(bob);
+        scene.world.run_for(ms(5_000));
+        assert_eq!(scene.world.act(ann, |core| core.attachment(small, blob)), Ok(None));
+        scene.finish(|world| has_attachment(world, ann));
+    }
+}
+
+#[test]
+fn an_attachment_goes_up() {
+    for mut scene in Scene::all() {
+        let Scene { ann, .. } = scene;
+        scene.attach(ann);
+        scene.finish(|world| is_attached(world, ann));
+    }
+}
+
+#[test]
+fn a_large_edit_goes_up() {
+    for mut scene in Scene::all() {
+        let Scene { ann, large, bytes, .. } = scene;
+        scene.fill(ann, bytes);
+        scene.finish(|world| is_all_saved(world, ann, large));
+    }
+}
+
+#[test]
+fn a_backlog_goes_up() {
+    for mut scene in Scene::all() {
+        let Scene { ann, large, .. } = scene;
+        scene.world.narrow(ann, scene.kbit_s, 20_000);
+        scene.fill(ann, 2_000);
+        scene.finish(|world| is_all_saved(world, ann, large));
+        scene.world.settle();
+    }
+}
+
+/// Acknowledgements wait behind the other direction's parts, so this is slower than either alone.
+#[test]
+fn an_upload_and_a_download_together_beat_one_after_the_other() {
+    for mut scene in Scene::all() {
+        let Scene { ann, bob, small, .. } = scene;
+        let blob = scene.attach(bob);
+        scene.world.run_for(ms(5_000));
+        scene.world.act(ann, |core| core.attachment(small, blob)).unwrap();
+        scene.attach(ann);
+        let (need, began) = (time_for(2 * scene.bytes, scene.kbit_s), scene.world.now());
+        scene.world.take_traffic(ann);
+        assert!(scene.world.run_within(need, |world| has_attachment(world, ann) && is_attached(world, ann)));
+        let traffic = scene.world.take_traffic(ann);
+        println!(
+            "{} kbit/s both ways: {:.2} times",
+            scene.kbit_s,
+            2.0 * (scene.world.now() - began).div_duration_f64(need)
+        );
+        assert!(
+            traffic.dials == 0 && traffic.up_bytes.max(traffic.down_bytes) < scene.bytes * 13 / 10,
+            "{traffic:?}"
+        );
+    }
+}
+
+#[test]
+fn many_attachments_at_once_are_each_sent_once() {
+    let mut scene = Scene::new(64, 0);
+    let Scene { ann, bob, small, .. } = scene;
+    scene.bytes = 60_000;
+    let blobs = [(); 20].map(|()| scene.attach(bob));
+    scene.world.run_for(ms(5_000));
+    blobs.iter().for_each(|blob| _ = scene.world.act(ann, |core| core.attachment(small, *blob)));
+    scene.bytes *= blobs.len();
+    scene.finish(|world| {
+        count_events(world, ann, |event| matches!(event, Event::AttachmentReady { .. })) == blobs.len()
+    });
+}
+
+/// Nothing overtakes live records, so answers wait behind them. That must not pass for a relay's silence.
+#[test]
+fn live_records_that_take_seconds_each_cause_no_dial_and_no_resend() {
+    let mut scene = Scene::new(64, 0);
+    let Scene { ann, bob, large, .. } = scene;
+    scene.world.take_traffic(ann);
+    scene.fill(bob, 30_000);
+    scene.world.run_for(ms(1_000));
+    let edit = scene.world.set(ann, scene.small, "key", "y");
+    scene
+        .world
+        .run_until("it has all come", |world| world.board(ann, large).len() == 10 && world.is_saved(edit));
+    let is_it = |event: &Event| matches!(event, Event::Sent { edits, .. } if edits.first == edit);
+    let traffic = scene.world.take_traffic(ann);
+    assert_eq!((traffic.dials, count_events(&scene.world, ann, is_it)), (0, 1));
+    assert!(traffic.down_bytes < 300_000 * 12 / 10, "{traffic:?}");
+}
+
+#[test]
+fn what_has_yet_to_leave_when_a_member_is_removed_is_sealed_again() {
+    let mut world = World::new(1);
+    let ([bob, ann, eve], group) = team(&mut world);
+    world.narrow(ann, 64, 64);
+    world.act(ann, |core| core.add_attachment(group, &[7; 200_000])).unwrap();
+    world.set(ann, group, "key", &"x".repeat(40_000));
+    world.commit(bob, group, Change::Remove { user: world.user(eve) });
+    // The checks see each record as its last part leaves.
+    world.run_until("it is saved", |world| is_all_saved(world, ann, group));
+    world.commit(bob, group, Change::Add { users: vec![world.user(eve)], role: Role::Viewer });
+    world.settle();
+}
+
+#[test]
+fn a_relay_that_goes_silent_during_a_transfer_is_left_within_seconds() {
+    let mut scene = Scene::new(256, 0);
+    let Scene { ann, .. } = scene;
+    scene.attach(ann);
+    scene.world.run_for(ms(3_000));
+    scene.world.power_off(relay(0));
+    assert!(scene.keystroke() < ms(4_000));
+    scene.world.run_until("it is saved", |world| is_attached(world, ann));
+}
+
+#[test]
+fn a_relay_that_feigns_a_slow_link_is_left_in_the_end() {
+    let mut scene = Scene::new(500, 0);
+    let Scene { ann, bob, large, .. } = scene;
+    scene.world.close(ann, large);
+    scene.world.set(bob, large, "key", "value");
+    scene.world.run_for(ms(2_000));
+    scene.world.distrust(relay(0));
+    scene.world.tamper(move |packet| match message_to(packet, ann) {
+        Some(ToDevice::Page { .. }) if packet.from.relay() == Some(relay(0)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    scene.world.open(ann, large);
+    let (from, to) = (scene.world.federation().owner(relay(0), large.shard()).into(), ann.into());
+    let has_loaded = (0..300).position(|_| {
+        let part = Part { is_first: true, then: Then::Discard, is_bulk: true, bytes: vec![0; 1000].into() };
+        scene.world.inject(tessellate_sim::Packet {
+            from,
+            to,
+            message: Message::ToDevice(ToDevice::Part(part)),
+        });
+        scene.world.run_within(ms(1_000), |world| !world.board(ann, large).is_empty())
+    });
+    assert!(has_loaded.is_some_and(|seconds| seconds < 140), "{has_loaded:?}");
+}

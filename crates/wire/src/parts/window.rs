@@ -1,0 +1,146 @@
+//! How many bytes may be on their way: what the link holds, and a short queue that keeps it busy.
+//!
+//! Each acknowledgement gives a rate, as in BBR: that at which the parts of the last round trip arrived.
+//! The queue is the one-way delay less the least one seen, as in LEDBAT. Measured by round trips, an upload and
+//! a download would each take the other's queue for their own.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Took;
+use crate::Time;
+
+/// The wait that bulk may add to a small message.
+const QUEUE: Duration = Duration::from_millis(150);
+/// A fast link stays busy with a much shorter queue.
+const QUEUE_BYTES: f64 = (512 << 10) as f64;
+const LEAST_PART_BYTES: usize = 1024;
+const MOST_PART_BYTES: usize = 64 << 10;
+/// The slowest link that is supported, 64 kbit/s, takes less than half a second for this.
+const FIRST_BYTES: usize = 3 * LEAST_PART_BYTES;
+const MOST_BYTES: usize = 4 << 20;
+/// In one round trip. A link that lets a first burst through seems far faster than it is.
+const MOST_GROWTH: usize = 4;
+/// After such a pause the link may be another.
+const FORGET_AFTER: Duration = Duration::from_secs(3);
+/// Bounds the memory for a receiver that acknowledges nothing.
+const MAX_TIMED_PARTS: usize = 256;
+
+pub(super) struct Window {
+    bytes: usize,
+    /// Counts of all bytes so far.
+    pub sent: u64,
+    pub taken: u64,
+    /// When a part was last acknowledged.
+    pub moved_at: Time,
+    /// What that part waited on its way there.
+    queue: Duration,
+    /// How long the whole window should take to leave, and when all that was sent will have at that pace.
+    spread_over: Duration,
+    paced_until: Time,
+    timed: VecDeque<Timed>,
+    /// For the last round trip: where each part ended, and when it arrived by the receiver's clock.
+    arrivals: VecDeque<(u64, Time)>,
+    /// In µs. It includes the difference between the two clocks.
+    least_delay: Option<i128>,
+}
+
+struct Timed {
+    end: u64,
+    sent_at: Time,
+    /// Itself included.
+    in_flight: usize,
+}
+
+impl Default for Window {
+    fn default() -> Window {
+        let (sent, taken, moved_at, queue, spread_over, paced_until, timed, arrivals, least_delay) =
+            Default::default();
+        Window {
+            bytes: FIRST_BYTES,
+            sent,
+            taken,
+            moved_at,
+            queue,
+            spread_over,
+            paced_until,
+            timed,
+            arrivals,
+            least_delay,
+        }
+    }
+}
+
+impl Window {
+    pub fn in_flight(&self) -> usize {
+        (self.sent - self.taken) as usize
+    }
+
+    pub fn part_bytes(&self) -> usize {
+        (self.bytes / 4).clamp(LEAST_PART_BYTES, MOST_PART_BYTES)
+    }
+
+    /// When a part of this size may leave, unless it must wait for an acknowledgement. A whole window at once, after
+    /// a pause or a bunch of acknowledgements, would all be queue.
+    pub fn room_at(&self, bytes: usize) -> Option<Time> {
+        let paced = Time(self.paced_until.0.saturating_sub(QUEUE.as_micros() as u64));
+        (self.in_flight() + bytes / 2 <= self.bytes).then_some(paced)
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.queue > 2 * QUEUE
+    }
+
+    pub fn is_stale(&self, now: Time) -> bool {
+        self.in_flight() == 0 && now - self.moved_at >= FORGET_AFTER
+    }
+
+    pub fn forget_if_stale(&mut self, now: Time) {
+        if self.is_stale(now) {
+            (self.bytes, self.least_delay, self.spread_over) = (FIRST_BYTES, None, Duration::ZERO);
+        }
+    }
+
+    pub fn note_sent(&mut self, bytes: usize, now: Time) {
+        self.sent += bytes as u64;
+        let share = self.spread_over.mul_f64(bytes as f64 / self.bytes as f64);
+        self.paced_until = (self.paced_until.max(now) + share).min(now + self.spread_over + QUEUE);
+        if bytes > 0 && self.timed.len() < MAX_TIMED_PARTS {
+            self.timed.push_back(Timed { end: self.sent, sent_at: now, in_flight: self.in_flight() });
+        }
+    }
+
+    pub fn handle_took(&mut self, took: Took, now: Time) {
+        self.taken = self.sent.min(self.taken + u64::from(took.bytes));
+        let taken = self.taken;
+        let Some(part) = std::iter::from_fn(|| self.timed.pop_front_if(|part| part.end <= taken)).last()
+        else {
+            return;
+        };
+        let delay = i128::from(took.at.0) - i128::from(part.sent_at.0);
+        // A small part that went alone waited behind no other. If it was slow, so is the path by now.
+        let earlier = self.least_delay.filter(|_| part.in_flight > LEAST_PART_BYTES);
+        let least = *self.least_delay.insert(earlier.map_or(delay, |least| least.min(delay)));
+        let round_trip = (now - part.sent_at).max(Duration::from_micros(1));
+        self.queue = Duration::from_micros((delay - least) as u64).min(round_trip);
+        (self.moved_at, self.spread_over) = (now, round_trip - self.queue / 2);
+
+        let bytes_per_s = self.rate(&part, round_trip, took.at);
+        let on_the_link = bytes_per_s * (round_trip - self.queue).as_secs_f64();
+        let queued = (bytes_per_s * QUEUE.as_secs_f64()).min(QUEUE_BYTES.max(on_the_link / 2.0));
+        let wanted = ((on_the_link + queued) as usize).min(part.in_flight * MOST_GROWTH);
+        // With a short queue, a low rate shows only that there was little to send.
+        let (least, most) =
+            if self.queue > QUEUE { (self.bytes / 2, self.bytes) } else { (self.bytes, MOST_BYTES) };
+        self.bytes = wanted.clamp(least, most).max(LEAST_PART_BYTES);
+    }
+
+    /// At which this part, and those that were in flight when it left, have arrived.
+    fn rate(&mut self, part: &Timed, round_trip: Duration, arrived_at: Time) -> f64 {
+        while self.arrivals.pop_front_if(|(end, _)| *end <= part.end - part.in_flight as u64).is_some() {}
+        let spread = self.arrivals.front().filter(|(_, at)| *at < arrived_at);
+        let train = spread.map(|(end, at)| (part.end - end) as f64 / (arrived_at - *at).as_secs_f64());
+        self.arrivals.push_back((part.end, arrived_at));
+        train.unwrap_or(0.0).max(part.in_flight as f64 / round_trip.as_secs_f64())
+    }
+}
