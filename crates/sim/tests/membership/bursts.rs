@@ -94,7 +94,15 @@ fn another_member_takes_over_from_a_committer_that_dies_mid_burst() {
 
 #[test]
 fn a_large_group_fills_its_tree_once_it_is_onboarded_and_then_rests() {
-    let mut world = World::new(3);
+    // Which devices rotate is left to chance, and moves one removal's size by a factor of three.
+    let runs = [1, 2, 3, 4].map(|seed| std::thread::spawn(move || first_removal_bytes_once_filled(seed)));
+    let bytes = runs.map(|run| run.join().unwrap());
+    // What 300 masked secrets took in a blank tree. As plain HPKE they would take 24,600 bytes.
+    assert!(bytes.iter().sum::<usize>() / bytes.len() < 300 * 34, "first removals took {bytes:?} bytes");
+}
+
+fn first_removal_bytes_once_filled(seed: u64) -> usize {
+    let mut world = World::new(seed);
     let [owner] = world.add_users();
     let (group, members) = (world.group_of(owner, &[]), world.add_many(300));
     let commit_bytes = Rc::new(Cell::new(0));
@@ -113,8 +121,7 @@ fn a_large_group_fills_its_tree_once_it_is_onboarded_and_then_rests() {
     world.run_for(seconds(120));
     assert_eq!(world.epoch(owner, group), filled);
     world.commit(owner, group, world.removing(members[299]));
-    // What 300 masked secrets took in a blank tree. As plain HPKE they would take 24,600 bytes.
-    assert!(commit_bytes.get() < 300 * 34, "the first removal took {} bytes", commit_bytes.get());
+    commit_bytes.get()
 }
 
 #[test]
