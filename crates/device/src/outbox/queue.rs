@@ -50,6 +50,8 @@ pub(super) struct Queue {
     pub failures: u32,
     /// After a refusal that names no record, they go one at a time to find the culprit.
     pub is_careful: bool,
+    /// The relays that say they have freed this blob.
+    pub freed_at: RelaySet,
     /// Whether edits had to wait, and so may be merged.
     pub has_backlog: bool,
     /// Entries before this index have been sent in this pass.
@@ -91,6 +93,7 @@ impl Queue {
             paused_until: Time(0),
             failures: 0,
             is_careful: false,
+            freed_at: RelaySet::default(),
             has_backlog: false,
             sent: 0,
             saved: 0,

@@ -9,6 +9,7 @@ use super::{Cargo, Outbox};
 use crate::context::{Core, Errand};
 use crate::link::Trouble;
 use crate::membership::Status;
+use crate::reading::cursor::WITH_ONE_HONEST;
 use crate::rows::Table;
 use crate::{EditState, Event, Store};
 
@@ -18,6 +19,16 @@ const PATIENCE: u32 = 6;
 impl Outbox {
     pub fn handle_refused<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, refusal: Refusal) {
         let Some(queue) = self.queues.get_mut(&topic) else { return };
+        // A device that crashed may not know that its blob was saved, and since replaced by a snapshot or removed.
+        // One relay could say so to lose it, so a second is asked.
+        if let (Refusal::Gone, Topic::Blob(..), Some(relay)) = (&refusal, topic, core.context.link.relay()) {
+            queue.freed_at.insert(relay);
+            if queue.freed_at.len() >= WITH_ONE_HONEST {
+                core.context.carrier.withdraw(topic);
+                return queue.remove(&mut core.context, &mut self.awaited, |_| true);
+            }
+            core.context.report(Trouble::Stuck);
+        }
         let own_epoch = topic.group().and_then(|group| core.epoch(group));
         let is_lasting = match refusal {
             Refusal::NotMember { epoch } => epoch.is_some() && epoch >= own_epoch,

@@ -10,7 +10,7 @@ use tessellate_wire::{Hash, Topic};
 use crate::reading::renaming::Renaming;
 
 /// Of this many relays, one tells the truth.
-const WITH_ONE_HONEST: usize = 2;
+pub(crate) const WITH_ONE_HONEST: usize = 2;
 
 /// Where a record lies: its log, and the number of records up to and including it.
 pub(crate) type Place = (LogId, u64);

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Error, Event};
-use tessellate_sim::{Dev, Fate, Lie, Message, Packet, World, ms, relay};
-use tessellate_wire::device::{Request, ToDevice};
+use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Setup, World, ms, relay};
+use tessellate_wire::device::{Operation, Request, ToDevice};
 use tessellate_wire::receipt::Holds;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{BlobId, GroupId, Refusal, RelayId, Topic};
@@ -359,4 +359,55 @@ fn a_removed_writers_blob_that_no_relay_has_holds_up_no_board() {
     world.open(bob, group);
     world.run_until("it is synced", |world| world.device(bob).board_status(group).is_synced);
     assert!(pages.get() > 0 && world.board(bob, group).is_empty());
+}
+
+/// A copy of the author's store, from before the edit was saved, stands for an author that crashed.
+#[test]
+fn an_author_gives_up_a_blob_that_relays_have_freed_since() {
+    let mut setup = Setup::new(1);
+    (setup.limits.snapshot_after_records, setup.limits.trim_grace_s) = (6, 0);
+    let mut world = World::with(setup);
+    let ([ann, bob], group) = team(&mut world);
+    let blob = watch_uploads(&mut world, ann);
+    world.isolate(ann);
+    let edit = world.set(ann, group, "key", &"x".repeat(200_000));
+    world.run_for(ms(100));
+    let earlier = world.copy_device(ann);
+    world.kill(earlier);
+    world.heal();
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    let topic = Topic::Blob(group, blob.get().unwrap());
+    for nth in 0..20 {
+        world.set(bob, group, "other", &nth.to_string());
+        world.run_for(Duration::from_secs(2));
+    }
+    assert!(world.nodes().into_iter().all(|node| world.store(node).logs(&topic).is_empty()));
+
+    world.destroy(ann);
+    world.start(earlier);
+    assert_eq!(world.device(earlier).board_status(group).unsaved, 1);
+    world.run_until("it is saved again", |world| world.device(earlier).board_status(group).unsettled == 0);
+    world.settle();
+}
+
+#[test]
+fn one_relays_word_that_a_blob_is_freed_does_not_end_its_upload() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.distrust(relay(0));
+    world.tamper(move |packet| match request_from(packet, ann) {
+        Some(&Request::Submit { topic: topic @ Topic::Blob(..), .. })
+            if packet.to.relay() == Some(relay(0)) =>
+        {
+            let refused = ToDevice::Refused { topic, operation: Operation::Submit, refusal: Refusal::Gone };
+            Fate::Replace(vec![Packet {
+                from: packet.to,
+                to: packet.from,
+                message: Message::ToDevice(refused),
+            }])
+        }
+        _ => Fate::Deliver,
+    });
+    world.set(ann, group, "key", &"x".repeat(200_000));
+    await_key(&mut world, bob, group, "key");
 }

@@ -208,7 +208,7 @@ impl<S: Store> Owner<S> {
         let (now, per_s) = (self.cx.now(), self.cx.limits.group_records_per_s.into());
         let state = self.topic(&topic);
         if state.is_released {
-            return Err(Refusal::Malformed("this blob has been freed".into()));
+            return Err(Refusal::Gone);
         }
         // Only what is taken counts against a group, or a stranger could use up its budget.
         state.records.try_spend(now, 0, per_s, GROUP_BURST)?;
