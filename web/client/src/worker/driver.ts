@@ -93,6 +93,6 @@ export class Driver {
       this.alarm = undefined;
       this.requestTurn();
     };
-    this.alarm = { atMs, timer: setTimeout(ring, Math.ceil(atMs - performance.now())) };
+    this.alarm = { atMs, timer: setTimeout(ring, Math.max(0, Math.ceil(atMs - performance.now()))) };
   }
 }
