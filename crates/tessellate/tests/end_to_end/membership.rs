@@ -99,6 +99,18 @@ fn a_link_expires_and_does_not_bring_back_a_removed_user() {
 }
 
 #[test]
+fn a_user_removed_and_added_again_while_away_is_a_member_at_the_first_command() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    bob.set(&group, "a", "before");
+    alice.ok(&["group", "remove", &group, &bob.user]);
+    alice.ok(&["group", "add", &group, &bob.user]);
+    bob.set(&group, "a", "after");
+    assert_eq!(alice.board(&group), json!({ "a": "after" }));
+}
+
+#[test]
 fn a_user_added_to_twenty_groups_while_offline_ends_up_in_all() {
     let relays = Relays::start();
     let (alice, bob) = (relays.user("alice"), relays.user("bob"));

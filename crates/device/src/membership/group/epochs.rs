@@ -120,7 +120,12 @@ impl Group {
 
     pub(super) fn handle_unseated(&mut self, context: &mut Context, epoch: u64) {
         self.summary_mut().removed_unix_s = Some(context.host.date().unwrap_or(u64::MAX));
+        let is_awaited = self.nudge.is_some();
         self.abandon_wishes(context);
+        // The user may have been added again since, so a sync goes on as that of a removed device.
+        if is_awaited {
+            self.sync();
+        }
         context.events.push_back(Event::Removed { group: self.id(), epoch });
     }
 
