@@ -329,7 +329,7 @@ impl Group {
         })
     }
 
-    fn stop_seeking(&mut self, host: &mut dyn Host) {
+    pub(super) fn stop_seeking(&mut self, host: &mut dyn Host) {
         let Some(mut seeking) = self.seeking.take() else { return };
         self.gathering = None;
         seeking.withdraw_knock(host, self.id());

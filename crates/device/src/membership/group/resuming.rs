@@ -82,6 +82,7 @@ impl Group {
         } else if let Some(seat) = roster.seat(device).filter(|seat| seat.joined > left) {
             self.summary.info.status = Status::Removed;
             self.handle_unseated(context, seat.joined - 1);
+            self.stop_seeking(context.host);
             self.take_seat(context, value.header.committer);
         } else {
             self.catch_up.handle_entered(roster.epoch());
