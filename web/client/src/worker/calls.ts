@@ -55,7 +55,10 @@ export function makeCalls(
     revokeDevice: async (device: DeviceId, { keep, recoveryKey }: Revoking) => {
       // The list may be out of date until the change has ended, so it is compared afterwards.
       const revoked = () =>
-        (driver.act((core) => core.devices()) as Device[]).filter((one) => one.revoked).map((one) => one.id);
+        driver
+          .act((core) => core.devices() as Device[])
+          .filter((one) => one.revoked)
+          .map((one) => one.id);
       const earlier = revoked().filter((id) => id !== device);
       await driver.outcome(driver.act((core) => core.revokeDevice(device, keep, recoveryKey)));
       return revoked().filter((id) => !earlier.includes(id));
