@@ -19,7 +19,7 @@ use crate::intake::Intake;
 use crate::job::Outcome;
 use crate::owner::{LinkNumber, Owner};
 use crate::peers::Peers;
-use crate::scheduler::{Class, MESSAGE_BYTES, Scheduler};
+use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES, Scheduler};
 use crate::{Job, JobDone, NodeConfig, Status};
 
 /// Heartbeats, resends and repair.
@@ -28,6 +28,8 @@ const TICK: Duration = Duration::from_millis(200);
 const LOCAL_AT_ONCE: usize = 128;
 /// Freeing what has gone idle.
 const SWEEP: Duration = Duration::from_secs(5);
+/// For witnesses. Devices ask again for any that are dropped.
+const MAX_QUESTIONS: usize = 65_536;
 /// Of batches, however long the wait.
 const WIDEST_SPACING: Duration = Duration::from_millis(32);
 
@@ -38,6 +40,8 @@ pub struct Node<S> {
     /// Of [`Lane::Live`] and [`Lane::Bulk`].
     live: Intake,
     bulk: Intake,
+    /// Taken out of the frames of `live`, so that no batch waits behind them.
+    questions: VecDeque<(NodeId, PeerMessage)>,
     /// When the core last wanted its next turn.
     due: Time,
     next_tick: Time,
@@ -91,6 +95,7 @@ impl<S: Store> Node<S> {
             beats: Beats::default(),
             live: Intake::default(),
             bulk: Intake::default(),
+            questions: VecDeque::new(),
             due: clock.now,
             next_tick: clock.now,
             next_sweep: clock.now,
@@ -174,6 +179,12 @@ impl<S: Store> Node<S> {
                     self.gateway.pass_on_date(cx, session, dated)
                 }
                 Ok(PeerMessage::Batch(_)) if !takes_batches => continue,
+                Ok(question @ PeerMessage::AskWitness { .. }) => {
+                    if self.questions.len() < MAX_QUESTIONS {
+                        self.questions.push_back((from, question));
+                    }
+                    continue;
+                }
                 Ok(message) => self.owner.handle_peer(from, message),
                 Err(error) => tracing::warn!(?from, %error, "dropping the rest of a peer's frame"),
             }
@@ -290,7 +301,8 @@ impl<S: Store> Node<S> {
     pub fn deadline(&self) -> Time {
         let beat = self.beats.deadline(self.work(), self.spacing());
         let now = self.owner.cx.now();
-        let backlog = (!self.live.is_empty() || !self.bulk.is_empty()).then_some(now);
+        let backlog =
+            (!self.live.is_empty() || !self.bulk.is_empty() || !self.questions.is_empty()).then_some(now);
         let others = [
             beat,
             backlog,
@@ -320,11 +332,19 @@ impl<S: Store> Node<S> {
         while self.owner.cx.scheduler.has_credit(Class::Copies)
             && let Some((waiting, is_late)) = self.live.pop(now)
         {
+            // Pulling costs more than batches where many boards are in use, and saves no edit.
+            let is_late = is_late && self.owner.cx.peers.can_do_without_this_node();
             if is_late {
                 self.fall_behind();
             }
             let cost = self.handle_peer_messages(waiting.from, &waiting.frame, !is_late);
             self.owner.cx.scheduler.charge(Class::Copies, cost);
+        }
+        while self.owner.cx.scheduler.has_credit(Class::Witnesses)
+            && let Some((from, question)) = self.questions.pop_front()
+        {
+            self.owner.handle_peer(from, question);
+            self.owner.cx.scheduler.charge(Class::Witnesses, LOOKUP_BYTES);
         }
         while self.owner.cx.scheduler.has_credit(Class::Storing)
             && let Some((waiting, _)) = self.bulk.pop(now)

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_wire::ids::{RELAYS, common_shards};
+use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::peer::{BatchNews, Health, Pong};
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
 
@@ -123,6 +124,12 @@ impl Peers {
 
     pub fn is_swamped(&self, relay: RelayId) -> bool {
         self.all_answering(relay, |peer| peer.is_behind || !peer.health.can_store)
+    }
+
+    /// Whether enough other relays are ready to save edits among themselves.
+    pub fn can_do_without_this_node(&self) -> bool {
+        let is_ready = |relay: &RelayId| self.all_answering(*relay, |peer| peer.health.is_ready());
+        RelayId::ALL.into_iter().filter(is_ready).count() >= SAVED_RELAYS
     }
 
     /// The longest wait that two relays report, so that no single one can slow the others' edits.

@@ -11,17 +11,19 @@ pub const LOOKUP_BYTES: usize = 4 << 10;
 /// A write to a socket, or the signature that most messages between relays need.
 pub const MESSAGE_BYTES: usize = 8 << 10;
 /// The weight of the work that never waits.
-const UNQUEUED_WEIGHT: usize = 8;
+const UNQUEUED_WEIGHT: usize = 16;
 /// Of the quantum, so that a burst of that work does not make the next turn as long again.
-const MOST_STRETCH: usize = 8;
+const MOST_STRETCH: usize = 4;
 /// The quantum shrinks until turns begin no later than this, so that a slow processor still answers heartbeats promptly.
 const LATE_TURN: Duration = Duration::from_millis(20);
-const MOST_SHRINKING: usize = 32;
+const MOST_SHRINKING: usize = 128;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Class {
-    /// Other relays' batches, receipts and witnesses.
+    /// Other relays' batches and answers. They finish work that is under way, so they outweigh all that starts more.
     Copies,
+    /// Their questions for witnesses, of which a crowd of new sessions brings far more than batches.
+    Witnesses,
     /// What the brake has held back.
     Writers,
     /// The first requests of devices that are failing over, and of other new sessions.
@@ -38,7 +40,7 @@ pub enum Class {
 
 const CLASSES: usize = Class::Storing as usize + 1;
 /// In the order of [`Class`].
-const WEIGHTS: [isize; CLASSES] = [8, 4, 4, 1, 2, 1, 2, 2, 4];
+const WEIGHTS: [isize; CLASSES] = [32, 4, 4, 4, 1, 2, 1, 2, 2, 4];
 
 pub struct Scheduler {
     usual_quantum: usize,
@@ -119,7 +121,7 @@ mod tests {
 
     #[test]
     fn large_steps_win_no_larger_share() {
-        assert_eq!(shares([(Class::Copies, 10), (Class::Storing, 4000)], 0), [800_000, 400_000]);
+        assert_eq!(shares([(Class::Copies, 10), (Class::Storing, 4000)], 0), [3_200_000, 400_000]);
     }
 
     #[test]
@@ -129,6 +131,6 @@ mod tests {
 
     #[test]
     fn work_that_never_waits_starves_nothing() {
-        assert_eq!(shares([(Class::Backfill, 10)], 4_000), [1_000_000]);
+        assert_eq!(shares([(Class::Backfill, 10)], 4_800), [600_000]);
     }
 }

@@ -169,7 +169,10 @@ impl<S: Store> Owner<S> {
                     Table::Marks.put(&mut self.store, &encode(&(node, &source.shards)), mark);
                 }
                 if source.question.is_none() && std::mem::take(&mut source.has_missed) {
-                    (source.is_routine, source.next_question) = (false, now);
+                    // Not at once, since fewer and larger pulls cost less.
+                    source.next_question =
+                        Time(source.next_question.0.saturating_sub(POLL_EVERY.as_micros() as u64 / 2));
+                    source.is_routine = false;
                 }
             }
             // A long repair lets its backlog run dry after the last page, so that it can be called complete.
