@@ -48,7 +48,7 @@ pub fn swallow_last_edit(world: &mut World, author: Dev, group: GroupId, key: &s
     let swallowed = Rc::new(RefCell::new(Records::default()));
     let stomach = swallowed.clone();
     world.tamper(move |packet| match request_from(packet, author) {
-        Some(Request::Submit { records, .. }) => {
+        Some(Request::Submit { topic: Topic::Board(_), records, .. }) => {
             stomach.replace(records.clone());
             Fate::Drop
         }
