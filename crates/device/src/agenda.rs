@@ -61,7 +61,12 @@ pub(crate) fn doubled(base: Duration, failures: u32) -> Duration {
     base * (1 << failures.min(4))
 }
 
+/// Drawn evenly from zero to `longest`.
+pub(crate) fn up_to(longest: Duration, rng: &mut Rng) -> Duration {
+    Duration::from_micros(rng.random_range(0..=longest.as_micros() as u64))
+}
+
 /// Between `wait` and half as long again, so that devices that failed together do not return together.
 pub(crate) fn jittered(wait: Duration, rng: &mut Rng) -> Duration {
-    wait + Duration::from_micros(rng.random_range(0..=wait.as_micros() as u64 / 2))
+    wait + up_to(wait / 2, rng)
 }

@@ -116,6 +116,9 @@ impl Carrier {
         } else {
             // On a fast link this is next to nothing.
             self.clear_at = self.clear_at.max(now + (4 * (now - from.frame_began)).min(NEXT_PART_WITHIN));
+            if 4 * (now - from.frame_began) > NEXT_PART_WITHIN {
+                link.note_bulk(now);
+            }
         }
         from.assembler.take(part)
     }

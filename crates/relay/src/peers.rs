@@ -58,6 +58,10 @@ impl Peer {
         self.is_up.then_some(self.round_trip)
     }
 
+    pub fn unheard_for(&self, now: Time) -> Duration {
+        now - self.heard_at.unwrap_or(now)
+    }
+
     pub fn is_busy(&self) -> bool {
         self.is_up && !self.health.is_ready()
     }

@@ -14,7 +14,7 @@ use crate::log::{Heads, Records, Run};
 use crate::parts::{Part, Took};
 use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::time::Dated;
-use crate::{GroupId, Refusal, RelaySet, RelaySigned, Signature, Topic, UserId};
+use crate::{GroupId, Refusal, RelayId, RelaySet, RelaySigned, Signature, Topic, UserId};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRelay {
@@ -34,6 +34,10 @@ pub enum ToRelay {
     /// Of a large request.
     Part(Part),
     Took(Took),
+    /// The device uses another relay, and keeps this connection in case that fails. [`ToRelay::Hurry`] ends that.
+    StandBy {
+        in_use: RelayId,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,6 +202,8 @@ pub enum ToDevice {
     /// Of a page or a large frame.
     Part(Part),
     Took(Took),
+    /// To a standby: a node of the relay that the device uses has just fallen silent.
+    Unheard,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

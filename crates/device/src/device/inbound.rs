@@ -11,12 +11,16 @@ use tessellate_wire::{Malformed, NodeId, Refusal, Topic};
 
 use super::Device;
 use crate::board::Board;
-use crate::context::Standing;
+use crate::context::{Context, Standing};
 use crate::link::{Trouble, dismissal};
 use crate::reading::cursor::Cursor;
 use crate::reading::mailbox::Mailbox;
 use crate::rows::Table;
 use crate::{ConnectionId, Document, Event, Store};
+
+/// A device that heard from a relay with a majority within this knows its groups' epochs as well as one that stayed. It is
+/// by the date, since other clocks stop while a machine sleeps.
+const HANDOVER_S: u64 = 2;
 
 impl<S: Store, D: Document> Device<S, D> {
     pub fn handle_frame(&mut self, connection: ConnectionId, frame: &[u8]) {
@@ -66,6 +70,7 @@ impl<S: Store, D: Document> Device<S, D> {
                     }
                 }
                 ToDevice::Reachable(reachable) => context.link.handle_reachable(connection, reachable),
+                ToDevice::Unheard => context.link.handle_unheard(connection, context.clock.now),
                 // It proves itself, and a relay sends it once, often before the connection is the session.
                 ToDevice::Charter(charter) => context.follow_charter(&charter),
                 _ if !context.link.is_session(connection) => {}
@@ -74,6 +79,10 @@ impl<S: Store, D: Document> Device<S, D> {
                     self.begin_session();
                 }
                 message => self.handle_message(message),
+            }
+            let Context { link, clock, .. } = &self.core.context;
+            if link.is_session(connection) {
+                self.in_touch_at = (link.reachable().len() >= MAJORITY).then_some(clock.unix_s);
             }
             if reached < MAJORITY.min(self.core.context.link.reachable().len()) {
                 self.outbox.retry_overdue(&mut self.core.context);
@@ -119,7 +128,8 @@ impl<S: Store, D: Document> Device<S, D> {
             download.restart();
             context.agenda.touch(*topic);
         }
-        self.subscriptions.restart(context);
+        let is_handover = self.in_touch_at.is_some_and(|at| context.clock.unix_s.abs_diff(at) <= HANDOVER_S);
+        self.subscriptions.restart(context, is_handover);
         self.outbox.restart(context);
         self.core.membership.handle_connected(context);
     }
@@ -190,6 +200,7 @@ impl<S: Store, D: Document> Device<S, D> {
             | ToDevice::Part(_)
             | ToDevice::Pong { .. }
             | ToDevice::Reachable(_)
+            | ToDevice::Unheard
             | ToDevice::Restart => {}
         }
     }

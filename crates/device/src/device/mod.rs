@@ -44,6 +44,8 @@ pub struct Device<S, D> {
     downloads: Map<Topic, Download>,
     renewal: tokens::Renewal,
     reported: Connectivity,
+    /// The date of the last word from the relay in use, if that has a majority.
+    in_touch_at: Option<u64>,
     has_failed: bool,
     /// On the device's own clock, which is behind the driver's by `stalled`.
     deadline: Option<Time>,
@@ -185,6 +187,7 @@ impl<S: Store, D: Document> Device<S, D> {
             downloads: Map::default(),
             renewal: Default::default(),
             reported: Connectivity::Offline,
+            in_touch_at: None,
             has_failed: false,
             stalled: Duration::ZERO,
         })

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tessellate_wire::chooser::{Condition, Standing, choose};
+use tessellate_wire::device::ToRelay;
 use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 
 use super::connection::{Connection, Stage};
@@ -20,8 +21,9 @@ impl Link {
     /// Gives up on what is overdue, and takes a better connection if there is one. Returns whether it did.
     pub fn advance(&mut self, federation: &Federation, now: Time, rng: &mut Rng) -> bool {
         loop {
-            let mut all = self.in_use().into_iter().chain(&self.candidates);
-            let Some(dead) = all.find(|one| self.expiry(one, now).is_some_and(|at| at <= now)) else { break };
+            let Some(dead) = self.all().find(|one| self.expiry(one, now).is_some_and(|at| at <= now)) else {
+                break;
+            };
             let (id, relay) = (dead.id, dead.node.relay);
             self.close(id, now, rng);
             if !self.relays.has_missed(relay) {
@@ -30,6 +32,7 @@ impl Link {
         }
         self.review(now, rng);
         self.gateways.review(federation, self.in_use().map(|connection| connection.node));
+        self.tend_standby(now, rng);
         let current = self.current(now);
         let shown = self.candidates.iter().enumerate();
         let shown = shown.filter_map(|(index, one)| Some((index, self.shown_by(one, now)?)));
@@ -47,8 +50,24 @@ impl Link {
 
     /// Closes the candidates that are no gain, and dials those that may be.
     pub fn dial(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
+        let standby_relay = self.standby_relay(now);
+        let is_standby = |one: &Connection| {
+            standby_relay.is_some()
+                && Some(one.node.relay) != self.relay()
+                && !one.says_it_is_busy()
+                && one.word.is_some()
+                && one.reach() == Condition::Ready
+        };
+        if let Some((index, own)) = self.candidates.iter().position(is_standby).zip(self.relay())
+            && !self.is_in_trouble(now)
+        {
+            let connection = self.candidates.remove(index);
+            self.stand_by(connection, own);
+        }
         let mut spent = Vec::new();
-        for candidate in &self.candidates {
+        // While the session is overdue, any candidate may yet say that it misses that relay too.
+        let is_overdue = self.is_overdue(now);
+        for candidate in self.candidates.iter().filter(|_| !is_overdue) {
             let node = candidate.node;
             if let Some(shown) = self.shown_by(candidate, now).filter(|_| candidate.word.is_some()) {
                 // One that was only too far has been measured now, and is not dialled again for that reason.
@@ -79,13 +98,13 @@ impl Link {
     }
 
     pub fn deadline(&self, now: Time) -> Option<Time> {
-        let expiries =
-            self.in_use().into_iter().chain(&self.candidates).filter_map(|one| self.expiry(one, now));
+        let expiries = self.all().filter_map(|one| self.expiry(one, now));
         let changes = self.session.as_ref().into_iter().flat_map(|session| {
             let avoided = RelayId::ALL.map(|relay| Some(self.relays.strikes(relay).avoided_until()));
-            [self.silent_at(now), Some(session.settles_at), Some(self.review_at), self.relays.visit_ends()]
+            [self.overdue_at(now), Some(session.settles_at), Some(self.review_at), self.relays.visit_ends()]
                 .into_iter()
                 .chain(avoided)
+                .chain([self.standby_at, self.standby_ping_due()])
         });
         let changes = changes.flatten().filter(|at| now < *at);
         expiries.chain(changes).chain(self.ping_due(now)).chain(self.next_dial(now).map(|(at, _)| at)).min()
@@ -98,11 +117,21 @@ impl Link {
         busy.any(|relay| self.may_be_gain(relay, Condition::Ready, now))
     }
 
+    pub(super) fn is_in_trouble(&self, now: Time) -> bool {
+        self.current(now).is_none_or(|current| current.condition > Condition::Ready)
+    }
+
     /// The standing of the relay in use.
     fn current(&self, now: Time) -> Option<Standing> {
         let session = self.session.as_ref()?;
-        let is_silent = self.silent_at(now).is_some_and(|at| at <= now);
-        let condition = if is_silent { Condition::Silent } else { session.condition(now) };
+        // Silence alone may be load, which a move to a relay that is busy too would only spread.
+        let mut words = self.candidates.iter().filter_map(|one| one.word);
+        let is_missed = words.any(|word| !word.reachable.contains(session.connection.node.relay));
+        let condition = session.condition(now).max(match self.is_overdue(now) {
+            true if is_missed || self.is_network_new => Condition::Silent,
+            true => Condition::Impaired,
+            false => Condition::Ready,
+        });
         let standing = self.relays.standing(session.connection.node.relay, condition, now);
         // A round trip that has not been timed, or may include a queue, is no reason to look for a nearer relay.
         let is_timed = session.connection.word.is_some() && !session.connection.says_it_is_busy();
@@ -114,7 +143,8 @@ impl Link {
         let usual = self.in_use().map_or(Duration::MAX, |own| own.round_trip + SLACK + SLACK / 2);
         let condition = match candidate.word {
             _ if candidate.stage < Stage::Greeted => return None,
-            // It is there, which is all that a device without an answering relay asks.
+            None if self.session.is_some() => return None,
+            // It is there, which is all that a device without a session asks.
             None => Condition::Isolated,
             Some(_) if candidate.says_it_is_busy() || candidate.round_trip > usual => Condition::Impaired,
             Some(_) => Condition::Ready,
@@ -127,30 +157,35 @@ impl Link {
         self.current(now).is_none_or(|current| best.is_clear_gain_over(&current))
     }
 
-    fn is_worth_dialling(&self, relay: RelayId, now: Time) -> bool {
+    pub(super) fn is_worth_dialling(&self, relay: RelayId, now: Time) -> bool {
         let (Some(session), Some(current)) = (&self.session, self.current(now)) else { return true };
         if relay == session.connection.node.relay {
             // The old socket may be all that is dead.
             return self.is_network_new && current.condition == Condition::Silent;
         }
         // A relay that fails the device must not also talk it out of leaving.
-        let is_trusted = current.condition <= Condition::Impaired && !session.is_stuck(now);
+        let wants_opinion = self.is_overdue(now) && self.candidates.iter().all(|one| one.word.is_none());
+        let is_trusted = current.condition <= Condition::Impaired && !session.is_stuck(now) && !wants_opinion;
         let hearsay = self.relays.hearsay(relay).filter(|_| is_trusted);
         self.may_be_gain(relay, hearsay.unwrap_or(Condition::Ready), now)
+            || current.condition == Condition::Ready && self.standby_relay(now) == Some(relay)
     }
 
     /// Which relay to dial next, and when.
-    fn next_dial(&self, now: Time) -> Option<(Time, RelayId)> {
+    pub(super) fn next_dial(&self, now: Time) -> Option<(Time, RelayId)> {
         let condition = self.current(now).map_or(Condition::Silent, |current| current.condition);
         let (start, longest_pause) = match condition {
             Condition::Ready if !self.candidates.is_empty() => return None,
             Condition::Ready => (self.calm_at.max(self.token_at(TOKENS / 4, now)), None),
             _ => {
-                let overdue = self.candidates.iter().map(|one| one.heard_at + self.stagger(one, now));
+                let overdue = self
+                    .candidates
+                    .iter()
+                    .map(|one| one.heard_at.max(one.pinged_at) + self.stagger(one, now));
                 let longest = if self.was_in_use(now) { STEP_WITHIN } else { IDLE_PATIENCE * STEP_WITHIN };
                 (
                     overdue.fold(self.token_at(TOKENS, now), Time::max),
-                    (condition == Condition::Silent).then_some(longest),
+                    (self.session.is_none() || self.is_overdue(now)).then_some(longest),
                 )
             }
         };
@@ -187,24 +222,32 @@ impl Link {
             // Each dial that goes unanswered makes it likelier that many relays are out of reach.
             _ => {
                 (latency.unwrap_or_default() + self.slowest_pong.get(now) + SLACK / 2)
-                    / self.candidates.len() as u32
+                    / (self.candidates.len() as u32).pow(2)
             }
         }
     }
 
-    /// When the session counts as silent, if it owes an answer.
-    fn silent_at(&self, now: Time) -> Option<Time> {
+    fn is_overdue(&self, now: Time) -> bool {
+        self.overdue_at(now).is_some_and(|at| at <= now)
+    }
+
+    /// When the session is overdue, if it owes an answer.
+    fn overdue_at(&self, now: Time) -> Option<Time> {
         let session = self.session.as_ref()?;
         let is_admitted = session.connection.word.is_some();
         let is_queued = (!is_admitted || session.is_crowded(now)) && !self.was_in_use(now);
         let admission = STEP_WITHIN * if is_queued { IDLE_PATIENCE + 1 } else { u32::from(!is_admitted) };
-        Some(session.connection.silent_since()? + self.round_trip(now) * 3 / 2 + SLACK + admission)
+        let wait = match session.suspected_at {
+            Some(_) => session.connection.round_trip * 2 + SLACK / 4,
+            None => self.round_trip(now) * 3 / 2 + SLACK,
+        };
+        Some(session.connection.silent_since()? + wait + admission)
     }
 
     fn expiry(&self, connection: &Connection, now: Time) -> Option<Time> {
         let since = connection.silent_since()?;
-        Some(match self.silent_at(now).filter(|_| self.is_session(connection.id)) {
-            Some(silent_at) => silent_at + GIVE_UP_AFTER,
+        Some(match self.overdue_at(now).filter(|_| self.is_session(connection.id)) {
+            Some(overdue_at) => overdue_at + GIVE_UP_AFTER,
             // A driver may not see the steps of a handshake, and the link may be very slow.
             None => since + GIVE_UP_AFTER * if self.relays.has_missed(connection.node.relay) { 2 } else { 1 },
         })
@@ -216,6 +259,7 @@ impl Link {
         self.reviews = (self.reviews + 1).min(3);
         self.review_at = now + jittered(FIRST_REVIEW * 4_u32.pow(self.reviews), rng);
         self.gateways.try_again();
+        self.review_standby(now);
         self.relays.doubt_everything();
         if let Some(word) = word {
             self.relays.measure(relay, least);
@@ -230,20 +274,23 @@ impl Link {
         self.outputs.push_back(Output::Connect { connection: id, node });
     }
 
-    fn adopt(&mut self, connection: Connection, now: Time, rng: &mut Rng) {
-        let (was, relay) = (self.current(now).map(|current| current.condition), connection.node.relay);
+    fn adopt(&mut self, mut connection: Connection, now: Time, rng: &mut Rng) {
+        let (was_overdue, relay) = (self.is_overdue(now), connection.node.relay);
+        if connection.stands_by {
+            connection.send(&ToRelay::Hurry, &mut self.outputs);
+        }
         let mut session = Session::new(connection, now);
         if let Some(old) = self.session.take() {
             let Connection { id, node, .. } = old.connection;
             self.outputs.push_back(Output::Close { connection: id });
-            if was == Some(Condition::Silent) && !self.is_network_new {
+            if was_overdue && !self.is_network_new {
                 // Unless others miss that relay too, the wait was too short.
                 self.slowest_pong.note(now - old.connection.silent_since().unwrap_or(now), now);
                 self.gateways.note_failure(node);
             } else if old.is_stuck(now) || old.is_wrong(now) {
                 self.relays.strike(node.relay, old.is_wrong(now), now);
             }
-            self.lost = (was == Some(Condition::Silent) || old.is_stuck(now)).then_some((node.relay, now));
+            self.lost = (was_overdue || old.is_stuck(now)).then_some((node.relay, now));
         }
         let is_failover = self.lost.is_some_and(|(lost, _)| lost != relay);
         if is_failover && !self.relays.strikes(relay).are_recent(now) {
@@ -251,6 +298,7 @@ impl Link {
         }
         self.session = Some(session);
         self.close_candidates(|_| true);
+        self.drop_standby();
         self.relays.unpause(relay);
         self.gateways.handle_session(relay);
         (self.calm_at, self.reviews, self.review_at) =

@@ -28,6 +28,8 @@ pub(super) struct Connection {
     pub id: ConnectionId,
     pub node: NodeId,
     pub stage: Stage,
+    /// The node has been told that it is a standby.
+    pub stands_by: bool,
     /// What the node said last. Only a pong shows that it has admitted the device.
     pub word: Option<Pong>,
     /// At first, when it was dialled.
@@ -45,6 +47,7 @@ impl Connection {
             id,
             node,
             stage: Stage::Dialled,
+            stands_by: false,
             word: None,
             heard_at: now,
             pinged_at: now,
@@ -65,6 +68,14 @@ impl Connection {
     pub fn ping(&mut self, now: Time) {
         encode_into(&ToRelay::Ping, &mut self.frame);
         (self.pinged_at, self.awaits_pong) = (now, true);
+    }
+
+    /// Its last word is too old to act on.
+    pub fn ask_anew(&mut self, now: Time) {
+        self.word = None;
+        if !self.awaits_pong {
+            self.ping(now);
+        }
     }
 
     pub fn flush(&mut self, outputs: &mut VecDeque<Output>) {

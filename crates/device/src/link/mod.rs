@@ -8,6 +8,7 @@ mod connection;
 mod gateways;
 mod relays;
 mod session;
+mod standby;
 mod timers;
 
 use std::collections::VecDeque;
@@ -38,6 +39,9 @@ pub(crate) struct Link {
     session: Option<Session>,
     /// Connections that may become the session.
     candidates: Vec<Connection>,
+    standby: Option<Connection>,
+    /// When to dial one.
+    standby_at: Option<Time>,
     connections: u64,
     relays: Relays,
     gateways: Gateways,
@@ -68,7 +72,7 @@ impl Link {
 
     /// The node of a connection that the link still has a use for.
     pub fn node_of(&self, id: ConnectionId) -> Option<NodeId> {
-        self.in_use().into_iter().chain(&self.candidates).find(|one| one.id == id).map(|one| one.node)
+        self.all().find(|one| one.id == id).map(|one| one.node)
     }
 
     pub fn session_id(&self) -> Option<ConnectionId> {
@@ -178,6 +182,7 @@ impl Link {
     /// Whatever was learnt on the last network says nothing about this one.
     pub fn handle_new_network(&mut self, now: Time) {
         self.close_candidates(|_| true);
+        self.drop_standby();
         self.relays.doubt_everything();
         RelayId::ALL.into_iter().for_each(|relay| self.relays.unpause(relay));
         (self.bucket, self.slowest_pong, self.gateways.failures) = Default::default();
@@ -253,7 +258,7 @@ impl Link {
     /// A step of a handshake, or any bytes after it.
     pub fn handle_progress(&mut self, id: ConnectionId, now: Time) {
         if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id) {
-            session.asked_at = None;
+            (session.asked_at, session.suspected_at) = (None, None);
         }
         if let Some(connection) = self.connection(id) {
             (connection.heard_at, connection.stage) = (now, connection.stage.max(Stage::Reached));
@@ -273,7 +278,7 @@ impl Link {
         self.spend_token(now);
     }
 
-    /// Returns whether there is news of latencies that is worth storing.
+    /// Returns whether the latencies are worth storing again.
     pub fn handle_pong(&mut self, id: ConnectionId, pong: Pong, now: Time) -> bool {
         let Some(connection) = self.connection(id).filter(|one| one.stage == Stage::Greeted) else {
             return false;
@@ -281,8 +286,7 @@ impl Link {
         let (earlier, was_busy) = (connection.word, connection.says_it_is_busy());
         connection.handle_pong(pong, now);
         let (relay, round_trip) = (connection.node.relay, connection.round_trip);
-        let unknown = |link: &Link| link.latencies().map(|latency| latency.is_none());
-        let was_unknown = unknown(self);
+        let order = self.relays.nearest_first();
         self.relays.measure(relay, round_trip);
         // A node that is catching up may save edits, and yet pass on none. Only its word tells that from a lull.
         let is_blind = was_busy && self.lull_begins(now).is_some_and(|at| at <= now);
@@ -299,7 +303,7 @@ impl Link {
             self.is_network_new = false;
             self.hear(earlier);
         }
-        earlier.is_none() || unknown(self) != was_unknown
+        self.relays.nearest_first() != order
     }
 
     pub fn handle_reachable(&mut self, id: ConnectionId, reachable: RelaySet) {
@@ -316,7 +320,9 @@ impl Link {
     /// A move would give up the device's place in the queue.
     pub fn handle_crowded(&mut self, now: Time) {
         self.session.iter_mut().for_each(|session| session.crowded_at = Some(now));
-        self.calm_at = now + WORD_HOLDS_FOR;
+        if !self.was_in_use(now) {
+            self.calm_at = now + WORD_HOLDS_FOR;
+        }
     }
 
     pub fn handle_restart(&mut self, now: Time) {
@@ -327,6 +333,9 @@ impl Link {
     pub fn handle_closed(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
         let Some(node) = self.node_of(id) else { return };
         self.candidates.retain(|connection| connection.id != id);
+        if self.standby.take_if(|standby| standby.id == id).is_some() {
+            self.standby_at = None;
+        }
         let session = self.session.take_if(|session| session.connection.id == id);
         self.gateways.note_failure(node);
         let is_repeat = self.lost.is_some_and(|(lost, at)| lost == node.relay && now - at < SETTLE_IN);
@@ -352,12 +361,16 @@ impl Link {
             }
             session.connection.flush(&mut self.outputs);
         }
-        self.candidates.iter_mut().for_each(|connection| connection.flush(&mut self.outputs));
+        self.candidates
+            .iter_mut()
+            .chain(&mut self.standby)
+            .for_each(|connection| connection.flush(&mut self.outputs));
     }
 
     /// Takes back what has not left yet, and closes everything.
     pub fn shut_down(&mut self) {
         self.outputs.retain(|output| matches!(output, Output::Close { .. }));
+        self.drop_standby();
         self.candidates.extend(self.session.take().map(|session| session.connection));
         self.close_candidates(|_| true);
     }
@@ -368,13 +381,21 @@ impl Link {
         self.session.as_ref().map(|session| &session.connection)
     }
 
+    fn all(&self) -> impl Iterator<Item = &Connection> {
+        self.in_use().into_iter().chain(&self.candidates).chain(&self.standby)
+    }
+
     fn word(&self) -> Option<Pong> {
         self.in_use()?.word
     }
 
     fn connection(&mut self, id: ConnectionId) -> Option<&mut Connection> {
         let in_use = self.session.as_mut().map(|session| &mut session.connection);
-        in_use.into_iter().chain(&mut self.candidates).find(|connection| connection.id == id)
+        in_use
+            .into_iter()
+            .chain(&mut self.candidates)
+            .chain(&mut self.standby)
+            .find(|connection| connection.id == id)
     }
 
     fn close_candidates(&mut self, is_spent: impl Fn(&Connection) -> bool) {

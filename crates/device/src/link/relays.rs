@@ -9,7 +9,7 @@ use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{RelayId, Rng, Time};
 
 use super::timers::{FIRST_PAUSE, IF_STUCK, IF_WRONG, SETTLE_IN, WORD_HOLDS_FOR};
-use crate::agenda::{doubled, jittered};
+use crate::agenda::{doubled, jittered, up_to};
 
 /// The round trip to each relay, as far as it is known.
 pub(crate) type Latencies = [Option<Duration>; RELAYS];
@@ -41,6 +41,13 @@ struct Known {
 impl Relays {
     pub fn latencies(&self) -> Latencies {
         self.known.each_ref().map(|known| known.latency)
+    }
+
+    /// Those whose latency is not known are `None`.
+    pub fn nearest_first(&self) -> [Option<RelayId>; RELAYS] {
+        let mut order = RelayId::ALL.map(|relay| self.latency(relay).map(|_| relay));
+        order.sort_by_key(|relay| relay.and_then(|relay| self.latency(relay)));
+        order
     }
 
     pub fn recall(&mut self, latencies: Latencies) {
@@ -138,7 +145,7 @@ impl Relays {
         let known = &mut self.known[relay.index()];
         let is_busy = known.hearsay == Some(Condition::Impaired);
         let wait = if is_busy { WORD_HOLDS_FOR } else { doubled(FIRST_PAUSE, known.misses) };
-        known.pause = now + (jittered(FIRST_PAUSE, rng) - FIRST_PAUSE)..now + jittered(wait, rng);
+        known.pause = now + up_to(FIRST_PAUSE / 2, rng)..now + jittered(wait, rng);
         known.misses = known.misses.saturating_add(1);
     }
 

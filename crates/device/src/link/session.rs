@@ -32,6 +32,8 @@ pub(super) struct Session {
     /// The first request since anything was heard.
     pub asked_at: Option<Time>,
     pub wants_ping: bool,
+    /// When another relay said that it misses this one, unless it has been heard since.
+    pub suspected_at: Option<Time>,
     /// When it last said that it has a queue.
     pub crowded_at: Option<Time>,
     /// The next pong decides whether that was because the relay is busy.
@@ -53,6 +55,7 @@ impl Session {
             began: now,
             asked_at: None,
             wants_ping: false,
+            suspected_at: None,
             crowded_at: None,
             was_slow: false,
             settles_at: now,
@@ -113,6 +116,6 @@ impl Session {
         let routine = pinged_at + if has_majority { PING_WHEN_IDLE } else { PING_IN_USE };
         let asked =
             self.asked_at.map(|at| at + PING_AFTER).into_iter().chain(self.wants_ping.then_some(pinged_at));
-        asked.map(|at| at.max(pinged_at + gap)).fold(quiet.min(routine), Time::min)
+        asked.map(|at| at.max(pinged_at + gap)).chain(self.suspected_at).fold(quiet.min(routine), Time::min)
     }
 }

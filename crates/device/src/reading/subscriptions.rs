@@ -51,11 +51,11 @@ impl Subscriptions {
     }
 
     /// Subscribes afresh, open boards first.
-    pub fn restart<S: Store>(&mut self, context: &mut Context<S>) {
+    pub fn restart<S: Store>(&mut self, context: &mut Context<S>, is_handover: bool) {
         let mut topics: Vec<_> = self.by_topic.iter().map(|(topic, one)| (!one.is_live, *topic)).collect();
         topics.sort_unstable();
         for (_, topic) in topics {
-            self.change(context, topic, |subscription| subscription.knows_epoch = false);
+            self.change(context, topic, |subscription| subscription.knows_epoch &= is_handover);
             self.advance(context, topic);
         }
     }

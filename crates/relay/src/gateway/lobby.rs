@@ -41,6 +41,10 @@ impl Lobby {
         self.lines.iter().all(VecDeque::is_empty)
     }
 
+    pub fn holds(&self, id: SessionId) -> bool {
+        self.held.contains_key(&id)
+    }
+
     pub fn forget(&mut self, id: SessionId) {
         self.held.remove(&id);
     }

@@ -11,6 +11,7 @@ mod parts;
 mod requests;
 mod routes;
 mod sessions;
+mod standbys;
 mod uplinks;
 
 use std::time::Duration;
@@ -23,6 +24,7 @@ use outlook::Outlook;
 use pages::Pages;
 use sessions::{Sessions, Stage};
 use smallvec::SmallVec;
+use standbys::Standbys;
 use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::hashing::MapHasher;
@@ -54,6 +56,7 @@ pub struct Gateway {
     sessions_of: Map<DeviceId, usize>,
     last_session: u64,
     outlook: Outlook,
+    standbys: Standbys,
     lobby: Lobby,
     brake: Brake,
     pages: Pages,
@@ -67,6 +70,9 @@ impl Gateway {
         let id = SessionId(self.last_session);
         let challenge = u128::from_le_bytes(random_bytes(&mut cx.rng));
         self.sessions.insert(id, Stage::Challenged(challenge), cx.now());
+        if let Some(standby) = self.standbys.in_the_way(cx, self.sessions.len()) {
+            self.close(cx, standby);
+        }
         if self.is_draining {
             self.dismiss(cx, id, Refusal::Draining);
         } else if self.sessions.len() > cx.limits.sessions {
@@ -120,6 +126,7 @@ impl Gateway {
     }
 
     pub fn handle_closed(&mut self, cx: &mut Context, id: SessionId) {
+        self.standbys.remove(id);
         self.leave_owners(cx, id);
         let Some(session) = self.sessions.remove(cx, id) else { return };
         self.unfinished_bytes -= session.parts.map_or(0, |parts| parts.assembler.bytes());
@@ -179,6 +186,7 @@ impl Gateway {
     pub fn tick(&mut self, cx: &mut Context) {
         self.uplinks.keep_alive(cx);
         self.brake.tick(cx.now());
+        self.standbys.warn(cx, &mut self.sessions);
         self.outlook.tell_changes(cx, &mut self.sessions);
         if self.is_draining {
             for id in self.sessions.matching(|_| true).into_iter().take(DRAINED_PER_TICK) {
@@ -255,10 +263,19 @@ impl Gateway {
                 session.pings.try_spend(cx.now(), PINGS_PER_POLL, MAX_PINGS_PER_S, Duration::from_secs(1))?;
                 self.ask_dates(cx, id, nonce);
             }
-            (Stage::Ready { .. }, ToRelay::Hurry) => {}
             (Stage::Ready { .. }, ToRelay::Part(part)) => self.handle_part(cx, id, part)?,
             (Stage::Ready { .. }, ToRelay::Took(took)) => self.sessions.handle_took(cx, id, took),
-            (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => *is_restarting = false,
+            (Stage::Ready { .. }, ToRelay::StandBy { in_use }) => self.standbys.insert(id, in_use),
+            (Stage::Ready { .. }, ToRelay::Hurry) => {
+                if self.standbys.remove(id) && !self.lobby.holds(id) {
+                    self.enter_lobby(cx, id, true);
+                }
+            }
+            (Stage::Ready { is_restarting, .. }, ToRelay::Restarted) => {
+                if std::mem::take(is_restarting) {
+                    self.enter_lobby(cx, id, true);
+                }
+            }
             (Stage::Ready { is_restarting: true, .. }, ToRelay::Request(_)) => {}
             (Stage::Ready { .. }, ToRelay::Request(request)) if self.lobby.holds_back(id, &request) => {
                 self.hold(cx, id, request, bytes);

@@ -51,7 +51,8 @@ struct Uplink {
 impl Links {
     fn condition(&self, cx: &Context, owner: NodeId) -> Option<Condition> {
         let is_lagging = match self.remote.get(&owner) {
-            _ if owner == cx.id => self.is_local_lagging,
+            // This process would be as short of time with a stand-in, and have all its sessions to restart.
+            _ if owner == cx.id => self.is_local_lagging && !cx.health.is_caught_up,
             Some(link) if link.is_silent => return Some(Condition::Silent),
             link => link?.is_lagging?,
         };
@@ -148,7 +149,7 @@ impl Uplinks {
     }
 
     pub fn keep_alive(&mut self, cx: &mut Context) {
-        self.has_news |= self.is_put_off;
+        self.has_news |= self.is_put_off || self.links.is_local_lagging;
         for (owner, link) in &mut self.links.remote {
             link.end.owes_frame = true;
             if cx.now() - link.end.heard_at > SILENCE {

@@ -4,6 +4,7 @@ mod blobs;
 mod connection;
 mod crowds;
 mod evidence;
+mod failing_over;
 mod full_disks;
 mod guests;
 mod late_relays;

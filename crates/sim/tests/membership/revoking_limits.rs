@@ -39,6 +39,8 @@ fn use_up_quota(world: &mut World, thief: Dev) {
             });
             world.run_for(ms(100));
         }
+        // The records travel in parts, which takes longer to a far relay.
+        world.run_until("it refuses", |_| refusers.borrow().contains(&relay(seat)));
     }
     assert_eq!(refusers.borrow().len(), 5);
 }

@@ -1,0 +1,98 @@
+//! A second connection, kept ready while a board is in use, so that a failover needs no handshake.
+
+use tessellate_wire::chooser::{Condition, choose};
+use tessellate_wire::device::ToRelay;
+use tessellate_wire::{RelayId, Rng, Time};
+
+use super::Link;
+use super::connection::Connection;
+use super::timers::{CALM_AFTER, PING_WHEN_IDLE, STANDBY_WITHIN, STEP_WITHIN};
+use crate::agenda::up_to;
+use crate::{ConnectionId, Output};
+
+impl Link {
+    /// The standby's relay has stopped hearing from the one in use.
+    pub fn handle_unheard(&mut self, id: ConnectionId, now: Time) {
+        if let Some((session, standby)) =
+            self.session.as_mut().zip(self.standby.as_mut().filter(|one| one.id == id))
+        {
+            session.suspected_at = Some(now);
+            standby.ask_anew(now);
+        }
+    }
+
+    /// Where a standby should be, if one is wanted and there is none.
+    pub(super) fn standby_relay(&self, now: Time) -> Option<RelayId> {
+        let is_wanted =
+            self.standby.is_none() && self.was_in_use(now) && self.standby_at.is_some_and(|at| at <= now);
+        self.next_best(now).filter(|_| is_wanted)
+    }
+
+    /// Keeps a candidate that is no gain.
+    pub(super) fn stand_by(&mut self, mut connection: Connection, own: RelayId) {
+        connection.send(&ToRelay::StandBy { in_use: own }, &mut self.outputs);
+        connection.stands_by = true;
+        self.relays.unpause(connection.node.relay);
+        self.standby = Some(connection);
+    }
+
+    /// Makes the standby a candidate once its relay would be dialled.
+    pub(super) fn tend_standby(&mut self, now: Time, rng: &mut Rng) {
+        let is_used = self.used_at().is_some_and(|at| now - at < PING_WHEN_IDLE);
+        if !is_used {
+            self.drop_standby();
+        }
+        // Devices that need one at the same moment must not all dial then.
+        if is_used && self.standby_at.is_none() {
+            self.standby_at = Some(now + CALM_AFTER + up_to(STANDBY_WITHIN, rng));
+        }
+        let may_be_gain = |standby: &Connection| {
+            self.next_dial(now).is_some_and(|(at, relay)| at <= now && relay == standby.node.relay)
+                || self.is_in_trouble(now) && self.is_worth_dialling(standby.node.relay, now)
+        };
+        if self.standby.as_ref().is_some_and(may_be_gain) {
+            let mut connection = self.standby.take().expect("checked above");
+            if now - connection.pinged_at > STEP_WITHIN {
+                connection.ask_anew(now);
+            }
+            self.candidates.push(connection);
+        } else if self.standby_ping_due().is_some_and(|due| due <= now) {
+            self.standby.iter_mut().for_each(|standby| standby.ping(now));
+        }
+    }
+
+    pub(super) fn standby_ping_due(&self) -> Option<Time> {
+        self.standby.as_ref().filter(|one| !one.awaits_pong).map(|one| one.pinged_at + PING_WHEN_IDLE)
+    }
+
+    /// The best relay may have been away when the standby was dialled.
+    pub(super) fn review_standby(&mut self, now: Time) {
+        let standing = |relay| self.relays.as_candidate(relay, Condition::Ready, now);
+        let both = self.next_best(now).zip(self.standby.as_ref());
+        if both
+            .is_some_and(|(best, standby)| standing(best).is_clear_gain_over(&standing(standby.node.relay)))
+        {
+            self.drop_standby();
+        }
+    }
+
+    pub(super) fn drop_standby(&mut self) {
+        self.outputs.extend(self.standby.take().map(|standby| Output::Close { connection: standby.id }));
+        self.standby_at = None;
+    }
+
+    fn next_best(&self, now: Time) -> Option<RelayId> {
+        // A standby is no help against load, and adds to it.
+        let word = self.word().filter(|_| !self.is_slow())?;
+        let is_sound = |relay: &RelayId| {
+            word.reachable.contains(*relay)
+                && !word.busy.contains(*relay)
+                && !self.relays.strikes(*relay).is_avoided(now)
+        };
+        let standing = |relay| {
+            let condition = if self.relays.has_missed(relay) { Condition::Silent } else { Condition::Ready };
+            (relay, self.relays.standing(relay, condition, now))
+        };
+        choose(None, self.relay()?.others().filter(is_sound).map(standing))
+    }
+}

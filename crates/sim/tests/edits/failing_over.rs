@@ -1,0 +1,140 @@
+//! How long editors wait when their relay fails or they are cut off, and where devices come to rest.
+
+use std::time::Duration;
+
+use tessellate_sim::{Dev, Message, Place, World, ms, relay};
+use tessellate_wire::device::{ToDevice, ToRelay};
+use tessellate_wire::{GroupId, RelayId};
+
+use crate::{meter, relay_of};
+
+/// Editors with no preferred relay, each at its nearest, who have been at work for a while. Devices take the
+/// regions in turn.
+fn editors<const N: usize>(seed: u64) -> (World, [Dev; N], GroupId) {
+    let mut world = World::new(seed);
+    let devices: [Dev; N] = world.add_users();
+    let group = world.group_of(devices[0], &devices[1..]);
+    for step in 0..40 * 4 + seed as usize {
+        world.set(devices[step % N], group, "before", &step.to_string());
+        world.run_for(ms(250));
+    }
+    assert!(are_at_nearest(&world, &devices));
+    (world, devices, group)
+}
+
+fn are_at_nearest(world: &World, devices: &[Dev]) -> bool {
+    devices.iter().zip(RelayId::ALL.iter().cycle()).all(|(device, at)| relay_of(world, *device) == Some(*at))
+}
+
+/// Each author makes one edit. Returns how long it took until all the viewers had them, saved if that is possible.
+fn time_to_share(
+    world: &mut World,
+    authors: &[Dev],
+    viewers: &[Dev],
+    group: GroupId,
+    can_save: bool,
+) -> Duration {
+    let began = world.now();
+    let edits: Vec<_> =
+        authors.iter().map(|author| world.set(*author, group, &format!("{author:?}"), "1")).collect();
+    world.run_until("the edits are shared", |world| {
+        let has_all = |viewer: &Dev| {
+            authors.iter().all(|author| world.board(*viewer, group).contains_key(&format!("{author:?}")))
+        };
+        viewers.iter().all(has_all) && edits.iter().all(|edit| !can_save || world.is_saved(*edit))
+    });
+    world.now() - began
+}
+
+type Fault = fn(&mut World, RelayId);
+
+#[test]
+fn a_relay_that_is_killed_or_goes_silent_stalls_its_editors_and_viewers_only_briefly() {
+    let faults: [(Fault, u64); 3] = [(World::kill, 1000), (World::pause, 1500), (World::power_off, 1500)];
+    for (seat, (fault, limit_ms)) in (0..5).flat_map(|seat| faults.map(|fault| (seat, fault))) {
+        for is_typing in [true, false] {
+            let (mut world, devices, group) = editors::<5>(seat as u64);
+            let (victim, other) = (devices[seat], devices[(seat + 1) % 5]);
+            fault(&mut world, relay(seat));
+            let authors = if is_typing { vec![victim, other] } else { vec![other] };
+            let took = time_to_share(&mut world, &authors, &[victim, other], group, true);
+            assert!(took < ms(limit_ms), "{took:?} at relay {seat}");
+        }
+    }
+}
+
+/// Some are at relays on the other side, and must find the ones that are left.
+#[test]
+fn devices_that_are_cut_off_with_two_relays_or_with_one_carry_on_within_three_seconds() {
+    let pairs = (0..5).flat_map(|first| (first..5).map(move |second| [first, second]));
+    for (seed, seats) in (0..).zip(pairs) {
+        let (mut world, devices, group) = editors::<5>(seed);
+        let relays = seats.map(|seat| Place::from(relay(seat)));
+        world.partition(&relays.into_iter().chain(devices.map(Place::from)).collect::<Vec<_>>());
+        let took = time_to_share(&mut world, &devices, &devices, group, seats[0] != seats[1]);
+        assert!(took < Duration::from_secs(3), "{took:?} with relays {seats:?}");
+    }
+}
+
+#[test]
+fn sixty_devices_that_lose_their_network_once_are_back_at_the_nearest_relay_within_thirty_seconds() {
+    for (outage_ms, is_told) in
+        [(1500, false), (4000, true), (20_000, false), (70_000, false), (70_000, true)]
+    {
+        let mut world = World::new(outage_ms);
+        let devices: [Dev; 60] = world.add_users();
+        // The outage meets each at another moment: in a handshake, in a request or idle.
+        for (index, device) in devices.into_iter().enumerate() {
+            match index % 3 {
+                0 => world.reset_connections(device),
+                1 => _ = world.create_group(device),
+                _ => {}
+            }
+            world.run_for(ms(index as u64 % 7 * 3));
+            RelayId::ALL.into_iter().for_each(|relay| world.cut(device, relay));
+        }
+        world.run_for(ms(outage_ms));
+        world.heal();
+        devices.iter().filter(|_| is_told).for_each(|device| world.act(*device, |core| core.reconnect_now()));
+        world.run_for(Duration::from_secs(30));
+        assert!(are_at_nearest(&world, &devices), "after {outage_ms} ms");
+        devices.into_iter().for_each(|device| world.restart(device));
+        world.run_for(Duration::from_secs(1));
+        assert!(are_at_nearest(&world, &devices), "after a restart");
+    }
+}
+
+#[test]
+fn a_standby_is_dialled_once_and_closed_when_the_board_falls_quiet() {
+    let (mut world, [ann, bob], group) = editors(1);
+    let dials = meter(&mut world, |packet| {
+        usize::from(matches!(packet.message, Message::ToDevice(ToDevice::Challenge { .. })))
+    });
+    let sessions = |world: &World| {
+        world.nodes().into_iter().map(|node| world.status(node).unwrap().sessions).sum::<usize>()
+    };
+    for step in 0..300 {
+        world.set([ann, bob][step % 2], group, "typing", "1");
+        world.run_for(Duration::from_secs(1));
+    }
+    assert_eq!((sessions(&world), dials.get()), (4, 0));
+    world.run_for(Duration::from_secs(100));
+    assert_eq!((sessions(&world), dials.get()), (2, 0));
+}
+
+#[test]
+fn a_standby_that_cries_wolf_moves_nobody() {
+    let (mut world, [ann, bob], group) = editors(2);
+    let moves = meter(&mut world, |packet| usize::from(packet.message == Message::ToRelay(ToRelay::Hurry)));
+    let from = world.federation().owner(relay(1), group.shard()).into();
+    for _ in 0..100 {
+        world.inject(tessellate_sim::Packet {
+            from,
+            to: ann.into(),
+            message: Message::ToDevice(ToDevice::Unheard),
+        });
+        world.set(bob, group, "typing", "1");
+        world.run_for(ms(300));
+    }
+    assert_eq!((relay_of(&world, ann), moves.get()), (Some(relay(0)), 0));
+}
