@@ -98,7 +98,7 @@ fn connect(cluster: &Cluster) -> anyhow::Result<WebSocket<StreamOwned<ClientConn
     });
     socket.send(subscriptions.collect::<Vec<u8>>().into())?;
     let frame = bytes::Bytes::from(vec![0; MESSAGE_BYTES]);
-    let request = Request::Presence { group: GroupId([0; 32]), record: frame };
+    let request = Request::Presence { group: GroupId([0; 32]), record: frame, waited_ms: 0 };
     socket.send([encode(&ToRelay::Request(request)), encode(&ToRelay::Ping)].concat().into())?;
     socket.read()?;
     Ok(socket)

@@ -86,10 +86,12 @@ pub enum Request {
         /// Nobody waits for the answers, so they may ride along with other traffic.
         is_routine: bool,
     },
-    /// An encoded record of kind `Presence`, for the board's live subscribers.
+    /// An encoded record of kind `Presence` or `PresenceChange`, for the board's live subscribers.
     Presence {
         group: GroupId,
         record: Bytes,
+        /// How long the device has held back the oldest move in it. Relays hold it that much less.
+        waited_ms: u8,
     },
     /// Each relay that is asked, reachable and up to date answers with a [`ToDevice::Directory`].
     Lookup {
@@ -179,9 +181,10 @@ pub enum ToDevice {
     Receipt(Receipt),
     Witness(Witness),
     Charter(Box<Charter>),
+    /// The newest from each device that has spoken since the last, perhaps with the receiver's own.
     Presence {
         group: GroupId,
-        record: Bytes,
+        records: Records,
     },
     /// The records of the user's `Keys` topic that an adder needs.
     Directory(Box<Listing>),

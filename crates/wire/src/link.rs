@@ -75,8 +75,8 @@ pub enum Pace {
     Now,
     /// At once on a quiet socket; shares a write on a busy one.
     Soon,
-    /// Like `Soon`, but dropped for a device that reads slowly.
-    Droppable,
+    /// With the next write, or after this long. It is dropped for a device that reads slowly.
+    Droppable { wait_ms: u8 },
     /// With the next write, or after a second.
     Lazy,
     /// As the device's link has room for it. Other messages overtake it.

@@ -57,12 +57,7 @@ pub enum PeerMessage {
         asker: Asker,
         witness: Witness,
     },
-    Presence {
-        group: GroupId,
-        record: Bytes,
-        /// See [`BatchEntry::revoked`].
-        revoked: u64,
-    },
+    Presence(PresenceMessage),
     Repair(RepairMessage),
     Up(LinkFrame<Up>),
     Down(LinkFrame<Down>),
@@ -178,6 +173,21 @@ pub enum PledgeMessage {
     Copied {
         id: u64,
     },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PresenceMessage {
+    State {
+        group: GroupId,
+        record: Bytes,
+        waited_ms: u8,
+        /// See [`BatchEntry::revoked`].
+        revoked: u64,
+        /// Whether the sender takes the receiver to have viewers. If that is wrong, the receiver says so.
+        expects_viewers: bool,
+    },
+    /// Whether any device has the board open at the sender.
+    Viewers { group: GroupId, has_viewers: bool },
 }
 
 /// Where a witness's answer goes. The witness only sends it back.

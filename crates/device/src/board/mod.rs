@@ -134,9 +134,10 @@ impl<D: Document> Board<D> {
         self.presence.get_or_insert_default().set(state, now);
     }
 
-    pub fn send_presence<S: Store>(&mut self, core: &mut Core<S>) {
+    /// Follows the outbox in a turn, so that presence can share a frame with an edit.
+    pub fn send_presence<S: Store>(&mut self, core: &mut Core<S>, outbox: &Outbox) {
         if let Some(presence) = self.presence.as_mut().filter(|_| self.feed.is_subscribed()) {
-            presence.advance(core, self.group);
+            presence.advance(core, self.group, outbox.sent_at(self.feed.topic));
         }
     }
 
@@ -248,8 +249,8 @@ impl<D: Document> Board<D> {
         self.witnesses.handle_refused(context.retry_time(Some(refusal), 2));
     }
 
-    pub fn handle_presence<S: Store>(&mut self, core: &mut Core<S>, record: &[u8]) {
-        if self.full.is_some() {
+    pub fn handle_presence<S: Store>(&mut self, core: &mut Core<S>, records: &Records) {
+        for record in records.iter().take_while(|_| self.full.is_some()) {
             self.presence.get_or_insert_default().handle_record(core, self.group, record);
         }
     }

@@ -170,11 +170,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 }
                 core.context.agenda.touch(topic);
             }
-            ToDevice::Presence { group, record } => {
+            ToDevice::Presence { group, records } => {
                 self.boards
                     .get_mut(&group)
                     .into_iter()
-                    .for_each(|board| board.handle_presence(core, &record));
+                    .for_each(|board| board.handle_presence(core, &records));
             }
             ToDevice::SnapshotWanted { group, confirm } => self.handle_snapshot_wanted(group, confirm),
             ToDevice::Directory(listing) => core.membership.handle_listing(&mut core.context, *listing),

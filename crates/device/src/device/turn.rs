@@ -220,7 +220,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if let Topic::Board(group) = topic
             && let Some(board) = self.boards.get_mut(&group)
         {
-            board.send_presence(&mut self.core);
+            board.send_presence(&mut self.core, &self.outbox);
         }
     }
 

@@ -215,6 +215,11 @@ impl Outbox {
         self.queues.get(&topic).is_some_and(|queue| !queue.entries.is_empty())
     }
 
+    /// When the topic's last record left, unless that is settled.
+    pub fn sent_at(&self, topic: Topic) -> Option<tessellate_wire::Time> {
+        self.queues.get(&topic)?.sent_at()
+    }
+
     /// Whether the next submission starts from the first unsettled record.
     pub fn starts_pass(&self, topic: Topic) -> bool {
         self.queues.get(&topic).is_none_or(Queue::starts_pass)

@@ -116,6 +116,10 @@ impl Queue {
         self.sent < self.entries.len()
     }
 
+    pub fn sent_at(&self) -> Option<Time> {
+        self.entries.range(..self.sent).next_back().map(|entry| entry.sent_at)
+    }
+
     pub fn has_burst(&self) -> bool {
         self.sent + BURST_EDITS <= self.entries.len()
     }

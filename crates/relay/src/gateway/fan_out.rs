@@ -100,8 +100,9 @@ impl Gateway {
         let audience = self.audiences.get(&topic).into_iter().flatten();
         for &(id, _) in audience.filter(|(_, seated_by)| *seated_by == owner) {
             let is_author = Some(id) == author;
-            let pace = if is_author && pace != Pace::Droppable { Pace::Lazy } else { pace };
-            if pace == Pace::Droppable {
+            let is_droppable = matches!(pace, Pace::Droppable { .. });
+            let pace = if is_author { Pace::Lazy } else { pace };
+            if is_droppable {
                 if !is_author {
                     self.sessions.push(cx, id, pace, message, PRESENCE_BACKLOG_BYTES);
                 }

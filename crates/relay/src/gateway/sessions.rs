@@ -206,7 +206,8 @@ impl Sessions {
         }
         let due = match pace {
             Pace::Now | Pace::Bulk => now,
-            Pace::Soon | Pace::Droppable => now.max(session.written_at + cx.limits.write_spacing()),
+            Pace::Soon => now.max(session.written_at + cx.limits.write_spacing()),
+            Pace::Droppable { wait_ms } => now + Duration::from_millis(wait_ms.into()),
             Pace::Lazy => now + LAZY_WAIT,
         };
         if session.queued_bytes >= FULL_FRAME_BYTES {

@@ -32,7 +32,6 @@ use serving::backfill::Backfill;
 pub use serving::downlinks::LinkNumber;
 use serving::lookup::RunningLookups;
 pub use serving::lookup::{Found, Lookup};
-use serving::presence::Presence;
 use serving::witness::Unsigned;
 use space::allowances::Allowances;
 use space::cuts::Cuts;
@@ -74,7 +73,6 @@ pub struct Owner<S> {
     repair: Repair,
     backfill: Backfill,
     peer_reads: PeerReads,
-    presence: Presence,
     witnesses: Unsigned,
     pub vitals: Vitals,
     backpressure: Backpressure,
@@ -125,7 +123,6 @@ impl<S: Store> Owner<S> {
             repair: Repair { repairing_since, ..Repair::default() },
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
-            presence: Presence::default(),
             witnesses: Unsigned::default(),
             vitals: Vitals::new(now, boot),
             backpressure: Backpressure::default(),
@@ -201,11 +198,7 @@ impl<S: Store> Owner<S> {
             PeerMessage::Witness { asker, witness } => self.handle_witness(from, asker, witness),
             PeerMessage::AskListing(question) => _ = self.start_listing(from, question),
             PeerMessage::Listing { session, listing } => self.hand_over_listing(session, listing),
-            PeerMessage::Presence { group, record, revoked } => {
-                if !self.awaits_revocation(from, &Topic::Board(group), revoked) {
-                    self.show_presence(group, record, None)
-                }
-            }
+            PeerMessage::Presence(message) => self.handle_presence(from, message),
             PeerMessage::Repair(message) => self.handle_repair(from, message),
             PeerMessage::Down(_)
             | PeerMessage::Directory(_)
@@ -251,7 +244,7 @@ impl<S: Store> Owner<S> {
         self.start_pulls();
         self.serve_fetches();
         self.serve_peers();
-        self.spread_presence();
+        self.announce_viewers();
     }
 
     pub fn work_for_beat(&self) -> Work {
@@ -339,7 +332,6 @@ impl<S: Store> Owner<S> {
             self.copies.deadline(&self.cx),
             self.backfill.deadline(now, self.cx.scheduler.quantum()),
             self.peer_reads.deadline(now),
-            self.presence.deadline(),
             pulls,
         ]
         .into_iter()

@@ -317,7 +317,7 @@ fn a_gateway_passes_an_owners_records_only_to_the_sessions_that_it_seated() {
         if let Message::Peer(PeerMessage::Down(frame)) = &mut packet.message
             && packet.from != owner.into()
         {
-            let message = encode(&ToDevice::Presence { group, record: vec![1].into() }).into();
+            let message = encode(&ToDevice::Presence { group, records: Default::default() }).into();
             frame.messages.push(Down::FanOut {
                 topic: Topic::Board(group),
                 pace: Pace::Soon,

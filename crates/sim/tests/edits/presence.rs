@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use tessellate_device::Event;
-use tessellate_sim::{Dev, Fate, World};
+use tessellate_device::membership::Role;
+use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::peer::{PeerMessage, PresenceMessage};
 
-use crate::{message_to, team};
+use crate::{add_member, message_to, meter, move_to, team};
 
 fn point(world: &mut World, device: Dev, group: GroupId, state: &[u8]) {
     world.act(device, |core| core.set_presence(group, state.to_vec())).unwrap();
@@ -19,6 +21,68 @@ fn shown(world: &World, viewer: Dev, author: Dev) -> Option<Vec<u8>> {
         Event::Presence { device, state, .. } if *device == world.device(author).id() => Some(state.to_vec()),
         _ => None,
     })
+}
+
+#[test]
+fn a_relay_gets_cursors_while_it_has_viewers_even_if_its_word_is_lost() {
+    for is_word_lost in [false, true] {
+        let mut world = World::new(1);
+        let ([ann, bob], group) = team(&mut world);
+        let mut place = 0;
+        let mut wave = |world: &mut World, moves: u8| {
+            for _ in 0..moves {
+                place += 1;
+                point(world, ann, group, &[place]);
+                world.run_for(ms(40));
+            }
+            place
+        };
+        world.close(bob, group);
+        wave(&mut world, 25);
+        let states = meter(&mut world, |packet| {
+            matches!(packet.message, Message::Peer(PeerMessage::Presence(PresenceMessage::State { .. })))
+                .into()
+        });
+        wave(&mut world, 50);
+        assert_eq!(states.get(), 2 * 4, "each relay is probed once a second");
+
+        let mut words = 0;
+        world.tamper(move |packet| {
+            let is_word = matches!(
+                packet.message,
+                Message::Peer(PeerMessage::Presence(PresenceMessage::Viewers { .. }))
+            );
+            words += u32::from(is_word && packet.to.relay() == Some(relay(0)));
+            if is_word && words <= 1 && is_word_lost { Fate::Drop } else { Fate::Deliver }
+        });
+        world.open(bob, group);
+        let last = wave(&mut world, if is_word_lost { 30 } else { 4 });
+        world.run_for(ms(200));
+        assert_eq!(shown(&world, bob, ann), Some(vec![last]));
+    }
+}
+
+#[test]
+fn cursors_from_several_relays_share_a_tick_and_none_is_late() {
+    let mut world = World::new(2);
+    let (movers @ [ann, ..], group) = team::<3>(&mut world);
+    let viewer = add_member(&mut world, ann, group, 3, Role::Viewer);
+    world.open(viewer, group);
+    world.run_for(Duration::from_secs(2));
+    let ticks = meter(&mut world, move |packet| {
+        matches!(message_to(packet, viewer), Some(ToDevice::Presence { .. })).into()
+    });
+    // Each moves every 18 ms, which is more often than it sends.
+    for step in 0..3 * 220u32 {
+        let nth = step as usize % 3;
+        point(&mut world, movers[nth], group, &step.to_le_bytes());
+        world.run_for(ms(6));
+        let seen = shown(&world, viewer, movers[nth]).map(|it| u32::from_le_bytes(it.try_into().unwrap()));
+        let age_ms = 6 * (step + 1).saturating_sub(seen.map_or(0, |seen| seen + 3));
+        let links_ms = 10 + [118, 196, 284][nth] / 2;
+        assert!(age_ms <= links_ms + 120, "{age_ms} ms at step {step}");
+    }
+    assert!((35..=60).contains(&ticks.get()), "{} ticks in 4 s", ticks.get());
 }
 
 #[test]
@@ -39,4 +103,25 @@ fn a_viewer_that_missed_a_large_state_asks_for_it() {
     world.run_for(Duration::from_secs(1));
     assert_eq!(shown(&world, bob, ann), Some(state(2)));
     assert_eq!(shown(&world, ann, bob), None, "asking is no state of the viewer's");
+}
+
+#[test]
+fn a_crowd_of_cursors_takes_turns_within_a_share_of_the_link() {
+    let mut world = World::new(4);
+    let crowd: [Dev; 40] = world.add_users();
+    let (viewer, group) = (crowd[0], world.group_of(crowd[0], &crowd[1..]));
+    move_to(&mut world, viewer, relay(0));
+    world.run_for(Duration::from_secs(2));
+    let bytes = meter(&mut world, move |packet| match message_to(packet, viewer) {
+        Some(ToDevice::Presence { records, .. }) => records.0.len(),
+        _ => 0,
+    });
+    for place in 0..50 {
+        crowd[1..].iter().for_each(|mover| point(&mut world, *mover, group, &[place; 500]));
+        world.run_for(ms(40));
+    }
+    assert!(bytes.get() < 340_000, "{} bytes in 2 s", bytes.get());
+    assert!(crowd[1..].iter().all(|mover| shown(&world, viewer, *mover).is_some_and(|state| state[0] > 35)));
+    world.run_for(Duration::from_secs(1));
+    assert!(crowd[1..].iter().all(|mover| shown(&world, viewer, *mover) == Some(vec![49; 500])));
 }

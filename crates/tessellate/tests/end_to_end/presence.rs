@@ -28,7 +28,7 @@ fn has(seen: &Seen, state: &str) -> bool {
 
 fn overheard(tap: &Puppet) -> Vec<Vec<u8>> {
     let records = |message: &ToDevice| match message {
-        ToDevice::Presence { record, .. } => vec![record.to_vec()],
+        ToDevice::Presence { records, .. } => records.iter().map(Vec::from).collect(),
         _ => Vec::new(),
     };
     tap.lock().heard.iter().flat_map(records).collect()

@@ -26,9 +26,12 @@ pub const MAX_PRESENCE_STATE_BYTES: usize = MAX_RECORD_BYTES - 1024;
 /// Up to this a state is always sent whole, and is no base.
 const SMALL_STATE_BYTES: usize = 512;
 const MOST_LACKED: usize = 32;
-const SEND_EVERY: Duration = Duration::from_millis(50);
+/// A third of a relay's tick. The less a state waits here, the longer the relay can gather others with it.
+const SEND_EVERY: Duration = Duration::from_millis(30);
 /// Large records are spaced further, since edits share the link.
 const BYTES_PER_MS: usize = 256;
+/// In a drag the next edit is at most this far off, and a state waits to share its frame.
+const EDIT_WITHIN: Duration = Duration::from_millis(60);
 /// Between two requests for bases, and between two answers.
 const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
@@ -85,7 +88,7 @@ impl Presence {
         self.unsent_since.get_or_insert(now);
     }
 
-    pub fn advance<S: Store>(&mut self, core: &mut Core<S>, group: GroupId) {
+    pub fn advance<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, edit_sent_at: Option<Time>) {
         let (topic, now) = (Topic::Board(group), core.context.now());
         if let Some(base) = &self.base
             && base.is_lacked
@@ -94,7 +97,9 @@ impl Presence {
             self.base = None;
             self.unsent_since.get_or_insert(now);
         }
-        if self.unsent_since.is_none() || !core.context.is_due(topic, self.next_send) {
+        let Some(since) = self.unsent_since else { return };
+        let next_edit = edit_sent_at.filter(|at| *at < now).map(|at| at.min(since) + EDIT_WITHIN);
+        if !core.context.is_due(topic, self.next_send.max(next_edit.unwrap_or_default())) {
             return;
         }
         let Some((epoch, key)) = core.sealing_key(group) else { return };
@@ -109,7 +114,8 @@ impl Presence {
         let record = core.seal(&topic, header, 1, &plaintext, &key);
         self.unsent_since = None;
         self.next_send = now + SEND_EVERY.max(Duration::from_millis((record.len() / BYTES_PER_MS) as u64));
-        core.context.send(Request::Presence { group, record });
+        let waited_ms = (now - since).as_millis().try_into().unwrap_or(u8::MAX);
+        core.context.send(Request::Presence { group, record, waited_ms });
     }
 
     pub fn handle_record<S: Store>(

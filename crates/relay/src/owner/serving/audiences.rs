@@ -11,14 +11,18 @@ use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
 use tessellate_wire::prefetch::{prefetch_entry, prefetch_room};
-use tessellate_wire::{Map, Set, Time, Topic, encode};
+use tessellate_wire::{GroupId, Map, Set, Time, Topic, encode};
 
+use super::cursors::{Cursors, State};
 use super::downlinks::{Downlinks, LinkNumber, name_of};
 use super::pacing::{Pacing, RUN_FIELD_BYTES};
 use crate::blocked::Blocked;
 use crate::epochs::Caller;
 
 const ENCODED_BYTES: usize = 32 << 10;
+
+/// When each board that holds presence back must let it go.
+type Ticks = BTreeSet<(Time, GroupId)>;
 
 #[derive(Default)]
 pub struct Audiences {
@@ -29,6 +33,9 @@ pub struct Audiences {
     by_session: Map<u64, SessionTopics>,
     /// When each topic that holds records back lets them go.
     releases: BTreeSet<(Time, Topic)>,
+    ticks: Ticks,
+    /// Boards that have got their first viewer, of which the other relays have yet to be told.
+    pub newly_viewed: Vec<GroupId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -48,6 +55,7 @@ struct Audience {
     live_links: SmallVec<[(LinkNumber, u32); 2]>,
     has_untold: bool,
     pacing: Pacing,
+    cursors: Option<Box<Cursors>>,
 }
 
 #[derive(Default)]
@@ -104,6 +112,9 @@ impl Audiences {
         audience.has_untold |= seat == Seat::Hint { is_told: false };
         if seat == Seat::Live {
             audience.release(&mut self.links, topic);
+            if let (Topic::Board(group), true) = (topic, audience.live_links.is_empty()) {
+                self.newly_viewed.push(group);
+            }
             let link = LinkNumber::of(caller.session);
             match audience.live_links.iter_mut().find(|(known, _)| *known == link) {
                 Some((_, count)) => *count += 1,
@@ -168,7 +179,8 @@ impl Audiences {
             encode_into(&ToDevice::Run { topic, run: run.clone() }, &mut self.encoded);
             let message = self.encoded.split();
             prefetch_room(self.encoded.spare_capacity_mut(), message.len());
-            return audience.fan_out(&mut self.links, topic, Pace::Soon, author, message);
+            audience.fan_out(&mut self.links, topic, Pace::Soon, author, message);
+            return audience.show_cursors(&mut self.links, &mut self.ticks, topic, now);
         }
         audience.pacing.hold(run);
         if audience.pacing.is_full() {
@@ -186,12 +198,39 @@ impl Audiences {
             {
                 audience.spend(now);
                 audience.release(&mut self.links, topic);
+                audience.show_cursors(&mut self.links, &mut self.ticks, topic, now);
+            }
+        }
+        while let Some(&(_, group)) = self.ticks.first().filter(|(due, _)| *due <= now) {
+            self.ticks.pop_first();
+            if let Some(audience) = self.by_topic.get_mut(&Topic::Board(group)) {
+                audience.show_cursors(&mut self.links, &mut self.ticks, Topic::Board(group), now);
             }
         }
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        self.releases.first().map(|(due, _)| *due)
+        let release = self.releases.first().map(|(due, _)| *due);
+        release.into_iter().chain(self.ticks.first().map(|(due, _)| *due)).min()
+    }
+
+    pub(super) fn has_viewers(&self, group: GroupId) -> bool {
+        self.by_topic.get(&Topic::Board(group)).is_some_and(|audience| !audience.live_links.is_empty())
+    }
+
+    /// `None` unless the board has viewers here.
+    pub(super) fn cursors(&mut self, group: GroupId) -> Option<&mut Cursors> {
+        let audience = self.by_topic.get_mut(&Topic::Board(group))?;
+        (!audience.live_links.is_empty()).then(|| &mut **audience.cursors.get_or_insert_default())
+    }
+
+    /// Has the board's viewers here get the state by its next tick.
+    pub(super) fn hold_presence(&mut self, group: GroupId, state: State, now: Time) {
+        let Some(cursors) = self.cursors(group) else { return };
+        let earlier = cursors.due();
+        cursors.hold(state, now);
+        let due = cursors.due();
+        reschedule(&mut self.ticks, group, earlier, due);
     }
 
     /// Sends a message once to each gateway that has live listeners.
@@ -199,10 +238,7 @@ impl Audiences {
         if let Some(audience) =
             self.by_topic.get_mut(&topic).filter(|audience| !audience.live_links.is_empty())
         {
-            // Presence has no place in the order.
-            if pace != Pace::Droppable {
-                audience.release(&mut self.links, topic);
-            }
+            audience.release(&mut self.links, topic);
             audience.fan_out(&mut self.links, topic, pace, author, encode(message));
         }
     }
@@ -248,6 +284,16 @@ impl Audience {
         }
     }
 
+    /// Called at the board's tick, and with its edits, whose socket writes presence then shares.
+    fn show_cursors(&mut self, links: &mut Downlinks, ticks: &mut Ticks, topic: Topic, now: Time) {
+        let (Topic::Board(group), Some(cursors)) = (topic, &mut self.cursors) else { return };
+        let earlier = cursors.due();
+        let Some(shown) = cursors.release(now) else { return };
+        reschedule(ticks, group, earlier, cursors.due());
+        let message = encode(&ToDevice::Presence { group, records: shown.records });
+        self.fan_out(links, topic, Pace::Droppable { wait_ms: shown.wait_ms }, shown.only_author, message);
+    }
+
     fn spend(&mut self, now: Time) {
         self.pacing.spend(now, self.live_links.iter().map(|(_, count)| u64::from(*count)).sum());
     }
@@ -265,5 +311,12 @@ impl Audience {
             let author = author.filter(|session| LinkNumber::of(*session) == *link).map(name_of);
             links.send(*link, Down::FanOut { topic, pace, author, message });
         }
+    }
+}
+
+fn reschedule(ticks: &mut Ticks, group: GroupId, earlier: Option<Time>, due: Option<Time>) {
+    if earlier != due {
+        earlier.map(|earlier| ticks.remove(&(earlier, group)));
+        ticks.extend(due.map(|due| (due, group)));
     }
 }

@@ -2,10 +2,11 @@
 
 pub mod audiences;
 pub mod backfill;
+mod cursors;
 pub mod downlinks;
 mod fetches;
 pub mod lookup;
 mod pacing;
-pub mod presence;
+mod presence;
 mod requests;
 pub mod witness;

@@ -1,40 +1,23 @@
-//! Cursors and selections: never stored, and only the newest from each session is passed on.
-
-use std::collections::BTreeMap;
-use std::time::Duration;
+//! Presence between relays. A state goes on at once, but only to relays where the board has viewers.
+//! Each of those gathers states for its own [tick](super::cursors), so a state waits only once.
 
 use bytes::Bytes;
 use tessellate_storage::Store;
-use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::MAX_RECORD_BYTES;
-use tessellate_wire::link::Pace;
-use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::record::{Header, Kind};
-use tessellate_wire::{GroupId, Refusal, Time, Topic};
+use tessellate_wire::peer::{Lane, PeerMessage, PresenceMessage};
+use tessellate_wire::{GroupId, NodeId, Refusal, RelayId, Topic};
 
+use super::cursors::State;
+use crate::epochs::Caller;
 use crate::owner::Owner;
-
-const SPACING: Duration = Duration::from_millis(30);
-
-#[derive(Default)]
-pub struct Presence {
-    /// A change is kept apart from the whole state that it refers to, and follows it.
-    newest: BTreeMap<(GroupId, u64, bool), Bytes>,
-    sent_at: Time,
-}
-
-impl Presence {
-    pub fn deadline(&self) -> Option<Time> {
-        (!self.newest.is_empty()).then_some(self.sent_at + SPACING)
-    }
-}
 
 impl<S: Store> Owner<S> {
     pub(super) fn take_presence(
         &mut self,
-        session: u64,
+        caller: Caller,
         group: GroupId,
         record: Bytes,
+        waited_ms: u8,
     ) -> Result<(), Refusal> {
         if record.len() > MAX_RECORD_BYTES {
             return Err(Refusal::TooLarge {
@@ -42,41 +25,62 @@ impl<S: Store> Owner<S> {
                 limit: MAX_RECORD_BYTES as u64,
             });
         }
-        let is_change = Header::of(&record).is_some_and(|header| header.kind == Kind::PresenceChange);
-        self.presence.newest.remove(&(group, session, true));
-        self.presence.newest.insert((group, session, is_change), record);
+        let (now, own) = (self.cx.now(), self.cx.id.relay);
+        let state = State::parse(record.clone(), own, Some(caller.session), waited_ms)
+            .filter(|state| state.header.author == caller.device)
+            .ok_or_else(|| Refusal::Malformed("this is not a presence record of this device".into()))?;
+        let (without_viewers, is_probe) =
+            self.audiences.cursors(group).map(|cursors| cursors.relays_to_spare(now)).unwrap_or_default();
+        self.audiences.hold_presence(group, state, now);
+        for relay in own.others().filter(|relay| is_probe || !without_viewers.contains(*relay)) {
+            let (record, revoked) = (record.clone(), self.last_revocation(&Topic::Board(group)));
+            let expects_viewers = !without_viewers.contains(relay);
+            self.tell(
+                relay,
+                group,
+                PresenceMessage::State { group, record, waited_ms, revoked, expects_viewers },
+            );
+        }
         Ok(())
     }
 
-    pub(in crate::owner) fn spread_presence(&mut self) {
-        if self.presence.deadline().is_none_or(|due| due > self.cx.now()) {
-            return;
-        }
-        self.presence.sent_at = self.cx.now();
-        for ((group, session, _), record) in std::mem::take(&mut self.presence.newest) {
-            let revoked = self.last_revocation(&Topic::Board(group));
-            for relay in self.cx.id.relay.others() {
-                let owner = self.cx.federation.owner(relay, group.shard());
-                if self.cx.peers.round_trip(owner).is_some() {
-                    self.cx.send(
-                        owner,
-                        Lane::Live,
-                        &PeerMessage::Presence { group, record: record.clone(), revoked },
-                    );
+    pub(in crate::owner) fn handle_presence(&mut self, from: NodeId, message: PresenceMessage) {
+        match message {
+            PresenceMessage::State { group, record, waited_ms, revoked, expects_viewers } => {
+                let has_viewers = self.audiences.has_viewers(group);
+                if has_viewers != expects_viewers {
+                    self.tell(from.relay, group, PresenceMessage::Viewers { group, has_viewers });
+                }
+                if has_viewers
+                    && record.len() <= MAX_RECORD_BYTES
+                    && !self.awaits_revocation(from, &Topic::Board(group), revoked)
+                    && let Some(state) = State::parse(record, from.relay, None, waited_ms)
+                {
+                    self.audiences.hold_presence(group, state, self.cx.now());
                 }
             }
-            self.show_presence(group, record, Some(session));
+            PresenceMessage::Viewers { group, has_viewers } => {
+                self.audiences
+                    .cursors(group)
+                    .into_iter()
+                    .for_each(|c| c.note_viewers(from.relay, has_viewers));
+            }
         }
     }
 
-    pub(in crate::owner) fn show_presence(&mut self, group: GroupId, record: Bytes, author: Option<u64>) {
-        if record.len() <= MAX_RECORD_BYTES {
-            self.audiences.fan_out(
-                Topic::Board(group),
-                Pace::Droppable,
-                author,
-                &ToDevice::Presence { group, record },
-            );
+    pub(in crate::owner) fn announce_viewers(&mut self) {
+        while let Some(group) = self.audiences.newly_viewed.pop() {
+            for relay in self.cx.id.relay.others() {
+                self.tell(relay, group, PresenceMessage::Viewers { group, has_viewers: true });
+            }
+        }
+    }
+
+    /// It leaves with the next batch.
+    fn tell(&mut self, relay: RelayId, group: GroupId, message: PresenceMessage) {
+        let owner = self.cx.federation.owner(relay, group.shard());
+        if self.cx.peers.round_trip(owner).is_some() {
+            self.cx.send(owner, Lane::Live, &PeerMessage::Presence(message));
         }
     }
 }

@@ -129,9 +129,9 @@ impl<S: Store> Owner<S> {
                 self.check_reader(caller, topic)?;
                 self.ask_witnesses(caller.session, topic, nonce, relays, is_routine);
             }
-            Request::Presence { group, record } => {
+            Request::Presence { group, record, waited_ms } => {
                 self.check_access(caller, group, Access::Read)?;
-                self.take_presence(caller.session, group, record)?;
+                self.take_presence(caller, group, record, waited_ms)?;
             }
             Request::Lookup { user, nonce, breadth } => self.look_up(caller, user, nonce, breadth)?,
             Request::Epoch { group, request } => {

@@ -1,0 +1,133 @@
+//! The presence that one board holds back for its next tick: the newest from each device.
+//!
+//! A tick costs a socket write for each viewer, however many cursors it carries. So it comes as late as the
+//! oldest move allows, unless an edit is about to make those writes anyway.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use indexmap::IndexMap;
+use tessellate_wire::budget::Budget;
+use tessellate_wire::hashing::MapHasher;
+use tessellate_wire::log::Records;
+use tessellate_wire::record::{Header, Kind};
+use tessellate_wire::{DeviceId, RelayId, RelaySet, Time};
+
+/// The longest that a move waits, at its device and here together. See `journal/cursors.md`.
+const TICK: Duration = Duration::from_millis(100);
+/// What a viewer is sent of one board's presence. Past this devices take turns, so edits find room on its link.
+const BYTES_PER_S: u64 = 128 << 10;
+const BURST: Duration = Duration::from_millis(500);
+const TICK_BYTES: usize = 12 << 10;
+/// From each relay, so that one which lies crowds out no other.
+const HELD_BYTES: usize = 256 << 10;
+/// A relay that has said it has no viewers still gets a state this often, in case its news of one was lost.
+const PROBE_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Cursors {
+    /// The longest waiting first. A change is kept apart from the whole state that it refers to.
+    held: IndexMap<(RelayId, DeviceId, bool), State, MapHasher>,
+    held_bytes: [usize; RelayId::ALL.len()],
+    /// When the oldest move that is held has waited for a tick.
+    wanted_by: Time,
+    released_at: Time,
+    bytes: Budget,
+    /// No tick comes before this.
+    rests_until: Time,
+    without_viewers: RelaySet,
+    probed_at: Time,
+}
+
+pub struct State {
+    pub header: Header,
+    record: Bytes,
+    /// That took it from its device.
+    relay: RelayId,
+    session: Option<u64>,
+    waited: Duration,
+}
+
+pub struct Shown {
+    pub records: Records,
+    /// The session that sent all of them, which has no use for them.
+    pub only_author: Option<u64>,
+    /// How long they may yet wait for a write.
+    pub wait_ms: u8,
+}
+
+impl State {
+    pub fn parse(record: Bytes, relay: RelayId, session: Option<u64>, waited_ms: u8) -> Option<State> {
+        let header =
+            Header::of(&record).filter(|it| matches!(it.kind, Kind::Presence | Kind::PresenceChange))?;
+        Some(State { header, record, relay, session, waited: Duration::from_millis(waited_ms.into()) })
+    }
+
+    /// Trunks keep no order.
+    fn is_older_than(&self, other: &State) -> bool {
+        self.header.stream == other.header.stream && self.header.sequence < other.header.sequence
+    }
+}
+
+impl Cursors {
+    pub fn due(&self) -> Option<Time> {
+        (!self.held.is_empty()).then(|| self.wanted_by.max(self.rests_until))
+    }
+
+    pub fn hold(&mut self, state: State, now: Time) {
+        let (relay, author, is_whole) =
+            (state.relay, state.header.author, state.header.kind == Kind::Presence);
+        let (key, change) = ((relay, author, is_whole), (relay, author, false));
+        let bytes = &mut self.held_bytes[relay.index()];
+        if *bytes > HELD_BYTES && !self.held.contains_key(&key)
+            || self.held.get(&key).is_some_and(|held| state.is_older_than(held))
+        {
+            return;
+        }
+        let is_quiet = now - self.released_at > 2 * TICK;
+        let wanted_by = if is_quiet { now } else { now + TICK.saturating_sub(state.waited) };
+        self.wanted_by = if self.held.is_empty() { wanted_by } else { self.wanted_by.min(wanted_by) };
+        if is_whole && self.held.get(&change).is_some_and(|change| !state.is_older_than(change)) {
+            *bytes -= self.held.shift_remove(&change).map_or(0, |change| change.record.len());
+        }
+        *bytes += state.record.len();
+        *bytes -= self.held.insert(key, state).map_or(0, |older| older.record.len());
+    }
+
+    /// What viewers get now, unless the last tick was too recent.
+    pub fn release(&mut self, now: Time) -> Option<Shown> {
+        let wait_ms = (self.due()? - now).as_millis() as u8;
+        if now < self.rests_until {
+            return None;
+        }
+        let mut only_author = self.held[0].session;
+        let (mut records, mut count) = (Vec::with_capacity(TICK_BYTES.min(256 * self.held.len())), 0);
+        while let Some((_, state)) = self.held.get_index(count).filter(|_| records.len() < TICK_BYTES) {
+            Records::push(&mut records, &state.record);
+            self.held_bytes[state.relay.index()] -= state.record.len();
+            only_author = only_author.filter(|session| state.session == Some(*session));
+            count += 1;
+        }
+        self.held = self.held.split_off(count);
+        self.bytes.spend(now, records.len() as u64, BYTES_PER_S);
+        (self.released_at, self.rests_until) = (now, now + self.bytes.wait(now, BURST).max(TICK / 2));
+        Some(Shown { records: Records(records.into()), only_author, wait_ms })
+    }
+
+    /// The relays that have said they have no viewers, and whether they are to get this state all the same.
+    pub fn relays_to_spare(&mut self, now: Time) -> (RelaySet, bool) {
+        let is_probe = now - self.probed_at >= PROBE_EVERY;
+        if is_probe {
+            self.probed_at = now;
+        }
+        (self.without_viewers, is_probe)
+    }
+
+    pub fn note_viewers(&mut self, relay: RelayId, has_viewers: bool) {
+        if has_viewers {
+            self.without_viewers.remove(relay);
+        } else {
+            self.without_viewers.insert(relay);
+        }
+    }
+}
