@@ -1,7 +1,6 @@
 //! The asynchronous side of a node: listeners, handshakes and signals.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::runtime::{Builder, Runtime};
@@ -30,8 +29,10 @@ pub fn start(home: &Home, browser_tls: Option<Tls>, mailbox: &Mailbox) -> anyhow
     let bind =
         |address: SocketAddr| listener::bind(address).with_context(|| format!("cannot listen on {address}"));
 
-    let (_, pinned) =
-        watch::channel(Arc::new(tessellate_trust::tls::server_config(&home.signer.secret, None)));
+    let (_, pinned) = watch::channel(listener::for_devices(tessellate_trust::tls::server_config(
+        &home.signer.secret,
+        None,
+    )));
     let devices = config.listen.devices.map(|address| (address, Some(pinned)));
     let browsers = config.browsers.as_ref().map(|browsers| (browsers.listen, browser_tls));
     let descriptors = listener::descriptor_budget();

@@ -6,14 +6,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use rustls::{ServerConfig, ServerConnection};
+use rustls::ServerConfig;
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
-use tokio_rustls::TlsAcceptor;
-use tokio_tungstenite::tungstenite::protocol::WebSocketConfig;
 
+use super::{handshake, tls};
 use crate::mailbox::{Input, Mailbox};
 
 const BACKLOG: u32 = 8_192;
@@ -29,12 +27,18 @@ const KEEP_ALIVE: Duration = Duration::from_secs(120);
 /// A connection that has finished its handshakes.
 pub struct Accepted {
     pub socket: std::net::TcpStream,
-    pub tls: Option<Box<ServerConnection>>,
+    pub tls: Option<tls::Tls>,
     pub descriptor: OwnedSemaphorePermit,
 }
 
 /// Follows a certificate as it is renewed.
 pub type Tls = watch::Receiver<Arc<ServerConfig>>;
+
+/// Lets [`tls`] take a connection's keys over from rustls.
+pub fn for_devices(mut config: ServerConfig) -> Arc<ServerConfig> {
+    config.enable_secret_extraction = true;
+    Arc::new(config)
+}
 
 /// Raises the process's limit on descriptors, and gives one permit for each that devices may use.
 pub fn descriptor_budget() -> Arc<Semaphore> {
@@ -66,7 +70,7 @@ pub async fn serve(listener: TcpListener, tls: Option<Tls>, descriptors: Arc<Sem
         let socket = accept(&listener).await;
         let (tls, mailbox) = (tls.as_ref().map(|tls| tls.borrow().clone()), mailbox.clone());
         tokio::spawn(async move {
-            let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, shake_hands(socket, tls, descriptor)).await;
+            let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, set_up(socket, tls, descriptor)).await;
             match outcome.unwrap_or_else(|late| Err(late.into())) {
                 Ok(accepted) => mailbox.post(Input::Device(accepted)),
                 Err(error) => tracing::debug!(%error, "a device's handshake failed"),
@@ -86,7 +90,7 @@ pub async fn accept(listener: &TcpListener) -> TcpStream {
     }
 }
 
-async fn shake_hands(
+async fn set_up(
     mut socket: TcpStream,
     tls: Option<Arc<ServerConfig>>,
     descriptor: OwnedSemaphorePermit,
@@ -96,19 +100,6 @@ async fn shake_hands(
     // Backfill that waits in the kernel would stand in front of live edits. The core orders it better.
     #[cfg(target_os = "linux")]
     SockRef::from(&socket).set_tcp_notsent_lowat(64 << 10)?;
-    let Some(tls) = tls else {
-        upgrade(&mut socket).await?;
-        return Ok(Accepted { socket: socket.into_std()?, tls: None, descriptor });
-    };
-    let mut stream = TlsAcceptor::from(tls).accept(socket).await?;
-    upgrade(&mut stream).await?;
-    let (socket, tls) = stream.into_inner();
-    Ok(Accepted { socket: socket.into_std()?, tls: Some(Box::new(tls)), descriptor })
-}
-
-/// Leaves nothing buffered: a client may not send until it has the answer.
-async fn upgrade(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> anyhow::Result<()> {
-    let config = WebSocketConfig::default().read_buffer_size(0);
-    tokio_tungstenite::accept_async_with_config(stream, Some(config)).await?;
-    Ok(())
+    let tls = handshake::shake_hands(&mut socket, tls).await?;
+    Ok(Accepted { socket: socket.into_std()?, tls, descriptor })
 }

@@ -6,8 +6,10 @@
 mod bank;
 mod connection;
 mod desk;
+mod handshake;
 mod helpers;
 pub mod listener;
+mod tls;
 mod websocket;
 
 use std::collections::VecDeque;
