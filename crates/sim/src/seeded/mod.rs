@@ -62,6 +62,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     world.settle();
     work.finish(&mut world);
     mischief.check(&world);
+    world.check_trunk_bytes();
     Outcome { history: world.history(), slowest_rest: world.slowest_rest, skips: world.skips() }
 }
 

@@ -57,11 +57,18 @@ type Tamperer = Box<dyn FnMut(&mut Packet) -> Fate>;
 pub struct Network {
     /// Frames so far that were more than heartbeats.
     pub frames: u64,
+    trunk_bytes: usize,
+    device_bytes: usize,
     cuts: Vec<(Place, Place)>,
     tamperers: Vec<Tamperer>,
     /// When the last frame of each ordered lane arrives.
     ordered_until: BTreeMap<(NodeId, NodeId), Time>,
 }
+
+/// From one node to another: heartbeats, and routine questions about changes.
+const IDLE_BYTES_PER_S: usize = 400;
+/// Four peers get each record. With everything else, seeds come to five times at most.
+const MOST_TRUNK_MULTIPLE: usize = 20;
 
 /// Between Washington, Frankfurt, Tokyo, São Paulo and Sydney.
 const ROUND_TRIP_MS: [[u64; 5]; 5] = [
@@ -126,6 +133,17 @@ impl World {
         }
     }
 
+    /// Faults and overload may cost bytes, but must not breed them. A liar can make honest relays send any amount.
+    pub(crate) fn check_trunk_bytes(&self) {
+        let Network { trunk_bytes, device_bytes, .. } = self.network;
+        let pair_seconds = self.nodes().len().pow(2) * (self.now.0 / 1_000_000) as usize;
+        let multiple = trunk_bytes.saturating_sub(IDLE_BYTES_PER_S * pair_seconds) / device_bytes.max(1);
+        assert!(
+            multiple <= MOST_TRUNK_MULTIPLE || !self.checks.liars.is_empty(),
+            "the trunks carried {multiple} times what the devices sent"
+        );
+    }
+
     pub(super) fn send_to_peer(&mut self, from: NodeId, to: NodeId, lane: Lane, frame: &[u8]) {
         let (frame, delay, forged) = self.inspect(from.into(), to.into(), frame, &mut Interceptor::default());
         self.carry(from, to, lane, frame, delay);
@@ -143,6 +161,11 @@ impl World {
     ) -> (Bytes, Duration, Vec<Packet>) {
         (self.now, frame).hash(&mut self.history);
         self.checks.secrecy.see_bytes(frame, "a frame");
+        match (from, to) {
+            (Place::Device(_), _) => self.network.device_bytes += frame.len(),
+            (_, Place::Device(_)) => {}
+            _ => self.network.trunk_bytes += frame.len(),
+        }
         let (mut kept, mut delay, mut forged) = (Vec::with_capacity(frame.len()), Duration::ZERO, Vec::new());
         let messages = Message::decode_all(from, to, frame);
         self.network.frames += u64::from(!messages.iter().all(Message::is_heartbeat));
