@@ -131,7 +131,7 @@ impl<S: Store> Owner<S> {
             allowances: Allowances::default(),
             lookups: RunningLookups::default(),
         };
-        owner.update_sources();
+        owner.repair.update_sources(&owner.cx, &owner.store);
         owner.report_health();
         owner
     }
@@ -265,7 +265,7 @@ impl<S: Store> Owner<S> {
             if beat.unhurried {
                 self.witnesses.sign(Haste::Unhurried, &self.cx.signer, &mut self.when_synced);
             }
-            self.tell_covered();
+            self.pledges.tell_covered(&self.cx, &mut self.when_synced);
             self.feed.write(&mut self.store);
             self.when_synced.handle_committed(self.store.commit());
             self.release_synced();
@@ -305,11 +305,11 @@ impl<S: Store> Owner<S> {
         self.tend_pledges();
         self.expire_pulls(unread_for);
         self.tend_carrying();
-        self.follow_feeds();
+        self.repair.follow_feeds(&mut self.cx, &mut self.store);
         self.tidy_backfill();
         self.tend_reserve();
         self.review_health();
-        self.prune_feed();
+        self.feed.prune(&mut self.store, &self.cx.peers);
         self.trim_due();
         self.tend_cuts();
         self.repeat_snapshot_questions();
@@ -342,7 +342,7 @@ impl<S: Store> Owner<S> {
     pub fn handle_federation_changed(&mut self) {
         self.tell_former_owners();
         self.cx.peers.update(&self.cx.federation, self.cx.id);
-        self.update_sources();
+        self.repair.update_sources(&self.cx, &self.store);
         self.run_epochs(|epochs, host| epochs.set_federation(host));
     }
 
@@ -422,7 +422,9 @@ impl<S: Store> Owner<S> {
             RepairMessage::Pull { id, is_urgent, cursors } => {
                 self.peer_reads.queue_pull(from, id, is_urgent, cursors);
             }
-            RepairMessage::Changes(changes) => self.handle_changes(from, changes),
+            RepairMessage::Changes(changes) => {
+                self.repair.handle_changes(&mut self.cx, &mut self.store, from, changes)
+            }
             RepairMessage::Pulled { id, pages } => self.handle_pulled(from, id, pages),
         }
     }

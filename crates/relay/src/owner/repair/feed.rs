@@ -16,6 +16,7 @@ use tessellate_wire::{NodeId, Set, Time, Topic};
 
 use crate::owner::Owner;
 use crate::owner::rows::Table;
+use crate::peers::Peers;
 use crate::scheduler::LOOKUP_BYTES;
 
 const ERA: Duration = Duration::from_secs(10);
@@ -109,6 +110,47 @@ impl Feed {
         (self.era, self.era_began, self.finished) = (self.era + 1, now, self.rows.next);
     }
 
+    pub fn prune(&mut self, store: &mut impl Store, peers: &Peers) {
+        let stored = peers.iter().map(|(peer, _)| self.followers.get(&peer).copied().unwrap_or(0)).min();
+        let wanted = stored.unwrap_or(0).max(self.rows.next.saturating_sub(MAX_ROWS));
+        let first = wanted.min(self.rows.first + PRUNED_PER_TICK);
+        if first > self.rows.first {
+            (self.rows.first..first)
+                .for_each(|sequence| Table::Changes.delete(store, &sequence.to_be_bytes()));
+            self.rows.first = first;
+            Table::Feed.put(store, &[], &self.rows);
+        }
+    }
+
+    pub(super) fn begin_listing(
+        &mut self,
+        store: &mut impl Store,
+        now: Time,
+        from: NodeId,
+        ask: AskChanges,
+    ) -> Listing {
+        if ask.up_to_now {
+            self.end_era(store, now);
+        }
+        let stored = ask.stored.and_then(|mark| self.sequence_of(store, &mark));
+        self.followers.insert(from, stored.unwrap_or(0));
+        let told = self.told.remove(&from).filter(|(mark, shards, told)| {
+            Some(mark) == ask.since.as_ref() && *shards == ask.shards && mark.sequence < told.before
+        });
+        let known = ask.since.and_then(|mark| Some((self.sequence_of(store, &mark)?, mark.listing_from)));
+        let first_key = (ask.shards.start.min(SHARDS - 1) << 4).to_be_bytes().to_vec();
+        let (sequence, listing_from) = known.unwrap_or((self.finished, Some(first_key)));
+        let fresh = Told { before: self.finished, ended_at: self.era_began, topics: Set::default() };
+        let told = told.map_or(fresh, |(.., told)| told);
+        let changes = Changes {
+            id: ask.id,
+            holdings: Vec::new(),
+            next: Mark { boot: self.rows.boot, sequence, listing_from },
+            complete_age_us: Some((now - told.ended_at).as_micros() as u64),
+        };
+        Listing { changes, shards: ask.shards, told, todo: Vec::new(), bytes: 0, cost: 0, began: now }
+    }
+
     /// Where a mark stands today. A crash or an old disk may have cut off the rows that it had reached.
     fn sequence_of(&self, store: &impl Store, mark: &Mark) -> Option<u64> {
         let end = if mark.boot == self.rows.boot {
@@ -126,46 +168,6 @@ impl<S: Store> Owner<S> {
         if std::mem::replace(&mut self.topic(topic).noted_era, era) != era {
             self.feed.unwritten.push(*topic);
         }
-    }
-
-    pub(in crate::owner) fn prune_feed(&mut self) {
-        let feed = &mut self.feed;
-        let stored =
-            self.cx.peers.iter().map(|(peer, _)| feed.followers.get(&peer).copied().unwrap_or(0)).min();
-        let wanted = stored.unwrap_or(0).max(feed.rows.next.saturating_sub(MAX_ROWS));
-        let first = wanted.min(feed.rows.first + PRUNED_PER_TICK);
-        if first > feed.rows.first {
-            (feed.rows.first..first)
-                .for_each(|sequence| Table::Changes.delete(&mut self.store, &sequence.to_be_bytes()));
-            feed.rows.first = first;
-            Table::Feed.put(&mut self.store, &[], &feed.rows);
-        }
-    }
-
-    pub(super) fn begin_listing(&mut self, from: NodeId, ask: AskChanges) -> Listing {
-        let now = self.cx.now();
-        let feed = &mut self.feed;
-        if ask.up_to_now {
-            feed.end_era(&mut self.store, now);
-        }
-        let stored = ask.stored.and_then(|mark| feed.sequence_of(&self.store, &mark));
-        feed.followers.insert(from, stored.unwrap_or(0));
-        let told = feed.told.remove(&from).filter(|(mark, shards, told)| {
-            Some(mark) == ask.since.as_ref() && *shards == ask.shards && mark.sequence < told.before
-        });
-        let known =
-            ask.since.and_then(|mark| Some((feed.sequence_of(&self.store, &mark)?, mark.listing_from)));
-        let first_key = (ask.shards.start.min(SHARDS - 1) << 4).to_be_bytes().to_vec();
-        let (sequence, listing_from) = known.unwrap_or((feed.finished, Some(first_key)));
-        let fresh = Told { before: feed.finished, ended_at: feed.era_began, topics: Set::default() };
-        let told = told.map_or(fresh, |(.., told)| told);
-        let changes = Changes {
-            id: ask.id,
-            holdings: Vec::new(),
-            next: Mark { boot: feed.rows.boot, sequence, listing_from },
-            complete_age_us: Some((now - told.ended_at).as_micros() as u64),
-        };
-        Listing { changes, shards: ask.shards, told, todo: Vec::new(), bytes: 0, cost: 0, began: now }
     }
 
     /// Takes one small step, or sends the page.

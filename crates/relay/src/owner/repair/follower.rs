@@ -11,7 +11,7 @@ use tessellate_wire::repair::{AskChanges, Changes, Holding, Mark, RepairMessage}
 use tessellate_wire::{NodeId, RelayId, Time, encode};
 
 use super::pulls::Pulls;
-use crate::owner::Owner;
+use crate::context::Context;
 use crate::owner::replication::copies::patience;
 use crate::owner::rows::Table;
 use crate::peers::Peers;
@@ -111,15 +111,13 @@ impl Repair {
             (source.is_listed_since_outage, source.pull_from) = (false, Time(0));
         }
     }
-}
 
-impl<S: Store> Owner<S> {
-    pub(in crate::owner) fn update_sources(&mut self) {
-        let mut earlier = std::mem::take(&mut self.repair.sources);
-        for (node, peer) in self.cx.peers.iter() {
+    pub fn update_sources(&mut self, cx: &Context, store: &impl Store) {
+        let mut earlier = std::mem::take(&mut self.sources);
+        for (node, peer) in cx.peers.iter() {
             let source =
                 earlier.remove(&node).filter(|source| source.shards == peer.shards).unwrap_or_else(|| {
-                    let stored: Option<Mark> = Table::Marks.get(&self.store, &encode(&(node, &peer.shards)));
+                    let stored: Option<Mark> = Table::Marks.get(store, &encode(&(node, &peer.shards)));
                     Source {
                         shards: peer.shards.clone(),
                         listed: stored.clone(),
@@ -127,13 +125,19 @@ impl<S: Store> Owner<S> {
                         ..Source::default()
                     }
                 });
-            self.repair.sources.insert(node, source);
+            self.sources.insert(node, source);
         }
     }
 
-    pub(in crate::owner) fn handle_changes(&mut self, from: NodeId, changes: Changes) {
-        let (now, patience) = (self.cx.now(), patience(&self.cx));
-        let Some(source) = self.repair.sources.get_mut(&from) else { return };
+    pub fn handle_changes(
+        &mut self,
+        cx: &mut Context,
+        store: &mut impl Store,
+        from: NodeId,
+        changes: Changes,
+    ) {
+        let (now, patience) = (cx.now(), patience(cx));
+        let Some(source) = self.sources.get_mut(&from) else { return };
         let mut open = source.question.iter().chain(&source.superseded);
         let Some(&(id, asked_at)) = open.find(|(id, _)| *id == changes.id) else { return };
         // An earlier question may be from before an outage, and then its answer leaves that out.
@@ -153,20 +157,20 @@ impl<S: Store> Owner<S> {
                 (source.next_question, source.is_listed_since_outage) = (now + POLL_EVERY, true);
             }
         }
-        self.repair.pulls.has_work = true;
-        self.follow_feeds();
+        self.pulls.has_work = true;
+        self.follow_feeds(cx, store);
     }
 
-    pub(in crate::owner) fn follow_feeds(&mut self) {
-        let now = self.cx.now();
-        for (node, source) in &mut self.repair.sources {
+    pub fn follow_feeds(&mut self, cx: &mut Context, store: &mut impl Store) {
+        let now = cx.now();
+        for (node, source) in &mut self.sources {
             let backlog = source.backlog();
-            if backlog == 0 && !self.repair.pulls.has_backlog_in_flight(*node) {
+            if backlog == 0 && !self.pulls.has_backlog_in_flight(*node) {
                 source.caught_up_at = source.caught_up_at.max(source.listed_at);
                 if source.stored != source.listed {
                     source.stored.clone_from(&source.listed);
                     let mark = source.stored.as_ref().expect("a listed mark is never withdrawn");
-                    Table::Marks.put(&mut self.store, &encode(&(node, &source.shards)), mark);
+                    Table::Marks.put(store, &encode(&(node, &source.shards)), mark);
                 }
                 if source.question.is_none() && std::mem::take(&mut source.has_missed) {
                     // Not at once, since fewer and larger pulls cost less.
@@ -178,7 +182,6 @@ impl<S: Store> Owner<S> {
             // A long repair lets its backlog run dry after the last page, so that it can be called complete.
             // On a slow node even a short one would be refilled first, with the boards that are in use.
             let is_last_page = self
-                .repair
                 .repairing_since
                 .is_some_and(|since| source.caught_up_at < Some(since) && Some(since) <= source.listed_at);
             let is_finishing = (source.listed_at > source.caught_up_at && backlog > MAX_BACKLOG / 4)
@@ -186,12 +189,9 @@ impl<S: Store> Owner<S> {
             let timeout = ANSWER_TIMEOUT * (1 << source.timeouts.min(MOST_DOUBLINGS));
             let is_awaited = source.question.is_some_and(|(_, asked_at)| now - asked_at < timeout);
             let has_room = backlog < MAX_BACKLOG && !is_finishing;
-            if has_room
-                && !is_awaited
-                && now >= source.next_question
-                && self.cx.peers.round_trip(*node).is_some()
+            if has_room && !is_awaited && now >= source.next_question && cx.peers.round_trip(*node).is_some()
             {
-                let id = self.cx.random();
+                let id = cx.random();
                 source.timeouts += u32::from(source.supersede());
                 source.question = Some((id, now));
                 let ask = AskChanges {
@@ -201,12 +201,12 @@ impl<S: Store> Owner<S> {
                     stored: source.stored.clone(),
                     up_to_now: !source.is_routine,
                 };
-                self.cx.send(*node, Lane::Bulk, &PeerMessage::Repair(RepairMessage::AskChanges(ask)));
+                cx.send(*node, Lane::Bulk, &PeerMessage::Repair(RepairMessage::AskChanges(ask)));
             }
         }
-        if self.repair.repairing_since.is_some_and(|since| self.repair.has_caught_up_since(since)) {
-            self.repair.repairing_since = None;
-            Table::Repairing.delete(&mut self.store, &[]);
+        if self.repairing_since.is_some_and(|since| self.has_caught_up_since(since)) {
+            self.repairing_since = None;
+            Table::Repairing.delete(store, &[]);
             tracing::info!("caught up with a majority of the other relays");
         }
     }

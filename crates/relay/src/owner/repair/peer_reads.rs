@@ -73,7 +73,12 @@ impl<S: Store> Owner<S> {
                 let Some((peer, read)) = self.peer_reads.queues[queue].pop_front() else { continue };
                 let rest = match read {
                     Read::Pull(pull) => self.pull_next(peer, pull, &mut spent).map(Read::Pull),
-                    Read::Changes(ask) => Some(Read::Listing(Box::new(self.begin_listing(peer, ask)))),
+                    Read::Changes(ask) => Some(Read::Listing(Box::new(self.feed.begin_listing(
+                        &mut self.store,
+                        now,
+                        peer,
+                        ask,
+                    )))),
                     Read::Listing(listing) => self.list_next(peer, listing, &mut spent).map(Read::Listing),
                 };
                 rest.into_iter().for_each(|rest| self.peer_reads.queues[queue].push_front((peer, rest)));

@@ -153,7 +153,7 @@ impl<S: Store> Owner<S> {
         // Urgent pulls go first, so one that brings nothing would keep its topics from every other peer.
         pull.is_urgent &= has_helped;
         self.requeue(pull);
-        self.follow_feeds();
+        self.repair.follow_feeds(&mut self.cx, &mut self.store);
     }
 
     /// Answers have been waiting at this node for `unread_for`.

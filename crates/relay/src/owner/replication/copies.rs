@@ -127,7 +127,7 @@ impl<S: Store> Owner<S> {
         {
             return tracing::debug!(?from, "ignoring a batch that its origin has not signed");
         }
-        self.open_pledge(&batch, &digests);
+        self.pledges.begin(&self.cx, &mut self.store, &batch, &digests);
         // What the origin does not vouch for could be called saved and then not be shown to be.
         let statement = Stored { root, except: batch.taken.statement.except, stale: Vec::new() };
         let haste = if batch.hurried.contains(self.cx.id.relay) { Haste::Hurried } else { Haste::Unhurried };
@@ -361,10 +361,10 @@ impl<S: Store> Owner<S> {
         statement.except.sort_unstable();
         statement.except.dedup();
         if statement.except.is_empty() {
-            self.announce_covered(statement.root);
+            self.pledges.announce_covered(&self.cx, &mut self.store, statement.root);
         }
         let receipt = self.cx.signer.sign(statement);
-        self.keep_receipt(&receipt);
+        self.pledges.keep_receipt(&mut self.store, &receipt);
         self.when_synced.push_with(copy.from, Lane::Live, PeerMessage::Receipt(receipt), copy.haste);
     }
 

@@ -223,12 +223,12 @@ impl<S: Store> Owner<S> {
             }
             self.origin.progress.entry(from).or_default().handle_answer(self.cx.now(), &root);
             if except.is_empty() {
-                self.note_covered(from.relay, &root);
+                self.pledges.note_covered(&self.cx, &mut self.store, from.relay, &root);
             }
             let Some(batch) = self.origin.sent.get_mut(&root) else { return };
             let haste = if batch.unsaved_authors() > 0 { Haste::Hurried } else { Haste::Unhurried };
             let own = batch.back(&receipt, &mut self.cx).map(|own| self.cx.signer.sign(own));
-            let is_kept = self.keep_receipt(&receipt);
+            let is_kept = self.pledges.keep_receipt(&mut self.store, &receipt);
             if let Some(own) = own {
                 self.when_synced.push_with(self.cx.id, Lane::Live, PeerMessage::Receipt(own), haste);
             }
@@ -296,9 +296,9 @@ impl<S: Store> Owner<S> {
         let hurried = self.cx.id.relay.others().filter(|relay| !is_far(relay)).collect();
         let taken = self.cx.signer.sign(Taken { root, except: except.clone() });
         let sealed = Batch { entries, taken, hurried };
-        self.open_pledge(&sealed, tree.leaves());
+        self.pledges.begin(&self.cx, &mut self.store, &sealed, tree.leaves());
         if except.is_empty() {
-            self.announce_covered(root);
+            self.pledges.announce_covered(&self.cx, &mut self.store, root);
         }
         let mut message = Vec::with_capacity(size.bytes);
         encode_into(&PeerMessage::Batch(sealed), &mut message);

@@ -23,7 +23,9 @@ use tessellate_wire::{Set, Time, Topic};
 use self::rescue::PledgeIndex;
 use self::review::Review;
 use crate::beats::Haste;
+use crate::context::Context;
 use crate::owner::Owner;
+use crate::owner::durable::WhenSynced;
 use crate::owner::rows::Table;
 
 /// Longer than any relay gives or passes on receipts for a batch.
@@ -84,75 +86,113 @@ impl Pledges {
         let next_number = Table::PledgeNumbers.get(store, &[]).unwrap_or(0);
         Pledges { overdue: 0..next_number, next_number, ..Pledges::default() }
     }
-}
 
-impl<S: Store> Owner<S> {
     /// Call it before any receipt for the batch is given or passed on.
-    pub(super) fn open_pledge(&mut self, batch: &Batch, digests: &[Hash]) {
+    pub fn begin(&mut self, cx: &Context, store: &mut impl Store, batch: &Batch, digests: &[Hash]) {
         let (root, taken) = (batch.taken.statement.root, &batch.taken);
-        if self.pledges.open.get(&root).is_some_and(|open| open.taken == *taken) {
+        if self.open.get(&root).is_some_and(|open| open.taken == *taken) {
             return;
         }
         let edits = edits_of(batch);
         let Some(group) = edits.first().map(|edit| edit.group) else { return };
-        let number = self.next_pledge_number();
+        let number = self.take_number(store);
         let row = BatchRow { taken: taken.clone(), digests: digests.to_vec(), edits };
-        Table::Pledges.put(&mut self.store, &row_id(number, 0), &row);
-        let is_own = taken.relay == self.cx.id.relay;
-        let covered_by = self.pledges.heard.remove(&root).filter(|_| !is_own).unwrap_or_default();
+        Table::Pledges.put(store, &row_id(number, 0), &row);
+        let is_own = taken.relay == cx.id.relay;
+        let covered_by = self.heard.remove(&root).filter(|_| !is_own).unwrap_or_default();
         let open = Open { number, taken: row.taken, group, receipts: 0, covered_by };
-        if let Some(replaced) = self.pledges.open.insert(root, open) {
-            self.pledges.replaced.insert(replaced.number);
+        if let Some(replaced) = self.open.insert(root, open) {
+            self.replaced.insert(replaced.number);
         }
-        self.pledges.opened.push_back((self.cx.now(), root, number));
+        self.opened.push_back((cx.now(), root, number));
     }
 
     /// Returns whether the receipt was written, and so must not reach an author before the next sync.
-    pub(super) fn keep_receipt(&mut self, receipt: &Receipt) -> bool {
-        let Some(open) = self.pledges.open.get_mut(&receipt.statement.root) else { return false };
+    pub fn keep_receipt(&mut self, store: &mut impl Store, receipt: &Receipt) -> bool {
+        let Some(open) = self.open.get_mut(&receipt.statement.root) else { return false };
         open.receipts = open.receipts.saturating_add(1);
-        Table::Pledges.put(&mut self.store, &row_id(open.number, open.receipts), receipt);
+        Table::Pledges.put(store, &row_id(open.number, open.receipts), receipt);
         true
     }
 
     /// This node is about to sync the whole batch, and doubts none of it.
-    pub(super) fn announce_covered(&mut self, root: Hash) {
-        let Some(open) = self.pledges.open.get(&root) else { return };
-        for relay in self.cx.id.relay.others().filter(|relay| *relay != open.taken.relay) {
-            let peer = self.cx.federation.owner(relay, open.group.shard());
-            self.pledges.covered.entry(peer).or_default().push(root);
+    pub fn announce_covered(&mut self, cx: &Context, store: &mut impl Store, root: Hash) {
+        let Some(open) = self.open.get(&root) else { return };
+        for relay in cx.id.relay.others().filter(|relay| *relay != open.taken.relay) {
+            let peer = cx.federation.owner(relay, open.group.shard());
+            self.covered.entry(peer).or_default().push(root);
         }
-        self.close_if_covered(&root);
+        self.close_if_covered(store, &root);
     }
 
-    pub(super) fn note_covered(&mut self, by: RelayId, root: &Hash) {
-        let Pledges { open, heard, heard_order, .. } = &mut self.pledges;
+    pub fn note_covered(&mut self, cx: &Context, store: &mut impl Store, by: RelayId, root: &Hash) {
+        let Pledges { open, heard, heard_order, .. } = self;
         if let Some(open) = open.get_mut(root) {
             open.covered_by.insert(by);
-            self.close_if_covered(root);
+            self.close_if_covered(store, root);
         } else if let Some(heard) = heard.get_mut(root) {
             heard.insert(by);
         } else if heard_order.len() < MAX_HEARD {
             heard.insert(*root, [by].into_iter().collect());
-            heard_order.push_back((self.cx.now(), *root));
+            heard_order.push_back((cx.now(), *root));
         }
     }
 
-    fn close_if_covered(&mut self, root: &Hash) {
-        if let Some(open) = self.pledges.open.get(root).filter(|open| open.covered_by.len() >= OTHER_HOLDERS)
-        {
-            (0..=open.receipts)
-                .for_each(|row| Table::Pledges.delete(&mut self.store, &row_id(open.number, row)));
-            self.pledges.open.remove(root);
+    fn close_if_covered(&mut self, store: &mut impl Store, root: &Hash) {
+        if let Some(open) = self.open.get(root).filter(|open| open.covered_by.len() >= OTHER_HOLDERS) {
+            (0..=open.receipts).for_each(|row| Table::Pledges.delete(store, &row_id(open.number, row)));
+            self.open.remove(root);
         }
     }
 
+    /// Call it just before a commit. A row that goes soon is never flushed.
+    pub fn tell_covered(&mut self, cx: &Context, when_synced: &mut WhenSynced) {
+        if cx.now() - self.told_at < TELL_EVERY {
+            return;
+        }
+        self.told_at = cx.now();
+        for (peer, roots) in std::mem::take(&mut self.covered) {
+            if cx.peers.round_trip(peer).is_some() {
+                let message = PeerMessage::Pledge(PledgeMessage::Covered(roots));
+                when_synced.push_with(peer, Lane::Live, message, Haste::Unhurried);
+            }
+        }
+    }
+
+    /// Leaves for a review the batches that too few relays have covered in time.
+    fn expire(&mut self, store: &mut impl Store, now: Time) {
+        while let Some((_, root)) = self.heard_order.pop_front_if(|(at, _)| now - *at > OPEN_FOR) {
+            self.heard.remove(&root);
+        }
+        while let Some((_, root, number)) = self.opened.pop_front_if(|(at, ..)| now - *at > OPEN_FOR) {
+            self.close_if_covered(store, &root);
+            let is_open = self.open.get(&root).is_some_and(|open| open.number == number);
+            if (is_open && self.open.remove(&root).is_some()) || self.replaced.remove(&number) {
+                let start = if self.overdue.is_empty() { number } else { self.overdue.start };
+                self.overdue = start..number + 1;
+            }
+        }
+    }
+
+    /// Numbers are reserved in blocks, so that a start knows where the rows from before it end.
+    fn take_number(&mut self, store: &mut impl Store) -> u64 {
+        const BLOCK: u64 = 1 << 20;
+        let number = self.next_number;
+        if number.is_multiple_of(BLOCK) {
+            Table::PledgeNumbers.put(store, &[], &(number + BLOCK));
+        }
+        self.next_number += 1;
+        number
+    }
+}
+
+impl<S: Store> Owner<S> {
     pub(in crate::owner) fn handle_pledge_message(&mut self, from: NodeId, message: PledgeMessage) {
         let now = self.cx.now();
         match message {
-            PledgeMessage::Covered(roots) => {
-                roots.iter().for_each(|root| self.note_covered(from.relay, root))
-            }
+            PledgeMessage::Covered(roots) => roots
+                .iter()
+                .for_each(|root| self.pledges.note_covered(&self.cx, &mut self.store, from.relay, root)),
             PledgeMessage::AskCopied { id, age_us } => {
                 let caught_up_at = self.repair.sources.get(&from).and_then(|source| source.caught_up_at);
                 if caught_up_at.is_some_and(|at| now - at <= Duration::from_micros(age_us)) {
@@ -171,50 +211,12 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// Call it just before a commit. A row that goes soon is never flushed.
-    pub(in crate::owner) fn tell_covered(&mut self) {
-        if self.cx.now() - self.pledges.told_at < TELL_EVERY {
-            return;
-        }
-        self.pledges.told_at = self.cx.now();
-        for (peer, roots) in std::mem::take(&mut self.pledges.covered) {
-            if self.cx.peers.round_trip(peer).is_some() {
-                let message = PeerMessage::Pledge(PledgeMessage::Covered(roots));
-                self.when_synced.push_with(peer, Lane::Live, message, Haste::Unhurried);
-            }
-        }
-    }
-
     pub(in crate::owner) fn tend_pledges(&mut self) {
-        let now = self.cx.now();
-        while let Some((_, root)) = self.pledges.heard_order.pop_front_if(|(at, _)| now - *at > OPEN_FOR) {
-            self.pledges.heard.remove(&root);
-        }
-        while let Some((_, root, number)) = self.pledges.opened.pop_front_if(|(at, ..)| now - *at > OPEN_FOR)
-        {
-            self.close_if_covered(&root);
-            let pledges = &mut self.pledges;
-            let is_open = pledges.open.get(&root).is_some_and(|open| open.number == number);
-            if (is_open && pledges.open.remove(&root).is_some()) || pledges.replaced.remove(&number) {
-                let start = if pledges.overdue.is_empty() { number } else { pledges.overdue.start };
-                pledges.overdue = start..number + 1;
-            }
-        }
+        self.pledges.expire(&mut self.store, self.cx.now());
         self.review_pledges();
         if self.pledges.review.is_none() {
             self.pledges.index = PledgeIndex::default();
         }
-    }
-
-    /// Numbers are reserved in blocks, so that a start knows where the rows from before it end.
-    fn next_pledge_number(&mut self) -> u64 {
-        const BLOCK: u64 = 1 << 20;
-        let number = self.pledges.next_number;
-        if number.is_multiple_of(BLOCK) {
-            Table::PledgeNumbers.put(&mut self.store, &[], &(number + BLOCK));
-        }
-        self.pledges.next_number += 1;
-        number
     }
 }
 
