@@ -31,7 +31,8 @@ fn use_up_quota(world: &mut World, thief: Dev) {
     for seat in 0..5 {
         world.prefer_relay(thief, relay(seat));
         world.run_for(seconds(3));
-        for _ in 0..10 {
+        // A record that is still waiting to leave gives way to the next, so a far relay takes more tries.
+        for _ in (0..50).take_while(|_| !refusers.borrow().contains(&relay(seat))) {
             let (topic, record) = keys_mail(&identity, &junk, rng);
             let request = Request::Submit { topic, records: Records::one(&record), resend: true };
             world.act(thief, |core| {
@@ -39,8 +40,6 @@ fn use_up_quota(world: &mut World, thief: Dev) {
             });
             world.run_for(ms(100));
         }
-        // The records travel in parts, which takes longer to a far relay.
-        world.run_until("it refuses", |_| refusers.borrow().contains(&relay(seat)));
     }
     assert_eq!(refusers.borrow().len(), 5);
 }
