@@ -35,6 +35,8 @@ class Ledger {
   readonly makers = new Map<string, Person>();
   /** Shapes and letters that someone deleted, or that their maker undid. */
   readonly excused = new Set<string>();
+  /** Who has deleted each shape. */
+  readonly deleters = new Map<string, Set<Person>>();
   /** The text on the canvas that each letter went into. */
   readonly homes = new Map<string, string>();
   /** A shape's place is set by one person and its colour by another, so each has one right value. */
@@ -63,6 +65,11 @@ class Ledger {
     return letters;
   }
 
+  noteDeletion(thing: string, person: Person): void {
+    this.excused.add(thing);
+    this.deleters.set(thing, (this.deleters.get(thing) ?? new Set()).add(person));
+  }
+
   setterOf(id: string, property: Property): Person | undefined {
     const maker = this.people.indexOf(this.makers.get(id) as Person);
     return maker < 0 ? undefined : this.people[(maker + (property === 'x' ? 0 : 1)) % this.people.length];
@@ -80,6 +87,8 @@ class Ledger {
     const letters = thingsOn(board).filter((thing) => LETTERS.includes(thing) && !isExcused(thing));
     assert.equal(letters.length, new Set(letters).size, 'a letter is there twice');
     for (const shape of board.shapes) {
+      // One person's Undo brings back the shape as they knew it, and not the changes that another has deleted.
+      if ((this.deleters.get(shape.id)?.size ?? 0) > 1) continue;
       for (const property of PROPERTIES) {
         const value = this.values[property].get(shape.id);
         if (value !== undefined) assert.equal(shape[property], value, this.storyOf(shape.id, property));
@@ -206,7 +215,7 @@ class User {
     const before = await this.person.scene();
     await press(this.person, 'Delete');
     const labels = before.shapes.filter(({ containerId }) => containerId === shape.id);
-    for (const { id } of [shape, ...labels]) this.ledger.excused.add(id);
+    for (const { id } of [shape, ...labels]) this.ledger.noteDeletion(id, this.person);
   }
 
   private async write(): Promise<void> {
@@ -268,7 +277,8 @@ class User {
       await press(this.person, `Control+${key}`);
       const left = new Set(thingsOn(await boardOf(this.person)));
       for (const thing of before)
-        if (!left.has(thing) && this.ledger.makers.get(thing) === this.person) this.ledger.excused.add(thing);
+        if (!left.has(thing) && this.ledger.makers.get(thing) === this.person)
+          this.ledger.noteDeletion(thing, this.person);
     }
   }
 

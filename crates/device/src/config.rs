@@ -20,6 +20,8 @@ pub struct Config {
     pub watch_closed_boards: bool,
     /// Whether edits that piled up, in a burst or while offline or throttled, may share a record.
     pub merge_backlog: bool,
+    /// How long the later edits of a drag wait to share a record. Longer costs relays less; see `journal/gestures.md`.
+    pub gesture_span: Duration,
     /// Whether to take and check snapshots when a relay asks.
     pub takes_snapshots: bool,
     /// How often to ask other relays whether the own one is hiding something about a quiet topic.
@@ -40,6 +42,8 @@ impl Config {
             preferred_relay: None,
             watch_closed_boards: true,
             merge_backlog: true,
+            // Just over two frames at 60 Hz, so that a record has three.
+            gesture_span: Duration::from_millis(36),
             takes_snapshots: true,
             idle_check_every: Duration::from_secs(600),
             page_bytes: 64 * 1024,

@@ -2,6 +2,7 @@
 
 mod entry;
 mod gate;
+mod gesture;
 mod queue;
 mod receipts;
 mod refusals;
@@ -125,6 +126,9 @@ impl Outbox {
         let edits =
             Edits { first: EditId { author: core.id, stream: *stream, sequence: *sequence }, count: 1 };
         *sequence += 1;
+        if core.context.config.merge_backlog {
+            queue.hold_gesture(core.context.now(), core.context.config.gesture_span);
+        }
         self.push(&mut core.context, topic, Cargo::Edits { edits, update, blob });
         core.context.link.note_edit(core.context.clock.now);
         edits

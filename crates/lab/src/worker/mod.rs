@@ -12,6 +12,7 @@ mod team;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -140,6 +141,8 @@ pub async fn work(
 impl Run {
     fn new(workload: Workload, mut config: Config) -> Run {
         config.merge_backlog = workload.devices.merge_edits;
+        config.gesture_span =
+            workload.devices.gesture_span_ms.map_or(config.gesture_span, Duration::from_millis);
         config.watch_closed_boards = workload.devices.watch_closed_boards;
         config.takes_snapshots = workload.devices.snapshots;
         let timeline = workload.timeline();

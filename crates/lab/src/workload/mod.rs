@@ -58,6 +58,8 @@ pub struct DeviceSettings {
     pub snapshots: bool,
     /// Whether edits may share a record, as they do for users. If not, a throttled writer cannot make the load lighter.
     pub merge_edits: bool,
+    /// In place of the devices' default.
+    pub gesture_span_ms: Option<u64>,
 }
 
 #[derive(Debug, Clone, clap::Args)]
@@ -137,7 +139,12 @@ impl Workload {
 
 impl Default for DeviceSettings {
     fn default() -> DeviceSettings {
-        DeviceSettings { watch_closed_boards: true, snapshots: true, merge_edits: false }
+        DeviceSettings {
+            watch_closed_boards: true,
+            snapshots: true,
+            merge_edits: false,
+            gesture_span_ms: None,
+        }
     }
 }
 

@@ -47,6 +47,38 @@ async fn closing_or_a_panic_in_an_edit_ends_every_wait() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_drag_shares_records_and_an_edit_after_a_saved_one_is_not_held() {
+    let relays = Relays::start();
+    let (line, mut options) = (Downlink::default(), relays.options(0));
+    // A span that no wait of this test outlasts shows which edits are held, whatever the machine's speed.
+    options.config.gesture_span = Duration::from_secs(3600);
+    let [(_, alices), _] = team([options, relays.options(1)]).await;
+    for key in ["a", "b", "c"] {
+        soon(alices.saved(set(&alices, key, "awaited"))).await.unwrap();
+    }
+
+    let options = relays.options(0).dialer(line.dialer());
+    let [(carol, carols), (_, daves)] = team([options, relays.options(1)]).await;
+    let mut events = carol.events();
+    line.set_delay_ms(200);
+    let mut last = None;
+    for frame in 0..30 {
+        last = Some(set(&carols, "place", &frame.to_string()));
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    let (last, mut records) = (last.unwrap(), 1);
+    loop {
+        match soon(events.recv()).await.unwrap() {
+            Event::Sent { edits, .. } if edits.contains(last) => break,
+            Event::Sent { .. } => records += 1,
+            _ => {}
+        }
+    }
+    assert!(records < 25, "{records} records");
+    eventually(|| contents(&daves).get("place").is_some_and(|place| place == "29"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn an_edit_larger_than_any_frame_arrives() {
     let relays = Relays::start();
     let [(_, alices), (_, bobs)] = team([relays.options(0), relays.options(1)]).await;
