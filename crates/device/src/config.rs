@@ -34,6 +34,9 @@ pub struct Config {
 }
 
 impl Config {
+    /// Just over two frames at 60 Hz, so that a record has three.
+    pub const GESTURE_SPAN: Duration = Duration::from_millis(36);
+
     pub fn new(federation: Arc<Federation>, seed: [u8; 32]) -> Config {
         Config {
             federation,
@@ -42,8 +45,7 @@ impl Config {
             preferred_relay: None,
             watch_closed_boards: true,
             merge_backlog: true,
-            // Just over two frames at 60 Hz, so that a record has three.
-            gesture_span: Duration::from_millis(36),
+            gesture_span: Config::GESTURE_SPAN,
             takes_snapshots: true,
             idle_check_every: Duration::from_secs(600),
             page_bytes: 64 * 1024,

@@ -12,7 +12,6 @@ mod team;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;

@@ -150,6 +150,8 @@ impl World {
         let federation = Arc::new(charter.federation.clone());
         let mut device_config = tessellate_device::Config::new(federation.clone(), [0; 32]);
         device_config.idle_check_every = Duration::from_secs(20);
+        // Scripts count on a record for each edit. Seeds merge gestures, as users do.
+        device_config.gesture_span = Duration::ZERO;
         device_config.charter = Some(charter.clone());
         device_config.token = Some(AdmissionToken::issue(&maker, Grant { user: None, expires_unix_s: None }));
         let mut world = World {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_device::Event;
+use tessellate_device::{Config, Event};
 use tessellate_sim::{Dev, World, ms};
 use tessellate_wire::GroupId;
 
@@ -12,6 +12,7 @@ const FRAME: Duration = Duration::from_micros(16_667);
 
 fn pair() -> (World, [Dev; 2], GroupId) {
     let mut world = World::new(1);
+    world.device_config.gesture_span = Config::GESTURE_SPAN;
     let (devices, group) = team(&mut world);
     world.set(devices[0], group, "warm", "up");
     world.run_for(Duration::from_secs(3));
@@ -47,7 +48,7 @@ fn a_drags_last_edit_leaves_with_nothing_after_it() {
         world.set(ann, group, key, "x");
         world.run_for(FRAME);
     }
-    world.run_for(world.device_config.gesture_span - FRAME + ms(1));
+    world.run_for(Config::GESTURE_SPAN - FRAME + ms(1));
     assert_eq!(records(&world, ann), [1, 1]);
 }
 
