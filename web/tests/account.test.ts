@@ -33,6 +33,21 @@ let code = '';
 
 const sees = (page: Page, text: string | RegExp) => page.getByText(text).first().waitFor();
 
+/** Keeps a transaction open on the device's rows, behind which its writes wait. */
+async function blockWrites(page: Page, forMs: number): Promise<void> {
+  await page.evaluate(async (forMs) => {
+    const [database] = await indexedDB.databases();
+    const opening = indexedDB.open(database?.name ?? '');
+    await new Promise((resolve) => (opening.onsuccess = resolve));
+    const rows = opening.result.transaction('rows', 'readwrite').objectStore('rows');
+    await new Promise((resolve) => (rows.count().onsuccess = resolve));
+    void (async (until) => {
+      while (Date.now() < until) await new Promise((resolve) => (rows.count().onsuccess = resolve));
+      opening.result.close();
+    })(Date.now() + forMs);
+  }, forMs);
+}
+
 test('a viewer’s name shows though no editor was online with it', async () => {
   const link = await ada.inviteLink('Can view');
   await goHome(ada);
@@ -90,6 +105,8 @@ test('a revocation waits in plain sight, and the revoked browser is told and can
   await phone.getByText('Plan').click();
   await phone.getByText('Saved', { exact: true }).waitFor();
   await withThreeRelaysDown(world, async () => {
+    // A slow disk. What is shown as waiting must survive the reload all the same.
+    await blockWrites(page, 2000);
     await confirm(row(page, 'Phone'), 'Revoke');
     await ada.sees('Not revoked yet');
     await page.reload();

@@ -44,6 +44,8 @@ export class Host {
   private readonly calls: Calls;
   private readonly tabs = new Map<string, Guest>();
   private readonly boards = new Map<BoardId, OpenBoard>();
+  /** The newest change that is on disk. A later one is not listed as waiting, since a reload would lose it. */
+  private storedChange: number;
 
   static async start(
     start: Start & { job: 'host' },
@@ -76,6 +78,7 @@ export class Host {
     private readonly core: Core,
     disk: Disk,
   ) {
+    this.storedChange = this.newestChange();
     this.driver = new Driver(core, disk, (events) => this.endTurn(events));
     this.calls = makeCalls(
       this.driver,
@@ -208,12 +211,28 @@ export class Host {
         this.boards.get(event.board)?.handleEvent(event);
       }
     }
-    if (this.core.haveGroupsChanged()) this.tellAll({ type: 'boards', ...this.lists() });
+    if (this.core.haveGroupsChanged()) this.tellLists();
     for (const board of this.boards.values()) board.endTurn();
   }
 
+  private tellLists(): void {
+    this.tellAll({ type: 'boards', ...this.lists() });
+    const newest = this.newestChange();
+    if (newest <= this.storedChange) return;
+    void this.driver.disk.synced().then(() => {
+      this.storedChange = Math.max(this.storedChange, newest);
+      this.tellAll({ type: 'boards', ...this.lists() });
+    });
+  }
+
+  private newestChange(): number {
+    return (this.core.changes() as ChangeInfo[]).at(-1)?.id ?? 0;
+  }
+
   private lists() {
-    return { boards: this.core.groups() as BoardInfo[], changes: this.core.changes() as ChangeInfo[] };
+    const isKept = ({ id, state }: ChangeInfo) => id <= this.storedChange || state !== 'waiting';
+    const changes = (this.core.changes() as ChangeInfo[]).filter(isKept);
+    return { boards: this.core.groups() as BoardInfo[], changes };
   }
 
   private tellAll(news: News): void {
