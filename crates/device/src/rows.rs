@@ -230,7 +230,10 @@ impl<S: Store + ?Sized> Rows<S> {
     }
 
     pub fn put_bytes(&mut self, key: Vec<u8>, mut value: Vec<u8>) {
-        value.extend(checksum(&key, &value));
+        let sum = checksum(&key, &value);
+        // Growing by itself, a full vector would double.
+        value.reserve_exact(sum.len());
+        value.extend(sum);
         self.unwritten.insert(key, Some(value));
     }
 

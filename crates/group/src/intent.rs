@@ -104,6 +104,8 @@ pub struct Intent {
     header: Header,
     action: Action,
     record: Bytes,
+    /// Checked once, since relays and committers ask many times whom a waiting intent would remove.
+    pub(crate) has_signed_revocation: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,7 +172,7 @@ impl Intent {
             Header { kind: Kind::Intent, epoch, author: author.device(), stream: request, sequence: 0 };
         let body = encode(&action);
         let record = Record::author(&Topic::Intents(group), header, &body, &author.key).into();
-        Intent { id: IntentId::of(&header, &body), group, header, action, record }
+        Intent::new(IntentId::of(&header, &body), group, header, action, record)
     }
 
     /// A revocation as a relay brings it to a group. It speaks for itself, so the author is a key that means
@@ -194,13 +196,19 @@ impl Intent {
         require(authored.header.kind == Kind::Intent, "the record is not an intent")?;
         require(authored.body.len() <= MAX_RECORD_BYTES, "the intent is too large")?;
         require(authored.is_signed_for(&Topic::Intents(group)), "the intent's signature is wrong")?;
-        Ok(Intent {
-            id: IntentId::of(&authored.header, authored.body),
+        let (id, action) = (IntentId::of(&authored.header, authored.body), decode(authored.body)?);
+        Ok(Intent::new(
+            id,
             group,
-            header: authored.header,
-            action: decode(authored.body)?,
-            record: encode(&Record::Authored(authored.clone())).into(),
-        })
+            authored.header,
+            action,
+            encode(&Record::Authored(authored.clone())).into(),
+        ))
+    }
+
+    fn new(id: IntentId, group: GroupId, header: Header, action: Action, record: Bytes) -> Intent {
+        let has_signed_revocation = matches!(&action, Action::Revoke(revocation) if revocation.is_signed());
+        Intent { id, group, header, action, record, has_signed_revocation }
     }
 
     pub fn id(&self) -> IntentId {

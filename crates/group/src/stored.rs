@@ -2,14 +2,19 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tessellate_wire::codec::{decode, decode_first, encode};
+use tessellate_wire::codec::{decode, decode_first, encode_into, size_of};
 
 use crate::Error;
 
 const FORMAT_VERSION: u16 = 1;
+/// Lets the caller append a checksum to megabytes without moving them.
+const SPARE_BYTES: usize = 8;
 
 pub fn write<T: Serialize>(value: &T) -> Vec<u8> {
-    encode(&(FORMAT_VERSION, value))
+    let versioned = (FORMAT_VERSION, value);
+    let mut bytes = Vec::with_capacity(size_of(&versioned) + SPARE_BYTES);
+    encode_into(&versioned, &mut bytes);
+    bytes
 }
 
 pub fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, Error> {

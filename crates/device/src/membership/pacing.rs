@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tessellate_wire::{GroupId, Time};
 
-const GROUPS_AT_ONCE: usize = 128;
+const GROUPS_AT_ONCE: usize = 256;
 /// A group that takes longer goes on without its place, so that stuck ones hold up no others.
 const PLACE_KEPT: Duration = Duration::from_secs(5);
 

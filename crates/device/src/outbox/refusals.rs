@@ -40,7 +40,7 @@ impl Outbox {
             {
                 core.context.link.relay().into_iter().for_each(|relay| _ = queue.refused_at.insert(relay));
                 let is_seconded = queue.refused_at.len() > 1;
-                if !is_seconded {
+                if !is_seconded && queue.first_unsaved().is_some() {
                     core.context.report(Trouble::Stuck);
                 }
                 is_seconded

@@ -70,7 +70,7 @@ impl Roster {
     /// There can be no more of them than there were adds, so one that is going to be refused does not count.
     /// Nor does a revocation that another user brings, which may be turned away. Relays bring only those in force.
     pub fn frees_a_seat(&self, intent: &Intent) -> bool {
-        matches!(self.removal(intent.author(), intent.action()), Some(Ok(removal)) if !removal.seats.is_empty())
+        self.intended_removal(intent).is_some_and(|removal| !removal.seats.is_empty())
             && !(self.is_hearsay(intent) && self.seat(intent.author()).is_some())
             && !self.supersedes(intent)
     }

@@ -281,7 +281,7 @@ impl Roster {
             Action::Join { pass, .. } => {
                 self.invites.contains_key(&pass.leaf) && pass.is_valid(self.group, author)
             }
-            Action::Revoke(revocation) => self.removal_by_revocation(revocation).is_ok(),
+            Action::Revoke(_) => self.intended_removal(intent).is_some(),
             _ => false,
         };
         !self.is_deleted() && (self.access(author) >= Access::Read || is_entitled())
@@ -293,7 +293,7 @@ impl Roster {
         let is_of_another_user = matches!(intent.action(), Action::RemoveUser(user) | Action::RemoveUserKeepingLinks(user)
             if self.seat(device).is_none_or(|seat| seat.user != *user));
         !is_of_another_user
-            && matches!(self.removal(intent.author(), intent.action()), Some(Ok(removal)) if removal.seats.contains(&device))
+            && self.intended_removal(intent).is_some_and(|removal| removal.seats.contains(&device))
     }
 
     /// What comes before epoch 0.

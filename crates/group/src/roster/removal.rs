@@ -4,7 +4,7 @@ use tessellate_wire::{DeviceId, UserId};
 
 use super::{Draft, Roster, Seat, SeatKind, Subject};
 use crate::revocation::{Revoked, recovery_name};
-use crate::{Action, MAX_SPARED, Reason, Revocation, Role};
+use crate::{Action, Intent, MAX_SPARED, Reason, Revocation, Role};
 
 /// Revocations stay in the roster for good, so a user cannot pile them up without end.
 pub(super) const MAX_REVOKED_PER_USER: usize = 256;
@@ -40,16 +40,36 @@ impl Roster {
         })
     }
 
+    /// What committing the intent now would take away, if anything. It checks no signature.
+    pub(super) fn intended_removal(&self, intent: &Intent) -> Option<Removal> {
+        match intent.action() {
+            Action::Revoke(revocation) => {
+                self.removal_by_signed(revocation).ok().filter(|_| intent.has_signed_revocation)
+            }
+            action => self.removal(intent.author(), action)?.ok(),
+        }
+    }
+
     pub(super) fn removal_by_revocation(&self, revocation: &Revocation) -> Result<Removal, Reason> {
         self.role(revocation.user()).ok_or(Reason::UnknownTarget)?;
-        if !self.honours(revocation) {
+        if revocation.is_signed() { self.removal_by_signed(revocation) } else { Err(Reason::BadRevocation) }
+    }
+
+    fn removal_by_signed(&self, revocation: &Revocation) -> Result<Removal, Reason> {
+        self.role(revocation.user()).ok_or(Reason::UnknownTarget)?;
+        if !self.would_honour(revocation) {
             return Err(Reason::BadRevocation);
         }
         self.removal_of_chain(revocation.user(), revocation.device, &revocation.spared)
     }
 
     pub(super) fn honours(&self, revocation: &Revocation) -> bool {
-        revocation.spared.len() <= MAX_SPARED && self.trusts_signer(revocation) && revocation.is_signed()
+        self.would_honour(revocation) && revocation.is_signed()
+    }
+
+    /// If it is signed.
+    fn would_honour(&self, revocation: &Revocation) -> bool {
+        revocation.spared.len() <= MAX_SPARED && self.trusts_signer(revocation)
     }
 
     fn removal_of_user(&self, user: UserId) -> Result<Removal, Reason> {

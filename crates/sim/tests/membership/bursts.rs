@@ -125,6 +125,27 @@ fn first_removal_bytes_once_filled(seed: u64) -> usize {
 }
 
 #[test]
+fn a_member_of_a_large_group_restarts_whole_at_any_point_of_a_run_of_epochs() {
+    let mut world = World::new(1);
+    let [owner, reader] = world.add_users();
+    let (group, others) = (world.group_of(owner, &[reader]), world.add_many(260));
+    others.iter().for_each(|other| world.destroy(*other));
+    world.commit(owner, group, world.adding(&others));
+    // Its state is written in a lull, so these runs end before, at and after the last epoch that it may wait for.
+    for epochs in [9, 7, 15, 16, 17] {
+        for nth in 0..epochs {
+            world.commit(owner, group, Change::SetTitle { title: format!("{nth}") });
+        }
+        let key = format!("after {epochs}");
+        world.save(owner, group, &key);
+        world.await_key(reader, group, &key);
+        world.restart(reader);
+        assert_eq!(world.roster(reader, group).len(), 262);
+    }
+    world.commit(reader, group, Change::Rotate);
+}
+
+#[test]
 fn a_sync_ends_while_others_keep_committing() {
     let mut world = World::new(1);
     let [ann, bob] = world.add_users();

@@ -30,6 +30,7 @@ fn use_up_quota(world: &mut World, thief: Dev) {
     let junk = Mail::InvitationWithout(GroupId([0; 32]), vec![DeviceId([0; 32]); 1500]);
     for seat in 0..5 {
         world.prefer_relay(thief, relay(seat));
+        world.restart(thief);
         world.run_for(seconds(3));
         // A record that is still waiting to leave gives way to the next, so a far relay takes more tries.
         for _ in (0..50).take_while(|_| !refusers.borrow().contains(&relay(seat))) {
@@ -88,12 +89,12 @@ fn a_revocation_starts_in_a_few_groups_at_a_time_and_stuck_ones_make_way() {
         |world: &mut World| created.iter().filter(|(group, _)| is_seated(world, kept, *group, lost)).count();
     assert_eq!(count_seats(&mut world), 300);
 
-    // The first 128 groups to be asked get no answer.
+    // The first 256 groups to be asked get no answer.
     let mut stuck = BTreeSet::new();
     world.tamper(move |packet| {
         let Message::ToRelay(ToRelay::Request(request)) = &packet.message else { return Fate::Deliver };
         if let Request::Submit { topic: Topic::Intents(group), .. } = request
-            && stuck.len() < 128
+            && stuck.len() < 256
         {
             stuck.insert(*group);
         }
@@ -106,7 +107,7 @@ fn a_revocation_starts_in_a_few_groups_at_a_time_and_stuck_ones_make_way() {
     world.run_for(seconds(3));
     assert_eq!(count_seats(&mut world), 300, "the others wait");
     world.run_for(seconds(5));
-    assert_eq!(count_seats(&mut world), 128, "but not for long");
+    assert_eq!(count_seats(&mut world), 256, "but not for long");
 
     world.stop_tampering();
     world.restart(kept);

@@ -339,20 +339,19 @@ impl Group {
         if !self.wishes.values().any(|wish| wish.goal.is_in_every_group()) {
             context.pacing.finish(self.id());
         }
-        self.store(context.host);
-        deadlines.into_iter().flatten().min()
+        let write_at = self.store(context.host);
+        deadlines.into_iter().chain([write_at]).flatten().min()
     }
 
-    fn store(&mut self, host: &mut dyn Host) {
+    /// Returns when the MLS state is due to be written, if that is left for later.
+    fn store(&mut self, host: &mut dyn Host) -> Option<Time> {
         let (group, wants_watch) = (self.id(), self.is_seated() || self.seeking.is_some());
         match (std::mem::replace(&mut self.is_watched, wants_watch), wants_watch) {
             (false, true) => host.watch(group),
             (true, false) => host.unwatch(group),
             _ => {}
         }
-        if let Some(replica) = &mut self.replica {
-            replica.store(host);
-        }
+        let write_at = self.replica.as_mut().and_then(|replica| replica.store(host));
         if self.is_forgotten() {
             host.rows_mut().delete(Table::Groups.of(&group));
         } else if !std::mem::replace(&mut self.is_summary_stored, true) {
@@ -363,6 +362,7 @@ impl Group {
         if let Some(replica) = self.acting_replica() {
             replica.committer.send_accept(host, are_durable);
         }
+        write_at
     }
 
     fn summary_mut(&mut self) -> &mut Summary {

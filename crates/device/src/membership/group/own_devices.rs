@@ -10,7 +10,9 @@ pub(super) fn user_chores(account: &Account, roster: &Roster) -> Vec<Action> {
     let (identity, directory) = (account.identity(), &account.directory);
     let is_unseated = |package: &KeyPackage| package.device().is_some_and(|seat| roster.seat(seat).is_none());
     let mut chores = Vec::new();
-    for revocation in directory.revocations().into_iter().filter(|known| !roster.upholds(known)) {
+    // This device could not commit its own removal, and would only get in the way of the one that revoked it.
+    let is_owed = |known: &Revocation| !roster.upholds(known) && !known.disowns(&identity.credential);
+    for revocation in directory.revocations().into_iter().filter(is_owed) {
         if revocation.is_handover() && roster.seat(revocation.device).is_some() && account.is_trusted() {
             let is_heir =
                 |package: &KeyPackage| package.credential == revocation.signer && is_unseated(package);

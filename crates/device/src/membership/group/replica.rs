@@ -1,25 +1,34 @@
 //! A group's MLS state in memory, and the rows that it is rebuilt from.
 
+use std::time::Duration;
+
 use tessellate_consensus::is_certified;
 use tessellate_group::{EpochValue, Identity, Keyring, Member, Transition};
 use tessellate_wire::epoch::Epoch;
-use tessellate_wire::{DeviceId, Federation, GroupId};
+use tessellate_wire::{DeviceId, Federation, GroupId, Time};
 
 use super::committer::Committer;
 use crate::membership::account::Account;
+use crate::membership::retry::up_to;
 use crate::membership::{Error, Host};
 use crate::rows::Table;
 
 /// A large group's state is megabytes and most epochs are kilobytes, so the state is written only this often.
-const CHECKPOINT_EPOCHS: u64 = 8;
-/// Certified epochs kept to replay after a checkpoint, to carry to a relay, and to compare with later ones.
-const KEPT_EPOCHS: u64 = 2 * CHECKPOINT_EPOCHS;
+const EPOCHS_PER_WRITE: u64 = 8;
+/// Certified epochs kept to replay after the stored state, to carry to a relay, and to compare with later ones.
+const KEPT_EPOCHS: u64 = 2 * EPOCHS_PER_WRITE;
+/// From this many seats on, writing the state takes longer than following an epoch. So it waits until no epoch has
+/// come for one to two lulls, or until an epoch that it needs would be dropped.
+const SLOW_TO_WRITE_SEATS: usize = 256;
+const LULL: Duration = Duration::from_secs(3);
 
 pub(super) struct Replica {
     pub member: Member,
     pub committer: Committer,
     /// The epoch of the stored state. `None` if the state must be written in this turn.
-    checkpoint: Option<u64>,
+    stored_epoch: Option<u64>,
+    /// An epoch, and when to write the state if it is still the newest.
+    planned_write: Option<(u64, Time)>,
     seats: usize,
 }
 
@@ -37,20 +46,26 @@ pub(super) enum Rejected {
 impl Replica {
     pub fn new(member: Member, seat: &Identity) -> Replica {
         let committer = Committer::new(member.roster().group(), seat.key.clone());
-        Replica { seats: member.roster().seats().count(), member, committer, checkpoint: None }
+        Replica {
+            seats: member.roster().seats().count(),
+            member,
+            committer,
+            stored_epoch: None,
+            planned_write: None,
+        }
     }
 
     pub fn load(host: &dyn Host, account: &Account, group: GroupId, epoch: u64) -> Result<Replica, Error> {
         let missing = || Error::damaged("a group's state is missing");
         let bytes = host.rows().get_bytes(&Table::Members.of(&group)).ok_or_else(missing)?;
         let mut member = Member::from_bytes(account.identity(), &bytes).map_err(Error::damaged)?;
-        let checkpoint = member.epoch();
-        for number in checkpoint + 1..=epoch {
+        let stored_epoch = member.epoch();
+        for number in stored_epoch + 1..=epoch {
             let stored = kept_epoch(host, group, number).ok_or_else(missing)?;
             let value = EpochValue::from_wire(&stored.value).map_err(Error::damaged)?;
             member.process(&account.keyring, &value).map_err(Error::damaged)?;
         }
-        Ok(Replica { checkpoint: Some(checkpoint), ..Replica::new(member, account.identity()) })
+        Ok(Replica { stored_epoch: Some(stored_epoch), ..Replica::new(member, account.identity()) })
     }
 
     /// Skips to a certified checkpoint. After an error nothing has changed.
@@ -104,15 +119,26 @@ impl Replica {
 
     /// The state must be written in this turn.
     pub fn note_new_secrets(&mut self) {
-        self.checkpoint = None;
+        self.stored_epoch = None;
     }
 
-    pub fn store(&mut self, host: &mut dyn Host) {
-        let epoch = self.member.epoch();
-        if self.checkpoint.is_none_or(|stored| epoch >= stored + CHECKPOINT_EPOCHS) {
-            host.rows_mut().put_bytes(Table::Members.of(&self.member.roster().group()), self.member.encode());
-            self.checkpoint = Some(epoch);
+    /// Writes the state if that is due, and returns when it will be.
+    pub fn store(&mut self, host: &mut dyn Host) -> Option<Time> {
+        let (epoch, now) = (self.member.epoch(), host.clock().now);
+        let unwritten = self.stored_epoch.map_or(KEPT_EPOCHS, |stored| epoch - stored);
+        if unwritten < EPOCHS_PER_WRITE {
+            return None;
         }
+        if unwritten < KEPT_EPOCHS && self.seats >= SLOW_TO_WRITE_SEATS {
+            self.planned_write.take_if(|(newest, _)| *newest != epoch);
+            let (_, at) = *self.planned_write.get_or_insert_with(|| (epoch, now + LULL + up_to(host, LULL)));
+            if now < at {
+                return Some(at);
+            }
+        }
+        host.rows_mut().put_bytes(Table::Members.of(&self.member.roster().group()), self.member.encode());
+        self.stored_epoch = Some(epoch);
+        None
     }
 }
 
