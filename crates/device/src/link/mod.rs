@@ -3,6 +3,7 @@
 //! The rest of the device only reports what happened. The [chooser](tessellate_wire::chooser) says whether another
 //! relay would be a clear gain, and the session in use stays until that one has answered.
 
+mod arrivals;
 mod choosing;
 mod connection;
 mod gateways;
@@ -15,18 +16,18 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use tessellate_wire::budget::Budget;
-use tessellate_wire::chooser::Condition;
-use tessellate_wire::device::{Pong, Request, ToDevice, ToRelay};
-use tessellate_wire::{NodeId, Refusal, RelayId, RelaySet, Rng, Time};
+use tessellate_wire::device::{Pong, Request, ToRelay};
+use tessellate_wire::{NodeId, RelayId, RelaySet, Time};
 
-use self::connection::{Connection, Stage};
+pub(crate) use self::arrivals::dismissal;
+use self::connection::Connection;
 use self::gateways::Gateways;
 use self::relays::{Latencies, Relays};
 use self::session::Session;
 pub use self::session::Trouble;
 use self::timers::{
-    CALM_AFTER, GIVE_UP_AFTER, IN_USE_FOR, PING_AFTER, PING_IN_USE, SETTLE_IN, SLACK, STEP_WITHIN, Slowest,
-    TOKEN_EVERY, WORD_HOLDS_FOR,
+    CALM_AFTER, GIVE_UP_AFTER, IN_USE_FOR, PING_AFTER, PING_IN_USE, SLACK, STEP_WITHIN, Slowest, TOKEN_EVERY,
+    WORD_HOLDS_FOR,
 };
 use crate::{ConnectionId, Connectivity, Output};
 
@@ -253,104 +254,7 @@ impl Link {
     }
 }
 
-/// What arrives from relays.
 impl Link {
-    /// A step of a handshake, or any bytes after it.
-    pub fn handle_progress(&mut self, id: ConnectionId, now: Time) {
-        if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id) {
-            (session.asked_at, session.suspected_at) = (None, None);
-        }
-        if let Some(connection) = self.connection(id) {
-            (connection.heard_at, connection.stage) = (now, connection.stage.max(Stage::Reached));
-        }
-    }
-
-    /// The greeting leaves at the end of the turn, with the first requests if the connection is the session by then.
-    pub fn handle_challenge(&mut self, id: ConnectionId, hello: impl FnOnce() -> ToRelay, now: Time) {
-        let is_failing_over =
-            self.session.is_some() || self.lost.is_some_and(|(_, at)| now - at < IN_USE_FOR);
-        let hurry = (is_failing_over || self.was_in_use(now)).then_some(ToRelay::Hurry);
-        let is_it = |one: &&mut Connection| one.id == id && one.stage < Stage::Greeted;
-        let Some(connection) = self.candidates.iter_mut().find(is_it) else { return };
-        [hello()].iter().chain(&hurry).for_each(|message| connection.send(message, &mut self.outputs));
-        connection.ping(now);
-        connection.stage = Stage::Greeted;
-        self.spend_token(now);
-    }
-
-    /// Returns whether the latencies are worth storing again.
-    pub fn handle_pong(&mut self, id: ConnectionId, pong: Pong, now: Time) -> bool {
-        let Some(connection) = self.connection(id).filter(|one| one.stage == Stage::Greeted) else {
-            return false;
-        };
-        let (earlier, was_busy) = (connection.word, connection.says_it_is_busy());
-        connection.handle_pong(pong, now);
-        let (relay, round_trip) = (connection.node.relay, connection.round_trip);
-        let order = self.relays.nearest_first();
-        self.relays.measure(relay, round_trip);
-        // A node that is catching up may save edits, and yet pass on none. Only its word tells that from a lull.
-        let is_blind = was_busy && self.lull_begins(now).is_some_and(|at| at <= now);
-        let is_in_use = self.was_in_use(now);
-        if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id) {
-            let is_late = is_in_use && session.connection.was_ping_late();
-            let suffers = std::mem::take(&mut session.was_slow) || is_late || is_blind;
-            session.busy_until = match session.connection.says_it_is_busy() {
-                true if suffers && is_in_use => now + GIVE_UP_AFTER,
-                true => session.busy_until,
-                false => now,
-            };
-            self.slowest_pong.note(round_trip.min(2 * STEP_WITHIN), now);
-            self.is_network_new = false;
-            self.hear(earlier);
-        }
-        self.relays.nearest_first() != order
-    }
-
-    pub fn handle_reachable(&mut self, id: ConnectionId, reachable: RelaySet) {
-        let Some(word) = self.connection(id).and_then(|connection| connection.word.as_mut()) else { return };
-        let earlier = *word;
-        // A relay that has come back is named only once it is ready.
-        word.busy = word.busy.iter().filter(|relay| earlier.reachable.contains(*relay)).collect();
-        word.reachable = reachable;
-        if self.is_session(id) {
-            self.hear(Some(earlier));
-        }
-    }
-
-    /// A move would give up the device's place in the queue.
-    pub fn handle_crowded(&mut self, now: Time) {
-        self.session.iter_mut().for_each(|session| session.crowded_at = Some(now));
-        if !self.was_in_use(now) {
-            self.calm_at = now + WORD_HOLDS_FOR;
-        }
-    }
-
-    pub fn handle_restart(&mut self, now: Time) {
-        self.send_message(&ToRelay::Restarted);
-        self.session.iter_mut().for_each(|session| session.note_restart(now));
-    }
-
-    pub fn handle_closed(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
-        let Some(node) = self.node_of(id) else { return };
-        self.candidates.retain(|connection| connection.id != id);
-        if self.standby.take_if(|standby| standby.id == id).is_some() {
-            self.standby_at = None;
-        }
-        let session = self.session.take_if(|session| session.connection.id == id);
-        self.gateways.note_failure(node);
-        let is_repeat = self.lost.is_some_and(|(lost, at)| lost == node.relay && now - at < SETTLE_IN);
-        self.lost = session.as_ref().map(|_| (node.relay, now)).or(self.lost);
-        // A session may have broken by itself, so the first time its relay is still the first to try.
-        if is_repeat || session.is_none_or(|session| session.connection.word.is_none()) {
-            self.relays.pause(node.relay, now, rng);
-        }
-    }
-
-    pub fn close(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
-        self.outputs.push_back(Output::Close { connection: id });
-        self.handle_closed(id, now, rng);
-    }
-
     /// Queues the turn's frames, with a ping if one is due.
     pub fn flush(&mut self, now: Time) {
         let is_ping_due = self.ping_due(now).is_some_and(|due| due <= now);
@@ -374,9 +278,7 @@ impl Link {
         self.candidates.extend(self.session.take().map(|session| session.connection));
         self.close_candidates(|_| true);
     }
-}
 
-impl Link {
     fn in_use(&self) -> Option<&Connection> {
         self.session.as_ref().map(|session| &session.connection)
     }
@@ -401,19 +303,6 @@ impl Link {
     fn close_candidates(&mut self, is_spent: impl Fn(&Connection) -> bool) {
         let spent = self.candidates.extract_if(.., |connection| is_spent(connection));
         self.outputs.extend(spent.map(|connection| Output::Close { connection: connection.id }));
-    }
-
-    /// The session's word has been renewed.
-    fn hear(&mut self, earlier: Option<Pong>) {
-        let (Some(own), Some(word)) = (self.relay(), self.word()) else { return };
-        self.relays.hear(own, &word, earlier);
-        let was_missed = |relay: &RelayId| earlier.is_some_and(|earlier| !earlier.reachable.contains(*relay));
-        word.reachable.iter().filter(was_missed).for_each(|relay| self.gateways.failures[relay.index()] = 0);
-        self.is_cut_off &= self.in_use().is_some_and(|one| one.reach() != Condition::Ready);
-        // Others miss the last relay too, so its silence was a failure and no sign of load.
-        if self.lost.take_if(|(lost, _)| !word.reachable.contains(*lost)).is_some() {
-            self.slowest_pong = Slowest::default();
-        }
     }
 
     fn used_at(&self) -> Option<Time> {
@@ -451,16 +340,5 @@ impl Link {
 
     fn spend_token(&mut self, now: Time) {
         self.bucket.spend_time(now, TOKEN_EVERY.as_nanos() as u64);
-    }
-}
-
-/// Why a relay's first message ends the connection, if it does.
-pub(crate) fn dismissal(message: &ToDevice) -> Option<Refusal> {
-    match message {
-        ToDevice::Goodbye(refusal) => Some(refusal.clone()),
-        ToDevice::Challenge { version, .. } if *version != tessellate_wire::limits::PROTOCOL_VERSION => {
-            Some(Refusal::Version { supported: *version })
-        }
-        _ => None,
     }
 }
