@@ -41,8 +41,6 @@ pub(super) struct Queue {
     /// The id of the next own edit.
     pub stream: Option<(StreamId, u64)>,
     pub next_row: u64,
-    /// The relays that have refused a record of the user's directory for good.
-    pub refused_at: RelaySet,
     /// Bytes sent in this pass and not saved yet.
     pub in_flight: usize,
     pub paused_until: Time,
@@ -50,8 +48,8 @@ pub(super) struct Queue {
     pub failures: u32,
     /// After a refusal that names no record, they go one at a time to find the culprit.
     pub is_careful: bool,
-    /// The relays that say they have freed this blob.
-    pub freed_at: RelaySet,
+    /// The relays that have refused for good what one alone must not stop: a blob, or a record of the directory.
+    pub refused_at: RelaySet,
     /// Whether edits had to wait, and so may be merged.
     pub has_backlog: bool,
     /// Entries before this index have been sent in this pass.
@@ -89,11 +87,10 @@ impl Queue {
             stream: None,
             next_row: 0,
             in_flight: 0,
-            refused_at: RelaySet::default(),
             paused_until: Time(0),
             failures: 0,
             is_careful: false,
-            freed_at: RelaySet::default(),
+            refused_at: RelaySet::default(),
             has_backlog: false,
             sent: 0,
             saved: 0,

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use rand::SeedableRng;
 use tessellate_device::membership::Enrolment;
 use tessellate_group::Mail;
-use tessellate_sim::{Dev, Fate, Message, Setup, World, keys_mail, ms, relay};
+use tessellate_sim::{Dev, Fate, Message, Setup, World, keys_mail, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::log::Records;
 use tessellate_wire::{DeviceId, GroupId, Refusal, Rng, Topic};
@@ -39,10 +39,10 @@ fn use_up_quota(world: &mut World, thief: Dev) {
             world.act(thief, |core| {
                 core.with_membership(|_, host| tessellate_device::membership::Host::send(host, request))
             });
-            world.run_for(ms(100));
+            world.run_for(seconds(1));
         }
+        assert!(refusers.borrow().contains(&relay(seat)), "relay {seat} takes more");
     }
-    assert_eq!(refusers.borrow().len(), 5);
 }
 
 #[test]
