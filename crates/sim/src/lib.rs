@@ -21,6 +21,7 @@
 mod checks;
 mod interceptor;
 mod liar;
+mod longhand;
 mod runner;
 mod seeded;
 mod thief;
@@ -29,6 +30,7 @@ mod world;
 pub use checks::Skips;
 pub use interceptor::Interceptor;
 pub use liar::Lie;
+pub use longhand::Longhand;
 pub use runner::{Command, Violation, run_seeds};
 pub use seeded::{Outcome, run_seed};
 pub use thief::{Theft, keys_mail};

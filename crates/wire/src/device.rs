@@ -13,6 +13,7 @@ use crate::listing::{Breadth, Listing};
 use crate::log::{Heads, Records, Run};
 use crate::parts::{Part, Took};
 use crate::receipt::{Receipt, SavedProof, Witness};
+use crate::shorthand::Short;
 use crate::time::Dated;
 use crate::{GroupId, Refusal, RelayId, RelaySet, RelaySigned, Signature, Topic, UserId};
 
@@ -207,6 +208,8 @@ pub enum ToDevice {
     Took(Took),
     /// To a standby: a node of the relay that the device uses has just fallen silent.
     Unheard,
+    /// Stands for a `Run` of a board.
+    Short(Short),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -26,6 +26,7 @@ pub mod receipt;
 pub mod record;
 pub mod refusal;
 pub mod repair;
+pub mod shorthand;
 pub mod time;
 #[cfg(any(test, not(target_pointer_width = "64")))]
 mod wide_lengths;

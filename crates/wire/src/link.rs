@@ -48,6 +48,8 @@ pub enum Down {
         pace: Pace,
         author: Option<u64>,
         message: Bytes,
+        /// What the author gets in place of `message`.
+        for_author: Option<Bytes>,
     },
     Join {
         session: u64,

@@ -46,6 +46,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn close_board(&mut self, group: GroupId) {
         self.core.context.backstage.take_if(|backstage| backstage.group == group);
         if let Some(mut board) = self.boards.remove(&group) {
+            self.shorthand.forget(group);
             board.close(&mut self.core, &mut self.outbox);
             self.subscriptions.set_live(&mut self.core.context, Topic::Board(group), false);
             self.refocus();

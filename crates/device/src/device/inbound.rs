@@ -7,6 +7,7 @@ use tessellate_wire::identity::SessionProof;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::{PROTOCOL_VERSION, SAVED_RELAYS};
 use tessellate_wire::log::{Heads, Records, Run};
+use tessellate_wire::shorthand::Short;
 use tessellate_wire::{Malformed, NodeId, Refusal, Topic};
 
 use super::Device;
@@ -122,6 +123,7 @@ impl<S: Store, D: Document> Device<S, D> {
         context.carrier.begin_session(&context.link);
         context.held.clear();
         self.closed_boards.restart();
+        self.shorthand = Default::default();
         self.boards.values_mut().for_each(Board::resync);
         self.mailboxes.values_mut().for_each(Mailbox::resync);
         for (topic, download) in &mut self.downloads {
@@ -141,6 +143,11 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.handle_heads(topic, epoch, heads, trimmed, snapshots);
             }
             ToDevice::Run { topic, run } => self.handle_run(topic, run),
+            ToDevice::Short(Short::Start { group, .. }) if !self.boards.contains_key(&group) => {}
+            ToDevice::Short(short) => {
+                let message = self.shorthand.expand(short, |digest| self.outbox.sent_record(digest));
+                message.into_iter().for_each(|message| self.handle_message(message));
+            }
             // An honest relay that has more sends some of it.
             ToDevice::Page { runs, more: true, .. } if runs.is_empty() => core.context.report(Trouble::Wrong),
             ToDevice::Page { topic, runs, .. } => self.handle_page(topic, &runs),

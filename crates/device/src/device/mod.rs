@@ -39,6 +39,7 @@ pub struct Device<S, D> {
     subscriptions: Subscriptions,
     boards: Map<GroupId, Board<D>>,
     closed_boards: ClosedBoards,
+    shorthand: tessellate_wire::shorthand::Reader,
     /// The user's `Keys` and `Inbox` topics.
     mailboxes: Map<Topic, Mailbox>,
     downloads: Map<Topic, Download>,
@@ -183,6 +184,7 @@ impl<S: Store, D: Document> Device<S, D> {
             subscriptions: Subscriptions::default(),
             boards: Map::default(),
             closed_boards: ClosedBoards::default(),
+            shorthand: Default::default(),
             mailboxes: Map::default(),
             downloads: Map::default(),
             renewal: Default::default(),

@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tessellate_wire::receipt::{Receipt, SavedProof};
-use tessellate_wire::{Federation, RelaySet, Topic};
+use tessellate_wire::{Federation, Hash, RelaySet, Topic};
 
 use super::Outbox;
 use super::entry::Entry;
@@ -52,6 +53,14 @@ impl Outbox {
             }
         }
         self.proofs.insert(root, proofs);
+    }
+
+    pub fn sent_record(&self, digest: &Hash) -> Option<Bytes> {
+        let (topic, row) = self.awaited.get(digest)?;
+        let entries = &self.queues.get(topic)?.entries;
+        let parcel =
+            entries[entries.binary_search_by_key(row, |entry| entry.rows.start).ok()?].parcel.as_ref()?;
+        (parcel.digest == *digest).then(|| parcel.record.clone())
     }
 
     fn forget_settled_proofs(&mut self) {

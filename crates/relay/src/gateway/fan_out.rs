@@ -61,8 +61,9 @@ impl Gateway {
             Down::Lagging(is_lagging) => self.uplinks.handle_lagging(cx, from, is_lagging),
             Down::Brake(is_on) => self.brake.set(from, is_on),
             Down::Page { sessions, message } => self.pages.push(from, sessions, message),
-            Down::FanOut { topic, pace, author, message } => {
-                let author = author.and_then(session_named).map(|(id, _)| id);
+            Down::FanOut { topic, pace, author, message, for_author } => {
+                let own = for_author.as_ref().unwrap_or(&message);
+                let author = author.and_then(session_named).map(|(id, _)| (id, own));
                 self.fan_out(cx, from, topic, pace, author, &message);
             }
         }
@@ -92,18 +93,18 @@ impl Gateway {
         owner: NodeId,
         topic: Topic,
         pace: Pace,
-        author: Option<SessionId>,
+        author: Option<(SessionId, &Bytes)>,
         message: &Bytes,
     ) {
         let mut slow = Vec::new();
         // Two owners may stand in for one that is down, and only one of them know of a removal.
         let audience = self.audiences.get(&topic).into_iter().flatten();
         for &(id, _) in audience.filter(|(_, seated_by)| *seated_by == owner) {
-            let is_author = Some(id) == author;
+            let own = author.filter(|(author, _)| *author == id).map(|(_, own)| own);
             let is_droppable = matches!(pace, Pace::Droppable { .. });
-            let pace = if is_author { Pace::Lazy } else { pace };
+            let (pace, message) = own.map_or((pace, message), |own| (Pace::Lazy, own));
             if is_droppable {
-                if !is_author {
+                if own.is_none() {
                     self.sessions.push(cx, id, pace, message, PRESENCE_BACKLOG_BYTES);
                 }
             } else if self.sessions.push(cx, id, pace, message, LIVE_BACKLOG_BYTES) {

@@ -183,7 +183,7 @@ impl<S: Store> Host for OwnerHost<'_, S> {
     fn broadcast(&mut self, group: GroupId, interest: Interest, reply: EpochReply) {
         let (topic, message) = (Topic::Board(group), ToDevice::Epoch { group, reply });
         match interest {
-            Interest::Live => self.audiences.fan_out(topic, Pace::Soon, None, &message),
+            Interest::Live => self.audiences.fan_out(topic, Pace::Soon, &message),
             Interest::Hint => self.audiences.tell_hint_listeners(topic, &message),
         }
     }

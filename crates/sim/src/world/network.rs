@@ -13,7 +13,7 @@ use tessellate_wire::{NodeId, Time};
 
 use super::brief::Brief;
 use super::{Place, Step, World, ms};
-use crate::Interceptor;
+use crate::{Interceptor, Longhand};
 
 /// One message on its way. `from` and `to` are nodes or devices.
 #[derive(Debug, Clone)]
@@ -145,7 +145,13 @@ impl World {
     }
 
     pub(super) fn send_to_peer(&mut self, from: NodeId, to: NodeId, lane: Lane, frame: &[u8]) {
-        let (frame, delay, forged) = self.inspect(from.into(), to.into(), frame, &mut Interceptor::default());
+        let (frame, delay, forged) = self.inspect(
+            from.into(),
+            to.into(),
+            frame,
+            &mut Interceptor::default(),
+            &mut Longhand::default(),
+        );
         self.carry(from, to, lane, frame, delay);
         forged.into_iter().for_each(|packet| self.inject(packet));
     }
@@ -158,6 +164,7 @@ impl World {
         to: Place,
         frame: &[u8],
         interceptor: &mut Interceptor,
+        longhand: &mut Longhand,
     ) -> (Bytes, Duration, Vec<Packet>) {
         (self.now, frame).hash(&mut self.history);
         self.checks.secrecy.see_bytes(frame, "a frame");
@@ -174,7 +181,8 @@ impl World {
                 &mut message
             {
                 let edited = interceptor.pass(part, |whole| {
-                    let (edited, late, more) = self.inspect(from, to, whole, &mut Interceptor::default());
+                    let (edited, late, more) =
+                        self.inspect(from, to, whole, &mut Interceptor::default(), longhand);
                     delay = delay.max(late);
                     forged.extend(more);
                     edited.into()
@@ -183,6 +191,8 @@ impl World {
                 kept.extend(edited);
                 continue;
             }
+            let shorthand =
+                if let Message::ToDevice(message) = &mut message { longhand.expand(message) } else { None };
             let mut packet = Packet { from, to, message };
             if self.is_tracing && !packet.message.is_heartbeat() {
                 let cut = if self.is_cut(from, to) { " (cut)" } else { "" };
@@ -205,6 +215,11 @@ impl World {
             }
             if original.is_some_and(|original| copies != 1 || original != packet.message) {
                 self.note(format_args!("    tampered: {copies} of {}", Brief(&packet.message)));
+            }
+            match (&mut packet.message, shorthand) {
+                (Message::ToDevice(message), Some(forms)) => longhand.restore(forms, message, copies),
+                (Message::ToRelay(ToRelay::Request(request)), _) => longhand.note_request(request),
+                _ => {}
             }
             (0..copies).for_each(|_| packet.message.encode_into(&mut kept));
         }

@@ -9,7 +9,7 @@ use tessellate_relay::SessionId;
 use tessellate_wire::{NodeId, Time};
 
 use super::{Dev, Place, Step, World, ms};
-use crate::Interceptor;
+use crate::{Interceptor, Longhand};
 
 pub struct Socket {
     device: Dev,
@@ -20,6 +20,7 @@ pub struct Socket {
     session: Option<SessionId>,
     pipes: [Pipe; 2],
     interceptors: [Interceptor; 2],
+    longhand: Longhand,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,6 +82,7 @@ impl World {
             session: None,
             pipes,
             interceptors,
+            longhand: Longhand::default(),
         });
         self.handsets[device.0].line.traffic.dials += 1;
         self.push(self.sockets.len() - 1, Direction::Up, Segment::Open, Duration::ZERO);
@@ -194,7 +196,9 @@ impl World {
             return self.push(index, direction, Segment::Close, Duration::ZERO);
         };
         let mut interceptor = std::mem::take(&mut self.sockets[index].interceptors[direction as usize]);
-        let (kept, delay, forged) = self.inspect(from, to, frame, &mut interceptor);
+        let mut longhand = std::mem::take(&mut self.sockets[index].longhand);
+        let (kept, delay, forged) = self.inspect(from, to, frame, &mut interceptor, &mut longhand);
+        self.sockets[index].longhand = longhand;
         self.sockets[index].interceptors[direction as usize] = interceptor;
         let mut unreported = if direction == Direction::Down { frame.len() } else { 0 };
         if kept.is_empty() || self.sockets[index].pipes[direction as usize].bytes < SEND_BUFFER_BYTES {

@@ -322,6 +322,7 @@ fn a_gateway_passes_an_owners_records_only_to_the_sessions_that_it_seated() {
                 topic: Topic::Board(group),
                 pace: Pace::Soon,
                 author: None,
+                for_author: None,
                 message,
             });
             counted.set(counted.get() + 1);

@@ -11,6 +11,7 @@ use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::Run;
 use tessellate_wire::prefetch::{prefetch_entry, prefetch_room};
+use tessellate_wire::shorthand;
 use tessellate_wire::{GroupId, Map, Set, Time, Topic, encode};
 
 use super::cursors::{Cursors, State};
@@ -55,6 +56,7 @@ struct Audience {
     live_links: SmallVec<[(LinkNumber, u32); 2]>,
     has_untold: bool,
     pacing: Pacing,
+    shorthand: shorthand::Writer,
     cursors: Option<Box<Cursors>>,
 }
 
@@ -112,6 +114,7 @@ impl Audiences {
         audience.has_untold |= seat == Seat::Hint { is_told: false };
         if seat == Seat::Live {
             audience.release(&mut self.links, topic);
+            audience.shorthand.restart();
             if let (Topic::Board(group), true) = (topic, audience.live_links.is_empty()) {
                 self.newly_viewed.push(group);
             }
@@ -172,13 +175,18 @@ impl Audiences {
         let (wait, was_holding) = (audience.pacing.wait(now), audience.pacing.is_holding());
         if wait.is_zero() && !was_holding {
             audience.spend(now);
-            let bytes = run.records.0.len() + RUN_FIELD_BYTES;
+            let bytes = run.records.0.len() + 2 * RUN_FIELD_BYTES;
             if !self.encoded.try_reclaim(bytes) {
                 self.encoded = BytesMut::with_capacity(bytes.max(ENCODED_BYTES));
             }
-            encode_into(&ToDevice::Run { topic, run: run.clone() }, &mut self.encoded);
-            let message = self.encoded.split();
+            let mut encoded = |message: ToDevice| {
+                encode_into(&message, &mut self.encoded);
+                self.encoded.split().freeze()
+            };
+            let (message, for_author) = audience.shorthand.shorten(topic, run, author.is_some());
+            let (message, for_author) = (encoded(message), for_author.map(encoded));
             prefetch_room(self.encoded.spare_capacity_mut(), message.len());
+            let author = author.map(|session| (session, for_author));
             audience.fan_out(&mut self.links, topic, Pace::Soon, author, message);
             return audience.show_cursors(&mut self.links, &mut self.ticks, topic, now);
         }
@@ -234,12 +242,12 @@ impl Audiences {
     }
 
     /// Sends a message once to each gateway that has live listeners.
-    pub fn fan_out(&mut self, topic: Topic, pace: Pace, author: Option<u64>, message: &ToDevice) {
+    pub fn fan_out(&mut self, topic: Topic, pace: Pace, message: &ToDevice) {
         if let Some(audience) =
             self.by_topic.get_mut(&topic).filter(|audience| !audience.live_links.is_empty())
         {
             audience.release(&mut self.links, topic);
-            audience.fan_out(&mut self.links, topic, pace, author, encode(message));
+            audience.fan_out(&mut self.links, topic, pace, None, encode(message));
         }
     }
 
@@ -291,7 +299,13 @@ impl Audience {
         let Some(shown) = cursors.release(now) else { return };
         reschedule(ticks, group, earlier, cursors.due());
         let message = encode(&ToDevice::Presence { group, records: shown.records });
-        self.fan_out(links, topic, Pace::Droppable { wait_ms: shown.wait_ms }, shown.only_author, message);
+        self.fan_out(
+            links,
+            topic,
+            Pace::Droppable { wait_ms: shown.wait_ms },
+            shown.only_author.map(|session| (session, None)),
+            message,
+        );
     }
 
     fn spend(&mut self, now: Time) {
@@ -303,13 +317,15 @@ impl Audience {
         links: &mut Downlinks,
         topic: Topic,
         pace: Pace,
-        author: Option<u64>,
+        mut author: Option<(u64, Option<Bytes>)>,
         message: impl Into<Bytes>,
     ) {
         let copies = std::iter::repeat_n(message.into(), self.live_links.len());
         for ((link, _), message) in self.live_links.iter().zip(copies) {
-            let author = author.filter(|session| LinkNumber::of(*session) == *link).map(name_of);
-            links.send(*link, Down::FanOut { topic, pace, author, message });
+            let (author, for_author) =
+                author.take_if(|(session, _)| LinkNumber::of(*session) == *link).unzip();
+            let (author, for_author) = (author.map(name_of), for_author.flatten());
+            links.send(*link, Down::FanOut { topic, pace, author, message, for_author });
         }
     }
 }

@@ -50,7 +50,7 @@ impl<S: Store> Owner<S> {
         if self.reserve.told.insert(topic) {
             let refused =
                 ToDevice::Refused { topic, operation: Operation::Fetch, refusal: Refusal::DiskFull };
-            self.audiences.fan_out(topic, Pace::Soon, None, &refused);
+            self.audiences.fan_out(topic, Pace::Soon, &refused);
         }
         true
     }

@@ -8,7 +8,7 @@ use futures_util::{SinkExt, StreamExt};
 use tessellate_device::membership::{Change, Host, Identity, Status};
 use tessellate_device::{ConnectionId, Device, MemoryStore, Output, YrsDocument};
 use tessellate_sdk::{Config, Enrolment, Federation, GroupId, NodeId, UserId, generate_recovery_key};
-use tessellate_sim::Interceptor;
+use tessellate_sim::{Interceptor, Longhand};
 use tessellate_trust::tls;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::parts::Part;
@@ -38,6 +38,7 @@ pub struct Strings {
     pub is_offline: bool,
     /// For the next restart.
     pub config: Config,
+    longhands: HashMap<ConnectionId, Longhand>,
     born: Instant,
     clock_ahead: Duration,
     sockets: HashMap<ConnectionId, (UnboundedSender<Vec<u8>>, Interceptor)>,
@@ -66,6 +67,7 @@ impl Puppet {
             born,
             clock_ahead: Duration::ZERO,
             sockets: HashMap::new(),
+            longhands: HashMap::new(),
         })));
         let driven = puppet.clone();
         tokio::spawn(async move {
@@ -125,12 +127,16 @@ impl Puppet {
                 Output::Connect { connection, node } => {
                     let (sender, unsent) = unbounded_channel();
                     strings.sockets.insert(connection, (sender, Interceptor::default()));
+                    strings.longhands.insert(connection, Longhand::default());
                     tokio::spawn(self.clone().connect(connection, node, unsent));
                 }
                 Output::Send { connection, frame } => {
                     let Some((socket, interceptor)) = strings.sockets.get_mut(&connection) else { continue };
                     let frame = filtered(&frame, interceptor, &mut |message| match message {
-                        ToRelay::Request(request) => (strings.outgoing)(request),
+                        ToRelay::Request(request) => {
+                            strings.longhands.entry(connection).or_default().note_request(request);
+                            (strings.outgoing)(request)
+                        }
                         _ => true,
                     });
                     if !frame.is_empty() {
@@ -157,6 +163,7 @@ impl Puppet {
                     let Some(Ok(Message::Binary(frame))) = received else { break };
                     let strings = &mut *self.lock();
                     let frame = filtered(&frame, &mut interceptor, &mut |message: &mut ToDevice| {
+                        strings.longhands.entry(connection).or_default().expand(message);
                         strings.heard.push(message.clone());
                         (strings.incoming)(message)
                     });

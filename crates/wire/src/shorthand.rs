@@ -1,0 +1,204 @@
+//! Live edits without what the last one from the same author said.
+//!
+//! Most of a keystroke's [`ToDevice::Run`] names its board, log, place and author. A *thread* is one author's
+//! records in one log. Its first record travels in full, and the rest as only what is new. Every listener of a
+//! board gets the same bytes, so all threads start again when one joins.
+//!
+//! A [`Reader`] gives back the very runs that were shortened, and the device checks those as it does any other.
+//! So a relay can say nothing this way that it could not say in full.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::device::ToDevice;
+use crate::log::{Head, LogId, Records, Run};
+use crate::record::Record;
+use crate::{GroupId, Hash, Map, Topic};
+
+/// An edit's kind, epoch, author and stream.
+const PREFIX_BYTES: usize = 45;
+const THREADS: usize = 16;
+/// Shortening a larger record is not worth a copy at every listener.
+const MAX_BYTES: usize = 1024;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Short {
+    /// A run of one record, which replaces any thread of that number.
+    Start { group: GroupId, thread: u8, log: LogId, after: Head, record: Bytes },
+    /// The next record of the thread's log, less the thread's prefix.
+    Next { board: BoardName, thread: u8, rest: Bytes },
+    /// In place of `Next`, for the session that submitted the record.
+    Own { board: BoardName, thread: u8, digest: Hash },
+}
+
+/// The start of a group's id. That is a hash, so nobody can make a group that is mistaken for another's.
+type BoardName = [u8; 8];
+
+/// For one board at an owner. Each thread has the position that its log has reached.
+#[derive(Default)]
+pub struct Writer {
+    threads: Vec<Thread<u64>>,
+    started: usize,
+}
+
+/// For one session of a device.
+#[derive(Default)]
+pub struct Reader(Map<BoardName, (GroupId, ReadThreads)>);
+
+/// By number, each with the head that its log has reached.
+type ReadThreads = Vec<Option<Thread<Head>>>;
+
+#[derive(Clone, Copy)]
+struct Thread<End> {
+    log: LogId,
+    end: End,
+    prefix: [u8; PREFIX_BYTES],
+}
+
+impl Writer {
+    /// For a new listener.
+    pub fn restart(&mut self) {
+        *self = Writer::default();
+    }
+
+    /// What listeners get. If `has_author`, perhaps also what the author gets in its place.
+    pub fn shorten(&mut self, topic: Topic, run: &Run, has_author: bool) -> (ToDevice, Option<ToDevice>) {
+        let mut records = run.records.iter();
+        let only = records.next().filter(|record| record.len() <= MAX_BYTES && records.next().is_none());
+        let (Topic::Board(group), Some(record), Some((prefix, rest))) =
+            (topic, only, only.and_then(<[u8]>::split_first_chunk))
+        else {
+            return (ToDevice::Run { topic, run: run.clone() }, None);
+        };
+        let (log, after, board) = (run.log, run.after, name(group));
+        let known = self.threads.iter().position(|thread| thread.log == log && thread.prefix == *prefix);
+        let is_next = known.is_some_and(|index| self.threads[index].end == after.position);
+        let index = known.unwrap_or_else(|| self.start(Thread { log, end: 0, prefix: *prefix }));
+        advance(self.threads.iter_mut(), log, after.position.wrapping_add(1));
+        let (thread, slice) = (index as u8, |bytes| run.records.0.slice_ref(bytes));
+        if !is_next {
+            return (
+                ToDevice::Short(Short::Start { group, thread, log, after, record: slice(record) }),
+                None,
+            );
+        }
+        let own = has_author.then(|| Short::Own { board, thread, digest: Record::digest(&topic, record) });
+        (ToDevice::Short(Short::Next { board, thread, rest: slice(rest) }), own.map(ToDevice::Short))
+    }
+
+    /// The oldest thread makes room.
+    fn start(&mut self, thread: Thread<u64>) -> usize {
+        let index = self.started % THREADS;
+        self.started += 1;
+        self.threads.reserve_exact(usize::from(index == self.threads.len()));
+        self.threads.resize(self.threads.len().max(index + 1), thread);
+        self.threads[index] = thread;
+        index
+    }
+}
+
+impl Reader {
+    /// The message that `short` stands for. `None` for a thread that has been forgotten, or was never started.
+    /// A device that no longer has its own record is sent to fetch it, like one that reads too slowly.
+    pub fn expand(&mut self, short: Short, own: impl FnOnce(&Hash) -> Option<Bytes>) -> Option<ToDevice> {
+        let (board, index) = match short {
+            Short::Start { group, thread, log, after, ref record } => {
+                let (index, prefix) = (usize::from(thread) % THREADS, *record.first_chunk()?);
+                let (known, threads) = self.0.entry(name(group)).or_insert_with(|| (group, Vec::new()));
+                *known = group;
+                threads.resize(threads.len().max(index + 1), None);
+                threads[index] = Some(Thread { log, end: after, prefix });
+                (name(group), index)
+            }
+            Short::Next { board, thread, .. } | Short::Own { board, thread, .. } => (board, thread.into()),
+        };
+        let (group, threads) = self.0.get_mut(&board)?;
+        let (topic, Thread { log, end: after, prefix }) = (Topic::Board(*group), (*threads.get(index)?)?);
+        let whole = |record: &[u8]| (Record::digest(&topic, record), Some(Records::one(record)));
+        let (digest, records) = match short {
+            Short::Start { record, .. } => whole(&record),
+            Short::Next { rest, .. } => whole(&[&prefix[..], &rest].concat()),
+            Short::Own { digest, .. } => (digest, own(&digest).map(|record| Records::one(&record))),
+        };
+        advance(threads.iter_mut().flatten(), log, after.next(&digest));
+        let run = |records| ToDevice::Run { topic, run: Run { log, after, records } };
+        Some(records.map_or(ToDevice::Changed { topic }, run))
+    }
+
+    /// Subscribing again restarts the board's threads, so nothing of them is needed once it is closed.
+    pub fn forget(&mut self, group: GroupId) {
+        self.0.remove(&name(group));
+    }
+}
+
+fn advance<'a, End: Copy + 'a>(threads: impl Iterator<Item = &'a mut Thread<End>>, log: LogId, end: End) {
+    threads.filter(|thread| thread.log == log).for_each(|thread| thread.end = end);
+}
+
+fn name(group: GroupId) -> BoardName {
+    *group.0.first_chunk().expect("32 bytes")
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::{RelayId, encode};
+
+    const TOPIC: Topic = Topic::Board(GroupId([3; 32]));
+
+    /// Continues the log at this index with a record of each length.
+    fn run(heads: &mut [Head], log: usize, author: u8, lengths: &[usize]) -> Run {
+        let (after, log_id) = (heads[log], LogId { relay: RelayId::ALL[log], run: 1 });
+        let record = |length: &usize| {
+            let byte = |nth| if nth < PREFIX_BYTES { author } else { after.position as u8 };
+            (0..*length).map(byte).collect::<Vec<u8>>()
+        };
+        let records: Records = lengths.iter().map(record).collect();
+        heads[log] = records.iter().fold(after, |head, record| head.next(&Record::digest(&TOPIC, record)));
+        Run { log: log_id, after, records }
+    }
+
+    fn read(reader: &mut Reader, message: ToDevice, own: Option<&Run>) -> Option<ToDevice> {
+        let ToDevice::Short(short) = message else { return Some(message) };
+        reader.expand(short, |_| Some(Bytes::copy_from_slice(own?.records.iter().next()?)))
+    }
+
+    proptest! {
+        #[test]
+        fn every_listener_gets_the_very_runs_whenever_it_joined(
+            steps in vec((0..2usize, prop_oneof![0..2u8, 0..30u8], vec(30..200usize, 1..3), 0..20), 1..200),
+        ) {
+            let (mut heads, mut writer, mut readers) = ([Head::START; 2], Writer::default(), vec![Reader::default()]);
+            for (log, author, mut lengths, luck) in steps {
+                if luck == 0 {
+                    writer.restart();
+                    readers.push(Reader::default());
+                }
+                lengths.truncate(if luck < 4 { 2 } else { 1 });
+                let run = run(&mut heads, log, author, &lengths);
+                let (message, own) = writer.shorten(TOPIC, &run, true);
+                for (nth, reader) in readers.iter_mut().enumerate() {
+                    let message = own.clone().filter(|_| nth == usize::from(author)).unwrap_or(message.clone());
+                    prop_assert_eq!(read(reader, message, Some(&run)), Some(ToDevice::Run { topic: TOPIC, run: run.clone() }));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn an_author_that_lacks_its_record_fetches_it_and_reads_on() {
+        let (mut heads, mut writer, mut reader) = ([Head::START], Writer::default(), Reader::default());
+        let mut next = || {
+            let run = run(&mut heads, 0, 1, &[166]);
+            (writer.shorten(TOPIC, &run, true), run)
+        };
+        read(&mut reader, next().0.0, None);
+        assert_eq!(read(&mut reader, next().0.1.unwrap(), None), Some(ToDevice::Changed { topic: TOPIC }));
+        let ((message, own), run) = next();
+        assert_eq!((encode(&message).len(), encode(&own.unwrap()).len()), (133, 44));
+        assert_eq!(read(&mut reader, message, None), Some(ToDevice::Run { topic: TOPIC, run }));
+    }
+}
