@@ -7,23 +7,28 @@ use indexmap::IndexMap;
 use indexmap::map::RawEntryApiV1;
 
 /// Unlike a read, this holds up no later instruction.
+#[inline]
+pub fn prefetch<T: ?Sized>(value: &T) {
+    /// By then the processor has noticed, and fetches the rest itself.
+    const MOST_BYTES: usize = 1024;
+    prefetch_start(value, MOST_BYTES);
+}
+
 #[cfg(target_arch = "x86_64")]
 #[expect(unsafe_code)]
 #[inline]
-pub fn prefetch<T: ?Sized>(value: &T) {
+pub fn prefetch_start<T: ?Sized>(value: &T, bytes: usize) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
     const LINE_BYTES: usize = 64;
-    /// By then the processor has noticed, and fetches the rest itself.
-    const MOST_BYTES: usize = 1024;
     let start = std::ptr::from_ref(value).cast::<i8>();
-    for offset in (0..start.addr() % LINE_BYTES + size_of_val(value).min(MOST_BYTES)).step_by(LINE_BYTES) {
+    for offset in (0..start.addr() % LINE_BYTES + size_of_val(value).min(bytes)).step_by(LINE_BYTES) {
         // SAFETY: every x86-64 processor has the instruction, and it accesses nothing, whatever the address.
         unsafe { _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(offset)) };
     }
 }
 
 #[cfg(not(target_arch = "x86_64"))]
-pub fn prefetch<T: ?Sized>(_: &T) {}
+pub fn prefetch_start<T: ?Sized>(_: &T, _: usize) {}
 
 /// For a buffer that is being filled, after adding `bytes` to it. A store that misses holds up the next atomic
 /// operation, and every load that straddles an earlier store.

@@ -18,7 +18,10 @@ const LIVE_BACKLOG_BYTES: usize = 2 << 20;
 const FAST_READER_BYTES: usize = 24 << 20;
 /// Past this, a device that asks without reading is disconnected.
 const MAX_BACKLOG_BYTES: usize = 32 << 20;
+/// A crowded board's cursors are written at this rate, so that no edit finds thousands of writes ahead of it.
+const CURSOR_WRITES_PER_MS: usize = 128;
 const PREFETCHED_AT_ONCE: usize = 32;
+const SESSIONS_AHEAD: usize = 6;
 
 impl Gateway {
     pub fn handle_downs(&mut self, cx: &mut Context, from: NodeId, messages: &mut Vec<Down>) {
@@ -27,6 +30,11 @@ impl Gateway {
             for message in messages.as_slice().iter().take(PREFETCHED_AT_ONCE) {
                 if let Down::FanOut { topic, .. } = message {
                     prefetch_entry(&self.audiences, guess_index(&self.audiences, topic));
+                }
+            }
+            for message in messages.as_slice().iter().take(PREFETCHED_AT_ONCE) {
+                if let Down::Reply { session, .. } | Down::FanOut { author: Some(session), .. } = message {
+                    self.sessions.prefetch_named(*session);
                 }
             }
             messages
@@ -98,16 +106,20 @@ impl Gateway {
     ) {
         let mut slow = Vec::new();
         // Two owners may stand in for one that is down, and only one of them know of a removal.
-        let audience = self.audiences.get(&topic).into_iter().flatten();
-        for &(id, _) in audience.filter(|(_, seated_by)| *seated_by == owner) {
+        let audience = self.audiences.get(&topic).map_or(&[][..], |audience| audience);
+        audience.iter().take(SESSIONS_AHEAD).for_each(|(id, _)| self.sessions.prefetch(*id));
+        for (nth, &(id, _)) in audience.iter().enumerate().filter(|(_, (_, seated_by))| *seated_by == owner) {
+            audience.get(nth + SESSIONS_AHEAD).inspect(|(id, _)| self.sessions.prefetch(*id));
             let own = author.filter(|(author, _)| *author == id).map(|(_, own)| own);
-            let is_droppable = matches!(pace, Pace::Droppable { .. });
-            let (pace, message) = own.map_or((pace, message), |own| (Pace::Lazy, own));
-            if is_droppable {
+            if let Pace::Droppable { wait_ms } = pace {
+                let wait_ms = wait_ms.max((nth / CURSOR_WRITES_PER_MS).try_into().unwrap_or(u8::MAX));
                 if own.is_none() {
-                    self.sessions.push(cx, id, pace, message, PRESENCE_BACKLOG_BYTES);
+                    self.sessions.push(cx, id, Pace::Droppable { wait_ms }, message, PRESENCE_BACKLOG_BYTES);
                 }
-            } else if self.sessions.push(cx, id, pace, message, LIVE_BACKLOG_BYTES) {
+                continue;
+            }
+            let (pace, message) = own.map_or((pace, message), |own| (Pace::Lazy, own));
+            if self.sessions.push(cx, id, pace, message, LIVE_BACKLOG_BYTES) {
                 cx.counters.deliveries += 1;
             } else if let Some(read) = self.sessions.get_mut(id).map(|session| session.lately_read(cx.now()))
                 && self.sessions.push(cx, id, pace, message, LIVE_BACKLOG_BYTES + read.min(FAST_READER_BYTES))

@@ -11,6 +11,7 @@ mod parts;
 mod requests;
 mod routes;
 mod sessions;
+mod slab;
 mod standbys;
 mod uplinks;
 
@@ -54,7 +55,6 @@ pub struct Gateway {
     /// The sessions that get each topic's live records, each with the owner that let it.
     audiences: IndexMap<Topic, SmallVec<[(SessionId, NodeId); 2]>, MapHasher>,
     sessions_of: Map<DeviceId, usize>,
-    last_session: u64,
     outlook: Outlook,
     standbys: Standbys,
     lobby: Lobby,
@@ -66,10 +66,8 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn handle_connected(&mut self, cx: &mut Context) -> SessionId {
-        self.last_session += 1;
-        let id = SessionId(self.last_session);
         let challenge = u128::from_le_bytes(random_bytes(&mut cx.rng));
-        self.sessions.insert(id, Stage::Challenged(challenge), cx.now());
+        let id = self.sessions.insert(Stage::Challenged(challenge), cx.now());
         if let Some(standby) = self.standbys.in_the_way(cx, self.sessions.len()) {
             self.close(cx, standby);
         }

@@ -15,9 +15,10 @@ use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::link::Pace;
 use tessellate_wire::parts::{Took, WHOLE_BYTES};
 use tessellate_wire::prefetch::prefetch_room;
-use tessellate_wire::{DeviceId, Map, NodeId, RelaySet, Set, Time, Topic, UserId, encode};
+use tessellate_wire::{DeviceId, NodeId, RelaySet, Set, Time, Topic, UserId, encode};
 
 use super::parts::{Parts, output};
+use super::slab::Slab;
 use crate::SessionId;
 use crate::blocked::Blocked;
 use crate::context::Context;
@@ -31,7 +32,7 @@ const RESTART_BITS: u32 = 8;
 
 #[derive(Default)]
 pub struct Sessions {
-    open: Map<SessionId, Session>,
+    open: Slab<Session>,
     /// To be written to this turn. Like the next two it may hold stale entries; a session's own `due` decides.
     ready: Vec<SessionId>,
     spaced: BinaryHeap<Reverse<(Time, SessionId)>>,
@@ -40,7 +41,26 @@ pub struct Sessions {
     joined: BytesMut,
 }
 
+/// What a delivery needs comes first, up to `stage`.
+#[derive(Default)]
+#[repr(C)]
 pub struct Session {
+    pub parts: Option<Box<Parts>>,
+    /// Handed to the driver but not yet taken by the socket.
+    unwritten: usize,
+    /// Bytes that the socket has taken. They count half as much after each `READING_MEMORY`.
+    lately_read: usize,
+    halved_at: Time,
+    /// Shared with every other session that gets them.
+    queue: SmallVec<[Bytes; 4]>,
+    /// In place of `queue`, once that has grown long.
+    copied: Vec<u8>,
+    queued_bytes: usize,
+    due: Option<Time>,
+    pub written_at: Time,
+    /// The last write that had live records. Cursors put no edit off.
+    live_written_at: Time,
+    has_live: bool,
     pub stage: Stage,
     pub heard_at: Time,
     /// Of the newest federation that the device has.
@@ -55,19 +75,6 @@ pub struct Session {
     pub pings: Budget,
     /// The relays whose signed dates it has asked for and not had.
     pub awaited_dates: RelaySet,
-    pub parts: Option<Box<Parts>>,
-    /// Handed to the driver but not yet taken by the socket.
-    unwritten: usize,
-    /// Bytes that the socket has taken. They count half as much after each `READING_MEMORY`.
-    lately_read: usize,
-    halved_at: Time,
-    /// Shared with every other session that gets them.
-    queue: SmallVec<[Bytes; 2]>,
-    /// In place of `queue`, once that has grown long.
-    copied: Vec<u8>,
-    queued_bytes: usize,
-    due: Option<Time>,
-    pub written_at: Time,
 }
 
 pub enum Stage {
@@ -79,6 +86,12 @@ pub enum Stage {
         user: UserId,
         is_restarting: bool,
     },
+}
+
+impl Default for Stage {
+    fn default() -> Stage {
+        Stage::Challenged(0)
+    }
 }
 
 impl Session {
@@ -124,30 +137,18 @@ impl Session {
 }
 
 impl Sessions {
-    pub fn insert(&mut self, id: SessionId, stage: Stage, now: Time) {
-        let session = Session {
-            stage,
-            heard_at: now,
-            edition: Edition::default(),
-            restarts: 0,
-            owners: SmallVec::new(),
-            subscribed: Set::default(),
-            blocked: Blocked::default(),
-            requests: Budget::default(),
-            bytes: Budget::default(),
-            pings: Budget::default(),
-            awaited_dates: RelaySet::default(),
-            parts: None,
-            unwritten: 0,
-            lately_read: 0,
-            halved_at: now,
-            queue: SmallVec::new(),
-            copied: Vec::new(),
-            queued_bytes: 0,
-            due: None,
-            written_at: Time(0),
-        };
-        self.open.insert(id, session);
+    pub fn insert(&mut self, stage: Stage, now: Time) -> SessionId {
+        self.open.insert(Session { stage, heard_at: now, halved_at: now, ..Session::default() })
+    }
+
+    /// A session is rarely in the processor's cache. Asked for together, several cost one wait.
+    pub fn prefetch(&self, id: SessionId) {
+        self.open.prefetch(id, std::mem::offset_of!(Session, stage));
+    }
+
+    /// With all that [`Sessions::named`] looks at.
+    pub fn prefetch_named(&self, name: u64) {
+        self.open.prefetch(SessionId(name >> RESTART_BITS), std::mem::offset_of!(Session, subscribed));
     }
 
     pub fn len(&self) -> usize {
@@ -155,26 +156,26 @@ impl Sessions {
     }
 
     pub fn owners_of(&self, id: SessionId) -> &[NodeId] {
-        self.open.get(&id).map_or(&[], |session| &session.owners)
+        self.open.get(id).map_or(&[], |session| &session.owners)
     }
 
     pub fn get_mut(&mut self, id: SessionId) -> Option<&mut Session> {
-        self.open.get_mut(&id)
+        self.open.get_mut(id)
     }
 
     /// The session that an owner means by `name`.
     pub fn named(&self, name: u64) -> Option<(SessionId, &Session)> {
         let id = SessionId(name >> RESTART_BITS);
-        self.open.get(&id).filter(|session| session.name(id) == name).map(|session| (id, session))
+        self.open.get(id).filter(|session| session.name(id) == name).map(|session| (id, session))
     }
 
     pub fn matching(&self, is_wanted: impl Fn(&Session) -> bool) -> Vec<SessionId> {
-        self.open.iter().filter(|(_, session)| is_wanted(session)).map(|(id, _)| *id).collect()
+        self.open.iter().filter(|(_, session)| is_wanted(session)).map(|(id, _)| id).collect()
     }
 
     /// Writes out what is buffered, then forgets the session.
     pub fn remove(&mut self, cx: &mut Context, id: SessionId) -> Option<Session> {
-        let mut session = self.open.remove(&id)?;
+        let mut session = self.open.remove(id)?;
         write(cx, id, &mut session, &mut self.joined);
         Some(session)
     }
@@ -192,7 +193,7 @@ impl Sessions {
         message: &Bytes,
         max_backlog: usize,
     ) -> bool {
-        let Some(session) = self.open.get_mut(&id).filter(|session| session.backlog() <= max_backlog) else {
+        let Some(session) = self.open.get_mut(id).filter(|session| session.backlog() <= max_backlog) else {
             return false;
         };
         let now = cx.now();
@@ -204,9 +205,10 @@ impl Sessions {
         } else {
             session.enqueue(message);
         }
+        session.has_live |= pace == Pace::Soon;
         let due = match pace {
             Pace::Now | Pace::Bulk => now,
-            Pace::Soon => now.max(session.written_at + cx.limits.write_spacing()),
+            Pace::Soon => now.max(session.live_written_at + cx.limits.write_spacing()),
             Pace::Droppable { wait_ms } => now + Duration::from_millis(wait_ms.into()),
             Pace::Lazy => now + LAZY_WAIT,
         };
@@ -225,7 +227,7 @@ impl Sessions {
     }
 
     pub fn handle_took(&mut self, cx: &mut Context, id: SessionId, took: Took) {
-        let Some(Session { parts: Some(parts), due, .. }) = self.open.get_mut(&id) else { return };
+        let Some(Session { parts: Some(parts), due, .. }) = self.open.get_mut(id) else { return };
         parts.sender.handle_took(took, cx.now());
         if parts.sender.unsent_bytes() > 0 && due.replace(cx.now()) != Some(cx.now()) {
             self.ready.push(id);
@@ -248,7 +250,7 @@ impl Sessions {
         }
         for id in self.ready.drain(..) {
             if let Some(session) =
-                self.open.get_mut(&id).filter(|session| session.due.is_some_and(|due| due <= now))
+                self.open.get_mut(id).filter(|session| session.due.is_some_and(|due| due <= now))
             {
                 write(cx, id, session, &mut self.joined);
                 self.spaced.extend(session.due.map(|due| Reverse((due, id))));
@@ -270,20 +272,26 @@ fn write(cx: &mut Context, id: SessionId, session: &mut Session, joined: &mut By
 }
 
 fn write_queued(cx: &mut Context, id: SessionId, session: &mut Session, joined: &mut BytesMut) {
-    let mut queue = std::mem::take(&mut session.queue);
+    let queue = &mut session.queue;
     let frame: Bytes = match queue.len() {
         0 if session.copied.is_empty() => return,
-        0 => std::mem::take(&mut session.copied).into(),
+        0 => {
+            queue.shrink_to_fit();
+            std::mem::take(&mut session.copied).into()
+        }
         1 => queue.remove(0),
         _ => {
             if !joined.try_reclaim(session.queued_bytes) {
                 *joined = BytesMut::with_capacity(session.queued_bytes.max(FULL_FRAME_BYTES));
             }
-            queue.iter().for_each(|message| joined.extend_from_slice(message));
+            std::mem::take(queue).iter().for_each(|message| joined.extend_from_slice(message));
             joined.split().freeze()
         }
     };
     (session.written_at, session.queued_bytes) = (cx.now(), 0);
+    if std::mem::take(&mut session.has_live) {
+        session.live_written_at = cx.now();
+    }
     session.unwritten += match frame.len() {
         ..=WHOLE_BYTES => output(cx, id, frame),
         _ => session.parts.get_or_insert_default().write(cx, id, frame),
