@@ -212,7 +212,17 @@ fn a_group_made_offline_by_a_device_that_is_revoked_meanwhile_is_refused_and_sta
 
 #[test]
 fn an_add_that_was_asked_before_a_revocation_leaves_the_device_out() {
+    assert_an_earlier_add_leaves_a_revoked_device_out(world(5));
+}
+
+#[test]
+fn so_does_one_that_waits_in_the_slot_where_a_checkpoint_is_due() {
     let mut world = world(5);
+    world.device_config.membership.checkpoint_every = 2;
+    assert_an_earlier_add_leaves_a_revoked_device_out(world);
+}
+
+fn assert_an_earlier_add_leaves_a_revoked_device_out(mut world: World) {
     let [ann, bob] = world.add_users();
     let lost = linked(&mut world, ann);
     let group = world.group_of(bob, &[]);

@@ -210,9 +210,13 @@ impl Committer {
                 }
                 Some(Step::Accept(accept)) => self.unsent = Some(accept),
                 Some(Step::Choose) => {
+                    let may_refuse = !matches!(style, Style::Reset(_));
+                    let intents = self.vetting.select(host, member, &turn.intents, may_refuse);
+                    // The checkpoint can wait for another epoch. The intents that are turned away may be all there is.
+                    let refuses =
+                        intents.first().is_some_and(|first| matches!(first.action(), Action::TurnAway(_)));
+                    let style = if may_refuse && refuses { Style::Plain } else { style };
                     self.may_offer_checkpoint = matches!(style, Style::Checkpoint(_));
-                    let intents =
-                        self.vetting.select(host, member, &turn.intents, matches!(style, Style::Plain));
                     self.offered = build(host, member, &intents, style).map(|value| (slot, value));
                     match self.offered.as_ref().map(|(_, value)| proposer.propose(now, slot, value.hash())) {
                         Some(accept) => self.unsent = accept,
