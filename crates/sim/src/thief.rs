@@ -10,7 +10,7 @@ use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::identity::LinkKind;
 use tessellate_wire::log::Records;
 use tessellate_wire::record::{Header, Kind, Record};
-use tessellate_wire::{DeviceId, GroupId, Rng, SecretKey, StreamId, Topic, encode};
+use tessellate_wire::{GroupId, Rng, SecretKey, StreamId, Topic, encode};
 
 use crate::{Dev, Fate, Message, World};
 
@@ -22,6 +22,8 @@ pub enum Theft {
     PlantDevice,
     /// The same, by way of a link code.
     PlantByCode,
+    /// Asks for one for a key made from another device's link code, which was never used. No roster knows better.
+    PlantByLeakedCode,
     /// Sends the group a revocation of another of the user's devices.
     RevokeInGroup,
     /// Sends the user's directory one.
@@ -29,10 +31,11 @@ pub enum Theft {
 }
 
 impl Theft {
-    pub const ALL: [Theft; 5] = [
+    pub const ALL: [Theft; 6] = [
         Theft::Knock,
         Theft::PlantDevice,
         Theft::PlantByCode,
+        Theft::PlantByLeakedCode,
         Theft::RevokeInGroup,
         Theft::RevokeInDirectory,
     ];
@@ -63,13 +66,16 @@ impl World {
         let identity = self.device(stolen).membership().identity().clone();
         let is_sibling =
             |other: &Dev| self.user(*other) == identity.user() && self.device_id(*other) != identity.device();
-        let siblings: Vec<DeviceId> =
-            self.devices().into_iter().filter(is_sibling).map(|other| self.device_id(other)).collect();
-        let revenge = siblings.choose(rng).map(|victim| Revocation::sign(&identity, *victim, Vec::new()));
+        let siblings: Vec<Dev> = self.devices().into_iter().filter(is_sibling).collect();
+        let victim = siblings.choose(rng).copied();
+        let revenge = victim.map(|victim| Revocation::sign(&identity, self.device_id(victim), Vec::new()));
+        let linker =
+            victim.filter(|victim| matches!(theft, Theft::PlantByLeakedCode) && self.is_running(*victim));
         let author = match theft {
             Theft::PlantDevice => identity.certify(SecretKey::generate(rng), LinkKind::Device),
-            Theft::PlantByCode => {
-                let code = identity.certify(SecretKey::generate(rng), LinkKind::Code);
+            Theft::PlantByCode | Theft::PlantByLeakedCode => {
+                let linker = linker.map_or(&identity, |linker| self.device(linker).membership().identity());
+                let code = linker.certify(SecretKey::generate(rng), LinkKind::Code);
                 code.certify(SecretKey::generate(rng), LinkKind::Device)
             }
             _ => identity,

@@ -90,12 +90,13 @@ fn a_group_that_rotates_weekly_stops_growing_but_for_its_keys() {
     world.kill(lost);
 
     // A peak may hold one checkpoint's epochs more or less, by how the checkpoints fall.
-    let mut troughs = [i64::MAX; YEARS];
+    let (mut troughs, mut peaks) = ([i64::MAX; YEARS], [0; YEARS]);
     for (year, trough) in troughs.iter_mut().enumerate() {
         for _week in 0..52 {
             RelayId::ALL.into_iter().for_each(|relay| world.jump_clock(relay, 7 * DAY_S, ms(0)));
             members.iter().for_each(|member| _ = world.commit(*member, group, Change::Rotate));
-            *trough = holdings(&mut world, relay(4), group).values().sum::<i64>().min(*trough);
+            let held: i64 = holdings(&mut world, relay(4), group).values().sum();
+            (*trough, peaks[year]) = (held.min(*trough), held.max(peaks[year]));
         }
         let epoch = world.epoch(members[4], group);
         println!(
@@ -104,9 +105,12 @@ fn a_group_that_rotates_weekly_stops_growing_but_for_its_keys() {
             holdings(&mut world, relay(4), group)
         );
     }
-    let per_rotation = (troughs[YEARS - 1] - troughs[1]) / (5 * 52 * (YEARS as i64 - 2));
+    let rotations = 5 * 52 * (YEARS as i64 - 2);
+    let per_rotation = (troughs[YEARS - 1] - troughs[1]) / rotations;
     println!("a rotation, in the long run: {per_rotation} bytes");
     assert!(per_rotation < 200);
+    let one_checkpoints_epochs = 64 * 2_200;
+    assert!(peaks[YEARS - 1] - peaks[1] < 200 * rotations + one_checkpoints_epochs, "{peaks:?}");
 
     members.into_iter().for_each(|member| world.kill(member));
     world.start(lost);

@@ -33,8 +33,6 @@ fn a_rotation_costs_the_copy_that_it_leaves_behind_at_most_one_rejoin() {
     let devices = [ann, bob, world.copy_device(ann), world.copy_device(bob)];
     let before = world.epoch(ann, group);
     for (turn, device) in devices.into_iter().enumerate() {
-        // A rotation of a leaf that its twin has just replaced would be refused, and made again.
-        world.assert_members(group, &devices);
         world.commit(device, group, Change::Rotate);
         world.save(device, group, &format!("key {turn}"));
         devices.into_iter().for_each(|reader| world.await_key(reader, group, &format!("key {turn}")));

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 
 use rand::SeedableRng;
-use tessellate_device::membership::{Change, Enrolment, Host, Identity, Role, Status};
+use tessellate_device::membership::{Change, DeviceStanding, Enrolment, Host, Identity, Role, Status};
 use tessellate_group::{Action, Intent, Keyring, Member, Revocation};
 use tessellate_sim::{Dev, Fate, Message, Setup, World, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
@@ -166,6 +166,9 @@ fn a_revoked_device_cannot_commit_its_own_join_through_a_relay_that_missed_the_r
     world.stop_tampering();
     world.restart(lost);
     assert!(world.await_outcome(lost, joining).unwrap_err().0.contains("revoked"));
+    assert_eq!(world.device(lost).membership().standing(), DeviceStanding::Revoked);
+    let again = accept(&mut world, lost, &link);
+    assert!(world.await_outcome(lost, again).unwrap_err().0.contains("revoked"));
     world.settle();
     assert_eq!(world.members(group), [bob]);
 }
