@@ -26,6 +26,7 @@ pub struct Line {
 pub struct Traffic {
     pub up_bytes: usize,
     pub down_bytes: usize,
+    pub down_frames: usize,
     pub dials: usize,
 }
 
@@ -35,7 +36,10 @@ impl Line {
         let bytes = bytes + bytes.div_ceil(PACKET_BYTES) * HEADER_BYTES;
         match direction {
             Direction::Up => self.traffic.up_bytes += bytes,
-            Direction::Down => self.traffic.down_bytes += bytes,
+            Direction::Down => {
+                self.traffic.down_bytes += bytes;
+                self.traffic.down_frames += 1;
+            }
         }
         let Some(kbit_s) = self.kbit_s else { return now };
         let free_at = &mut self.free_at[direction as usize];

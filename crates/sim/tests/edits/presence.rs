@@ -86,6 +86,38 @@ fn cursors_from_several_relays_share_a_tick_and_none_is_late() {
 }
 
 #[test]
+fn the_cursor_of_a_drag_shares_the_frames_of_its_edits() {
+    let frames = |has_cursor: bool| {
+        let mut world = World::new(5);
+        world.device_config.merge_backlog = true;
+        let ([ann, far], group) = team(&mut world);
+        let near = add_member(&mut world, ann, group, 0, Role::Viewer);
+        world.open(near, group);
+        world.run_for(Duration::from_secs(2));
+        [near, far].into_iter().for_each(|viewer| _ = world.take_traffic(viewer));
+        for step in 0..240u8 {
+            if step % 2 == 0 {
+                world.set(ann, group, "x", &step.to_string());
+            }
+            if step % 5 == 1 && has_cursor {
+                point(&mut world, ann, group, &[step]);
+            }
+            world.run_for(Duration::from_micros(8_333));
+        }
+        world.run_for(ms(400));
+        assert!(
+            [near, far].iter().all(|viewer| shown(&world, *viewer, ann) == has_cursor.then(|| vec![236]))
+        );
+        [near, far].map(|viewer| world.take_traffic(viewer).down_frames)
+    };
+    let (without, with) = (frames(false), frames(true));
+    assert!(
+        (0..2).all(|nth| without[nth] > 30 && with[nth] <= without[nth] + 2),
+        "{without:?}, then {with:?}"
+    );
+}
+
+#[test]
 fn a_viewer_that_missed_a_large_state_asks_for_it() {
     let mut world = World::new(3);
     let ([ann, bob], group) = team(&mut world);

@@ -58,6 +58,8 @@ struct Audience {
     pacing: Pacing,
     shorthand: shorthand::Writer,
     cursors: Option<Box<Cursors>>,
+    /// When records last left for the listeners.
+    delivered_at: Time,
 }
 
 #[derive(Default)]
@@ -239,6 +241,12 @@ impl Audiences {
         cursors.hold(state, now);
         let due = cursors.due();
         reschedule(&mut self.ticks, group, earlier, due);
+        // In a drag the state follows an edit, whose writes have yet to be made.
+        let topic = Topic::Board(group);
+        if let Some(audience) = self.by_topic.get_mut(&topic).filter(|audience| audience.delivered_at == now)
+        {
+            audience.show_cursors(&mut self.links, &mut self.ticks, topic, now);
+        }
     }
 
     /// Sends a message once to each gateway that has live listeners.
@@ -309,6 +317,7 @@ impl Audience {
     }
 
     fn spend(&mut self, now: Time) {
+        self.delivered_at = now;
         self.pacing.spend(now, self.live_links.iter().map(|(_, count)| u64::from(*count)).sum());
     }
 

@@ -15,6 +15,8 @@ use tessellate_wire::{DeviceId, RelayId, RelaySet, Time};
 
 /// The longest that a move waits, at its device and here together. See `journal/cursors.md`.
 const TICK: Duration = Duration::from_millis(100);
+/// Between two ticks. A drag's records are further apart, so each of them can take the cursors along.
+const LEAST_GAP: Duration = Duration::from_millis(40);
 /// What a viewer is sent of one board's presence. Past this devices take turns, so edits find room on its link.
 const BYTES_PER_S: u64 = 128 << 10;
 const BURST: Duration = Duration::from_millis(500);
@@ -110,7 +112,7 @@ impl Cursors {
         }
         self.held = self.held.split_off(count);
         self.bytes.spend(now, records.len() as u64, BYTES_PER_S);
-        (self.released_at, self.rests_until) = (now, now + self.bytes.wait(now, BURST).max(TICK / 2));
+        (self.released_at, self.rests_until) = (now, now + self.bytes.wait(now, BURST).max(LEAST_GAP));
         Some(Shown { records: Records(records.into()), only_author, wait_ms })
     }
 
