@@ -127,7 +127,7 @@ impl Peers {
     }
 
     pub fn is_swamped(&self, relay: RelayId) -> bool {
-        self.all_answering(relay, |peer| peer.is_behind || !peer.health.can_store)
+        self.all_answering(relay, |peer| !peer.health.can_store)
     }
 
     /// Whether enough other relays are ready to save edits among themselves.

@@ -51,8 +51,7 @@ struct Uplink {
 impl Links {
     fn condition(&self, cx: &Context, owner: NodeId) -> Option<Condition> {
         let is_lagging = match self.remote.get(&owner) {
-            // This process would be as short of time with a stand-in, and have all its sessions to restart.
-            _ if owner == cx.id => self.is_local_lagging && !cx.health.is_caught_up,
+            _ if owner == cx.id => self.is_local_lagging,
             Some(link) if link.is_silent => return Some(Condition::Silent),
             link => link?.is_lagging?,
         };

@@ -391,6 +391,7 @@ impl<S: Store> Owner<S> {
         let (now, peers) = (self.cx.now(), &self.cx.peers);
         let signs = Signs {
             is_disk_stuck: self.is_disk_stuck(),
+            is_needed: !peers.can_do_without_this_node(),
             hears_majority: peers.reachable(self.cx.id.relay, now - self.cx.started).len() >= MAJORITY,
             pulled_until: if self.repair.sources.is_empty() {
                 Some(now)
@@ -408,7 +409,7 @@ impl<S: Store> Owner<S> {
 
     fn report_health(&mut self) {
         self.cx.health = self.vitals.health(!self.reserve.has_left_gaps() && !self.is_disk_stuck());
-        self.audiences.links.set_lagging(self.vitals.lags());
+        self.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
     }
 
     /// Its backlog is no hiccup, and batches would fill the memory.

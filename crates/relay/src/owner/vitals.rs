@@ -19,8 +19,10 @@ const LONGEST_RETURN: Duration = Duration::from_secs(60);
 
 pub struct Vitals {
     stage: Stage,
-    /// Since it last caught up, something has shown that it lacks live records.
-    has_gaps: bool,
+    /// It has yet to catch up after a start, or after its disk was stuck.
+    pub has_gaps: bool,
+    /// It has yet to catch up, and live records have had to wait for what it missed.
+    do_batches_wait: bool,
     wait: Duration,
     /// Of the turns since the last tick. A wait counts only if every one of them had it.
     least_wait: Duration,
@@ -39,6 +41,8 @@ enum Stage {
 /// What the rest of the owner knows at a tick.
 pub struct Signs {
     pub is_disk_stuck: bool,
+    /// Too few other relays are ready to save edits without it.
+    pub is_needed: bool,
     pub hears_majority: bool,
     /// It has all that its peers held at this time.
     pub pulled_until: Option<Time>,
@@ -57,6 +61,7 @@ impl Vitals {
         Vitals {
             stage,
             has_gaps: stage != Stage::CaughtUp,
+            do_batches_wait: false,
             wait: Duration::ZERO,
             least_wait: Duration::ZERO,
             last_wait: Duration::ZERO,
@@ -74,7 +79,7 @@ impl Vitals {
     /// Whether gateways would do better at another relay's owner. The change restarts their sessions, so having been
     /// out of touch is not reason enough.
     pub fn lags(&self) -> bool {
-        self.has_gaps || self.wait >= Health::LONG_WAIT
+        self.has_gaps || self.do_batches_wait || self.wait >= Health::LONG_WAIT
     }
 
     pub fn takes_batches(&self) -> bool {
@@ -92,7 +97,7 @@ impl Vitals {
         if is_news {
             self.stage = Stage::Behind(now);
         }
-        (self.has_gaps, self.wait) = (true, self.wait.max(LATE));
+        self.wait = self.wait.max(LATE);
         is_news
     }
 
@@ -106,7 +111,11 @@ impl Vitals {
             _ if signs.is_disk_stuck => Stage::Behind(now),
             Stage::Behind(since) => {
                 let is_done = has_pulled(since) && signs.knows_its_groups || now - since > LONGEST_RETURN;
-                if is_done && self.wait < Health::LONG_WAIT { Stage::Returning(now) } else { self.stage }
+                if is_done && self.wait < Health::LONG_WAIT || signs.is_needed && !self.has_gaps {
+                    Stage::Returning(now)
+                } else {
+                    self.stage
+                }
             }
             _ if was_paused || !signs.hears_majority => Stage::Returning(now),
             Stage::Returning(since) => {
@@ -116,8 +125,9 @@ impl Vitals {
             }
             Stage::CaughtUp => Stage::CaughtUp,
         };
-        self.has_gaps =
-            self.stage != Stage::CaughtUp && (self.has_gaps || signs.is_disk_stuck || !signs.do_batches_fit);
+        self.has_gaps = self.stage != Stage::CaughtUp && (self.has_gaps || signs.is_disk_stuck);
+        self.do_batches_wait =
+            self.stage != Stage::CaughtUp && (self.do_batches_wait || !signs.do_batches_fit);
         was_paused || was_behind && self.takes_batches()
     }
 }
@@ -131,6 +141,7 @@ mod tests {
     fn signs(pulled_until: Option<Time>) -> Signs {
         Signs {
             is_disk_stuck: false,
+            is_needed: false,
             hears_majority: true,
             pulled_until,
             knows_its_groups: true,

@@ -38,7 +38,7 @@ fn of_a_crowd_that_fails_over_only_the_mail_waits() {
             crowd(&mut rig, is_hurried, |rig, client, user| _ = rig.submit(client, inbox(user), 10, true));
         assert!(taken_at_once.contains(&rig.nodes[&node(0, 0)].status().records_taken));
         assert!(subscribed(&rig, &clients) <= 3);
-        rig.run_ms(600);
+        rig.run_ms(400);
         assert_eq!(subscribed(&rig, &clients), 200);
         assert!(clients.iter().all(|client| rig.saved(*client, 2).len() == 1));
     }

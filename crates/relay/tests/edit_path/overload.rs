@@ -2,9 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use tessellate_relay::Boot;
+use tessellate_relay::{Boot, Output};
 use tessellate_wire::device::{ToDevice, ToRelay};
-use tessellate_wire::encode;
+use tessellate_wire::ids::SHARDS;
+use tessellate_wire::peer::{Lane, PeerMessage};
+use tessellate_wire::{codec, encode};
 
 use crate::rig::{Rig, keys, node};
 use crate::{rig, watch};
@@ -115,6 +117,42 @@ fn only_writers_in_bulk_wait_for_a_late_peer_and_only_until_it_is_behind() {
     rig.run_ms(1_000);
     assert_eq!(taken_of_a_flood(&mut rig, writers), 81);
     assert_eq!(rig.stored(0, keys(1)).len(), 241);
+}
+
+#[test]
+fn a_relay_whose_own_batches_are_prompt_brakes_nobody() {
+    let mut rig = rig([1; 5]);
+    let (held, writers) = (rig.connect(node(0, 0), 3), [1, 2].map(|user| rig.connect(node(2, 0), user)));
+    rig.cut = vec![(node(0, 0), node(1, 0))];
+    rig.submit(held, keys(3), 50, false);
+    rig.run_ms(200);
+    assert_eq!(taken_of_a_flood(&mut rig, writers), 81);
+}
+
+#[test]
+fn a_flood_of_live_frames_makes_no_turn_long_and_does_not_starve_repair() {
+    let mut rig = rig([1; 5]);
+    let owner = rig.nodes.get_mut(&node(0, 0)).unwrap();
+    let ping =
+        PeerMessage::Ping { sent_us: 7, shards: 0..SHARDS, map_version: 1, batches: Default::default() };
+    (0..10_000).for_each(|_| owner.handle_peer_frame(node(1, 0), Lane::Live, &encode(&ping)));
+    (0..1_000).for_each(|_| owner.handle_peer_frame(node(2, 0), Lane::Bulk, &encode(&ping)));
+    let mut answers_in_a_turn = || {
+        owner.end_turn();
+        let mut answers = [0; 5];
+        while let Some(output) = owner.poll_output() {
+            let Output::Peer { to, frame, .. } = output else { continue };
+            let is_answer =
+                |message: &Result<_, _>| matches!(message, Ok(PeerMessage::Pong(pong)) if pong.sent_us == 7);
+            answers[to.relay.index()] += codec::messages(&frame).filter(is_answer).count();
+        }
+        (answers[1], answers[2])
+    };
+    answers_in_a_turn();
+    for _ in 0..5 {
+        let (live, repair) = answers_in_a_turn();
+        assert!((500..1_500).contains(&live) && repair >= live / 10, "{live} and {repair}");
+    }
 }
 
 #[test]

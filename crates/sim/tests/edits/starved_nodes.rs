@@ -136,6 +136,35 @@ fn origins_send_fewer_batches_while_two_relays_are_behind_and_for_no_longer() {
     assert!(batches_in_a_second(&mut world, &[]) > 150);
 }
 
+#[test]
+fn origins_heed_two_relays_that_report_a_wait_within_a_second() {
+    let mut world = World::new(4);
+    let ([ann], group) = team(&mut world);
+    let batches_in_the_second_second = |world: &mut World, waiting: &'static [usize]| {
+        world.stop_tampering();
+        let batches = meter(world, |packet| {
+            let is_batch = matches!(packet.message, Message::Peer(PeerMessage::Batch(_)));
+            usize::from(is_batch && packet.to.relay() == Some(relay(1)))
+        });
+        world.tamper(move |packet| {
+            if let (true, Message::Peer(PeerMessage::Pong(pong))) =
+                (is_from(packet, waiting), &mut packet.message)
+            {
+                pong.health.wait_ms = 100;
+            }
+            Fate::Deliver
+        });
+        for step in 0..400 {
+            batches.set(if step == 200 { 0 } else { batches.get() });
+            world.set(ann, group, "typing", "1");
+            world.run_for(ms(5));
+        }
+        batches.get()
+    };
+    assert!(batches_in_the_second_second(&mut world, &[1]) > 150, "one relay may be lying");
+    assert!(batches_in_the_second_second(&mut world, &[1, 2]) < 40);
+}
+
 /// It then has no batch that waits, and so cannot tell how much it fails to pass on.
 #[test]
 fn an_owner_that_drops_every_batch_tells_its_gateways_that_it_lags() {
@@ -151,7 +180,7 @@ fn an_owner_that_drops_every_batch_tells_its_gateways_that_it_lags() {
 }
 
 #[test]
-fn a_gateway_that_is_short_of_time_restarts_no_session_for_a_busy_stand_in() {
+fn a_gateway_that_is_short_of_time_restarts_no_session_to_leave_the_owner_in_its_process() {
     let mut world = World::new(6);
     let ([ann], group) = team(&mut world);
     pin(&mut world, ann, relay(0));
@@ -166,7 +195,7 @@ fn a_gateway_that_is_short_of_time_restarts_no_session_for_a_busy_stand_in() {
     world.run_for(ms(500));
     assert_eq!(restarts_in_overload(&mut world), 0);
     world.stop_tampering();
-    assert_eq!(restarts_in_overload(&mut world), 1);
+    assert_eq!(restarts_in_overload(&mut world), 0);
 }
 
 #[test]

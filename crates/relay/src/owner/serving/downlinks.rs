@@ -49,19 +49,26 @@ pub struct Downlinks {
     numbers: BTreeMap<NodeId, LinkNumber>,
     last_number: u32,
     is_lagging: bool,
+    has_gaps: bool,
     is_braking: bool,
 }
 
 impl Downlinks {
-    pub fn set_lagging(&mut self, is_lagging: bool) {
+    /// The gateway in this process hears only of gaps. It would be as short of time with a stand-in, and have all
+    /// its sessions to restart.
+    pub fn set_lagging(&mut self, is_lagging: bool, has_gaps: bool) {
         if std::mem::replace(&mut self.is_lagging, is_lagging) != is_lagging {
-            self.tell_all(Down::Lagging(is_lagging));
+            self.links.values_mut().for_each(|(_, end)| end.push(Down::Lagging(is_lagging), 0));
+        }
+        if std::mem::replace(&mut self.has_gaps, has_gaps) != has_gaps {
+            self.local.push(Down::Lagging(has_gaps));
         }
     }
 
     pub fn set_braking(&mut self, is_braking: bool) {
         if std::mem::replace(&mut self.is_braking, is_braking) != is_braking {
-            self.tell_all(Down::Brake(is_braking));
+            self.links.values_mut().for_each(|(_, end)| end.push(Down::Brake(is_braking), 0));
+            self.local.push(Down::Brake(is_braking));
         }
     }
 
@@ -135,11 +142,6 @@ impl Downlinks {
                 cx.send(*gateway, Lane::Sessions, &PeerMessage::Down(frame));
             }
         }
-    }
-
-    fn tell_all(&mut self, message: Down) {
-        self.links.values_mut().for_each(|(_, end)| end.push(message.clone(), 0));
-        self.local.push(message);
     }
 
     fn open(&mut self, gateway: NodeId, id: u64, now: Time) -> LinkNumber {
