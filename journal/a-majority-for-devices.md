@@ -36,7 +36,7 @@ A link's kind is kept in the three top bits of its signature, which Ed25519 leav
 
 ## What is left
 
-Acceptors do not read directories, so changed code with an invite link can still join under a revoked device's user until the link's maker is online.
+Acceptors did not read directories, so changed code with an invite link could still join under a revoked device's user. [They now do](checking-new-seats.md).
 If a device gathers three endorsements for a new recovery key, is cut off before publishing them, and the user replaces the key elsewhere, both new keys end up void.
 
 ## What revoking costs
@@ -56,4 +56,4 @@ At 3,000 it had not ended when the run did, after a phase of 25 s and its drain,
 About half of all samples were Ed25519 verification, most of it outside the devices' threads.
 
 Our guess, not tested: all 3,000 commits start at once, answers take longer than the timers of half a second to a second, and every repeat is checked again.
-The next thing to try is to have only about 256 groups' revocations under way at a time.
+The next thing to try is to have only about 256 groups' revocations under way at a time. That was [half of it](revoking-in-many-groups.md).

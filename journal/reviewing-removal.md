@@ -27,7 +27,7 @@ objection to older rules, and unsigned changes after a skip to a checkpoint.
 
 ## Not fixed
 
-All are under "Known defects" in `docs/guarantees.md`. Only the first was reproduced. The others come from reading, or from the authors' own notes.
+Most have [since been fixed](checking-new-seats.md), and the rest are under "Known defects" in `docs/guarantees.md`. Only the first was reproduced. The others come from reading, or from the authors' own notes.
 
 **A link code that expired unused is still a key in its user's chain.** Only the directory knows that it was never confirmed, and only honest committers ask it. In a group test, a viewer
 seated a device made from an admin's code 30 days after it had expired. Three fixes were weighed, and none was built.

@@ -50,7 +50,7 @@ The price is 453 bytes in each key update, and in the roster for each device tha
 
 Once all 2,000 have rotated, a Welcome will be about 1.6 MB in place of 0.66. Keeping standbys out of the roster would avoid that, but a newcomer could then make no checkpoint.
 
-Six years of five devices that rotate weekly, with a sixth lost, at their yearly peak (`ageing.rs`):
+Six years of five devices that rotate weekly, with a sixth lost, at their yearly peak (`ageing.rs`, which now prints the troughs, since a peak may hold one checkpoint's epochs more or less):
 
 | A relay keeps the Welcome of | Year 1 | Year 2 | Year 6 | Each rotation |
 |---|---|---|---|---|
