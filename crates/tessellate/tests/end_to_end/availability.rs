@@ -245,3 +245,19 @@ async fn a_device_without_a_preference_finds_the_nearest_relay_on_each_network()
     client.network_changed().unwrap();
     eventually(|| is_at(1));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_edit_that_is_sent_again_after_a_move_is_signed_for_where_it_lies() {
+    let mut relays = Relays::start();
+    let [(alice, board)] = team([relays.options(0)]).await;
+    relays.kill(2..5);
+    // With two signers it is saved, and stays in the outbox.
+    soon(board.saved(set(&board, "a", "1"))).await.unwrap();
+    let first = node_of(&relays, &alice);
+    let counts = |relays: &Relays| relays.node(1 - first).report().unwrap().core;
+    let before = counts(&relays);
+    relays.kill([first]);
+    eventually(|| counts(&relays).records_repeated > before.records_repeated);
+    relays.restart([2]);
+    soon(board.saved(set(&board, "b", "2"))).await.unwrap();
+}
