@@ -22,6 +22,7 @@ mod operations;
 mod packaging;
 mod presence;
 mod secrecy;
+mod slow_links;
 mod snapshots;
 mod tokens;
 mod trimming;

@@ -2,11 +2,13 @@
 
 mod downlink;
 mod home;
+pub mod line;
 mod operator;
 mod puppet;
 mod raw;
 mod relays;
 mod sdk;
+pub mod transfers;
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
