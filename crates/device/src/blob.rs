@@ -20,7 +20,7 @@ use crate::link::Trouble;
 use crate::membership::{Authority, Host};
 use crate::reading::cursor::Cursor;
 use crate::reading::feed::Feed;
-use crate::rows::{Rows, Table};
+use crate::rows::{Rows, Table, parse_numbered};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 
 /// The largest attachment, edit or snapshot.
@@ -41,6 +41,11 @@ pub(crate) fn chunks(content: &Bytes) -> impl Iterator<Item = (u64, u64, Bytes)>
         let start = index * PLAINTEXT_BYTES;
         (index as u64, count as u64, content.slice(start..content.len().min(start + PLAINTEXT_BYTES)))
     })
+}
+
+/// Whether a row of the store holds a chunk. These are most of a large store, and are read only on demand.
+pub fn is_chunk_key(key: &[u8]) -> bool {
+    key.starts_with(&Table::Chunk.key()) && parse_numbered(key).is_some()
 }
 
 /// A blob's own row, beside its numbered chunks, says that all of them are there, and since format 3 how many.
@@ -73,6 +78,10 @@ pub(crate) struct Absence {
 pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Availability {
     let (key, left_out) = (Table::Chunk.of_topic(topic), context.rows.left_out());
     if let Some(count) = context.rows.get_bytes(&key) {
+        if !context.rows.is_at_hand(&key) {
+            context.awaiting_rows.extend(topic.group().map(Topic::Board));
+            return Availability::Fetching;
+        }
         let rows = context.rows.scan_bytes(&key);
         let chunks: Vec<&[u8]> = rows.iter().filter(|row| row.0 != key).map(|(_, data)| &data[..]).collect();
         if context.rows.left_out() == left_out && (count.is_empty() || count == encode(&chunks.len())) {
@@ -98,6 +107,7 @@ pub(crate) fn store<S: Store>(rows: &mut Rows<S>, topic: Topic, content: &Bytes)
 pub(crate) fn delete<S: Store>(rows: &mut Rows<S>, topic: Topic) {
     rows.delete_all(&Table::Chunk.of_topic(topic));
     rows.delete(Table::Cursor.of_topic(topic));
+    rows.delete(Table::Cached.of_topic(topic));
 }
 
 /// A blob on its way into the store. Each page is stored with the cursor, so it resumes after a restart.

@@ -28,6 +28,9 @@ pub struct Config {
     pub idle_check_every: Duration,
     /// The size of a first page of backfill. Later ones grow as far as the link allows.
     pub page_bytes: u32,
+    /// The room that attachments may take in the store. Past it, those that were read longest ago are dropped and
+    /// downloaded again when needed. One that relays may lack is never dropped, and does not count.
+    pub attachment_cache_bytes: u64,
     pub membership: Settings,
     /// Fresh for every start.
     pub seed: [u8; 32],
@@ -49,6 +52,7 @@ impl Config {
             takes_snapshots: true,
             idle_check_every: Duration::from_secs(600),
             page_bytes: 64 * 1024,
+            attachment_cache_bytes: 256 << 20,
             membership: Settings::default(),
             seed,
         }

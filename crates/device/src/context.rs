@@ -9,11 +9,12 @@ use tessellate_wire::crypto::random_bytes;
 use tessellate_wire::device::Request;
 use tessellate_wire::record::Header;
 use tessellate_wire::{
-    Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId, RelaySet, Rng, StreamId,
+    Charter, Clock, DeviceId, Federation, GroupId, Hash, Map, Refusal, RelayId, RelaySet, Rng, Set, StreamId,
     Time, Topic,
 };
 
 use crate::agenda::{Agenda, doubled, jittered};
+use crate::attachment_cache::AttachmentCache;
 use crate::blob::Absence;
 use crate::calendar::Calendar;
 use crate::carrier::Carrier;
@@ -42,6 +43,9 @@ pub struct Context<S> {
     pub(crate) held: VecDeque<(Ticket, Request)>,
     /// Blobs that no relay would supply.
     pub(crate) absent_blobs: Map<Topic, Absence>,
+    pub(crate) cache: AttachmentCache,
+    /// Topics that wait for the store to load chunks.
+    pub(crate) awaiting_rows: Set<Topic>,
     pub(crate) stream: StreamId,
     pub(crate) backstage: Option<Backstage>,
 }

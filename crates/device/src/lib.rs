@@ -6,6 +6,7 @@
 //! arrives or at [`Device::deadline`].
 
 mod agenda;
+mod attachment_cache;
 mod blob;
 mod board;
 mod calendar;
@@ -24,10 +25,11 @@ mod rows;
 mod sealing;
 mod store;
 
+pub use blob::is_chunk_key;
 pub use config::Config;
 pub use context::Context;
-pub use device::Device;
 pub use device::import::{MAX_IMPORT_BYTES, check_import};
+pub use device::{Device, needs_upgrade};
 #[cfg(feature = "yrs")]
 pub use document::YrsDocument;
 pub use document::{BadUpdate, BoardState, Document, merge_updates};

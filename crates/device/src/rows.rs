@@ -46,6 +46,8 @@ pub(crate) enum Table {
     Genesis = b'V',
     /// By group and id: the intents that this device has made or has yet to make.
     Wishes = b'W',
+    /// By topic: attachments that may be dropped to make room.
+    Cached = b'a',
     /// A board's merged updates, by group and number.
     Journal = b'b',
     /// Where to resume reading, by topic.
@@ -84,7 +86,8 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 10] = [
+    const REPLACEABLE: [Table; 11] = [
+        Table::Cached,
         Table::Journal,
         Table::Cursor,
         Table::Chunk,
@@ -161,6 +164,20 @@ impl<S: Store + ?Sized> Rows<S> {
     pub fn scan_bytes(&self, prefix: &[u8]) -> Vec<(Bytes, Bytes)> {
         let verified = |(key, value): Pair| self.verified(&key, value).map(|value| (key.into(), value));
         self.scan_unverified(prefix).filter_map(verified).collect()
+    }
+
+    pub(crate) fn keys(&self, prefix: &[u8]) -> Vec<Vec<u8>> {
+        let mut keys = self.latch(self.store.keys(prefix)).unwrap_or_default();
+        keys.retain(|key| !self.unwritten.contains_key(key));
+        let newer = self.unwritten.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix));
+        keys.extend(newer.filter(|(_, value)| value.is_some()).map(|(key, _)| key.clone()));
+        keys.sort_unstable();
+        keys
+    }
+
+    /// Ask before reading a blob's chunks. See [`Store::is_at_hand`].
+    pub(crate) fn is_at_hand(&self, prefix: &[u8]) -> bool {
+        self.store.is_at_hand(prefix)
     }
 
     /// How many damaged rows reads have left out so far.
@@ -246,7 +263,7 @@ impl<S: Store + ?Sized> Rows<S> {
     }
 
     pub fn delete_all(&mut self, prefix: &[u8]) {
-        for (key, _) in self.scan_unverified(prefix) {
+        for key in self.keys(prefix) {
             self.delete(key);
         }
     }

@@ -10,6 +10,18 @@ pub trait Store {
     /// The pairs whose keys start with `prefix`, in key order.
     fn scan(&self, prefix: &[u8]) -> Result<Vec<Pair>, StoreError>;
 
+    /// The same keys alone. A store does well to find them without reading their values.
+    fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
+        Ok(self.scan(prefix)?.into_iter().map(|(key, _)| key).collect())
+    }
+
+    /// Whether the values under `prefix` can be read now. A store that reads from memory may leave
+    /// [chunks](crate::is_chunk_key) on the disk. It then answers `false`, loads them, and keeps them at hand for the
+    /// turn that follows [`Device::handle_loaded`](crate::Device::handle_loaded).
+    fn is_at_hand(&self, _prefix: &[u8]) -> bool {
+        true
+    }
+
     /// Applies the batch atomically. It need not wait for the disk; see [`Output::Sync`](crate::Output::Sync).
     fn write(&mut self, batch: Batch) -> Result<(), StoreError>;
 }
@@ -36,6 +48,11 @@ impl Store for MemoryStore {
     fn scan(&self, prefix: &[u8]) -> Result<Vec<Pair>, StoreError> {
         let rows = self.0.range(prefix.to_vec()..).take_while(|(key, _)| key.starts_with(prefix));
         Ok(rows.map(|(key, value)| (key.clone(), value.clone())).collect())
+    }
+
+    fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
+        let keys = self.0.range(prefix.to_vec()..).map(|(key, _)| key);
+        Ok(keys.take_while(|key| key.starts_with(prefix)).cloned().collect())
     }
 
     fn write(&mut self, batch: Batch) -> Result<(), StoreError> {

@@ -58,10 +58,7 @@ extern "C" {
 impl Core {
     /// Resumes the device that the rows hold, or sets one up if there are none.
     #[wasm_bindgen(constructor)]
-    pub fn new(
-        options: JsValue,
-        #[wasm_bindgen(unchecked_param_type = "[Uint8Array, Uint8Array][]")] rows: JsValue,
-    ) -> Result<Core> {
+    pub fn new(options: JsValue, store: MirroredStore) -> Result<Core> {
         std::panic::set_hook(Box::new(|panic| log_error(&panic.to_string())));
         tessellate_wire::hashing::seed_maps(*seed().first_chunk().expect("32 bytes"));
         let options: Options = serde_wasm_bindgen::from_value(options)?;
@@ -70,7 +67,6 @@ impl Core {
         config.charter = Some(Arc::new(file.charter));
         config.token = options.token.as_deref().map(parse_token).transpose()?.or(file.token);
 
-        let store = MirroredStore::load(rows)?;
         if !store.is_empty() {
             return Ok(Core::of(Device::open(config, store, clock())?));
         }
@@ -150,6 +146,22 @@ impl Core {
     #[wasm_bindgen(js_name = handleSynced)]
     pub fn handle_synced(&mut self) {
         self.device.handle_synced();
+    }
+
+    /// Answers `takeWanted`.
+    #[wasm_bindgen(js_name = handleLoaded)]
+    pub fn handle_loaded(
+        &mut self,
+        #[wasm_bindgen(unchecked_param_type = "[Uint8Array, Uint8Array][]")] rows: JsValue,
+    ) -> Result<()> {
+        self.device.handle_loaded();
+        self.device.store_mut().fill(rows)
+    }
+
+    /// The ranges of rows to read, once all that has been written is in the database.
+    #[wasm_bindgen(js_name = takeWanted, unchecked_return_type = "[Uint8Array<ArrayBuffer>, Uint8Array<ArrayBuffer>][]")]
+    pub fn take_wanted(&mut self) -> Result<JsValue> {
+        to_js(&self.device.store_mut().take_wanted())
     }
 
     #[wasm_bindgen(js_name = reconnectNow)]

@@ -193,10 +193,20 @@ impl<S: Store, D: Document> Device<S, D> {
             return Err(Error::NoSuchAttachment);
         }
         if !self.downloads.contains_key(&topic) {
+            let left_out = self.core.context.rows.left_out();
             let availability = blob::request(&mut self.core.context, topic);
-            self.core.context.rows.check()?;
+            let rows = &self.core.context.rows;
+            if rows.left_out() > left_out && self.outbox.is_uploading(group, blob) {
+                rows.report_damage();
+            }
+            rows.check()?;
             match availability {
-                Availability::Stored(content) => return Ok(Some(content)),
+                Availability::Stored(content) => {
+                    self.core.note_attachment_read(topic);
+                    return Ok(Some(content));
+                }
+                // The store is loading it. Its driver asks again.
+                Availability::Fetching if blob::is_stored(rows, topic) => return Ok(None),
                 Availability::NotFound(_) => return Err(Error::NoSuchAttachment),
                 Availability::Fetching => {}
             }

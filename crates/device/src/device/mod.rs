@@ -33,6 +33,14 @@ use crate::{Config, Connectivity, Document, Error, Store};
 /// An older release would misread a later version. So opening a store marks it as this one's.
 const STORE_VERSION: u32 = 3;
 
+/// Whether opening the store will rewrite all of it, for which every value must be at hand.
+pub fn needs_upgrade(store: &impl Store) -> bool {
+    let version = store.get(&Table::Version.key()).ok().flatten();
+    version
+        .and_then(|version| tessellate_wire::decode(&version).ok())
+        .is_some_and(|found: u32| found < STORE_VERSION)
+}
+
 pub struct Device<S, D> {
     core: Core<S>,
     outbox: Outbox,
@@ -151,6 +159,8 @@ impl<S: Store, D: Document> Device<S, D> {
             calendar: Calendar::new(clock),
             link: Link::default(),
             carrier: Default::default(),
+            cache: Default::default(),
+            awaiting_rows: Default::default(),
             stream: StreamId(random_bytes(&mut rng)),
             agenda: Default::default(),
             events: Default::default(),

@@ -36,6 +36,12 @@ impl<S: Store, D: Document> Device<S, D> {
         self.outbox.handle_synced(context);
     }
 
+    /// The store has loaded rows that were not [at hand](Store::is_at_hand).
+    pub fn handle_loaded(&mut self) {
+        let context = &mut self.core.context;
+        context.awaiting_rows.drain().for_each(|topic| context.agenda.touch(topic));
+    }
+
     /// Runs what is due, writes one batch to the store and queues the outputs.
     pub fn end_turn(&mut self) {
         if self.has_failed {
@@ -208,6 +214,7 @@ impl<S: Store, D: Document> Device<S, D> {
                         self.downloads.remove(&topic).is_some_and(|download| download.is_attachment);
                     if is_attachment && progress == Some(Progress::Stored) {
                         context.emit(Event::AttachmentReady { group, blob });
+                        self.core.note_attachment_downloaded(topic);
                     }
                 }
             }

@@ -12,7 +12,7 @@ use tessellate_wire::{BlobId, Hash, RelaySet, StreamId, Time, Topic, encode};
 
 use crate::context::Core;
 use crate::membership::ContentKey;
-use crate::rows::Ticket;
+use crate::rows::{Table, Ticket};
 use crate::sealing::Payload;
 use crate::{EditId, Edits, Store};
 
@@ -22,7 +22,7 @@ pub(crate) enum Cargo {
     /// With a `blob`, the update travels in that and the record only points to it. A blob without
     /// an update is an attachment that is released.
     Edits { edits: Edits, update: Bytes, blob: Option<BlobId> },
-    /// In the store, an attachment's has no `data`: that is in the attachment's own row.
+    /// An attachment's has no `data`: that is in the attachment's own row.
     Chunk { stream: StreamId, index: u64, count: u64, data: Bytes },
     /// Signed already, and sent as it is.
     Record(Bytes),
@@ -92,6 +92,10 @@ impl Entry {
         matches!(self.cargo, Cargo::Record(_))
     }
 
+    pub fn is_in_attachment(&self) -> bool {
+        matches!(&self.cargo, Cargo::Chunk { data, .. } if data.is_empty())
+    }
+
     pub fn is_proof(&self) -> bool {
         matches!(&self.cargo, Cargo::Record(record) if matches!(Record::parse(record), Ok(Record::Proof(_))))
     }
@@ -128,7 +132,14 @@ impl Entry {
                 core.seal(topic, header(Kind::Edit, first.stream, first.sequence), *count, &payload, &key?.1)
             }
             Cargo::Chunk { stream, index, count, data } => {
-                core.seal(topic, header(Kind::Chunk, *stream, *index), *count, data, &key?.1)
+                let rows = &core.context.rows;
+                let stored = || rows.get_bytes(&Table::Chunk.numbered(*topic, *index));
+                let Some(data) = Some(data.clone()).filter(|data| !data.is_empty()).or_else(stored) else {
+                    // No relay has it yet.
+                    rows.report_damage();
+                    return None;
+                };
+                core.seal(topic, header(Kind::Chunk, *stream, *index), *count, &data, &key?.1)
             }
         };
         Some(Parcel { epoch, digest: Record::digest(topic, &record), record, signers: RelaySet::default() })

@@ -53,32 +53,18 @@ pub(crate) struct Permit {
     pub missing: Vec<Bytes>,
 }
 
-/// Where a restart finds the data of a blob's chunks.
+/// Where the data of a blob's chunks waits.
 #[derive(Clone, Copy, PartialEq)]
 enum ChunkHome {
     Outbox,
-    /// The outbox's rows leave it out, which halves what is written.
+    /// In the attachment's own rows, from which it is read as it is sent.
     Blob,
 }
 
 impl Outbox {
     pub fn load<S: Store>(context: &mut Context<S>) -> Outbox {
         let mut outbox = Outbox::default();
-        for (topic, row, mut cargo) in context.rows.scan(&Table::Outbox.key()) {
-            if let Cargo::Chunk { index, data, .. } = &mut cargo
-                && data.is_empty()
-            {
-                let left_out = context.rows.left_out();
-                let Some(stored) = context.rows.get_bytes(&Table::Chunk.numbered(topic, *index)) else {
-                    if context.rows.left_out() > left_out {
-                        context.rows.report_damage();
-                    }
-                    // The attachment was removed before its upload ended.
-                    context.rows.delete(Table::Outbox.numbered(topic, row));
-                    continue;
-                };
-                *data = stored;
-            }
+        for (topic, row, cargo) in context.rows.scan(&Table::Outbox.key()) {
             outbox.enqueue(context, topic, row, cargo);
         }
         outbox.load_gates(context);
@@ -173,10 +159,8 @@ impl Outbox {
         let blob = blob::id(core.id, stream);
         let topic = Topic::Blob(group, blob);
         for (index, count, data) in blob::chunks(content) {
-            let chunk = |data| Cargo::Chunk { stream, index, count, data };
-            let stored = if home == ChunkHome::Outbox { data.clone() } else { Bytes::new() };
-            core.context.rows.put(Table::Outbox.numbered(topic, index), &chunk(stored));
-            self.enqueue(&mut core.context, topic, index, chunk(data));
+            let data = if home == ChunkHome::Outbox { data } else { Bytes::new() };
+            self.push(&mut core.context, topic, Cargo::Chunk { stream, index, count, data });
         }
         blob
     }
@@ -290,10 +274,24 @@ impl Outbox {
         {
             self.give_up_writing(core, topic, group);
         }
+        if let Topic::Blob(..) = topic
+            && let Some(queue) = self.queues.get_mut(&topic)
+            && queue.entries.back().is_some_and(Entry::is_in_attachment)
+            && !blob::is_stored(&core.context.rows, topic)
+            && core.context.rows.keys(&Table::Chunk.of_topic(topic)).is_empty()
+        {
+            // The attachment was removed before its upload ended.
+            core.context.carrier.withdraw(topic);
+            queue.remove(&mut core.context, &mut self.awaited, |_| true);
+        }
         let (window, barrier) = (self.window(topic), self.barrier(topic));
         let can_save = core.context.link.reachable().len() >= SAVED_RELAYS;
         let queue = self.queues.entry(topic).or_insert_with(|| Queue::new(topic));
+        let is_attachment = queue.entries.back().is_some_and(Entry::is_in_attachment);
         queue.drop_settled(&mut core.context, &mut self.awaited);
+        if is_attachment && queue.entries.is_empty() {
+            core.list_attachment(topic);
+        }
         if queue.report_local(&mut core.context) {
             self.awaiting_disk.insert(topic);
         }

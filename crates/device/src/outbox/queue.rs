@@ -29,6 +29,8 @@ const MOVE_WITHIN: Duration = Duration::from_secs(1);
 const SWAMPED_WAIT: Duration = Duration::from_secs(15);
 /// Nothing in a submission is saved before all of it has arrived.
 const SUBMIT_BYTES: usize = 16 * 1024;
+/// A store that has to load an attachment's chunks is asked for this many at once.
+const READ_AHEAD_CHUNKS: usize = 32;
 /// So many in one turn come from a program, such as an import. Merging them spares every reader their signatures.
 const BURST_EDITS: usize = 8;
 
@@ -353,6 +355,12 @@ impl Queue {
                 false => clearance.key.is_some() && entry.rows.start < clearance.barrier,
             };
             if !is_ready || self.in_flight >= if self.is_careful { 1 } else { clearance.window } {
+                break;
+            }
+            let is_at_hand = |row| core.context.rows.is_at_hand(&Table::Chunk.numbered(self.topic, row));
+            if entry.is_in_attachment() && !is_at_hand(entry.rows.start) {
+                (entry.rows.start..self.next_row).take(READ_AHEAD_CHUNKS).for_each(|row| _ = is_at_hand(row));
+                core.context.awaiting_rows.insert(self.topic);
                 break;
             }
             self.sent += 1;

@@ -34,6 +34,10 @@ impl Store for AnyStorage {
         self.0.scan(prefix)
     }
 
+    fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
+        self.0.keys(prefix)
+    }
+
     fn write(&mut self, batch: Batch) -> Result<(), StoreError> {
         self.0.write(batch)
     }

@@ -80,9 +80,9 @@ impl SqliteStorage {
         Ok(SqliteStorage { database, log: Arc::new(log), _lock: lock })
     }
 
-    fn try_scan(&self, prefix: &[u8]) -> rusqlite::Result<Vec<(Vec<u8>, Vec<u8>)>> {
-        let mut select =
-            self.database.prepare_cached("SELECT key, value FROM pairs WHERE key >= ? ORDER BY key")?;
+    /// `query` selects the key and a second column.
+    fn try_scan(&self, query: &str, prefix: &[u8]) -> rusqlite::Result<Vec<(Vec<u8>, Vec<u8>)>> {
+        let mut select = self.database.prepare_cached(query)?;
         let (mut rows, mut pairs) = (select.query([prefix])?, Vec::new());
         while let Some(row) = rows.next()? {
             let key: Vec<u8> = row.get(0)?;
@@ -120,7 +120,12 @@ impl Store for SqliteStorage {
     }
 
     fn scan(&self, prefix: &[u8]) -> Result<Vec<(Vec<u8>, Vec<u8>)>, StoreError> {
-        self.try_scan(prefix).map_err(failed)
+        self.try_scan("SELECT key, value FROM pairs WHERE key >= ? ORDER BY key", prefix).map_err(failed)
+    }
+
+    fn keys(&self, prefix: &[u8]) -> Result<Vec<Vec<u8>>, StoreError> {
+        let pairs = self.try_scan("SELECT key, x'' FROM pairs WHERE key >= ? ORDER BY key", prefix);
+        Ok(pairs.map_err(failed)?.into_iter().map(|(key, _)| key).collect())
     }
 
     fn write(&mut self, batch: Batch) -> Result<(), StoreError> {

@@ -2,10 +2,15 @@
 
 import type { BoardId, Role, UserId } from '../types.js';
 
-export { Core, default as loadCore } from '../../wasm/core.js';
+export { Core, Rows, default as loadCore } from '../../wasm/core.js';
 
 /** A row's key and its new value. `undefined` deletes it. */
 export type Write = [Uint8Array<ArrayBuffer>, Uint8Array | undefined];
+
+/** The first key and the last. */
+export type KeyRange = [Uint8Array<ArrayBuffer>, Uint8Array<ArrayBuffer>];
+
+export type Row = [key: Uint8Array, value: Uint8Array];
 
 export interface Turn {
   writes: Write[];

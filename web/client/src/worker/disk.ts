@@ -2,7 +2,7 @@
 
 import type { Term } from '../protocol.js';
 import type { BoardId } from '../types.js';
-import type { Write } from './core.js';
+import type { KeyRange, Row, Write } from './core.js';
 
 /** An edit that came from a tab after the right to write was gone. It is kept only for export. */
 export interface LateEdit {
@@ -13,7 +13,8 @@ export interface LateEdit {
 /** A store that this worker has claimed. No earlier host can write to it any more. */
 export interface Database {
   readonly term: Term;
-  readRows(): Promise<[Uint8Array, Uint8Array][]>;
+  readKeys(): Promise<Uint8Array[]>;
+  readRows(ranges: KeyRange[]): Promise<Row[]>;
   readLateEdits(): Promise<LateEdit[]>;
   /** Writes all or nothing, and resolves once that is durable. */
   commit(writes: Write[], late: LateEdit[]): Promise<void>;
@@ -38,6 +39,12 @@ export class Disk {
   write(writes: Write[]): void {
     for (const write of writes) this.writes.push(write);
     if (writes.length > 0) this.plan();
+  }
+
+  /** Sees everything written so far. */
+  async read(ranges: KeyRange[]): Promise<Row[]> {
+    await this.last;
+    return this.database.readRows(ranges);
   }
 
   lateEdits(board: BoardId): Uint8Array[] {

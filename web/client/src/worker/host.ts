@@ -16,7 +16,7 @@ import type {
 } from '../protocol.js';
 import type { BoardId, BoardInfo, ChangeInfo, Connectivity } from '../types.js';
 import { type Calls, makeCalls } from './calls.js';
-import { Core, type CoreEvent, rethrowTrap } from './core.js';
+import { Core, type CoreEvent, Rows, rethrowTrap } from './core.js';
 import { type Database, Disk } from './disk.js';
 import { Driver } from './driver.js';
 import { OpenBoard } from './open-board.js';
@@ -52,8 +52,10 @@ export class Host {
     database: Database,
     worker: Surroundings,
   ): Promise<void> {
-    const [rows, late] = await Promise.all([database.readRows(), database.readLateEdits()]);
-    if (start.expected && rows.length === 0) throw storageCleared();
+    const [keys, late] = await Promise.all([database.readKeys(), database.readLateEdits()]);
+    if (start.expected && keys.length === 0) throw storageCleared();
+    const rows = new Rows(keys);
+    for (let wanted; (wanted = rows.wanted()).length > 0; ) rows.fill(await database.readRows(wanted));
     const host = new Host(
       start,
       worker,

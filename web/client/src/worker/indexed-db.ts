@@ -4,7 +4,7 @@ import { type DBSchema, type IDBPDatabase, openDB, unwrap } from 'idb';
 
 import { storageCleared } from '../errors.js';
 import { OTHER_RELEASE, type Start, type Term, names } from '../protocol.js';
-import type { Write } from './core.js';
+import type { KeyRange, Row, Write } from './core.js';
 import { type Database, type LateEdit, Superseded } from './disk.js';
 
 const VERSION = 2;
@@ -57,11 +57,19 @@ export class IndexedDb implements Database {
     readonly term: Term,
   ) {}
 
-  async readRows(): Promise<[Uint8Array, Uint8Array][]> {
-    const { store } = this.database.transaction('rows');
-    const [keys, values] = await Promise.all([store.getAllKeys(), store.getAll()]);
+  async readKeys(): Promise<Uint8Array[]> {
+    const keys = await this.database.getAllKeys('rows');
     this.hasRows = keys.length > 0;
-    return values.map((value, index) => [new Uint8Array(keys[index] as ArrayBuffer), value]);
+    return keys.map((key) => new Uint8Array(key as ArrayBuffer));
+  }
+
+  async readRows(ranges: KeyRange[]): Promise<Row[]> {
+    const { store } = this.database.transaction('rows');
+    const read = async (range: IDBKeyRange) => {
+      const [keys, values] = await Promise.all([store.getAllKeys(range), store.getAll(range)]);
+      return values.map((value, index): Row => [new Uint8Array(keys[index] as ArrayBuffer), value]);
+    };
+    return (await Promise.all(ranges.map(([first, last]) => read(IDBKeyRange.bound(first, last))))).flat();
   }
 
   readLateEdits(): Promise<LateEdit[]> {

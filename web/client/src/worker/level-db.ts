@@ -7,7 +7,7 @@ import { join } from 'node:path';
 import { type BatchOperation, ClassicLevel } from 'classic-level';
 
 import { TessellateError, messageOf, storageCleared } from '../errors.js';
-import type { Write } from './core.js';
+import type { KeyRange, Row, Write } from './core.js';
 import type { Database, LateEdit } from './disk.js';
 
 type Level = ClassicLevel<Uint8Array, Uint8Array>;
@@ -51,13 +51,18 @@ export class LevelDb implements Database {
       throw new Error(`${this.level.location} is damaged: some of its writes are missing`);
   }
 
-  async readRows(): Promise<[Uint8Array, Uint8Array][]> {
-    return (await this.read(ROW)).map(([key, value]) => [key.subarray(1), value]);
+  async readKeys(): Promise<Uint8Array[]> {
+    return (await this.level.keys(range(ROW)).all()).map((key) => key.subarray(1));
+  }
+
+  async readRows(ranges: KeyRange[]): Promise<Row[]> {
+    const reads = ranges.map(([first, last]) => this.read({ gte: keyOf(ROW, first), lte: keyOf(ROW, last) }));
+    return (await Promise.all(reads)).flat().map(([key, value]) => [key.subarray(1), value]);
   }
 
   async readLateEdits(): Promise<LateEdit[]> {
     const boardOf = (key: Uint8Array) => Buffer.from(key).toString('utf8', 1 + 2 * NUMBER_BYTES);
-    return (await this.read(LATE)).map(([key, update]) => ({ board: boardOf(key), update }));
+    return (await this.read(range(LATE))).map(([key, update]) => ({ board: boardOf(key), update }));
   }
 
   commit(writes: Write[], late: LateEdit[]): Promise<void> {
@@ -84,8 +89,8 @@ export class LevelDb implements Database {
     await this.gate.close();
   }
 
-  private read(kind: number): Promise<[Uint8Array, Uint8Array][]> {
-    return this.level.iterator({ ...range(kind), highWaterMarkBytes: 4 << 20 }).all();
+  private read(range: { gte: Uint8Array; lte?: Uint8Array }): Promise<Row[]> {
+    return this.level.iterator({ ...range, highWaterMarkBytes: 4 << 20 }).all();
   }
 
   private async deletions(range: { gte?: Uint8Array }): Promise<Operation[]> {

@@ -59,7 +59,7 @@ impl Session {
         let text = federation.to_toml();
         let (options, notices) = options(federation, &arguments)?;
         let storage = open_storage(home, deadline).await?;
-        if !storage.scan(&[])?.is_empty() {
+        if !storage.keys(&[])?.is_empty() {
             bail!("{} already holds a device", home.display());
         }
         write_private(OpenOptions::new().create(true).truncate(true), &home.join(FEDERATION_FILE), &text)?;
@@ -69,7 +69,7 @@ impl Session {
         if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::TurnedDown(_)))) {
             // The home is free again for a code or key that works.
             let mut storage = open_storage(home, deadline).await?;
-            storage.write(storage.scan(&[])?.into_iter().map(|(key, _)| (key, None)).collect())?;
+            storage.write(storage.keys(&[])?.into_iter().map(|key| (key, None)).collect())?;
             std::fs::remove_file(home.join(FEDERATION_FILE))?;
         }
         result
@@ -97,7 +97,7 @@ impl Session {
 
 pub async fn holds_device(home: &Path, arguments: &SessionArguments) -> anyhow::Result<bool> {
     let deadline = Instant::now() + arguments.timeout;
-    Ok(home.join(FEDERATION_FILE).exists() && !open_storage(home, deadline).await?.scan(&[])?.is_empty())
+    Ok(home.join(FEDERATION_FILE).exists() && !open_storage(home, deadline).await?.keys(&[])?.is_empty())
 }
 
 /// Commands on one home take turns.

@@ -1,0 +1,85 @@
+//! Bounds the room that attachments take in the store, by dropping those that were read longest ago.
+//!
+//! Only what relays can supply again is listed here: an attachment that was downloaded, or whose upload three relays
+//! have signed for. Those of a group that the device has left stay, since relays would no longer hand them over.
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::{Set, Topic};
+
+use crate::context::Core;
+use crate::rows::Table;
+use crate::sealing::PLAINTEXT_BYTES;
+use crate::{Store, blob};
+
+#[derive(Default)]
+pub(crate) struct AttachmentCache {
+    /// At least what the listed ones take. `None` until they have been counted.
+    bytes: Option<u64>,
+    /// Downloaded, and yet to be handed to the app.
+    unread: Set<Topic>,
+    uses: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Listing {
+    /// The date, and a count that orders the uses within one second.
+    used_at: (u64, u64),
+    bytes: u64,
+}
+
+impl<S: Store> Core<S> {
+    pub fn note_attachment_downloaded(&mut self, topic: Topic) {
+        self.context.cache.unread.insert(topic);
+        self.list_attachment(topic);
+    }
+
+    /// An earlier release listed nothing, so its downloads are listed as they are read.
+    pub fn note_attachment_read(&mut self, topic: Topic) {
+        let rows = &self.context.rows;
+        self.context.cache.unread.remove(&topic);
+        if rows.get_bytes(&Table::Cached.of_topic(topic)).is_some() || !blob::is_own_attachment(rows, topic) {
+            self.list_attachment(topic);
+        }
+    }
+
+    /// From now on it may be dropped.
+    pub fn list_attachment(&mut self, topic: Topic) {
+        let (context, key) = (&mut self.context, Table::Cached.of_topic(topic));
+        let earlier = context.rows.get(&key).map(|listing: Listing| listing.bytes);
+        let bytes = earlier.unwrap_or_else(|| {
+            let mut keys = context.rows.keys(&Table::Chunk.of_topic(topic));
+            keys.retain(|key| blob::is_chunk_key(key));
+            let last = keys.pop().filter(|key| context.rows.is_at_hand(key));
+            let last_bytes = last.and_then(|key| context.rows.get_bytes(&key)).map(|data| data.len());
+            (keys.len() * PLAINTEXT_BYTES + last_bytes.unwrap_or(PLAINTEXT_BYTES)) as u64
+        });
+        let cache = &mut context.cache;
+        cache.uses += 1;
+        cache.bytes = cache.bytes.map(|total| total + bytes - earlier.unwrap_or(0));
+        context.rows.put(key, &Listing { used_at: (context.clock.unix_s, cache.uses), bytes });
+        if cache.bytes.is_none_or(|total| total > context.config.attachment_cache_bytes) {
+            self.drop_oldest_attachments(topic);
+        }
+    }
+
+    /// It makes a tenth of the room free, so that the list is not gone through for each new attachment.
+    fn drop_oldest_attachments(&mut self, newest: Topic) {
+        let rows = &self.context.rows;
+        let listed = rows.keys(&Table::Cached.key()).into_iter();
+        let mut listed: Vec<(Topic, Listing)> =
+            listed.filter_map(|key| Some((Topic::from_key(&key[1..])?, rows.get(&key)?))).collect();
+        listed.retain(|(topic, _)| topic.group().is_some_and(|group| self.epoch(group).is_some()));
+        listed.sort_by_key(|(_, listing)| listing.used_at);
+        let context = &mut self.context;
+        let (mut total, limit) =
+            (listed.iter().map(|(_, listing)| listing.bytes).sum(), context.config.attachment_cache_bytes);
+        let goal = if total > limit { limit - limit / 10 } else { limit };
+        for (topic, listing) in listed {
+            if total > goal && topic != newest && !context.cache.unread.contains(&topic) {
+                blob::delete(&mut context.rows, topic);
+                total -= listing.bytes;
+            }
+        }
+        context.cache.bytes = Some(total);
+    }
+}
