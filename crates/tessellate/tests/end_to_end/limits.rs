@@ -84,7 +84,10 @@ async fn a_user_over_its_allowance_is_told_so_and_the_others_in_its_group_go_on(
     relays.kill(0..5);
     let mut events = alice.events();
     relays.restart([0]);
-    while !matches!(next_refusal(&mut events).await, Refusal::Quota(_)) {}
+    // The debt has outlasted the restart. Alone, the relay cannot tell by the date whether it still stands.
+    soon(async { while next_refusal(&mut events).await != (Refusal::Later { retry_ms: 1000 }) {} }).await;
+    relays.restart(1..3);
+    soon(async { while !matches!(next_refusal(&mut events).await, Refusal::Quota(_)) {} }).await;
     assert_eq!(alices.status().unwrap().unsaved_attachments, 1);
 }
 
