@@ -8,6 +8,7 @@ import { measureBoard, measureEdits } from './boards.js';
 import { measureJoin } from './join.js';
 import { measureMoving } from './moving.js';
 import { measureSize } from './size.js';
+import { measureAttachments, measureSlowLinks } from './slow-links.js';
 
 const SECTIONS = {
   size: measureSize,
@@ -15,6 +16,8 @@ const SECTIONS = {
   board: measureBoard,
   join: measureJoin,
   moving: measureMoving,
+  narrow: measureSlowLinks,
+  attachments: measureAttachments,
 };
 
 const chosen = process.argv.slice(2);

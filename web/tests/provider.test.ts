@@ -237,6 +237,31 @@ test('an attachment made offline is not called saved, even after a reload', asyn
   );
 });
 
+test('attachments that do not stay in memory are uploaded and read from the store after a reload', async () => {
+  const [ada, bo, board] = await pair();
+  ada.line.cut();
+  const ids = await ada.page.evaluate(() => {
+    const content = (nth: number) => Uint8Array.from({ length: 9e6 * nth }, (_, at) => (at * nth) % 251);
+    return Promise.all([1, 2].map((nth) => provider.board.addAttachment(content(nth))));
+  });
+  const areWhole = async (ids: string[]) =>
+    (await Promise.all(ids.map((id) => provider.board.attachment(id)))).map(
+      (content, index) =>
+        content.length === 9e6 * (index + 1) &&
+        content.every((byte, at) => byte === (at * (index + 1)) % 251),
+    );
+  await ada.page.reload();
+  await resume(ada.page, board);
+  ada.line.mend();
+  await becomes(ada.page, () => provider.saveState, 'saved');
+  assert.deepEqual(await bo.page.evaluate(areWhole, ids), [true, true]);
+  await bo.page.evaluate(() => client.close());
+  bo.line.cut();
+  await bo.page.reload();
+  await resume(bo.page, board);
+  for (const { page } of [ada, bo]) assert.deepEqual(await page.evaluate(areWhole, ids), [true, true]);
+});
+
 test('a viewer’s edit is refused and can be exported, and goes out once it may write', async () => {
   const [ada, bo] = await pair('viewer');
   await assert.rejects(save(bo.page, 'early', 'as a viewer'), /refused/);

@@ -38,11 +38,15 @@ const STOPS_PER_REST: usize = 3;
 /// For the last snapshot to be confirmed and trimmed under, and for the store to give the space back.
 const REST: Duration = Duration::from_secs(30);
 
+const KEYSTROKE_GAP: Duration = Duration::from_millis(10);
+
 /// What a newcomer reports from its own process.
 #[derive(Serialize, Deserialize)]
 struct Opening {
     ms: f64,
     peak_mb: f64,
+    /// Of the edits that it made on a small board meanwhile.
+    slowest_save_ms: f64,
     /// Those that no snapshot spared it.
     records: u64,
     contents: u64,
@@ -81,9 +85,9 @@ async fn main() {
 
     println!("Each figure is the mean, with the least and the most, over the time between two snapshots.");
     println!(
-        "| Edits | The board, MB | A newcomer's sync, ms | Records that it read | Its memory, MB | A relay's table at rest, MB | All its files, MB | Its memory, MB |"
+        "| Edits | The board, MB | A newcomer's sync, ms | Records that it read | Its memory, MB | Its slowest save on another board, ms | A relay's table at rest, MB | All its files, MB | Its memory, MB |"
     );
-    println!("{}|", "|---:".repeat(8));
+    println!("{}|", "|---:".repeat(9));
     let mut made = 0;
     for goal in [edits / 10, edits] {
         made = measure(&relays, &boards, made..goal, is_merged).await;
@@ -123,6 +127,7 @@ async fn measure(relays: &Relays, boards: &[Arc<Board>; 2], edits: Range<usize>,
         spread(&each(|opening| opening.ms), 0),
         spread(&each(|opening| opening.records as f64), 0),
         spread(&each(|opening| opening.peak_mb), 0),
+        spread(&each(|opening| opening.slowest_save_ms), 0),
         spread(&tables, 1),
         spread(&files, 0),
         spread(&memory, 0),
@@ -160,14 +165,30 @@ async fn be_newcomer(federation: &str, relay: usize, group: &str) {
     let mut options = Options::from_file(federation).unwrap().on_event(count);
     options.config.preferred_relay = Some(RelayId::ALL[relay]);
     let newcomer = new_user(options).await;
+    let (small, created) = newcomer.create_group("small").unwrap();
+    created.await.unwrap();
+    let small = small.open_board().unwrap();
+    small.saved(set(&small, "key", "first")).await.unwrap();
     println!("{}", newcomer.user());
     std::io::stdin().read_line(&mut String::new()).unwrap();
 
-    let start = Instant::now();
+    let (start, (stop, mut stopped)) = (Instant::now(), tokio::sync::oneshot::channel());
+    let typing = tokio::spawn(async move {
+        let (mut slowest, mut due) = (Duration::ZERO, Instant::now());
+        while stopped.try_recv().is_err() {
+            small.saved(set(&small, "key", "value")).await.unwrap();
+            (slowest, due) = (slowest.max(due.elapsed()), Instant::now() + KEYSTROKE_GAP);
+            tokio::time::sleep_until(due.into()).await;
+        }
+        slowest
+    });
     let board = newcomer.group(group.parse().unwrap()).open_board().unwrap();
     board.sync().await.unwrap();
     let (ms, peak_mb) = (start.elapsed().as_secs_f64() * 1e3, memory_mb(std::process::id(), "VmHWM:"));
-    let opening = Opening { ms, peak_mb, records: records.load(Relaxed), contents: digest(&board) };
+    stop.send(()).unwrap();
+    let slowest_save_ms = typing.await.unwrap().as_secs_f64() * 1e3;
+    let opening =
+        Opening { ms, peak_mb, slowest_save_ms, records: records.load(Relaxed), contents: digest(&board) };
     println!("{}", serde_json::to_string(&opening).unwrap());
 }
 

@@ -2,13 +2,19 @@ import { once } from 'node:events';
 import { type AddressInfo, type Server, type Socket, connect, createServer } from 'node:net';
 import { setTimeout as sleep } from 'node:timers/promises';
 
+const PACKET_BYTES = 1400;
+
 /** One person's connection to the local servers, which a test can slow down, hang or cut. */
 export class Line {
   /** Added in each direction. */
   delayMs = 0;
+  /** In each direction, for all connections together. Nothing is lost, however much waits. */
+  kbitPerS = Infinity;
+  dials = 0;
   readonly bytes = { sent: 0, received: 0 };
   private readonly servers: Server[] = [];
   private readonly sockets = new Set<Socket>();
+  private readonly freeAtMs = { sent: 0, received: 0 };
   private isCut = false;
   private stall: { ended: Promise<void>; end: () => void } | undefined;
 
@@ -45,6 +51,7 @@ export class Line {
   private async forward(port: number): Promise<number> {
     const server = createServer({ noDelay: true }, (near) => {
       if (this.isCut) return void near.destroy();
+      this.dials++;
       const far = connect({ host: '127.0.0.1', port, noDelay: true });
       this.pipe(near, far, 'sent');
       this.pipe(far, near, 'received');
@@ -54,15 +61,27 @@ export class Line {
     return (server.address() as AddressInfo).port;
   }
 
+  /** How long until these bytes have passed. */
+  private queueMs(direction: 'sent' | 'received', bytes: number): number {
+    const now = performance.now();
+    this.freeAtMs[direction] = Math.max(this.freeAtMs[direction], now) + (bytes * 8) / this.kbitPerS;
+    return this.freeAtMs[direction] - now;
+  }
+
   private pipe(from: Socket, to: Socket, direction: 'sent' | 'received'): void {
     this.sockets.add(from);
     let queue: Promise<unknown> = Promise.resolve();
-    const pass = (deliver: () => unknown) => {
-      queue = Promise.all([queue, this.stall?.ended, this.delayMs > 0 && sleep(this.delayMs)]).then(deliver);
+    const pass = (deliver: () => unknown, bytes = 0) => {
+      const waitMs = this.delayMs + this.queueMs(direction, bytes);
+      queue = Promise.all([queue, this.stall?.ended, waitMs > 0 && sleep(waitMs)]).then(deliver);
     };
     from.on('data', (chunk) => {
       this.bytes[direction] += chunk.length;
-      pass(() => to.writable && to.write(chunk));
+      const size = this.kbitPerS < Infinity ? PACKET_BYTES : chunk.length;
+      for (let start = 0; start < chunk.length; start += size) {
+        const packet = chunk.subarray(start, start + size);
+        pass(() => to.writable && to.write(packet), packet.length);
+      }
     });
     from.on('end', () => pass(() => to.end()));
     from.on('error', () => to.destroy());

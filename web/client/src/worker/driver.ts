@@ -84,7 +84,8 @@ export class Driver {
     for (const event of events) if (event.type === 'outcome') this.outcomes.get(event.change)?.(event);
     for (const wait of this.waits) if (wait()) this.waits.delete(wait);
     const wanted = this.core.takeWanted();
-    if (wanted.length > 0) void this.disk.read(wanted).then((rows) => this.act((core) => core.handleLoaded(rows)));
+    if (wanted.length > 0)
+      void this.disk.read(wanted).then((rows) => this.act((core) => core.handleLoaded(rows)));
   }
 
   /** Only ever brings the timer forward. Deadlines move with every message, and a spare turn costs less. */

@@ -55,7 +55,7 @@ export class Host {
     const [keys, late] = await Promise.all([database.readKeys(), database.readLateEdits()]);
     if (start.expected && keys.length === 0) throw storageCleared();
     const rows = new Rows(keys);
-    for (let wanted; (wanted = rows.wanted()).length > 0; ) rows.fill(await database.readRows(wanted));
+    for (let wanted; (wanted = rows.wanted()).length > 0;) rows.fill(await database.readRows(wanted));
     const host = new Host(
       start,
       worker,
