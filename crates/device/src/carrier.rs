@@ -30,8 +30,8 @@ pub(crate) struct Carrier {
     pub moved_at: Time,
     /// Until then, answers may be waiting behind a large frame.
     clear_at: Time,
-    page_part_at: Time,
-    /// When a page last brought something new.
+    bulk_at: Time,
+    /// When a page or run last brought something new.
     pub helped_at: Time,
 }
 
@@ -48,7 +48,7 @@ impl Carrier {
         if std::mem::replace(&mut self.connection, link.session_id()) == link.session_id() {
             self.sender.withdraw(|_| true);
         } else {
-            (self.sender, self.clear_at, self.page_part_at) = Default::default();
+            (self.sender, self.clear_at, self.bulk_at) = Default::default();
         }
     }
 
@@ -109,7 +109,7 @@ impl Carrier {
         let from = &mut self.arriving[index];
         from.unacknowledged += part.bytes.len();
         if part.is_bulk {
-            self.page_part_at = now;
+            self.bulk_at = now;
             link.note_bulk(now);
         } else if part.is_first {
             from.frame_began = now;
@@ -138,9 +138,9 @@ impl Carrier {
         due.max(self.clear_at.min(due + LONGEST_EXCUSE))
     }
 
-    /// The same for a page, which takes its turn among the others.
-    pub fn allowing_for_pages(&self, due: Time) -> Time {
-        let excused = (self.page_part_at + NEXT_PART_WITHIN).min(due.max(self.helped_at) + LONGEST_EXCUSE);
+    /// The same for records, which take their turn among the other bulk.
+    pub fn allowing_for_bulk(&self, due: Time) -> Time {
+        let excused = (self.bulk_at + NEXT_PART_WITHIN).min(due.max(self.helped_at) + LONGEST_EXCUSE);
         self.allowing_for_link(due.max(excused))
     }
 

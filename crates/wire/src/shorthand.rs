@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::ToDevice;
 use crate::log::{Head, LogId, Records, Run};
+use crate::parts::ONE_FLIGHT_BYTES;
 use crate::record::Record;
 use crate::{GroupId, Hash, Map, Topic};
 
@@ -29,6 +30,8 @@ pub enum Short {
     Next { board: BoardName, thread: u8, rest: Bytes },
     /// In place of `Next`, for the session that submitted the record.
     Own { board: BoardName, thread: u8, digest: Hash },
+    /// In place of a large run, likewise. On a slow link that would take as long to come back as to leave.
+    OwnRun { group: GroupId, log: LogId, after: Head, digests: Vec<Hash> },
 }
 
 /// The start of a group's id. That is a hash, so nobody can make a group that is mistaken for another's.
@@ -68,7 +71,14 @@ impl Writer {
         let (Topic::Board(group), Some(record), Some((prefix, rest))) =
             (topic, only, only.and_then(<[u8]>::split_first_chunk))
         else {
-            return (ToDevice::Run { topic, run: run.clone() }, None);
+            let own = match topic {
+                Topic::Board(group) if has_author && run.records.0.len() > ONE_FLIGHT_BYTES => {
+                    let digests = Record::digests(run.records.iter().map(|record| (&topic, record)));
+                    Some(ToDevice::Short(Short::OwnRun { group, log: run.log, after: run.after, digests }))
+                }
+                _ => None,
+            };
+            return (ToDevice::Run { topic, run: run.clone() }, own);
         };
         let (log, after, board) = (run.log, run.after, name(group));
         let known = self.threads.iter().position(|thread| thread.log == log && thread.prefix == *prefix);
@@ -100,7 +110,7 @@ impl Writer {
 impl Reader {
     /// The message that `short` stands for. `None` for a thread that has been forgotten, or was never started.
     /// A device that no longer has its own record is sent to fetch it, like one that reads too slowly.
-    pub fn expand(&mut self, short: Short, own: impl FnOnce(&Hash) -> Option<Bytes>) -> Option<ToDevice> {
+    pub fn expand(&mut self, short: Short, mut own: impl FnMut(&Hash) -> Option<Bytes>) -> Option<ToDevice> {
         let (board, index) = match short {
             Short::Start { group, thread, log, after, ref record } => {
                 let (index, prefix) = (usize::from(thread) % THREADS, *record.first_chunk()?);
@@ -111,6 +121,10 @@ impl Reader {
                 (name(group), index)
             }
             Short::Next { board, thread, .. } | Short::Own { board, thread, .. } => (board, thread.into()),
+            Short::OwnRun { group, log, after, digests } => {
+                let records = digests.iter().map(own).collect();
+                return Some(run_or_hint(Topic::Board(group), log, after, records));
+            }
         };
         let (group, threads) = self.0.get_mut(&board)?;
         let (topic, Thread { log, end: after, prefix }) = (Topic::Board(*group), (*threads.get(index)?)?);
@@ -118,17 +132,24 @@ impl Reader {
         let (digest, records) = match short {
             Short::Start { record, .. } => whole(&record),
             Short::Next { rest, .. } => whole(&[&prefix[..], &rest].concat()),
+            Short::OwnRun { .. } => unreachable!("it belongs to no thread"),
             Short::Own { digest, .. } => (digest, own(&digest).map(|record| Records::one(&record))),
         };
         advance(threads.iter_mut().flatten(), log, after.next(&digest));
-        let run = |records| ToDevice::Run { topic, run: Run { log, after, records } };
-        Some(records.map_or(ToDevice::Changed { topic }, run))
+        Some(run_or_hint(topic, log, after, records))
     }
 
     /// Subscribing again restarts the board's threads, so nothing of them is needed once it is closed.
     pub fn forget(&mut self, group: GroupId) {
         self.0.remove(&name(group));
     }
+}
+
+fn run_or_hint(topic: Topic, log: LogId, after: Head, records: Option<Records>) -> ToDevice {
+    records.map_or(ToDevice::Changed { topic }, |records| ToDevice::Run {
+        topic,
+        run: Run { log, after, records },
+    })
 }
 
 fn advance<'a, End: Copy + 'a>(threads: impl Iterator<Item = &'a mut Thread<End>>, log: LogId, end: End) {

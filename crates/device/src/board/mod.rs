@@ -366,6 +366,7 @@ impl<D: Document> Board<D> {
     fn take<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, arrivals: Vec<Arrival>) {
         self.notice_retreat(outbox);
         if !arrivals.is_empty() {
+            core.context.carrier.helped_at = core.context.now();
             self.witnesses.note_use(&mut core.context);
         }
         if let Some(full) = &mut self.full {

@@ -145,9 +145,13 @@ impl Queue {
             .map(|entry| entry.rows.start)
     }
 
+    pub fn entry(&self, row: u64) -> Option<&Entry> {
+        self.entries.get(self.entries.binary_search_by_key(&row, |entry| entry.rows.start).ok()?)
+    }
+
     /// The epoch in which the entry with this row was last sealed.
     pub fn sealed_epoch(&self, row: u64) -> Option<u64> {
-        let entry = &self.entries[self.entries.binary_search_by_key(&row, |entry| entry.rows.start).ok()?];
+        let entry = self.entry(row)?;
         entry.parcel.as_ref().filter(|_| !entry.is_verbatim()).map(|parcel| parcel.epoch)
     }
 

@@ -57,9 +57,7 @@ impl Outbox {
 
     pub fn sent_record(&self, digest: &Hash) -> Option<Bytes> {
         let (topic, row) = self.awaited.get(digest)?;
-        let entries = &self.queues.get(topic)?.entries;
-        let parcel =
-            entries[entries.binary_search_by_key(row, |entry| entry.rows.start).ok()?].parcel.as_ref()?;
+        let parcel = self.queues.get(topic)?.entry(*row)?.parcel.as_ref()?;
         (parcel.digest == *digest).then(|| parcel.record.clone())
     }
 

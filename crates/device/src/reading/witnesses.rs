@@ -217,7 +217,13 @@ impl Witnesses {
         if is_withheld || !awaits_epoch && (!is_complete || (feed.is_behind() && uncovered > 0)) {
             round.expiry = context.now() + context.patience(DELIVERY_WITHIN);
         }
-        let is_expired = context.is_overdue(topic, round.expiry);
+        // What the witnesses name may be on its way.
+        let expiry = if uncovered > 0 {
+            context.carrier.allowing_for_bulk(round.expiry)
+        } else {
+            context.allowing_for_link(round.expiry)
+        };
+        let is_expired = context.is_due(topic, expiry);
         let reachable = context.link.reachable();
         if covered.len() >= MAJORITY && is_complete {
             let has_answered = |relay| round.answers.iter().any(|witness| witness.relay == relay);

@@ -54,6 +54,8 @@ impl Gateway {
             }
             Down::Join { session, topic } => {
                 if let Some((id, _)) = session_named(session).filter(|(_, s)| s.subscribed.contains(&topic)) {
+                    // The heads that follow would overtake them.
+                    self.sessions.withdraw(id, topic);
                     let audience = self.audiences.entry(topic).or_default();
                     match audience.iter_mut().find(|(member, _)| *member == id) {
                         Some((_, owner)) => *owner = from,
@@ -82,6 +84,7 @@ impl Gateway {
     }
 
     pub(super) fn leave(&mut self, id: SessionId, topic: &Topic) {
+        self.sessions.withdraw(id, *topic);
         let Some(audience) = self.audiences.get_mut(topic) else { return };
         audience.retain(|(member, _)| *member != id);
         if audience.is_empty() {
@@ -119,10 +122,17 @@ impl Gateway {
                 continue;
             }
             let (pace, message) = own.map_or((pace, message), |own| (Pace::Lazy, own));
-            if self.sessions.push(cx, id, pace, message, LIVE_BACKLOG_BYTES) {
+            if self.sessions.push_in(cx, id, Some(topic), pace, message, LIVE_BACKLOG_BYTES) {
                 cx.counters.deliveries += 1;
             } else if let Some(read) = self.sessions.get_mut(id).map(|session| session.lately_read(cx.now()))
-                && self.sessions.push(cx, id, pace, message, LIVE_BACKLOG_BYTES + read.min(FAST_READER_BYTES))
+                && self.sessions.push_in(
+                    cx,
+                    id,
+                    Some(topic),
+                    pace,
+                    message,
+                    LIVE_BACKLOG_BYTES + read.min(FAST_READER_BYTES),
+                )
             {
                 cx.counters.deliveries += 1;
                 self.brake.late_viewers.insert(owner);

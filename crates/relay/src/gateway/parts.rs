@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::parts::{Assembler, Part, Sender, Took};
-use tessellate_wire::{Refusal, Time, codec, encode};
+use tessellate_wire::{Refusal, Time, Topic, codec, encode};
 
 use super::Gateway;
 use crate::context::Context;
@@ -12,6 +12,9 @@ use crate::{Output, SessionId};
 /// For all devices together. Past it, one that holds more than a few records is sent away.
 const MAX_UNFINISHED_BYTES: usize = 256 << 20;
 const HARMLESS_BYTES: usize = 256 << 10;
+
+/// Smaller live records go out at once, even if that makes a slow device's answers wait.
+const LARGE_RUN_BYTES: usize = 8 << 10;
 
 /// A session has this only while large messages are under way, and for a little longer.
 #[derive(Default)]
@@ -25,6 +28,12 @@ impl Parts {
         self.sender.is_idle(now) && self.assembler.is_empty()
     }
 
+    /// Whether a topic's live records must wait for room on the link, as pages do, or behind others that do.
+    pub fn holds_back(parts: &mut Option<Box<Parts>>, topic: Topic, bytes: usize, now: Time) -> bool {
+        (bytes > LARGE_RUN_BYTES && parts.get_or_insert_default().sender.would_block(bytes, now))
+            || parts.as_ref().is_some_and(|parts| parts.sender.has_unsent(topic))
+    }
+
     /// Writes a frame that nothing overtakes.
     pub fn write(&mut self, cx: &mut Context, id: SessionId, frame: Bytes) -> usize {
         if self.sender.must_cut(frame.len(), cx.now()) {
@@ -33,7 +42,7 @@ impl Parts {
         output(cx, id, frame)
     }
 
-    /// Writes as much of the waiting pages as the link has room for.
+    /// Writes as much of the waiting bulk as the link has room for.
     pub fn write_bulk(&mut self, cx: &mut Context, id: SessionId) -> usize {
         let now = cx.now();
         std::iter::from_fn(|| self.sender.poll(now)).map(|part| write_part(cx, id, part)).sum()

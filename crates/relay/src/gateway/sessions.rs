@@ -99,7 +99,7 @@ impl Session {
         self.unwritten + self.queued_bytes
     }
 
-    /// Pages that wait for room on the link. Nothing else waits behind them.
+    /// What waits for room on the link. Nothing else waits behind them.
     pub fn unsent_bulk(&self) -> usize {
         self.parts.as_ref().map_or(0, |parts| parts.sender.unsent_bytes())
     }
@@ -193,15 +193,34 @@ impl Sessions {
         message: &Bytes,
         max_backlog: usize,
     ) -> bool {
+        self.push_in(cx, id, None, pace, message, max_backlog)
+    }
+
+    /// With a `topic`, the message is live records of that, which other messages may overtake on a slow link.
+    pub fn push_in(
+        &mut self,
+        cx: &mut Context,
+        id: SessionId,
+        topic: Option<Topic>,
+        mut pace: Pace,
+        message: &Bytes,
+        max_backlog: usize,
+    ) -> bool {
         let Some(session) = self.open.get_mut(id).filter(|session| session.backlog() <= max_backlog) else {
             return false;
         };
         let now = cx.now();
-        if pace == Pace::Bulk && message.len() > WHOLE_BYTES {
+        let topic = topic.filter(|topic| Parts::holds_back(&mut session.parts, *topic, message.len(), now));
+        if topic.is_some() || (pace == Pace::Bulk && message.len() > WHOLE_BYTES) {
             if session.unsent_bulk() > max_backlog {
                 return false;
             }
-            session.parts.get_or_insert_default().sender.push(None, message.clone(), now);
+            let sender = &mut session.parts.get_or_insert_default().sender;
+            match topic {
+                Some(topic) => sender.append(topic, message, now),
+                None => sender.push(None, message.clone(), now),
+            }
+            pace = Pace::Bulk;
         } else {
             session.enqueue(message);
         }
@@ -231,6 +250,13 @@ impl Sessions {
         parts.sender.handle_took(took, cx.now());
         if parts.sender.unsent_bytes() > 0 && due.replace(cx.now()) != Some(cx.now()) {
             self.ready.push(id);
+        }
+    }
+
+    /// Drops the topic's live records that have yet to leave. The device will read them from the logs, if at all.
+    pub fn withdraw(&mut self, id: SessionId, topic: Topic) {
+        if let Some(Session { parts: Some(parts), .. }) = self.open.get_mut(id) {
+            parts.sender.withdraw(|of| of == Some(topic));
         }
     }
 
@@ -264,7 +290,7 @@ impl Sessions {
     }
 }
 
-/// The session stays due if more of a page can follow in a moment.
+/// The session stays due if more bulk can follow in a moment.
 fn write(cx: &mut Context, id: SessionId, session: &mut Session, joined: &mut BytesMut) {
     write_queued(cx, id, session, joined);
     session.unwritten += session.parts.as_mut().map_or(0, |parts| parts.write_bulk(cx, id));

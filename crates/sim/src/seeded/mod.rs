@@ -2,6 +2,7 @@
 
 mod faults;
 mod mischief;
+mod narrowing;
 mod plan;
 mod starving;
 mod theft;
@@ -15,6 +16,7 @@ use tessellate_wire::Rng;
 
 use self::faults::{Fault, Faults};
 use self::mischief::Mischief;
+use self::narrowing::Narrowing;
 pub use self::plan::Plan;
 use self::starving::Starving;
 use self::theft::Thief;
@@ -42,6 +44,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let mut mischief = Mischief::begin(seed, work.founder, work.groups[0], &mut world);
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
     let starving = Starving::begin(seed, &plan, &mut world);
+    let narrowing = Narrowing::begin(seed, work.founder, &mut world);
     let longest_gap_ms = pick(rng, &[30, 150, 400]);
     for step in 0..STEPS {
         if plan.absence_from == Some(step) {
@@ -54,7 +57,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
         world.run_for(ms(if rng.random_ratio(1, 3) { 0 } else { rng.random_range(0..longest_gap_ms) }));
     }
     world.note(format_args!("FAULT the faults end"));
-    if plan.liar.is_some_and(|liar| !liar.never_stops) {
+    if plan.liar.as_ref().is_some_and(|liar| !liar.never_stops) {
         world.stop_tampering();
     }
     starving.end(&mut world);
@@ -63,6 +66,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     work.finish(&mut world);
     mischief.check(&world);
     world.check_trunk_bytes();
+    narrowing.check(&plan, work.founder, work.groups[0], &mut world);
     Outcome { history: world.history(), slowest_rest: world.slowest_rest, skips: world.skips() }
 }
 

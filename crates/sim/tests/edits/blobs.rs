@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
-use tessellate_device::{Error, Event};
+use tessellate_device::{Error, Event, Store};
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::{Operation, Request, ToDevice};
 use tessellate_wire::receipt::Holds;
@@ -410,4 +410,47 @@ fn one_relays_word_that_a_blob_is_freed_does_not_end_its_upload() {
     });
     world.set(ann, group, "key", &"x".repeat(200_000));
     await_key(&mut world, bob, group, "key");
+}
+
+#[test]
+fn the_attachments_that_were_read_longest_ago_make_room_unless_relays_may_lack_them() {
+    const SIZE: usize = 100_000;
+    let mut world = World::new(1);
+    world.device_config.attachment_cache_bytes = 7 * SIZE as u64 / 2;
+    let ([ann, bob], group) = team(&mut world);
+    let add =
+        |world: &mut World, nth| world.act(ann, |core| core.add_attachment(group, &[nth; SIZE])).unwrap();
+    let is_stored = |world: &World, device, blob| {
+        let prefix = [&b"d"[..], &Topic::Blob(group, blob).key()].concat();
+        !world.device(device).store().keys(&prefix).unwrap().is_empty()
+    };
+    let stored = |world: &World, device, blobs: [BlobId; 6]| blobs.map(|blob| is_stored(world, device, blob));
+    let read = |world: &mut World, device, blob| {
+        world.run_until("it is here", |world| {
+            world.act(device, |core| core.attachment(group, blob)).unwrap().is_some()
+        });
+        world.run_for(ms(10));
+    };
+
+    // Two relays save them, and the device has to keep them for a third.
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    let blobs = [0, 1, 2, 3, 4, 5].map(|nth| add(&mut world, nth));
+    world.run_for(Duration::from_secs(5));
+    blobs.iter().for_each(|blob| read(&mut world, ann, *blob));
+    world.restart(ann);
+    assert_eq!(stored(&world, ann, blobs), [true; 6]);
+    world.settle();
+    world.run_until("room is made", |world| stored(world, ann, blobs).iter().filter(|is| **is).count() == 3);
+
+    [0, 1, 2, 0, 3, 4].into_iter().for_each(|nth| read(&mut world, bob, blobs[nth]));
+    assert_eq!(stored(&world, bob, blobs), [true, false, false, true, true, false]);
+    read(&mut world, bob, blobs[1]);
+    assert_eq!(world.act(bob, |core| core.attachment(group, blobs[1])), Ok(Some(vec![1; SIZE])));
+
+    // Relays hand a former member nothing, so what it has stays.
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    let (before, own) = (stored(&world, bob, blobs), world.group_of(bob, &[]));
+    (0..6).for_each(|nth| _ = world.act(bob, |core| core.add_attachment(own, &[nth; SIZE])).unwrap());
+    world.run_for(Duration::from_secs(10));
+    assert_eq!(stored(&world, bob, blobs), before);
 }

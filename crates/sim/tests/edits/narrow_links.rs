@@ -7,9 +7,9 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay, time_for};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::parts::{Part, Then};
-use tessellate_wire::{BlobId, GroupId};
+use tessellate_wire::{BlobId, GroupId, encode};
 
-use crate::{count_events, message_to, move_to, relay_of, team};
+use crate::{count_events, message_to, meter, move_to, relay_of, team};
 
 const RATES_KBIT_S: [u64; 3] = [64, 256, 500];
 const ALLOWED: f64 = 1.3;
@@ -165,7 +165,6 @@ fn a_large_edit_goes_up() {
 fn a_backlog_goes_up() {
     for mut scene in Scene::all() {
         let Scene { ann, large, .. } = scene;
-        scene.world.narrow(ann, scene.kbit_s, 20_000);
         scene.fill(ann, 2_000);
         scene.finish(|world| is_all_saved(world, ann, large));
         scene.world.settle();
@@ -211,22 +210,41 @@ fn many_attachments_at_once_are_each_sent_once() {
     });
 }
 
-/// Nothing overtakes live records, so answers wait behind them. That must not pass for a relay's silence.
 #[test]
-fn live_records_that_take_seconds_each_cause_no_dial_and_no_resend() {
+fn live_records_that_take_seconds_each_come_down() {
+    for mut scene in Scene::all() {
+        let Scene { ann, bob, large, .. } = scene;
+        scene.bytes = scene.bytes.next_multiple_of(30_000);
+        scene.fill(bob, 30_000);
+        scene.world.set(bob, large, "last", "small");
+        let records = scene.bytes / 30_000;
+        let is_merged = |event: &Event| matches!(event, Event::Merged { group, .. } if *group == large);
+        scene.finish(|world| count_events(world, ann, is_merged) > records);
+    }
+}
+
+/// Nothing overtakes a Welcome, so answers wait behind it. That must not pass for a relay's silence.
+#[test]
+fn a_large_welcome_causes_no_dial_and_no_resend() {
     let mut scene = Scene::new(64, 0);
-    let Scene { ann, bob, large, .. } = scene;
+    let Scene { ann, bob, .. } = scene;
+    let crowd: Vec<Dev> = (0..200).map(|_| scene.world.add_user().0).collect();
+    scene.world.await_accounts(&crowd);
+    crowd.iter().for_each(|device| scene.world.kill(*device));
+    let group = scene.world.group_of(bob, &[]);
+    let users = crowd.iter().chain([&ann]).map(|device| scene.world.user(*device)).collect();
+    scene.world.commit(bob, group, Change::Add { users, role: Role::Editor });
     scene.world.take_traffic(ann);
-    scene.fill(bob, 30_000);
-    scene.world.run_for(ms(1_000));
+    let welcomes = meter(&mut scene.world, move |packet| match message_to(packet, ann) {
+        Some(message @ ToDevice::Epoch { .. }) => (encode(message).len() > 20_000).into(),
+        _ => 0,
+    });
+    scene.world.run_until("the Welcome has left", |_| welcomes.get() > 0);
     let edit = scene.world.set(ann, scene.small, "key", "y");
-    scene
-        .world
-        .run_until("it has all come", |world| world.board(ann, large).len() == 10 && world.is_saved(edit));
+    scene.world.run_until("it has come", |world| world.is_member(ann, group) && world.is_saved(edit));
     let is_it = |event: &Event| matches!(event, Event::Sent { edits, .. } if edits.first == edit);
-    let traffic = scene.world.take_traffic(ann);
-    assert_eq!((traffic.dials, count_events(&scene.world, ann, is_it)), (0, 1));
-    assert!(traffic.down_bytes < 300_000 * 12 / 10, "{traffic:?}");
+    let dials = scene.world.take_traffic(ann).dials;
+    assert_eq!((dials, count_events(&scene.world, ann, is_it), welcomes.get()), (0, 1, 1));
 }
 
 #[test]

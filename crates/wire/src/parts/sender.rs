@@ -2,11 +2,14 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use super::window::Window;
 use super::{Part, Then, Took, WHOLE_BYTES};
 use crate::{Set, Time, Topic};
+
+/// Small messages that follow a large one are joined up to this, so that each does not cost a part.
+const JOINED_BYTES: usize = 16 << 10;
 
 /// One direction of one connection.
 #[derive(Default)]
@@ -30,7 +33,26 @@ impl Sender {
     /// Queues an encoded message that others may overtake. Those of one topic keep their order.
     pub fn push(&mut self, topic: Option<Topic>, message: Bytes, now: Time) {
         self.window.forget_if_stale(now);
+        if self.waiting.is_empty() && self.begun.is_empty() {
+            self.window.forget_untried();
+        }
         self.waiting.push_back(Bulk { topic, rest: message });
+    }
+
+    /// Like [`Sender::push`], for a receiver that takes several messages at once.
+    pub fn append(&mut self, topic: Topic, message: &Bytes, now: Time) {
+        let last = self.waiting.iter_mut().rfind(|bulk| bulk.topic == Some(topic));
+        let Some(last) = last.filter(|last| last.rest.len() + message.len() <= JOINED_BYTES) else {
+            return self.push(Some(topic), message.clone(), now);
+        };
+        let mut joined = BytesMut::from(std::mem::take(&mut last.rest));
+        joined.extend_from_slice(message);
+        last.rest = joined.freeze();
+    }
+
+    /// Whether so many bytes, if they were sent at once, could keep a small message waiting.
+    pub fn would_block(&self, bytes: usize, now: Time) -> bool {
+        self.window.would_block(bytes, now)
     }
 
     /// Whether a frame of this size would leave the receiver too long without a sign of life.
@@ -93,6 +115,11 @@ impl Sender {
 
     pub fn unsent_bytes(&self) -> usize {
         self.waiting.iter().chain(&self.begun).map(|bulk| bulk.rest.len()).sum()
+    }
+
+    /// Whether a message of the topic has yet to leave whole.
+    pub fn has_unsent(&self, topic: Topic) -> bool {
+        self.begun.iter().any(|bulk| bulk.topic == Some(topic)) || self.has_waiting(topic)
     }
 
     /// Whether a message of the topic has yet to begin.

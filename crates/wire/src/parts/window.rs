@@ -28,6 +28,8 @@ const MAX_TIMED_PARTS: usize = 256;
 
 pub(super) struct Window {
     bytes: usize,
+    /// The most that has lately been in flight. The window is larger while it grows.
+    tried_bytes: usize,
     /// Counts of all bytes so far.
     pub sent: u64,
     pub taken: u64,
@@ -58,6 +60,7 @@ impl Default for Window {
             Default::default();
         Window {
             bytes: FIRST_BYTES,
+            tried_bytes: FIRST_BYTES,
             sent,
             taken,
             moved_at,
@@ -87,6 +90,11 @@ impl Window {
         (self.in_flight() + bytes / 2 <= self.bytes).then_some(paced)
     }
 
+    /// Whether so many bytes at once could keep a small message waiting. On a fast link they never do for long.
+    pub fn would_block(&self, bytes: usize, now: Time) -> bool {
+        self.is_stale(now) || (self.in_flight() + bytes > self.bytes && self.bytes < QUEUE_BYTES as usize)
+    }
+
     pub fn is_backed_up(&self) -> bool {
         self.queue > 2 * QUEUE
     }
@@ -97,7 +105,15 @@ impl Window {
 
     pub fn forget_if_stale(&mut self, now: Time) {
         if self.is_stale(now) {
-            (self.bytes, self.least_delay, self.spread_over) = (FIRST_BYTES, None, Duration::ZERO);
+            (self.bytes, self.tried_bytes) = (FIRST_BYTES, FIRST_BYTES);
+            (self.least_delay, self.spread_over) = (None, Duration::ZERO);
+        }
+    }
+
+    /// A new transfer begins with no more than the link has been seen to carry.
+    pub fn forget_untried(&mut self) {
+        if self.in_flight() == 0 {
+            self.bytes = self.bytes.min(self.tried_bytes);
         }
     }
 
@@ -133,6 +149,7 @@ impl Window {
         let (least, most) =
             if self.queue > QUEUE { (self.bytes / 2, self.bytes) } else { (self.bytes, MOST_BYTES) };
         self.bytes = wanted.clamp(least, most).max(LEAST_PART_BYTES);
+        self.tried_bytes = self.tried_bytes.max(part.in_flight);
     }
 
     /// At which this part, and those that were in flight when it left, have arrived.
