@@ -1,11 +1,14 @@
 //! A group's document, with its presence and attachments.
 
+use std::sync::Arc;
+
 use tessellate_device::{BadUpdate, Document, YrsDocument};
 use tokio::sync::oneshot;
 use yrs::{Transact, Transaction, TransactionMut};
 
 use crate::options::fresh_random;
 use crate::shared::{Core, Shared};
+use crate::view::{Backlog, View};
 use crate::{BlobId, BoardStatus, EditId, EditState, Error, Group, GroupId, Pending, Result};
 
 /// An open board. [`Event::Merged`](crate::Event::Merged) reports other devices' edits.
@@ -22,12 +25,14 @@ impl Board {
     }
 
     pub fn read<T>(&self, look: impl FnOnce(&Transaction) -> T) -> Result<T> {
+        self.backlog()?.inspect(|backlog| backlog.wait());
         self.shared().read(|state| Ok(look(&self.document(&state.device)?.doc().transact())))
     }
 
     /// Changes the document at once and sends the change when it can. `None` if nothing changed.
     /// `change` does not run if the device may not write.
     pub fn edit(&self, change: impl FnOnce(&mut TransactionMut)) -> Result<Option<EditId>> {
+        self.backlog()?.inspect(|backlog| backlog.wait());
         self.shared().act(|state| {
             state.device.check_writable(self.id())?;
             let document = self.document(&state.device)?;
@@ -103,7 +108,11 @@ impl Board {
         };
         self.shared()
             .wait_for(|state| is_synced(&state.device).map(|is_synced| is_synced.then_some(())))
-            .await
+            .await?;
+        if let Some(backlog) = self.backlog()? {
+            tokio::task::spawn_blocking(move || backlog.wait()).await.map_err(|_| Error::Closed)?;
+        }
+        Ok(())
     }
 
     pub fn status(&self) -> Result<BoardStatus> {
@@ -159,7 +168,11 @@ impl Board {
     }
 
     fn document<'a>(&self, device: &'a Core) -> Result<&'a YrsDocument> {
-        device.document(self.id()).ok_or(Error::Closed)
+        device.document(self.id()).map(View::current).ok_or(Error::Closed)
+    }
+
+    fn backlog(&self) -> Result<Option<Arc<Backlog>>> {
+        self.shared().read(|state| Ok(state.device.document(self.id()).and_then(View::backlog)))
     }
 
     fn id(&self) -> GroupId {

@@ -9,6 +9,7 @@ use tessellate_device::membership::{self, Change};
 use tokio::sync::oneshot;
 
 use crate::shared::Core;
+use crate::view::View;
 use crate::{Board, Client, Committed, DeviceId, Error, GroupId, GroupInfo, InviteInfo, InviteLink};
 use crate::{MemberInfo, Result, Role, Status, UserId};
 
@@ -30,7 +31,9 @@ impl Group {
 
     /// Loads what the device has of the board, and follows it live until the last handle is dropped.
     pub fn open_board(&self) -> Result<Board> {
-        Board::open(self.clone(), |device| Ok(device.open_board(self.id, crate::board::empty_document())?))
+        Board::open(self.clone(), |device| {
+            Ok(device.open_board(self.id, View::of(crate::board::empty_document()))?)
+        })
     }
 
     /// For load generators: the same on the wire, but nothing that arrives is checked, decrypted, merged or

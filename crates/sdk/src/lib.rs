@@ -23,6 +23,7 @@ mod shared;
 mod storage;
 mod tcp;
 mod tokens;
+mod view;
 
 pub use board::Board;
 pub use client::{Client, generate_recovery_key, next_recovery_key};

@@ -10,14 +10,15 @@ use std::time::{Instant, SystemTime};
 
 use futures_util::task::AtomicWaker;
 use tessellate_device::membership::{ChangeId, Committed};
-use tessellate_device::{Device, Event, YrsDocument};
+use tessellate_device::{Device, Event};
 use tessellate_wire::{BlobId, Clock, GroupId, Time};
 use tokio::sync::{Notify, broadcast, oneshot};
 
 use crate::storage::AnyStorage;
+use crate::view::View;
 use crate::{Error, Result};
 
-pub(crate) type Core = Device<AnyStorage, YrsDocument>;
+pub(crate) type Core = Device<AnyStorage, View>;
 
 pub(crate) struct Shared {
     /// Once the task has ended, the reason why.
@@ -116,12 +117,12 @@ impl Shared {
 }
 
 /// Marks a thread that holds a client's lock, so that a call from the app's closure fails instead of hanging.
-struct Inside;
+pub(crate) struct Inside;
 
 thread_local!(static IS_INSIDE: Cell<bool> = const { Cell::new(false) });
 
 impl Inside {
-    fn enter() -> Result<Inside> {
+    pub fn enter() -> Result<Inside> {
         if IS_INSIDE.replace(true) { Err(Error::NestedCall) } else { Ok(Inside) }
     }
 }

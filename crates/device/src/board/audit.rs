@@ -18,7 +18,7 @@ use crate::document::Comparison;
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
-use crate::{BoardState, Document, Store};
+use crate::{BoardState, Document, Showing, Store};
 
 /// From having the snapshot. A right one matches as soon as the records after it are read.
 const MATCH_WITHIN: Duration = Duration::from_secs(30);
@@ -87,8 +87,10 @@ impl Audit {
         own: &Content<D>,
         cursor: &Cursor,
     ) -> Finding {
-        if own.has_broken_document {
-            return Finding::Unsound;
+        match own.showing() {
+            Showing::All => {}
+            Showing::Behind => return Finding::Pending,
+            Showing::Failed => return Finding::Unsound,
         }
         let newcomer = match &mut self.newcomer {
             Some(newcomer) => newcomer,

@@ -18,7 +18,7 @@ use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
 use crate::rows::Table;
 use crate::sealing::parse_authored;
-use crate::{BoardState, Document, EditId, Edits, Event, Store, merge_updates};
+use crate::{BoardState, Document, EditId, Edits, Event, Showing, Store, merge_updates};
 
 /// What was only read can be read again, so it is stored in batches.
 const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
@@ -39,7 +39,7 @@ pub(super) struct Content<D> {
     /// Otherwise it may have yet to read that the board keeps history.
     pub is_caught_up: bool,
     /// The document failed on an update. As part of a whole state, that could keep it from showing anything.
-    pub has_broken_document: bool,
+    has_broken_document: bool,
     /// Whatever is still in doubt will stay so.
     has_given_up: bool,
     journal: Journal,
@@ -134,7 +134,12 @@ impl<D: Document> Content<D> {
 
     /// Whether one update may take the place of all that the state holds, here or at the relays.
     pub fn may_fold(&self) -> bool {
-        self.is_whole() && self.is_caught_up && !self.has_broken_document
+        self.is_whole() && self.is_caught_up && self.showing() == Showing::All
+    }
+
+    /// Whether the document has taken every update so far.
+    pub fn showing(&self) -> Showing {
+        if self.has_broken_document { Showing::Failed } else { self.document.showing() }
     }
 
     /// It is stored this turn, together with all that it may build on.
@@ -286,7 +291,7 @@ impl<D: Document> Content<D> {
         if self.state.take_split() && !D::SPLITS_PAIRS {
             self.show_afresh(core);
         } else if !is_shown {
-            self.has_broken_document |= !added.show(&mut self.document);
+            self.has_broken_document |= !self.document.show(added);
         }
     }
 

@@ -16,7 +16,7 @@ use crate::reading::cursor::Cursor;
 use crate::reading::feed::Feed;
 use crate::reading::renaming::Renaming;
 use crate::reading::witnesses::Witnesses;
-use crate::{Document, Store};
+use crate::{Document, Showing, Store};
 
 /// Witnesses are asked early when this much is kept.
 const KEPT_BYTES: usize = 1 << 20;
@@ -127,6 +127,10 @@ impl<D: Document> Full<D> {
             self.content.replica.locate_fences(&feed.cursor);
         } else if witnesses.is_synced {
             self.call_witnesses_early(core, feed, witnesses);
+        }
+        // Snapshots are taken and confirmed only of what the document has been able to show.
+        if self.is_busy_with_snapshot() && self.content.showing() == Showing::Behind {
+            core.context.agenda.wake(feed.topic, core.context.now() + SOON);
         }
         if core.standing(group) == Standing::Writer {
             self.search_for_dependency(core, witnesses);

@@ -44,6 +44,26 @@ pub trait Document {
 
     /// Starts again from empty. Later local edits must use the new Yjs client id.
     fn reset(&mut self, client_id: u32);
+
+    /// Returns whether it took them all. A document may do this later and in order, and report in [`Document::showing`].
+    fn show(&mut self, added: Added) -> bool
+    where
+        Self: Sized,
+    {
+        added.show(self)
+    }
+
+    fn showing(&self) -> Showing {
+        Showing::All
+    }
+}
+
+/// What has come of the updates that a document has put off.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Showing {
+    All,
+    Behind,
+    Failed,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -78,12 +98,17 @@ pub(crate) fn add_all(state: &mut BoardState, updates: impl IntoIterator<Item = 
     added
 }
 
-pub(crate) struct Added {
+/// Updates that a board has taken, for its document.
+pub struct Added {
     in_turn: Vec<Bytes>,
     waiting: Vec<Bytes>,
 }
 
 impl Added {
+    pub fn bytes(&self) -> usize {
+        self.in_turn.iter().chain(&self.waiting).map(Bytes::len).sum()
+    }
+
     /// Returns whether the document took them all.
     pub fn show(&self, document: &mut impl Document) -> bool {
         let mut show = |update: &[u8]| {
