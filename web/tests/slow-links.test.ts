@@ -20,7 +20,7 @@ const CASES: [Transfer, bytes: number, kbitPerS: number][] = [
   ['backlog up', 120_000, 64],
 ];
 
-describe('a narrow line', { concurrency: 2 }, () => {
+await describe('a narrow line', { concurrency: 2 }, () => {
   for (const [what, bytes, kbitPerS] of CASES) {
     test(`${what} at ${kbitPerS} kbit/s`, async () => {
       const figures = await measureTransfer(world, root, what, bytes, kbitPerS);

@@ -64,7 +64,7 @@ impl Carrier {
                 if resend {
                     self.withdraw(topic);
                 }
-                if size > WHOLE_BYTES || self.untaken(topic) > 0 {
+                if size > WHOLE_BYTES || self.sender.has_unsent(topic) {
                     return self.sender.push(Some(topic), encoded(request), self.real_now);
                 }
             }

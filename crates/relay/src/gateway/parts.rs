@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tessellate_wire::device::{ToDevice, ToRelay};
-use tessellate_wire::parts::{Assembler, Part, Sender, Took};
+use tessellate_wire::parts::{Assembler, ONE_FLIGHT_BYTES, Part, Sender, Took};
 use tessellate_wire::{Refusal, Time, Topic, codec, encode};
 
 use super::Gateway;
@@ -13,14 +13,16 @@ use crate::{Output, SessionId};
 const MAX_UNFINISHED_BYTES: usize = 256 << 20;
 const HARMLESS_BYTES: usize = 256 << 10;
 
-/// Smaller live records go out at once, even if that makes a slow device's answers wait.
-const LARGE_RUN_BYTES: usize = 8 << 10;
-
 /// A session has this only while large messages are under way, and for a little longer.
-#[derive(Default)]
 pub struct Parts {
     pub sender: Sender,
     pub assembler: Assembler,
+}
+
+impl Default for Parts {
+    fn default() -> Parts {
+        Parts { sender: Sender::of_gateway(), assembler: Assembler::default() }
+    }
 }
 
 impl Parts {
@@ -30,7 +32,7 @@ impl Parts {
 
     /// Whether a topic's live records must wait for room on the link, as pages do, or behind others that do.
     pub fn holds_back(parts: &mut Option<Box<Parts>>, topic: Topic, bytes: usize, now: Time) -> bool {
-        (bytes > LARGE_RUN_BYTES && parts.get_or_insert_default().sender.would_block(bytes, now))
+        (bytes > ONE_FLIGHT_BYTES && parts.get_or_insert_default().sender.would_block(bytes, now))
             || parts.as_ref().is_some_and(|parts| parts.sender.has_unsent(topic))
     }
 

@@ -6,7 +6,7 @@ use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay, time_for};
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::parts::{Part, Then};
+use tessellate_wire::parts::{ONE_FLIGHT_BYTES, Part, Then};
 use tessellate_wire::{BlobId, GroupId, encode};
 
 use crate::{count_events, message_to, meter, move_to, relay_of, team};
@@ -66,6 +66,7 @@ impl Scene {
     #[track_caller]
     fn finish(&mut self, mut is_done: impl FnMut(&mut World) -> bool) {
         let (began, need) = (self.world.now(), time_for(self.bytes, self.kbit_s));
+        let is_up = [self.small, self.large].iter().any(|group| !is_all_saved(&self.world, self.ann, *group));
         self.world.take_traffic(self.ann);
         let (mut slowest, mut done_at) = (Duration::ZERO, None);
         let mut watch = |world: &mut World| {
@@ -74,7 +75,10 @@ impl Scene {
             }
             done_at.is_some()
         };
-        while !self.world.run_within(ms(2_300), &mut watch) {
+        // Below 256 kbit/s a gateway's first flight alone takes longer than a keystroke may wait.
+        let mut pause =
+            if is_up || self.kbit_s >= 256 { ms(100) } else { 2 * time_for(ONE_FLIGHT_BYTES, self.kbit_s) };
+        while !self.world.run_within(std::mem::replace(&mut pause, ms(2_300)), &mut watch) {
             slowest = slowest.max(self.keystroke_while(|world| _ = watch(world)));
         }
         let share = (done_at.unwrap() - began).div_duration_f64(need);

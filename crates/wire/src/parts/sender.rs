@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use bytes::{Bytes, BytesMut};
 
 use super::window::Window;
-use super::{Part, Then, Took, WHOLE_BYTES};
+use super::{ONE_FLIGHT_BYTES, Part, Then, Took, WHOLE_BYTES};
 use crate::{Set, Time, Topic};
 
 /// Small messages that follow a large one are joined up to this, so that each does not cost a part.
@@ -30,11 +30,16 @@ struct Bulk {
 }
 
 impl Sender {
+    /// The default is a device's, which starts more carefully.
+    pub fn of_gateway() -> Sender {
+        Sender { window: Window::starting_at(ONE_FLIGHT_BYTES), ..Sender::default() }
+    }
+
     /// Queues an encoded message that others may overtake. Those of one topic keep their order.
     pub fn push(&mut self, topic: Option<Topic>, message: Bytes, now: Time) {
         self.window.forget_if_stale(now);
         if self.waiting.is_empty() && self.begun.is_empty() {
-            self.window.forget_untried();
+            self.window.begin_transfer(message.len());
         }
         self.waiting.push_back(Bulk { topic, rest: message });
     }

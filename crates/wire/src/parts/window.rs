@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::Took;
+use super::{ONE_FLIGHT_BYTES, Took};
 use crate::Time;
 
 /// The wait that bulk may add to a small message.
@@ -16,7 +16,7 @@ const QUEUE: Duration = Duration::from_millis(150);
 const QUEUE_BYTES: f64 = (512 << 10) as f64;
 const LEAST_PART_BYTES: usize = 1024;
 const MOST_PART_BYTES: usize = 64 << 10;
-/// The slowest link that is supported, 64 kbit/s, takes less than half a second for this.
+/// A device's first window. 64 kbit/s carries it in under half a second.
 const FIRST_BYTES: usize = 3 * LEAST_PART_BYTES;
 const MOST_BYTES: usize = 4 << 20;
 /// In one round trip. A link that lets a first burst through seems far faster than it is.
@@ -28,6 +28,7 @@ const MAX_TIMED_PARTS: usize = 256;
 
 pub(super) struct Window {
     bytes: usize,
+    first_bytes: usize,
     /// The most that has lately been in flight. The window is larger while it grows.
     tried_bytes: usize,
     /// Counts of all bytes so far.
@@ -56,11 +57,18 @@ struct Timed {
 
 impl Default for Window {
     fn default() -> Window {
+        Window::starting_at(FIRST_BYTES)
+    }
+}
+
+impl Window {
+    pub fn starting_at(first_bytes: usize) -> Window {
         let (sent, taken, moved_at, queue, spread_over, paced_until, timed, arrivals, least_delay) =
             Default::default();
         Window {
-            bytes: FIRST_BYTES,
-            tried_bytes: FIRST_BYTES,
+            bytes: first_bytes,
+            first_bytes,
+            tried_bytes: 0,
             sent,
             taken,
             moved_at,
@@ -72,15 +80,13 @@ impl Default for Window {
             least_delay,
         }
     }
-}
 
-impl Window {
     pub fn in_flight(&self) -> usize {
         (self.sent - self.taken) as usize
     }
 
     pub fn part_bytes(&self) -> usize {
-        (self.bytes / 4).clamp(LEAST_PART_BYTES, MOST_PART_BYTES)
+        (self.bytes / 4).min(self.tried_bytes).clamp(LEAST_PART_BYTES, MOST_PART_BYTES)
     }
 
     /// When a part of this size may leave, unless it must wait for an acknowledgement. A whole window at once, after
@@ -105,15 +111,18 @@ impl Window {
 
     pub fn forget_if_stale(&mut self, now: Time) {
         if self.is_stale(now) {
-            (self.bytes, self.tried_bytes) = (FIRST_BYTES, FIRST_BYTES);
-            (self.least_delay, self.spread_over) = (None, Duration::ZERO);
+            (self.bytes, self.tried_bytes) = (self.first_bytes, 0);
+            (self.least_delay, self.queue, self.spread_over) = Default::default();
         }
     }
 
-    /// A new transfer begins with no more than the link has been seen to carry.
-    pub fn forget_untried(&mut self) {
+    /// A new transfer begins with no more than the link has been seen to carry, unless all of it is little.
+    pub fn begin_transfer(&mut self, bytes: usize) {
         if self.in_flight() == 0 {
-            self.bytes = self.bytes.min(self.tried_bytes);
+            self.bytes = self.bytes.min(self.tried_bytes.max(self.first_bytes));
+        }
+        if self.in_flight() + bytes <= ONE_FLIGHT_BYTES && !self.has_queue() {
+            self.bytes = self.bytes.max(self.in_flight() + bytes);
         }
     }
 
@@ -129,6 +138,7 @@ impl Window {
     pub fn handle_took(&mut self, took: Took, now: Time) {
         self.taken = self.sent.min(self.taken + u64::from(took.bytes));
         let taken = self.taken;
+        let is_bunch = self.timed.get(1).is_some_and(|second| second.end <= taken);
         let Some(part) = std::iter::from_fn(|| self.timed.pop_front_if(|part| part.end <= taken)).last()
         else {
             return;
@@ -144,12 +154,19 @@ impl Window {
         let bytes_per_s = self.rate(&part, round_trip, took.at);
         let on_the_link = bytes_per_s * (round_trip - self.queue).as_secs_f64();
         let queued = (bytes_per_s * QUEUE.as_secs_f64()).min(QUEUE_BYTES.max(on_the_link / 2.0));
-        let wanted = ((on_the_link + queued) as usize).min(part.in_flight * MOST_GROWTH);
+        // Parts that arrive together and on time show no limit to the rate.
+        let wanted =
+            if is_bunch && self.queue < QUEUE / 16 { usize::MAX } else { (on_the_link + queued) as usize };
+        let wanted = wanted.min(part.in_flight * MOST_GROWTH);
         // With a short queue, a low rate shows only that there was little to send.
         let (least, most) =
-            if self.queue > QUEUE { (self.bytes / 2, self.bytes) } else { (self.bytes, MOST_BYTES) };
+            if self.has_queue() { (self.bytes / 2, self.bytes) } else { (self.bytes, MOST_BYTES) };
         self.bytes = wanted.clamp(least, most).max(LEAST_PART_BYTES);
         self.tried_bytes = self.tried_bytes.max(part.in_flight);
+    }
+
+    fn has_queue(&self) -> bool {
+        self.queue > QUEUE
     }
 
     /// At which this part, and those that were in flight when it left, have arrived.

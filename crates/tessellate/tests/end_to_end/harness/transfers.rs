@@ -25,6 +25,7 @@ pub struct Figures {
     pub took: Option<Duration>,
     pub traffic: Traffic,
     /// How long keystrokes on another board took to be saved: on the idle line, and beside the transfer.
+    #[allow(dead_code, reason = "only the benchmark judges times")]
     pub usual_keystroke: Duration,
     pub keystrokes: Vec<Duration>,
 }
@@ -157,7 +158,7 @@ async fn shared_board(owner: &Client, editor: &Client) -> Board {
 
 /// Returns the last edit.
 fn fill(board: &Board, bytes: usize, edit_bytes: usize) -> tessellate_sdk::EditId {
-    (0..bytes / edit_bytes).map(|nth| set(board, nth, &"x".repeat(edit_bytes))).last().unwrap()
+    (0..bytes / edit_bytes).fold(None, |_, nth| Some(set(board, nth, &"x".repeat(edit_bytes)))).unwrap()
 }
 
 async fn keystroke(board: &Board) -> Duration {
