@@ -40,9 +40,10 @@ impl Link {
         };
         let (earlier, was_busy) = (connection.word, connection.says_it_is_busy());
         connection.handle_pong(pong, now);
-        let (relay, round_trip) = (connection.node.relay, connection.round_trip);
+        let (relay, round_trip, least) =
+            (connection.node.relay, connection.round_trip, connection.least_round_trip);
         let order = self.relays.nearest_first();
-        self.relays.measure(relay, round_trip);
+        self.relays.measure(relay, least);
         // A node that is catching up may save edits, and yet pass on none. Only its word tells that from a lull.
         let is_blind = was_busy && self.lull_begins(now).is_some_and(|at| at <= now);
         let is_in_use = self.was_in_use(now);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_wire::chooser::{Condition, Standing, choose};
+use tessellate_wire::chooser::{CLEAR_GAIN, Condition, Standing, choose};
 use tessellate_wire::device::ToRelay;
 use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 
@@ -133,8 +133,8 @@ impl Link {
             false => Condition::Ready,
         });
         let standing = self.relays.standing(session.connection.node.relay, condition, now);
-        // A round trip that has not been timed, or may include a queue, is no reason to look for a nearer relay.
-        let is_timed = session.connection.word.is_some() && !session.connection.says_it_is_busy();
+        // A round trip that has not been timed is no reason to look for a nearer relay.
+        let is_timed = session.connection.word.is_some();
         Some(Standing { latency: if is_timed { standing.latency } else { Duration::ZERO }, ..standing })
     }
 
@@ -255,15 +255,21 @@ impl Link {
 
     fn review(&mut self, now: Time, rng: &mut Rng) {
         let Some(own) = self.in_use().filter(|_| self.review_at <= now) else { return };
-        let (relay, least, word) = (own.node.relay, own.least_round_trip, own.word);
+        let (relay, word) = (own.node.relay, own.word);
         self.reviews = (self.reviews + 1).min(3);
         self.review_at = now + jittered(FIRST_REVIEW * 4_u32.pow(self.reviews), rng);
         self.gateways.try_again();
         self.review_standby(now);
         self.relays.doubt_everything();
-        if let Some(word) = word {
-            self.relays.measure(relay, least);
-            self.relays.bound_latencies(relay, &word);
+        word.iter().for_each(|word| self.relays.bound_latencies(relay, word));
+        // The device may have changed network unawares. The next pong says how near this relay is now.
+        if self
+            .in_use()
+            .zip(self.relays.latency(relay))
+            .is_some_and(|(own, was)| own.least_round_trip > was + CLEAR_GAIN)
+        {
+            self.relays.mark_stale(relay);
+            self.probe();
         }
     }
 

@@ -185,7 +185,10 @@ impl Link {
         self.close_candidates(|_| true);
         self.drop_standby();
         self.relays.doubt_everything();
-        RelayId::ALL.into_iter().for_each(|relay| self.relays.unpause(relay));
+        for relay in RelayId::ALL {
+            self.relays.unpause(relay);
+            self.relays.mark_stale(relay);
+        }
         (self.bucket, self.slowest_pong, self.gateways.failures) = Default::default();
         (self.is_network_new, self.calm_at) = (true, now + CALM_AFTER);
         self.probe();

@@ -30,6 +30,8 @@ struct Known {
     /// The least that the latency can be.
     least_latency: Duration,
     is_measured: bool,
+    /// The latency may be from another network, so the next round trip replaces it.
+    is_stale: bool,
     strikes: Strikes,
     /// What the relay in use says is wrong with this one.
     hearsay: Option<Condition>,
@@ -51,7 +53,10 @@ impl Relays {
     }
 
     pub fn recall(&mut self, latencies: Latencies) {
-        self.known.iter_mut().zip(latencies).for_each(|(known, latency)| known.latency = latency);
+        self.known
+            .iter_mut()
+            .zip(latencies)
+            .for_each(|(known, latency)| (known.latency, known.is_stale) = (latency, true));
     }
 
     pub fn latency(&self, relay: RelayId) -> Option<Duration> {
@@ -101,7 +106,7 @@ impl Relays {
     /// Queues only add to a round trip, so the least is kept.
     pub fn measure(&mut self, relay: RelayId, round_trip: Duration) {
         let known = &mut self.known[relay.index()];
-        let least = known.latency.filter(|_| known.is_measured).map_or(round_trip, |was| was.min(round_trip));
+        let least = known.at_most(round_trip);
         (known.latency, known.least_latency, known.is_measured) = (Some(least), least, true);
     }
 
@@ -133,7 +138,7 @@ impl Relays {
             let far = Duration::from_millis(word.round_trips_ms[relay.index()].into());
             if !known.is_measured && !far.is_zero() {
                 let is_exact = near <= CLEAR_GAIN;
-                let most = known.latency.filter(|_| !is_exact).map_or(near + far, |was| was.min(near + far));
+                let most = known.at_most(near + far);
                 (known.latency, known.least_latency, known.is_measured) =
                     (Some(most), far.saturating_sub(near), is_exact);
             }
@@ -176,7 +181,11 @@ impl Relays {
         self.pardon(relay, now);
     }
 
-    /// A measurement may have met a queue or another network, and hearsay may be a lie.
+    pub fn mark_stale(&mut self, relay: RelayId) {
+        self.known[relay.index()].is_stale = true;
+    }
+
+    /// A measurement may have met a queue, and hearsay may be a lie.
     pub fn doubt_everything(&mut self) {
         for known in &mut self.known {
             (known.is_measured, known.least_latency, known.hearsay) = Default::default();
@@ -185,6 +194,11 @@ impl Relays {
 }
 
 impl Known {
+    fn at_most(&mut self, latency: Duration) -> Duration {
+        let is_stale = std::mem::take(&mut self.is_stale);
+        self.latency.filter(|_| !is_stale).map_or(latency, |was| was.min(latency))
+    }
+
     fn unpause(&mut self) {
         (self.misses, self.pause) = Default::default();
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tessellate_sim::{Dev, Message, Place, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Message, Packet, Place, World, ms, relay};
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::{GroupId, RelayId};
 
@@ -128,13 +128,35 @@ fn a_standby_that_cries_wolf_moves_nobody() {
     let moves = meter(&mut world, |packet| usize::from(packet.message == Message::ToRelay(ToRelay::Hurry)));
     let from = world.federation().owner(relay(1), group.shard()).into();
     for _ in 0..100 {
-        world.inject(tessellate_sim::Packet {
-            from,
-            to: ann.into(),
-            message: Message::ToDevice(ToDevice::Unheard),
-        });
+        world.inject(Packet { from, to: ann.into(), message: Message::ToDevice(ToDevice::Unheard) });
         world.set(bob, group, "typing", "1");
         world.run_for(ms(300));
     }
     assert_eq!((relay_of(&world, ann), moves.get()), (Some(relay(0)), 0));
+}
+
+/// Every relay is slow to answer at first, as one is that takes in a crowd.
+#[test]
+fn a_round_trip_that_met_a_crowd_neither_drives_a_device_on_nor_keeps_it_from_home() {
+    let (mut world, [ann, bob], group) = editors(3);
+    let type_for = |world: &mut World, seconds: u32, at: RelayId, lateness: Duration| {
+        world.stop_tampering();
+        world.tamper(move |packet| match packet.message {
+            Message::ToDevice(_) if packet.from.relay() == Some(at) => Fate::Delay(lateness),
+            _ => Fate::Deliver,
+        });
+        for step in 0..seconds as usize * 10 {
+            world.set([ann, bob][step % 2], group, "typing", "1");
+            world.run_for(ms(100));
+        }
+    };
+    world.kill(relay(0));
+    type_for(&mut world, 2, relay(1), ms(250));
+    for _ in 0..40 {
+        type_for(&mut world, 1, relay(1), Duration::ZERO);
+        assert_eq!(relay_of(&world, ann), Some(relay(1)));
+    }
+    world.start(relay(0));
+    type_for(&mut world, 8, relay(0), ms(250));
+    assert_eq!(relay_of(&world, ann), Some(relay(0)));
 }
