@@ -47,7 +47,7 @@ pub async fn shake_hands(
 }
 
 fn is_whole(request: &[u8]) -> bool {
-    request.windows(3).any(|end| end == b"\n\r\n" || end.ends_with(b"\n\n"))
+    request.ends_with(b"\n\r\n") || request.ends_with(b"\n\n")
 }
 
 /// Goes as far as `received` allows. After an error `answer` holds the alert.

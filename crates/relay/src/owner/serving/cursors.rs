@@ -21,7 +21,7 @@ const LEAST_GAP: Duration = Duration::from_millis(40);
 const BYTES_PER_S: u64 = 128 << 10;
 const BURST: Duration = Duration::from_millis(500);
 const TICK_BYTES: usize = 12 << 10;
-/// From each relay, so that one which lies crowds out no other.
+/// From each relay, so that one which lies can delay the others' states but not displace them.
 const HELD_BYTES: usize = 256 << 10;
 /// A relay that has said it has no viewers still gets a state this often, in case its news of one was lost.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
@@ -81,9 +81,9 @@ impl Cursors {
             (state.relay, state.header.author, state.header.kind == Kind::Presence);
         let (key, change) = ((relay, author, is_whole), (relay, author, false));
         let bytes = &mut self.held_bytes[relay.index()];
-        if *bytes > HELD_BYTES && !self.held.contains_key(&key)
-            || self.held.get(&key).is_some_and(|held| state.is_older_than(held))
-        {
+        let held = self.held.get(&key);
+        let grows = state.record.len() > held.map_or(0, |held| held.record.len());
+        if (grows && *bytes > HELD_BYTES) || held.is_some_and(|held| state.is_older_than(held)) {
             return;
         }
         let is_quiet = now - self.released_at > 2 * TICK;
