@@ -31,6 +31,7 @@ use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::limits::{MAX_FRAME_BYTES, PROTOCOL_VERSION};
 use tessellate_wire::link::{Pace, Up};
+use tessellate_wire::parts::{LEAST_PART_BYTES, Then};
 use tessellate_wire::{DeviceId, Map, NodeId, Refusal, Time, Topic, codec};
 use uplinks::Uplinks;
 
@@ -261,7 +262,12 @@ impl Gateway {
                 session.pings.try_spend(cx.now(), PINGS_PER_POLL, MAX_PINGS_PER_S, Duration::from_secs(1))?;
                 self.ask_dates(cx, id, nonce);
             }
-            (Stage::Ready { .. }, ToRelay::Part(part)) => self.handle_part(cx, id, part)?,
+            (Stage::Ready { .. }, ToRelay::Part(part)) => {
+                // Each is answered, so a tiny one that completes no request is as good as a ping.
+                let is_tiny = part.bytes.len() < LEAST_PART_BYTES && part.then != Then::End;
+                session.pings.try_spend(cx.now(), is_tiny.into(), MAX_PINGS_PER_S, Duration::from_secs(1))?;
+                self.handle_part(cx, id, part)?;
+            }
             (Stage::Ready { .. }, ToRelay::Took(took)) => self.sessions.handle_took(cx, id, took),
             (Stage::Ready { .. }, ToRelay::StandBy { in_use }) => self.standbys.insert(id, in_use),
             (Stage::Ready { .. }, ToRelay::Hurry) => {

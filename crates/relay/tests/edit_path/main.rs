@@ -307,3 +307,33 @@ fn idle_topics_leave_memory_and_a_clean_stop_adds_no_log() {
     let logs = rig.nodes.get_mut(&node(1, 0)).unwrap().store_mut().logs(&inbox(1));
     assert_eq!(logs.iter().map(|span| span.head.position).collect::<Vec<_>>(), [2]);
 }
+
+#[test]
+fn parts_that_make_no_request_end_their_connection() {
+    use tessellate_wire::device::ToRelay;
+    use tessellate_wire::parts::{Part, Then};
+    let part = |is_first, then, bytes: Vec<u8>| {
+        tessellate_wire::encode(&ToRelay::Part(Part { is_first, then, is_bulk: true, bytes: bytes.into() }))
+    };
+    let frames = [
+        part(false, Then::End, vec![0; 10]),
+        part(true, Then::End, part(true, Then::End, vec![1])),
+        part(true, Then::More, vec![0; 1024]).repeat(100),
+        [part(true, Then::More, vec![0; 1 << 20]), part(false, Then::More, vec![0; 1 << 20]).repeat(16)]
+            .concat(),
+        part(true, Then::Discard, Vec::new()).repeat(100_000),
+    ];
+    let mut rig = rig([1; 5]);
+    for frame in frames {
+        let client = rig.connect(node(0, 0), 1);
+        rig.run_ms(5);
+        rig.send_frame(client, &frame);
+        rig.run_ms(5);
+        let got = &rig.clients[client].got;
+        assert!(
+            matches!(got.last(), Some(ToDevice::Goodbye(_))) && got.len() < 1_100,
+            "{} answers",
+            got.len()
+        );
+    }
+}

@@ -301,3 +301,21 @@ fn a_relay_that_feigns_a_slow_link_is_left_in_the_end() {
     });
     assert!(has_loaded.is_some_and(|seconds| seconds < 140), "{has_loaded:?}");
 }
+
+/// One record a round trip would take a minute and a half.
+#[test]
+fn pages_that_start_tiny_grow_so_that_a_far_reader_needs_few_round_trips() {
+    let mut world = World::new(1);
+    (world.device_config.page_bytes, world.device_config.merge_backlog) = (300, false);
+    let ([ann, bob], group) = team(&mut world);
+    move_to(&mut world, ann, relay(4));
+    world.close(ann, group);
+    (0..400).for_each(|nth| _ = world.set(bob, group, &nth.to_string(), "1"));
+    world.run_for(ms(5_000));
+    let pages = meter(&mut world, move |packet| {
+        matches!(message_to(packet, ann), Some(ToDevice::Page { .. })).into()
+    });
+    world.open(ann, group);
+    assert!(world.run_within(ms(4_000), |world| world.board(ann, group).len() == 400));
+    assert!((2..8).contains(&pages.get()), "{} pages", pages.get());
+}

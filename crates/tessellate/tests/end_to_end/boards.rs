@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde_json::json;
+use tessellate_sdk::yrs::{Map, WriteTxn};
 use tessellate_sdk::{EditState, Error, Event, Role};
 
 use crate::harness::{Downlink, Relays, contents, eventually, new_user, noise, set, soon, team};
@@ -241,4 +242,24 @@ async fn what_others_could_never_see_is_an_error_and_leaves_the_board_as_it_was(
     soon(alices.saved(set(&alices, "later", "1"))).await.unwrap();
     soon(bobs.sync()).await.unwrap();
     assert!(contents(&bobs).into_keys().eq(["before", "later"]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_board_that_is_built_on_another_thread_is_whole_whenever_it_is_read_or_edited() {
+    const KEYS: usize = 20_000;
+    let relays = Relays::start();
+    let [(_, alices), (bob, bobs)] = team([relays.options(0), relays.options(1)]).await;
+    let mut events = bob.events();
+    let large = alices.edit(|edit| {
+        let map = edit.get_or_insert_map("board");
+        (0..KEYS).for_each(|key| _ = map.insert(edit, key.to_string(), "old"));
+    });
+    assert!(large.unwrap().is_some());
+    while !matches!(soon(events.recv()).await.unwrap(), Event::Merged { .. }) {}
+    // On a document that lacked the old value, this would win only by the luck of its client id.
+    let edits: Vec<_> = (0..8).map(|key| set(&bobs, KEYS - 1 - key, "new")).collect();
+    assert_eq!(contents(&bobs).len(), KEYS);
+    soon(bobs.saved(edits[7])).await.unwrap();
+    soon(alices.sync()).await.unwrap();
+    assert_eq!(contents(&alices).values().filter(|value| *value == "new").count(), 8);
 }

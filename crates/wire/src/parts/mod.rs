@@ -17,7 +17,9 @@ use crate::{Malformed, Time};
 
 /// A message or frame up to this size is never cut. It takes a quarter of a second at 64 kbit/s.
 pub const WHOLE_BYTES: usize = 2048;
-/// Much as in TCP. A gateway's window starts with it, and a device sends bulk that is no larger at once. Less would cost
+/// Only a message's last part is smaller.
+pub const LEAST_PART_BYTES: usize = 1024;
+/// Much as in TCP. A gateway's window starts with it, and live records that are no larger go at once. Less would cost
 /// each failover a round trip, and 256 kbit/s carries it in under half a second.
 pub const ONE_FLIGHT_BYTES: usize = 12 << 10;
 /// An honest sender interrupts a message only for one of half its size.

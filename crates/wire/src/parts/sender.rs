@@ -39,7 +39,7 @@ impl Sender {
     pub fn push(&mut self, topic: Option<Topic>, message: Bytes, now: Time) {
         self.window.forget_if_stale(now);
         if self.waiting.is_empty() && self.begun.is_empty() {
-            self.window.begin_transfer(message.len());
+            self.window.begin_transfer();
         }
         self.waiting.push_back(Bulk { topic, rest: message });
     }

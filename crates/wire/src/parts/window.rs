@@ -7,14 +7,13 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{ONE_FLIGHT_BYTES, Took};
+use super::{LEAST_PART_BYTES, Took};
 use crate::Time;
 
 /// The wait that bulk may add to a small message.
 const QUEUE: Duration = Duration::from_millis(150);
 /// A fast link stays busy with a much shorter queue.
 const QUEUE_BYTES: f64 = (512 << 10) as f64;
-const LEAST_PART_BYTES: usize = 1024;
 const MOST_PART_BYTES: usize = 64 << 10;
 /// A device's first window. 64 kbit/s carries it in under half a second.
 const FIRST_BYTES: usize = 3 * LEAST_PART_BYTES;
@@ -116,13 +115,10 @@ impl Window {
         }
     }
 
-    /// A new transfer begins with no more than the link has been seen to carry, unless all of it is little.
-    pub fn begin_transfer(&mut self, bytes: usize) {
+    /// A new transfer begins with no more than the link has been seen to carry.
+    pub fn begin_transfer(&mut self) {
         if self.in_flight() == 0 {
             self.bytes = self.bytes.min(self.tried_bytes.max(self.first_bytes));
-        }
-        if self.in_flight() + bytes <= ONE_FLIGHT_BYTES && !self.has_queue() {
-            self.bytes = self.bytes.max(self.in_flight() + bytes);
         }
     }
 
@@ -160,13 +156,9 @@ impl Window {
         let wanted = wanted.min(part.in_flight * MOST_GROWTH);
         // With a short queue, a low rate shows only that there was little to send.
         let (least, most) =
-            if self.has_queue() { (self.bytes / 2, self.bytes) } else { (self.bytes, MOST_BYTES) };
+            if self.queue > QUEUE { (self.bytes / 2, self.bytes) } else { (self.bytes, MOST_BYTES) };
         self.bytes = wanted.clamp(least, most).max(LEAST_PART_BYTES);
         self.tried_bytes = self.tried_bytes.max(part.in_flight);
-    }
-
-    fn has_queue(&self) -> bool {
-        self.queue > QUEUE
     }
 
     /// At which this part, and those that were in flight when it left, have arrived.
