@@ -136,12 +136,15 @@ impl Relays {
         for relay in own.others() {
             let known = &mut self.known[relay.index()];
             let far = Duration::from_millis(word.round_trips_ms[relay.index()].into());
-            if !known.is_measured && !far.is_zero() {
-                let is_exact = near <= CLEAR_GAIN;
-                let most = known.at_most(near + far);
-                (known.latency, known.least_latency, known.is_measured) =
-                    (Some(most), far.saturating_sub(near), is_exact);
+            if far.is_zero() {
+                continue;
             }
+            known.latency = Some(known.at_most(near + far));
+            if !known.is_measured {
+                (known.least_latency, known.is_measured) = (far.saturating_sub(near), near <= CLEAR_GAIN);
+            }
+            // The relays' own round trips meet queues too.
+            known.least_latency = known.least_latency.min(near + far);
         }
     }
 
