@@ -13,7 +13,7 @@ use tessellate_storage::Failure;
 use tracing_subscriber::EnvFilter;
 
 use crate::config::LogFormat;
-use crate::devices::Devices;
+use crate::devices::{Devices, listener};
 use crate::driver::{Driver, Exit, MAILBOX, Parts, TRUNKS};
 use crate::jobs::Jobs;
 use crate::mailbox::{Input, Mailbox};
@@ -27,8 +27,11 @@ use crate::{Home, boot, files, memory, services};
 /// store, it executes the same command line again under the same process id.
 pub fn run(config: &Path) -> anyhow::Result<()> {
     tessellate_wire::hashing::seed_maps(files::random());
-    let home = Home::open(config)?;
+    let mut home = Home::open(config)?;
     start_logging(home.config.log);
+    let descriptors = listener::descriptor_budget();
+    // The rest are for handshakes, so that a full node can tell devices to go elsewhere.
+    home.config.limits.sessions = home.config.limits.sessions.min(descriptors.available_permits() * 39 / 40);
     let (name, pid_file) = (home.name(), home.dir.join(files::PID));
     let poll = Poll::new()?;
     let (mailbox, inputs) = Mailbox::new(poll.registry(), MAILBOX)?;
@@ -44,7 +47,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     })?;
     let trunks = Trunks::bind(home.trunk_config(), poll.registry(), TRUNKS)
         .with_context(|| format!("cannot listen on UDP {}", home.config.listen.trunks))?;
-    let services = services::start(&home, watcher.browser_tls(), &mailbox)?;
+    let services = services::start(&home, descriptors, watcher.browser_tls(), &mailbox)?;
     let devices = Devices::start(home.config.tuning.socket_helpers(), home.config.limits.batch_spacing())?;
     let jobs = Jobs::start(home.config.tuning.worker_threads(), &mailbox)?;
     watcher.start(mailbox)?;

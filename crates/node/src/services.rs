@@ -1,11 +1,12 @@
 //! The asynchronous side of a node: listeners, handshakes and signals.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use anyhow::Context;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::admin::Reach;
 use crate::devices::listener::{self, Tls};
@@ -17,7 +18,12 @@ use crate::{Home, admin};
 const HANDSHAKE_NICENESS: i32 = 5;
 
 /// Everything stops when the runtime is dropped.
-pub fn start(home: &Home, browser_tls: Option<Tls>, mailbox: &Mailbox) -> anyhow::Result<Runtime> {
+pub fn start(
+    home: &Home,
+    descriptors: Arc<Semaphore>,
+    browser_tls: Option<Tls>,
+    mailbox: &Mailbox,
+) -> anyhow::Result<Runtime> {
     let config = &home.config;
     let runtime = Builder::new_multi_thread()
         .worker_threads(config.tuning.worker_threads())
@@ -35,7 +41,6 @@ pub fn start(home: &Home, browser_tls: Option<Tls>, mailbox: &Mailbox) -> anyhow
     )));
     let devices = config.listen.devices.map(|address| (address, Some(pinned)));
     let browsers = config.browsers.as_ref().map(|browsers| (browsers.listen, browser_tls));
-    let descriptors = listener::descriptor_budget();
     for (address, tls) in devices.into_iter().chain(browsers) {
         runtime.spawn(listener::serve(bind(address)?, tls, descriptors.clone(), mailbox.clone()));
     }

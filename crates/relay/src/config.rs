@@ -78,7 +78,7 @@ impl Limits {
 impl Default for Limits {
     fn default() -> Limits {
         Limits {
-            sessions: 19_000,
+            sessions: 60_000,
             sessions_per_device: 16,
             subscriptions_per_session: 20_000,
             device_requests_per_s: 2_000,
