@@ -30,10 +30,10 @@ impl Helpers {
         (0..count).map(start).collect::<io::Result<_>>().map(Helpers)
     }
 
-    /// Up to this many will each go round all the desks. Returns whether any will.
-    pub fn wake(&self, count: usize) -> bool {
+    /// Up to this many will each go round all the desks. Returns how many will.
+    pub fn wake(&self, count: usize) -> usize {
         // A bell that has been rung and not heard yet needs no second ring.
-        self.0.iter().take(count).map(|bell| _ = bell.try_send(())).count() > 0
+        self.0.iter().take(count).map(|bell| _ = bell.try_send(())).count()
     }
 }
 
@@ -68,7 +68,7 @@ mod tests {
         for number in 0..FRAMES {
             let order = || vec![(SessionId(1), Order::Send(number.to_le_bytes().to_vec().into()))];
             desks.iter().for_each(|desk| desk.leave(&mut order()));
-            assert!(helpers.wake(1 + usize::from(number % 3)));
+            assert!(helpers.wake(1 + usize::from(number % 3)) > 0);
             desks.iter().filter(|_| does_main_thread_serve).for_each(|desk| desk.serve(&mut tools));
         }
         let expected: Vec<u8> =

@@ -41,6 +41,7 @@ const LINGER: Duration = Duration::from_secs(2);
 const BANKS_PER_THREAD: usize = 4;
 /// What one thread does in about a millisecond and a half. A call is a read, a write, or [`BYTES_PER_CALL`] more of one.
 const CALLS_PER_THREAD: usize = 192;
+const CALLS_PER_WAKE_UP: usize = 16;
 const BYTES_PER_CALL: usize = 8 << 10;
 /// Helpers wake nobody, so the main thread looks this often while they work.
 const COLLECT_AFTER: Duration = Duration::from_millis(1);
@@ -125,7 +126,13 @@ impl Devices {
             self.order(session, Order::Read { has_hung_up });
         }
         self.unread = unread;
-        self.serve(core, now);
+        let threads = self.leave_orders();
+        self.helpers.wake(threads.saturating_sub(1));
+        self.go_round(core, now, true);
+        // Meanwhile helpers have finished most of the desks that were passed over.
+        if self.is_being_helped {
+            self.go_round(core, now, false);
+        }
         self.has_news = false;
     }
 
@@ -139,8 +146,14 @@ impl Devices {
         self.order(session, Order::Close);
     }
 
+    /// `now` is when the turn began.
     pub fn write<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
-        self.serve(core, now);
+        let calls = self.ordered_calls;
+        let threads = self.leave_orders();
+        // Helpers take all the writes if they take any, so that the main thread is free for the end of its sync.
+        let is_worth_a_helper = threads > 1 || (calls > CALLS_PER_WAKE_UP && now.elapsed() > self.beat / 2);
+        let woken = if is_worth_a_helper { self.helpers.wake(threads) } else { 0 };
+        self.go_round(core, now, woken < threads.max(1));
     }
 
     pub fn has_unread(&self) -> bool {
@@ -160,24 +173,19 @@ impl Devices {
         self.orders[hash % self.desks.len()].push((session, order));
     }
 
-    /// `now` is when the turn began.
-    fn serve<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
-        let (desks, next_beat) = (self.desks.clone(), now + self.beat);
-        desks.iter().zip(&mut self.orders).for_each(|(desk, orders)| desk.leave(orders));
-        let calls = std::mem::take(&mut self.ordered_calls);
-        // A main thread that is late leaves everything to helpers, unless waking one would take it as long.
-        let is_late = calls > CALLS_PER_THREAD / 8 && Instant::now() >= next_beat;
-        let has_help = self.helpers.wake(calls / CALLS_PER_THREAD + usize::from(is_late));
+    /// Returns how many threads the orders call for.
+    fn leave_orders(&mut self) -> usize {
+        self.desks.iter().zip(&mut self.orders).for_each(|(desk, orders)| desk.leave(orders));
+        std::mem::take(&mut self.ordered_calls).div_ceil(CALLS_PER_THREAD)
+    }
+
+    fn go_round<S: Store>(&mut self, core: &mut Node<S>, now: Instant, serves: bool) {
         self.is_being_helped = false;
-        for desk in desks.iter() {
-            if !(has_help && Instant::now() >= next_beat) {
+        for desk in self.desks.clone().iter() {
+            if serves {
                 desk.serve(&mut self.tools);
             }
             self.collect(desk, core, now);
-        }
-        // Meanwhile helpers have finished most of the desks that were passed over.
-        if std::mem::take(&mut self.is_being_helped) {
-            desks.iter().for_each(|desk| self.collect(desk, core, now));
         }
     }
 
