@@ -23,6 +23,8 @@ use crate::{Engine, Ticket};
 
 /// Reading back the spans of so few is cheap.
 const FEW_TOPICS: usize = 256;
+/// The memory of a tail that filled this share of its size is used again.
+const KEPT_SHARE: usize = 8;
 
 /// Fields drop in order: closing the channels ends the threads, and the lock goes last.
 pub struct Threads {
@@ -237,7 +239,8 @@ impl Shared {
                     if recent.last_topics < FEW_TOPICS {
                         recent = RecentSpans::default();
                     }
-                    let tail = Arc::into_inner(tail).filter(|tail| tail.bytes() >= self.options.tail_bytes);
+                    let least_bytes = self.options.tail_bytes / KEPT_SHARE;
+                    let tail = Arc::into_inner(tail).filter(|tail| tail.bytes() >= least_bytes);
                     let spare = tail.map(|tail| tail.emptied(self.options.backlog_bytes()));
                     *self.spare.lock().expect("nothing panics under this lock") = spare;
                 }
