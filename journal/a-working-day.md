@@ -55,4 +55,8 @@ It takes them, with little to spare. The same machines each ran one owner behind
 | `one-owner`: 10,000 pairs, 50,000 edits/s, 2,500 changes a minute | Valid and clean at 49,910 edits/s. The owners' processes used 0.62 to 0.79 cores, and their main threads were busy 57 to 86% of the time. Excess p99 was 39 ms seen and 75 ms saved. |
 | `steady --scale 2.5`: the same rate, with 250,000 deliveries/s | Void, and it collapsed: 46,000 edits/s, owners up to 95% busy, 1.3 records an edit, and seen p99 24 s. The machines used three of their four cores. It reported 7,614 violations, but the nodes were ended 20 s into a drain of 30 s, so that count settles nothing. |
 
-The cause of the collapse was not found. It should be repeated with more cores and a whole drain before a design relies on one owner at this rate.
+It was repeated twice on the same kind of machines, with the nodes kept until every device had finished. **Neither run had a violation,** and both were void, with the generator 160 to 170 ms late.
+One collapsed again, with seen p99 at 33 s, and everything had arrived about 55 s after the load ended. A drain of 30 s would have counted that rest as violations. The other reached 3 s, and drained in time.
+
+In the collapse an owner's main thread filled, and its turns grew to half a second. Its trunks then lost tens of thousands of packets. Devices failed over and sent their edits again,
+so that one owner took over three times as many records as there were edits, and served 1.3 GB of backfill. That was before a resent edit ceased to be appended again.
