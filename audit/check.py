@@ -218,8 +218,10 @@ def lab_finds_nothing(history: History) -> Problems:
 def editors_carry_on(history: History) -> Problems:
     for play in plays(history):
         is_mild = all(len(fault["relays"]) == 1 and fault["kind"] != "partition" for fault in play.faults)
-        if is_mild and play.longest["stall"] > LONGEST_STALL:
-            yield f"an editor stalled for {play.longest['stall']:.1f} s in {play.name}"
+        has_two = all(fault["name"] == "cut_off" and len(fault["relays"]) == 3 for fault in play.faults)
+        for key, who in (("stall", "an editor"), ("npm", "an editor with the npm package")):
+            if (is_mild or has_two) and play.longest[key] > LONGEST_STALL:
+                yield f"{who} stalled for {play.longest[key]:.1f} s in {play.name}"
 
 
 RUN_CHECKS: list[Callable[[History], Problems]] = [no_plaintext, nodes_recover, lab_finds_nothing, editors_carry_on]

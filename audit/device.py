@@ -15,6 +15,8 @@ from common import KILLED, RELAYS, Event, Journal
 
 # A command that outlives its own --timeout by this many seconds is recorded as hung.
 HUNG_AFTER = 60
+# An exit code, standard output and standard error.
+Outcome = tuple[int, str, str]
 
 
 def digest(text: str) -> str:
@@ -53,20 +55,9 @@ class Device:
         self.is_published: bool = made["exit"] == 0
 
     def call(self, op: str, words: list[str], **facts: str) -> Event:
-        relay = self._pick_relay()
+        relay = self.pick_relay()
         event = self._event(op) | facts | {"relay": relay}
-        options = [] if op == "export" or words == ["whoami"] else self._options(relay)
-        try:
-            done = subprocess.run(
-                self._command(words + options),
-                capture_output=True,
-                text=True,
-                timeout=self._life or self.setting.timeout + HUNG_AFTER,
-                check=False,
-            )
-            code, out, err = done.returncode, done.stdout.strip(), done.stderr.strip()
-        except subprocess.TimeoutExpired:
-            code, out, err = (KILLED, "", "killed") if self._life else (-1, "", "hung")
+        code, out, err = self.run(words, relay)
         event |= {"end": time.time(), "exit": code, "err": err}
         if out and op in ("show", "export"):
             event |= self._difference(out)
@@ -78,6 +69,20 @@ class Device:
             event["out"] = out
         self.setting.journal.write(event)
         return event | {"out": out}
+
+    def run(self, words: list[str], relay: str | None) -> Outcome:
+        options = [] if words[:2] in (["board", "export"], ["whoami"]) else self._options(relay)
+        try:
+            done = subprocess.run(
+                self._command(words + options),
+                capture_output=True,
+                text=True,
+                timeout=self._life or self.setting.timeout + HUNG_AFTER,
+                check=False,
+            )
+        except subprocess.TimeoutExpired:
+            return (KILLED, "", "killed") if self._life else (-1, "", "hung")
+        return done.returncode, done.stdout.strip(), done.stderr.strip()
 
     @contextlib.contextmanager
     def dying_after(self, seconds: float) -> Iterator[None]:
@@ -105,7 +110,7 @@ class Device:
         return self.call(op, ["group", op, group, *([user] if user else []), *options], user=user or "")
 
     def start_watching(self, group: str) -> None:
-        command = self._command(["board", "watch", group, *self._options(self._pick_relay())])
+        command = self._command(["board", "watch", group, *self._options(self.pick_relay())])
         process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         reader = threading.Thread(target=self._follow, args=(process,))
         reader.start()
@@ -118,12 +123,15 @@ class Device:
             process.kill()
             reader.join()
 
+    def record_board(self, printed: str) -> None:
+        seen = self._event("watch") | {"end": time.time(), "exit": 0}
+        self.setting.journal.write(seen | self._difference(printed))
+
     def _follow(self, process: subprocess.Popen[str]) -> None:
         assert process.stdout and process.stderr
         for line in process.stdout:
             if line.endswith("\n"):
-                seen = self._event("watch") | {"end": time.time(), "exit": 0}
-                self.setting.journal.write(seen | self._difference(line))
+                self.record_board(line)
         err, code = process.stderr.read().strip(), process.wait()
         if self._watch:
             self.setting.journal.write(self._event("unwatch") | {"end": time.time(), "exit": code, "err": err})
@@ -137,7 +145,7 @@ class Device:
     def _event(self, op: str) -> Event:
         return {"op": op, "device": self.name, "team": self.team, "phase": self.phase, "start": time.time()}
 
-    def _pick_relay(self) -> str | None:
+    def pick_relay(self) -> str | None:
         return self.relay or self.random.choice([None, None, *RELAYS])
 
     def _options(self, relay: str | None) -> list[str]:

@@ -148,9 +148,3 @@ class TeamWithErrands(Team):
 
     def read_board(self, device: Device) -> bool:
         return until(partial(device.show, self.group), self.end + PATIENCE)
-
-    def settle(self, device: Device, call: Event) -> bool:
-        """After exit code 3, lets the device send what is waiting."""
-        if call["exit"] == 3:
-            return until(partial(device.call, "sync", ["sync"]), self.end + PATIENCE)
-        return bool(call["exit"] == 0)

@@ -2,7 +2,7 @@
 
 import shutil
 
-from common import CANARY
+from common import CANARY, Event
 from device import Device, Setting
 from errands import TeamWithErrands
 
@@ -24,13 +24,13 @@ class FragileTeam(TeamWithErrands):
         shutil.copytree(self.setting.homes / original.name, self.setting.homes / name)
         return Device(self.setting, name, self.number)
 
-    def write_once(self, writer: Device) -> None:
+    def write_once(self, writer: Device) -> Event:
         with writer.dying_after(writer.random.uniform(0.001, LONGEST_LIFE)):
             if writer.random.random() < 0.3:
                 writer.change("rotate", self.group)
             else:
                 writer.edit(self.group, CANARY)
-        super().write_once(writer)
+        return super().write_once(writer)
 
     def finish(self) -> None:
         """A backup from before a key rotation needs a member online, and the live viewer still is."""

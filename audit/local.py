@@ -19,11 +19,12 @@ def script(name: str, *words: str | Path) -> list[str]:
 
 
 @contextlib.contextmanager
-def recording(program: Path, folder: Path, out: Path, teams: int, is_fragile: bool) -> Iterator[None]:
+def recording(program: Path, folder: Path, out: Path, args: argparse.Namespace) -> Iterator[None]:
     """Devices make load throughout the block, and then take their last readings."""
     stop = folder / "stop"
-    load = script("record", "--program", program, "--federation", folder / "formed/devices.toml", "--teams", str(teams))
-    load += map(str, ["--homes", folder / "homes", "--out", out / "clients.jsonl", *["--fragile"] * is_fragile])
+    load = script("record", "--program", program, "--federation", folder / "formed/devices.toml", "--teams", str(args.teams))
+    load += map(str, ["--homes", folder / "homes", "--out", out / "clients.jsonl", *["--fragile"] * args.fragile])
+    load += ["--web", str(args.web)] if args.web else []
     with subprocess.Popen([*load, "--seconds", "3600", "--stop-file", stop], stdout=subprocess.PIPE) as recorder:
         try:
             assert recorder.stdout
@@ -50,6 +51,13 @@ def verdict(out: Path) -> bool:
     return not any(codes)
 
 
+def add_variants(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--trim", action="store_true", help="take snapshots and trim boards often")
+    parser.add_argument("--drop-epochs", action="store_true", help="keep no epoch longer than needed")
+    parser.add_argument("--fragile", action="store_true", help="kill and copy devices too")
+    parser.add_argument("--web", type=Path, help="the built web folder, for members in Chromium and Node.js")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", type=Path, default=Path("target/release/tessellate"))
@@ -57,18 +65,16 @@ def main() -> None:
     parser.add_argument("--full", action="store_true", help="play the first list, for about five minutes")
     parser.add_argument("--faults", nargs="+", choices=PLAYS, help="play just these")
     parser.add_argument("--more", dest="faults", action="store_const", const=MORE, help="play the second list")
-    parser.add_argument("--trim", action="store_true", help="take snapshots and trim boards often")
-    parser.add_argument("--drop-epochs", action="store_true", help="keep no epoch longer than needed")
-    parser.add_argument("--fragile", action="store_true", help="kill and copy devices too")
+    add_variants(parser)
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--teams", type=int, default=6)
     args = parser.parse_args()
     program, folder = args.program.resolve(), args.dir.resolve()
     folder.mkdir(parents=True)
     try:
-        operators = Operators(program, folder, Crew())
+        operators = Operators(program, folder, Crew(), bool(args.web))
         operators.form(TRIM_OFTEN * args.trim + DROP_EPOCHS * args.drop_epochs)
-        with recording(program, folder, folder, args.teams, args.fragile):
+        with recording(program, folder, folder, args):
             faults = Faults(operators, Journal(folder / "faults.jsonl"), 12, args.seed)
             faults.play_all(args.faults or (FULL if args.full else QUICK))
     finally:

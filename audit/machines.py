@@ -9,7 +9,7 @@ from background import COUNTDOWN, Background, Share
 from common import Journal
 from crew import CLIENT, Apart
 from faults import FULL, MORE, PLAYS, Faults
-from local import recording, require_plaintext, verdict
+from local import add_variants, recording, require_plaintext, verdict
 from operators import Operators
 from relay import DROP_EPOCHS, TRIM_OFTEN, scan
 
@@ -25,7 +25,7 @@ def load(args: argparse.Namespace, operators: Operators) -> None:
         crew.meet()
         end = time.time() + COUNTDOWN + args.seconds
         if crew.is_at(CLIENT):
-            loads.enter_context(recording(args.program, args.dir, args.out, args.teams, args.fragile))
+            loads.enter_context(recording(args.program, args.dir, args.out, args))
         crew.meet()
         journal = Journal((args.out if crew.is_at(CLIENT) else args.dir) / "faults.jsonl")
         Faults(operators, journal, args.hold, args.seed).play_all(args.faults)
@@ -64,12 +64,10 @@ def main() -> None:
     parser.add_argument("--hold", type=float, default=12, help="seconds that a fault lasts")
     parser.add_argument("--seed", type=int, default=0, help="chooses the relays")
     parser.add_argument("--teams", type=int, default=4)
-    parser.add_argument("--trim", action="store_true", help="take snapshots and trim boards often")
-    parser.add_argument("--drop-epochs", action="store_true", help="keep no epoch longer than needed")
-    parser.add_argument("--fragile", action="store_true", help="kill and copy devices too")
+    add_variants(parser)
     args = parser.parse_args()
     args.program, args.lab, args.dir = args.program.resolve(), args.lab.resolve(), args.dir.resolve()
-    operators = Operators(args.program, args.dir, Apart(args.hosts, args.index, args.port))
+    operators = Operators(args.program, args.dir, Apart(args.hosts, args.index, args.port), bool(args.web))
     if args.step == "run":
         operators.form(TRIM_OFTEN * args.trim + DROP_EPOCHS * args.drop_epochs)
         load(args, operators)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from common import RELAYS
 from crew import CLIENT, Crew
-from relay import Node, assemble, describe, operator
+from relay import Node, assemble, certify, describe, operator
 
 
 @dataclass
@@ -25,22 +25,22 @@ class Post:
 
 
 # Below those that the kernel hands out. Each is tried once, since a node that is not running does not hold its port.
-UNTRIED_PORTS = random.SystemRandom().sample(range(10_000, 16_000, 2), 3000)
+UNTRIED_PORTS = random.SystemRandom().sample(range(10_000, 16_000, 3), 2000)
 
 
-def free_address(host: str) -> str:
-    """A port that is free with the next one."""
+def free_address(host: str, has_browsers: bool) -> str:
+    """A port that is free with the next two, which are for the operator and for browsers."""
     while True:
         port = UNTRIED_PORTS.pop()
         with contextlib.suppress(OSError), contextlib.ExitStack() as stack:
-            for kind, offset in [(socket.SOCK_STREAM, 0), (socket.SOCK_DGRAM, 0), (socket.SOCK_STREAM, 1)]:
+            for kind, offset in [(socket.SOCK_DGRAM, 0), *((socket.SOCK_STREAM, offset) for offset in range(3))]:
                 stack.enter_context(socket.socket(type=kind)).bind(("", port + offset))
-            return f"{host}:{port}"
+            return f"{host}:{port}" + f",wss://{host}:{port + 2}" * has_browsers
 
 
 class Operators:
-    def __init__(self, program: Path, folder: Path, crew: Crew) -> None:
-        self.program, self.folder, self.crew = program, folder, crew
+    def __init__(self, program: Path, folder: Path, crew: Crew, has_browsers: bool = False) -> None:
+        self.program, self.folder, self.crew, self.has_browsers = program, folder, crew, has_browsers
         self.formed = folder / "formed"
         self.federation = self.formed / "federation.toml"
         self.keys = [self.formed / f"{name}.keys" for name in RELAYS]
@@ -55,6 +55,9 @@ class Operators:
         self.crew.at(CLIENT, partial(assemble, self.program, self.formed, descriptions, limits))
         self.crew.hand_over(CLIENT, self.federation)
         self.crew.hand_over(CLIENT, self.formed / "limits.toml")
+        if self.has_browsers:
+            self.crew.at(CLIENT, partial(certify, self.formed / "browsers.pem", self.crew.hosts))
+            self.crew.hand_over(CLIENT, self.formed / "browsers.pem")
         for seat, [post] in enumerate(self.seats):
             self.crew.at(post.machine, partial(post.node.create, self.federation, self.keys[seat], first_boot=True))
         self.each(list(range(5)), Node.start)
@@ -147,7 +150,7 @@ class Operators:
         self.crew.meet()
 
     def address(self, machine: int) -> str:
-        return str(self.crew.at(machine, partial(free_address, self.crew.hosts[machine])))
+        return str(self.crew.at(machine, partial(free_address, self.crew.hosts[machine], self.has_browsers)))
 
     def here(self, seats: list[int]) -> list[Node]:
         return [post.node for seat in seats for post in self.seats[seat] if self.crew.is_at(post.machine)]

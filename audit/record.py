@@ -9,6 +9,8 @@ from common import Journal
 from device import Setting
 from errands import TeamWithErrands
 from fragile import FragileTeam
+from members import PLATFORMS, Host, PackageTeam
+from team import Team
 
 
 def main() -> None:
@@ -24,13 +26,21 @@ def main() -> None:
     parser.add_argument("--pause", type=float, default=0.2, help="mean seconds between a device's calls")
     parser.add_argument("--timeout", type=int, default=4, help="passed to every command")
     parser.add_argument("--fragile", action="store_true", help="kill and copy devices too")
+    parser.add_argument("--web", type=Path, help="the built web folder, for two more teams that use the npm package")
     args = parser.parse_args()
     args.homes.mkdir(parents=True)
     journal = Journal(args.out)
     setting = Setting(args.program.resolve(), args.federation.resolve(), args.homes, journal, args.timeout)
     kind = FragileTeam if args.fragile else TeamWithErrands
-    with ThreadPoolExecutor(args.teams) as pool:
-        teams = list(pool.map(lambda n: kind(setting, n, args.writers, args.pause), range(args.teams)))
+    hosts = [Host(setting, args.web, platform) for platform in PLATFORMS] if args.web else []
+
+    def found(number: int) -> Team:
+        if number < args.teams:
+            return kind(setting, number, args.writers, args.pause)
+        return PackageTeam(setting, number, args.writers, args.pause, hosts[number - args.teams])
+
+    with ThreadPoolExecutor(args.teams + len(hosts)) as pool:
+        teams = list(pool.map(found, range(args.teams + len(hosts))))
         print(f"load starts at {time.time():.1f}", flush=True)
         plays = [pool.submit(team.play, time.time() + args.seconds) for team in teams]
         while not all(play.done() for play in plays):

@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 from common import CANARY, Event
@@ -38,6 +39,14 @@ def assemble(program: Path, formed: Path, descriptions: list[Path], limits: str)
     (formed / "devices.toml").write_text(f'token = "{token}"\n{federation.read_text()}')
 
 
+def certify(pem: Path, hosts: list[str]) -> None:
+    """One key and certificate for all nodes' browser listeners, which only the audit's members trust."""
+    names = ",".join(f"{'IP' if host[0].isdigit() else 'DNS'}:{host}" for host in set(hosts))
+    command = ["openssl", "req", "-x509", "-newkey", "rsa:2048", "-nodes", "-subj", "/CN=audit", "-keyout", "-"]
+    made = subprocess.run([*command, "-addext", f"subjectAltName={names}"], capture_output=True, check=True)
+    pem.write_bytes(made.stdout)
+
+
 class Node:
     def __init__(self, program: Path, folder: Path) -> None:
         self.program, self.folder = program.resolve(), folder.resolve()
@@ -55,9 +64,13 @@ class Node:
         keys = Path(shutil.copy(keys, self.folder / "operator.keys"))
         options = ["--number", str(number), "--dir", str(self.folder), *(["--first-boot"] * first_boot)]
         operator(self.program, "init-node", "--federation", self.federation, "--keys", keys, *options)
+        written = self.config.read_text()
         with self.config.open("a") as config:
             config.write(f'\n[disk]\nmemory = "{self.memory}"\nfaults_file = "{self.disk_faults}"\n')
             config.write(federation.with_name("limits.toml").read_text())
+            if (pem := federation.with_name("browsers.pem")).exists():
+                port = int(tomllib.loads(written)["listen"]["devices"].rpartition(":")[2]) + 2
+                config.write(f'[browsers]\nlisten = "0.0.0.0:{port}"\ntls = {{ chain = "{pem}", key = "{pem}" }}\n')
         subprocess.run(["sync", "--file-system", self.folder], check=True)
 
     def start(self) -> None:

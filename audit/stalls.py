@@ -51,7 +51,7 @@ def plays(history: History) -> list[Play]:
 
 
 def print_table(history: History) -> None:
-    keys = ("stall", "saved", "seen", "commit", "set", "read", "watch")
+    keys = ("stall", "saved", "seen", "commit", "npm", "set", "read", "watch")
     print(f"{'longest waits, s':28}{'relays':>7}{'held':>7}" + "".join(f"{key:>7}" for key in keys))
     for play in plays(history):
         relays = max((len(fault["relays"]) for fault in play.faults), default=0)

@@ -34,7 +34,10 @@ class Team:
                 raise SystemExit(f"{device.name} could not join its group")
 
     def enrol(self, name: str) -> Device:
-        return Device(self.setting, f"t{self.number}-{name}", self.number)
+        return self.make(f"t{self.number}-{name}")
+
+    def make(self, name: str, birth: list[str] | None = None) -> Device:
+        return Device(self.setting, name, self.number, birth)
 
     def play(self, end: float) -> None:
         self.end = end
@@ -60,16 +63,15 @@ class Team:
             self.write_once(writer)
             time.sleep(writer.random.uniform(0, 2 * self.pause))
 
-    def write_once(self, writer: Device) -> None:
+    def write_once(self, writer: Device) -> Event:
         draw = writer.random.random()
         if draw < 0.05:
-            writer.change("rotate", self.group)
-        elif draw < 0.10:
-            writer.status(self.group)
-        elif draw < 0.25:
-            writer.edit(self.group, CANARY, writer.random.choice(["contested", f"own-{writer.name}"]))
-        else:
-            writer.edit(self.group, CANARY)
+            return writer.change("rotate", self.group)
+        if draw < 0.10:
+            return writer.status(self.group)
+        if draw < 0.25:
+            return writer.edit(self.group, CANARY, writer.random.choice(["contested", f"own-{writer.name}"]))
+        return writer.edit(self.group, CANARY)
 
     def read(self) -> None:
         while time.time() < self.end:
@@ -86,7 +88,7 @@ class Team:
 
     def welcome(self, name: str, birth: list[str] | None = None) -> Device | None:
         """A device that will not stay to the end, once relays know of it."""
-        guest = Device(self.setting, name, self.number, birth)
+        guest = self.make(name, birth)
         guest.phase = "guest"
         self.guests.append(guest)
         # A recovery key is never stored, so only the same command can go on.
@@ -126,6 +128,12 @@ class Team:
                 return True
             time.sleep(self.pause)
         return bool(code == 0)
+
+    def settle(self, device: Device, call: Event) -> bool:
+        """After exit code 3, lets the device send what is waiting."""
+        if call["exit"] == 3:
+            return until(partial(device.call, "sync", ["sync"]), self.end + PATIENCE)
+        return bool(call["exit"] == 0)
 
     def finish(self) -> None:
         self.enter("drain")
