@@ -23,7 +23,7 @@ def removals(group: Event) -> Iterator[tuple[int, int]]:
 
 
 def readmitted(group: Event, removed: int, epoch: int) -> float:
-    """When another device first saw it added again."""
+    """When a device, this one included, first reached the epoch that another's add of it committed in."""
     adds = (
         change["outcome"]["Committed"]["epoch"]
         for change in group["changes"]
@@ -31,8 +31,7 @@ def readmitted(group: Event, removed: int, epoch: int) -> float:
         and "Committed" in change["outcome"]
         and change["kind"]["Add"]["start"] <= removed < change["kind"]["Add"]["end"]
     )
-    others = [seat for number, seat in enumerate(group["seats"]) if number != removed]
-    return min((entered(seat, add) for add in adds if add > epoch for seat in others), default=math.inf)
+    return min((entered(seat, add) for add in adds if add > epoch for seat in group["seats"]), default=math.inf)
 
 
 def late_edits(group: Event, removed: int, epoch: int) -> Iterator[Event]:
