@@ -13,7 +13,7 @@ from stalls import plays, print_table
 
 # Seconds that a fault must last before progress during it is required.
 LONG_FAULT = 10
-# Seconds for which the loss, restart or change of one relay may stall a connected editor.
+# Seconds for which a connected editor may stall when one relay is harmed, or a cut leaves it one or two.
 LONGEST_STALL = 3
 CHANGES = ("add", "remove", "rotate")
 Problems = Iterator[str]
@@ -218,10 +218,12 @@ def lab_finds_nothing(history: History) -> Problems:
 def editors_carry_on(history: History) -> Problems:
     for play in plays(history):
         is_mild = all(len(fault["relays"]) == 1 and fault["kind"] != "partition" for fault in play.faults)
-        has_two = all(fault["name"] == "cut_off" and len(fault["relays"]) == 3 for fault in play.faults)
+        in_reach = {5 - len(fault["relays"]) if fault["name"] == "cut_off" else None for fault in play.faults}
         for key, who in (("stall", "an editor"), ("npm", "an editor with the npm package")):
-            if (is_mild or has_two) and play.longest[key] > LONGEST_STALL:
+            if (is_mild or in_reach == {2}) and play.longest[key] > LONGEST_STALL:
                 yield f"{who} stalled for {play.longest[key]:.1f} s in {play.name}"
+        if in_reach == {1} and play.longest["seen"] > LONGEST_STALL:
+            yield f"an edit took {play.longest['seen']:.1f} s to be seen with one relay in reach"
 
 
 RUN_CHECKS: list[Callable[[History], Problems]] = [no_plaintext, nodes_recover, lab_finds_nothing, editors_carry_on]

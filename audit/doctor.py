@@ -177,6 +177,23 @@ def editors_carry_on(scene: Scene) -> None:
     scene.events.append({"op": "waits", "start": start, "longest": {"stall": 3.1}})
 
 
+def slow_when_cut_off(seats: list[int], wait: str) -> Forgery:
+    def stall_in_a_cut(scene: Scene) -> None:
+        start = scene.later()
+        scene.outage(seats, start, start + 1)
+        scene.events[-1]["name"] = "cut_off"
+        scene.events.append({"op": "waits", "start": start, "longest": {wait: 3.1}})
+
+    return stall_in_a_cut
+
+
+SLOW_CUTS = [
+    slow_when_cut_off([0], "npm"),
+    slow_when_cut_off([0, 1, 2], "stall"),
+    slow_when_cut_off([0, 1, 2, 3], "seen"),
+]
+
+
 def untested(history: History) -> Iterator[str]:
     """What no team's real calls gave the rules a chance to judge."""
 
@@ -230,6 +247,7 @@ def main() -> None:
     forgeries += [(removed_read_nothing.__name__, revoked_reads), (rights_are_enforced.__name__, intruder_reads)]
     forgeries += [(removed_write_nothing.__name__, forge) for forge in NEAR_MISSES]
     forgeries += [(answers_are_complete.__name__, forge) for forge in STALE_READS]
+    forgeries += [(editors_carry_on.__name__, forge) for forge in SLOW_CUTS]
     missed = [forge.__name__ for rule, forge in forgeries if problems(forge)[rule] <= honest[rule]]
     print(f"the checker caught {len(forgeries) - len(missed)} of {len(forgeries)} forgeries", *missed)
     raise SystemExit(1 if missed else 0)

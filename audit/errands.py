@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 
-from common import CANARY, Event
+from common import CANARY
 from device import Device, Setting, digest
 from team import PATIENCE, Team, until
 

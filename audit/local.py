@@ -22,7 +22,9 @@ def script(name: str, *words: str | Path) -> list[str]:
 def recording(program: Path, folder: Path, out: Path, args: argparse.Namespace) -> Iterator[None]:
     """Devices make load throughout the block, and then take their last readings."""
     stop = folder / "stop"
-    load = script("record", "--program", program, "--federation", folder / "formed/devices.toml", "--teams", str(args.teams))
+    load = script(
+        "record", "--program", program, "--federation", folder / "formed/devices.toml", "--teams", str(args.teams)
+    )
     load += map(str, ["--homes", folder / "homes", "--out", out / "clients.jsonl", *["--fragile"] * args.fragile])
     load += ["--web", str(args.web)] if args.web else []
     with subprocess.Popen([*load, "--seconds", "3600", "--stop-file", stop], stdout=subprocess.PIPE) as recorder:

@@ -1,4 +1,4 @@
-# Seven audits
+# The audits
 
 Each was made by a model that wrote none of the system and did not read its implementation, so the verdicts here are
 model-labelled. The harness is in [audit/](../audit/README.md). The third to the sixth ran on separate machines, with real power
@@ -548,7 +548,28 @@ Once, `stale.py` and `syncs.py` had both not ended after 170 s, with five federa
 
 ### The results
 
-**The audit does not pass.** The [README](../audit/README.md#the-latest-result) has each verdict. These are all the runs of the first list at the rig's default shares.
+**The audit did not pass** on fc84bf8. It fails on time, and found no wrong answer. These verdicts are model-labelled.
+**Every run below was on one machine**, in the [rig](../audit/README.md#on-slow-processors), with kills for power losses. Each was played once.
+
+| Commit | Run | Verdict | Longest stall with one relay harmed |
+|---|---|---|---|
+| fc84bf8 | The first list, with `--trim --seed 1` | **Fails.** The new operator took 103 s to catch up, against 60, so the last fault was not played. Four of the lab's devices were still catching up 30 s after the load. | **3.8 s**, against 3, in a rolling restart 4 s after three relays came back |
+| 160cbf3 | The same | **Fails.** A node took 51 s to catch up after a drain, so most of the change of operator, and the last fault, came after the load. | 1.7 s |
+| 36c5ec7 | The same | **Fails.** The last 10 s of the change of operator, and the last fault, came after the load. | 1.5 s |
+| 160cbf3 | The second list, with `--fragile` | Passes. | 1.1 s |
+| 160cbf3 | The twelve outages and cuts | **Fails**, on a stall of 3.3 s before the first of them, while the previous rig still slowed the same processors. It was not repeated. | 1.9 s in the twelve |
+| 160cbf3 | Twenty heals; five outages and cuts with `--trim --drop-epochs` | **Both void**, since the devices had only six and five processors. They break no other rule. | 1.5 s |
+| 160cbf3 | `stale.py`, `handed.py`, `syncs.py`, `away.py`, on loopback | All pass. | |
+
+The last commit differs from 160cbf3 by one fix that frees disk space. Three runs cannot say whether that or chance made its run the worst.
+
+On fc84bf8 `leaks.py` also reports 1,350 late edits at one removed device. That device had just been added again: it entered the add's epoch
+90 ms before any other member did, and the check takes only another member's word. The lab's own check reports no leak. The check has not been changed.
+
+The last runs on separate machines were on 484dfba. One failed, on a stall of 6.8 s and a catch-up of 64 s while an operator was replaced. The other, with real power loss, was incomplete.
+**No later code has had a real power loss.** Only `syncs.py` shows that the log is synced.
+
+These are all the runs of the first list at the rig's default shares.
 
 | Commit | Stall in the rolling restarts, s | In the shard move | With a new operator | Slowest catch-up in the move, s | Of the new operator | Stall after ten kills |
 |---|---|---|---|---|---|---|
