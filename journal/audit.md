@@ -627,3 +627,56 @@ They were read, not run.
 | Both tabs get the recovery key, and late keys arrive with a lookup's answers. | Required, and as exact. |
 | Three simulator tests no longer depend on a group's id. The native document's tests moved. | Yes. |
 | All others | They add cases or follow new signatures. |
+
+## Separate machines with delay, and the package
+
+This is model-labelled. The auditor wrote none of the system. It read the changed tests, and the package's code once that had given a wrong answer.
+
+No earlier audit had delay between relays or a member in a browser. Each run here had ten virtual machines, with two cores for each relay. The relays were 91 to 328 ms apart, as the five regions are, and lost 0.1% of their packets.
+The devices were equally near to all five.
+
+| Choice | Why |
+|---|---|
+| The package's members form two more groups, and answer in the command line's exit codes. | Every rule then applies unchanged, and the old groups keep their workload. |
+| A fresh read closes the device and opens it again. | `synced` speaks only of the moment when the device connected. It also tests the device's store. |
+| Writers stay connected. | Their waits are stalls that a user would feel, on devices that verify and decrypt everything. |
+| Cuts that leave devices two relays or one now have the 3 s limit. | It is a target of this release, and the checker had only printed the figure. |
+
+### The rehearsal
+
+The twelve outside faults and both lists were played once, on main as it stood just after failover to a standby was built.
+
+**A newcomer with the package was `synced` without up to 60% of the saved edits,** 23 times in two of the three runs, in Chromium and in Node.js. Command-line newcomers were right, and so was the same device once it was opened again.
+A newcomer reads one relay's log after another, so its page gets merged updates with several authors and gaps. The package holds back an update that must wait, and retried it only when Yjs's list of missing clocks was met.
+But for a gap that list names the clock before the update's own next item, which can be later than the one that is needed. Two updates then waited for each other for ever.
+A random test of that one function left 125 of 3,000 boards stuck, and none when it retried at any advance of the missing author. It took an audit to find, since only faults spread one writer's edits over many logs.
+
+| Also found | |
+|---|---|
+| A reader that closed the package and opened it again in a partition no longer had six saved edits that it had shown. | What a device has only read is stored once a second, and closing did not wait for that. |
+| A removed device got three edits of the old epoch, made within 0.2 s after a cut healed. | The guarantees do not cover relays that are only just back. The checker still does not excuse it. |
+| Editors stalled for 4.1 s when a relay lost its disk 3 s after a pause of three others, and for 4.2 s when a relay grew 4 s after ten quick kills. | The limit is 3 s. Those kills stalled one writer for 16.5 s, half of it after the last restart. |
+| With two relays in reach editors stalled for 2.7 s. With one, an edit took 3.3 s to be seen. | |
+| With four full disks, edits were not seen for 16 s. | |
+| A copied editor could not save for 48 s with every relay up. | Its twin's rotations had probably used up the user's allowance of changes. |
+
+### One change to the checker
+
+`leaks.py` now ends a removal when any device, the removed one included, has reached the epoch in which its next add committed. That mends the seventh audit's false alarm.
+
+### Existing tests that changed after 67a79d6
+
+They were read, not run. Those not listed add cases, follow new signatures or are stricter.
+
+| Change | As strict? |
+|---|---|
+| The differential test's oracle applies an early update again, in place of letting Yjs hold it. | Yes, and the old oracle was wrong. It now shares a trick with the package, so it is less independent. |
+| Random users press Escape at the end. | Yes. It only ends an unfinished arrow. |
+| Scripted simulations merge no gestures, and seeds do. | Yes. Scripts had one record for each edit before, too. |
+| The simulator excuses edits that wait behind one which raced its author's removal, and a removed device that has had a later seat. | Each excuse is narrow, and the old check was wrong there. |
+| A filled tree is judged by the mean of four groups. | Looser for one removal, whose size is left to chance. |
+| A group's size over six years was judged by its yearly least. | Looser, so a bound on its peak was put back. |
+| Under overload an origin may send 60 batches a second on average after 4 s, where it had to send under 40 after 1 s. A crowd has 600 ms to subscribe, not 400. | **Looser.** |
+| Two tests of real trunks went with their mechanisms: short turns under a flood, and reports of a lagging peer. | The simulator now checks the outcomes, but no test on real sockets does. |
+| A revoked device that joins by a link is no longer taken out afterwards. | Stricter, since it must now get no seat at all. |
+| Copies that rotate in turn first wait to be in one epoch. | Narrower. It no longer plays that race. |
