@@ -35,11 +35,15 @@ impl Link {
 
     /// Returns whether the latencies are worth storing again.
     pub fn handle_pong(&mut self, id: ConnectionId, pong: Pong, now: Time) -> bool {
+        let is_network_new = self.is_network_new;
         let Some(connection) = self.connection(id).filter(|one| one.stage == Stage::Greeted) else {
             return false;
         };
         let (earlier, was_busy) = (connection.word, connection.says_it_is_busy());
         connection.handle_pong(pong, now);
+        if is_network_new {
+            connection.least_round_trip = connection.round_trip;
+        }
         let (relay, round_trip, least) =
             (connection.node.relay, connection.round_trip, connection.least_round_trip);
         let order = self.relays.nearest_first();

@@ -31,7 +31,7 @@ use self::timers::{
 };
 use crate::{ConnectionId, Connectivity, Output};
 
-/// The bucket's size. Resends may use only half, and optional dials a quarter, so that some is left for a failover.
+/// The bucket's size. Optional dials may use only a quarter, so that some is left for a failover.
 const TOKENS: u32 = 12;
 
 #[derive(Default)]
@@ -154,7 +154,7 @@ impl Link {
         if self.resent_at.is_some_and(|at| now - at < STEP_WITHIN) {
             return now;
         }
-        let at = self.token_at(TOKENS / 2, now);
+        let at = self.token_at(TOKENS, now);
         if at <= now {
             self.resent_at = Some(now);
             self.spend_token(now);

@@ -33,7 +33,7 @@ pub const FIRST_REVIEW: Duration = Duration::from_secs(16);
 /// After a board comes into use, or a move: a standby is dialled at a random moment within this.
 pub const STANDBY_WITHIN: Duration = Duration::from_secs(25);
 /// The bucket gains one handshake or resend.
-pub const TOKEN_EVERY: Duration = Duration::from_secs(2);
+pub const TOKEN_EVERY: Duration = Duration::from_secs(1);
 
 /// A relay that was stuck is usually only busy for a moment.
 pub const IF_STUCK: Penalty = Penalty { first: Duration::from_secs(3), ..IF_WRONG };

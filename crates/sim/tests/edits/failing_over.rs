@@ -160,3 +160,23 @@ fn a_round_trip_that_met_a_crowd_neither_drives_a_device_on_nor_keeps_it_from_ho
     type_for(&mut world, 8, relay(0), ms(250));
     assert_eq!(relay_of(&world, ann), Some(relay(0)));
 }
+
+/// Each restart costs handshakes, which must leave enough in the bucket to send the outbox again.
+#[test]
+fn an_edit_whose_receipts_are_lost_after_many_quick_restarts_is_sent_again_in_time() {
+    let (mut world, [ann, _], group) = editors(4);
+    for _ in 0..30 {
+        world.set(ann, group, "typing", "1");
+        relay_of(&world, ann).into_iter().for_each(|at| world.restart(at));
+        world.run_for(ms(700));
+    }
+    world.run_until("it is online", |world| relay_of(world, ann).is_some());
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Saved(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let edit = world.set(ann, group, "last", "1");
+    world.run_for(Duration::from_secs(1));
+    world.stop_tampering();
+    assert!(world.run_within(Duration::from_secs(3), |world| world.is_saved(edit)));
+}
