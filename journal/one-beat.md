@@ -15,7 +15,7 @@ Cluster figures are single runs on 15 virtual machines with four cores each, at 
 |---|---|---|
 | One beat of 5 ms, with a rest that only a sync or a job interrupts | Syncs an edit 0.098 to 0.071 on `workday`, and 0.124 to 0.077 on `steady`. With the next row, wake-ups 0.52 to 0.37. | On `steady` the median rose by 1.9 ms seen and 1.5 ms saved. p99 went from 28 to 27 and from 45 to 39. |
 | [Banks of sockets](threads-or-processes.md) in place of rayon's writers, which spun between turns | Waking and sleeping, 43 to 13, shared with the row above | One more copy of what devices send |
-| Witnesses share a signature, 16 at most | Signatures an edit 0.78 to 0.54. Signing's share did not visibly fall (16, then 17), so a witness was never the dear one. | Up to 131 more bytes in a witness |
+| Witnesses share a signature, 16 at most | Signatures an edit 0.78 to 0.54. Signing's share did not visibly fall (16, then 17). | Up to 131 more bytes in a witness |
 | Tables of the multiples of each relay's key | Checks 43 to 15, at about the same number of checks a second but on different workloads | 3.2 MB a node |
 | A tail's memory is used again from an eighth of its size on | Not measured alone. Page faults were 46 at three times `peak-slice`, and 3 to 7 at its own size. | A busy node keeps two tails resident |
 
@@ -68,4 +68,4 @@ One node of `steady --scale 0.6` before the key tables: 2,460 edits a second of 
 
 About 0.16 core a node still comes with the beat. Only a longer beat would cut that much further, and each millisecond adds up to two to seen and three to saved.
 An edit is saved after three waits for a beat and two syncs, so its median excess is already 21 to 23 ms, and no beat that saves CPU meets 25 at p99.
-**Wrong guess:** I expected one beat to halve the fixed cost. A node that is three quarters busy was already taking about 400 turns a second, and not the 1,000 that its timers allow.
+**Wrong guess:** I expected one beat to halve the fixed cost. Turns fell only from about 410 to 345 a second, since the end of each sync takes a second one.
