@@ -174,3 +174,23 @@ Three runs of fc84bf8 took 2.08, 3.18 and 2.16 s for the burst, in 4, 5 and 4 ep
 We first blamed the [standby package](what-grows-with-age.md), which makes a burst's commits 219 KB in place of 174 and is copied with the roster. The group's own benchmark had shown only 4% more time,
 and we landed the change on that, without running this workload. But the old code (484dfba), run once just afterwards with the first seed, took 2.92 s in 5 epochs, where it had taken 1.79 that morning.
 So the machine had changed, and these runs say nothing about the package. Not tried: keeping only the package's hash in the roster, or sending none in very large groups.
+
+## With plain HPKE, which is still slower
+
+A profile of the 2,000 members during a burst put 28% of their time into writing the MLS state. Each wrote it every eighth epoch, and all had joined in the same one, so all wrote at once.
+The rotations that [fill the tree](blank-trees.md) move that epoch towards the burst. Most of that 28% was a second copy of the megabyte, made to append a four-byte checksum, and its page faults.
+A large group's state is now written in a lull, and the copy is gone. Neither change was timed alone. The rest is mls-rs (23%) and the roster's rules with their signatures (24%).
+
+No quiet machine was free. These runs were in turn on one that other work kept at a load of 30 to 85, without the takeover and the onboarding. So only compare within a row.
+
+| Seed | Burst at 83570da, s | At ff6b652, s | KB a device in that phase | Cores for all devices, over the run |
+|---|---|---|---|---|
+| 11 | 4.7 | 6.7 | 314 and 560 | 6.1 and 9.2 |
+| 12 | 4.1 | 6.1 | 289 and 547 | 5.1 and 11.1 |
+| 13 | 3.9 | 3.6 | 320 and 536 | 6.3 and 9.7 |
+
+**The burst is still slower than it was, and misses 2 s.** The build before these changes took 6.2 s with seed 11, so they show no gain here. Plain HPKE costs 96 KB more in each epoch.
+The filling probably accounts for most of the extra processor time, since every member follows one more large epoch every 3 s. The median lone change rose from 0.41–0.47 s to 0.53–0.58,
+of which [the check on new seats](checking-new-seats.md) explains up to 0.09 for an add.
+
+Still to try: pause the filling while a group is changing, and send each member only its own ciphertext.
