@@ -85,7 +85,7 @@ impl Checks {
             (Message::Peer(PeerMessage::Batch(batch)), Place::Node(node))
                 if !self.liars.contains(node.relay) =>
             {
-                self.logs.see_batch(batch)
+                self.logs.see_batch(node.relay, batch)
             }
             (Message::Peer(PeerMessage::Epoch(message)), Place::Node(node)) => match message {
                 EpochPeerMessage::Vote(vote) if vote.relay == node.relay => {
