@@ -319,3 +319,19 @@ fn pages_that_start_tiny_grow_so_that_a_far_reader_needs_few_round_trips() {
     assert!(world.run_within(ms(4_000), |world| world.board(ann, group).len() == 400));
     assert!((2..8).contains(&pages.get()), "{} pages", pages.get());
 }
+
+#[test]
+fn on_a_fast_link_a_page_takes_one_round_trip() {
+    const PAGES: u32 = 40;
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    move_to(&mut world, ann, relay(1));
+    let blob =
+        world.act(bob, |core| core.add_attachment(group, &[7; 240_000].repeat(PAGES as usize))).unwrap();
+    world.run_until("it is saved", |world| is_attached(world, bob));
+    world.run_for(ms(5_000));
+    world.act(ann, |core| core.attachment(group, blob)).unwrap();
+    let (began, round_trip) = (world.now(), ms(103));
+    world.run_until("it has come", |world| has_attachment(world, ann));
+    assert!(world.now() - began < round_trip * (PAGES + 6), "{:?}", world.now() - began);
+}

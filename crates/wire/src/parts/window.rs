@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use super::{LEAST_PART_BYTES, Took};
+use super::{LEAST_PART_BYTES, ONE_FLIGHT_BYTES, Took};
 use crate::Time;
 
 /// The wait that bulk may add to a small message.
@@ -115,9 +115,10 @@ impl Window {
         }
     }
 
-    /// A new transfer begins with no more than the link has been seen to carry.
+    /// A few small messages may have grown the window on a first burst's luck. So unless the link has carried more than
+    /// those, a new transfer begins with only what it has carried.
     pub fn begin_transfer(&mut self) {
-        if self.in_flight() == 0 {
+        if self.in_flight() == 0 && self.tried_bytes < 2 * ONE_FLIGHT_BYTES {
             self.bytes = self.bytes.min(self.tried_bytes.max(self.first_bytes));
         }
     }
