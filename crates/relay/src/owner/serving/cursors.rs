@@ -17,6 +17,8 @@ use tessellate_wire::{DeviceId, RelayId, RelaySet, Time};
 const TICK: Duration = Duration::from_millis(100);
 /// Between two ticks. A drag's records are further apart, so each of them can take the cursors along.
 const LEAST_GAP: Duration = Duration::from_millis(40);
+/// More than this does not leave early with an edit. Sending it more often would cost more than a write of its own.
+const EARLY_BYTES: usize = 2 << 10;
 /// What a viewer is sent of one board's presence. Past this devices take turns, so edits find room on its link.
 const BYTES_PER_S: u64 = 128 << 10;
 const BURST: Duration = Duration::from_millis(500);
@@ -96,10 +98,10 @@ impl Cursors {
         *bytes -= self.held.insert(key, state).map_or(0, |older| older.record.len());
     }
 
-    /// What viewers get now, unless the last tick was too recent.
+    /// What viewers get now, unless it is better left for the next tick.
     pub fn release(&mut self, now: Time) -> Option<Shown> {
         let wait_ms = (self.due()? - now).as_millis() as u8;
-        if now < self.rests_until {
+        if now < self.rests_until || (wait_ms > 0 && self.held_bytes.iter().sum::<usize>() > EARLY_BYTES) {
             return None;
         }
         let mut only_author = self.held[0].session;
