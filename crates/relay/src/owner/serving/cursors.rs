@@ -14,7 +14,7 @@ use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{DeviceId, RelayId, RelaySet, Time};
 
 /// The longest that a move waits, at its device and here together. See `journal/cursors.md`.
-const TICK: Duration = Duration::from_millis(100);
+const TICK: Duration = Duration::from_millis(90);
 /// Between two ticks. A drag's records are further apart, so each of them can take the cursors along.
 const LEAST_GAP: Duration = Duration::from_millis(40);
 /// More than this does not leave early with an edit. Sending it more often would cost more than a write of its own.
