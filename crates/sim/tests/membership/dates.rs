@@ -3,10 +3,10 @@
 use tessellate_device::membership::{Change, Host, Role};
 use tessellate_group::EpochValue;
 use tessellate_sim::{Dev, Fate, Message, Setup, World, ms, relay};
-use tessellate_wire::RelayId;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
 use tessellate_wire::identity::{AdmissionToken, Grant};
+use tessellate_wire::{GroupId, RelayId};
 
 use crate::invites::{accept, invite};
 use crate::support::{DAY_S, Membership, epoch_request, seconds};
@@ -190,15 +190,21 @@ fn a_token_expires_by_the_agreed_date_at_a_relay_whose_clock_is_wrong() {
 /// For a moment the relay has only its own clock, by which the user's last writes lie years ahead.
 #[test]
 fn a_relay_whose_clock_has_just_jumped_back_loses_no_invitation_to_a_quota() {
-    let mut world = World::new(1);
-    let [ann, bob] = world.add_users();
-    world.prefer_relay(ann, relay(0));
-    let group = world.group_of(ann, &[]);
-    world.set(ann, group, "large", &"x".repeat(50_000));
-    world.run_for(seconds(60));
+    let edit: fn(&mut World, Dev, GroupId) = |world, ann, group| _ = world.set(ann, group, "small", "1");
+    // An intent is never refused, but the relay looks at the allowance all the same.
+    let intent: fn(&mut World, Dev, GroupId) =
+        |world, ann, group| _ = world.change(ann, group, Change::Rotate);
+    for write in [edit, intent] {
+        let mut world = World::new(1);
+        let [ann, bob] = world.add_users();
+        world.prefer_relay(ann, relay(0));
+        let group = world.group_of(ann, &[]);
+        world.set(ann, group, "large", &"x".repeat(50_000));
+        world.run_for(seconds(60));
 
-    world.jump_clock(relay(0), -730 * DAY_S, ms(0));
-    world.set(ann, group, "small", "1");
-    world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
-    assert!(world.run_within(seconds(10), |world| world.is_member(bob, group)));
+        world.jump_clock(relay(0), -730 * DAY_S, ms(0));
+        write(&mut world, ann, group);
+        world.commit(ann, group, Change::Add { users: vec![world.user(bob)], role: Role::Editor });
+        assert!(world.run_within(seconds(10), |world| world.is_member(bob, group)));
+    }
 }

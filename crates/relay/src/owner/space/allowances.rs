@@ -51,10 +51,11 @@ impl<S: Store> Owner<S> {
         bytes: usize,
     ) -> Result<(), Refusal> {
         // Like a full group, a user can always change who is a member.
-        if !matches!(topic, Topic::Intents(_)) && self.writing(user).is_spent {
-            if self.cx.calendar.agreed_unix_s().is_none() {
-                self.allowances.0.remove(&user);
-            }
+        // What is remembered may have been judged by a wrong date, so a refusal takes a second look.
+        if !matches!(topic, Topic::Intents(_))
+            && self.writing(user).is_spent
+            && self.is_spent(user, Account::Bytes)
+        {
             return Err(self.refusal("what one user may store in a month"));
         }
         if let Topic::Inbox(recipient) = topic {
