@@ -50,7 +50,19 @@ With real nodes on one busy machine, [this workload](one-chooser/silent-then-kil
 | First flight | 4,262 | 1,083 | 1,184, 1,223 | 611, 594 |
 | Both | 1,428 | 690 | 1,186, 1,241 | 628, 605 |
 
-CLUSTER
+At full size, on five relay machines of four cores and 16 for the load, one run each. **The targets of 1 s and 1.5 s are missed.**
+The two runs were an hour apart on different machines, so small differences mean nothing. A stall counts from the phase before, if it began there.
+
+| ms | 83570da | Both, just before a447e56 |
+|---|---|---|
+| Silent: longest stall; seen p99 | 4,070; 3,129 | 4,154; 1,557 |
+| Killed: longest stall; seen p99 | 3,975; 2,310 | 3,240; 2,523 |
+| 4 to 10 s after the kill: seen p99 | 410 | 342, or 336 over the path through the nearest survivor |
+| Calm: seen p99; CPU µs an edit | 32; 258 | 28; 250 |
+
+Frankfurt's main thread is 55% busy when calm, and 97 to 99% from the failure on. It takes 5,000 devices with no handshake, but each still subscribes, asks for witnesses and fetches, and then it has two regions' work.
+So the survivor's one thread now limits the failover, and what the standby saves is lost in that queue. I did not trace the single longest stall, which is 4 s in every run of either version,
+and at small scale only without a standby. The variants were not compared at full size.
 
 **Both were kept,** so there is no losing patch. The first flight costs nothing and saves one round trip. Only the standby helps a viewer, who owes no request and
 could otherwise notice silence within the target only by pinging twice a second. It costs sockets: every device in `peak-slice` is in use, and Washington, which is next nearest to two
@@ -65,9 +77,15 @@ regions, held 16,600 in place of 6,200. A nearly full node therefore closes stan
 | Fixed the bounds by the first pong | Two thirds of Washington's standbys were in São Paulo. The likely cause is that the first pong came during set-up, with the trunks queued. | Every pong tightens them. |
 | Used the triangle inequality both ways | A test with five relays side by side never found the near one. | A far relay in use says nothing about those beside it. |
 | Took up a standby that had not answered | Devices cut off with one relay waited 7 to 11 s at a standby on the other side. | With a session, a candidate counts only after a pong. |
+| Let resends use only half of the bucket | After ten quick restarts a writer stalled 16.5 s in the audit. By reading, its resend waited for half a bucket. | Resends may use all of it, and it fills twice as fast. The audit has not been run on this. |
 | Sent the outbox first after any session | A writer that left an isolated relay sent its edit ahead of the records that it builds on, and a viewer rebuilt its board. | Only after a relay with a majority. |
 
 I had expected that dropping strain and its patience would show in the scripts. It did not: all but five passed at once. Only separate machines near their limit showed what that patience had been for.
+
+## Still open
+
+- In `storm`, a few percent of a returning relay's devices stay at their refuge for at least 20 s. The cause is not known.
+- In the audit, editors stalled 4.1 s when a relay was wiped 3 s after three others had resumed, and devices cut off with one relay saw nothing for 3.3 s.
 
 ## Names
 
