@@ -1,8 +1,11 @@
 # Planted bugs
 
-Each patch here breaks one rule. `run.sh` applies them one at a time to a copy of `HEAD` and runs seeds until one fails that
-passes without the patch. If none does, it tries the scripts in `crates/sim/tests`: `narrow_races.rs`, `hidden_votes.rs`, `edits/` and `membership/`.
-Seeds shift as the code changes, so the numbers are from one run.
+Each patch in `crates/sim/planted-bugs` breaks one rule, and [`scripts/planted-bugs`](../docs/simulator.md#planted-bugs) requires the simulator to catch it.
+Seeds shift as the code changes, so the numbers are from one run, before release 0.3.0.
+
+The first command tried 3,000 seeds for every patch before it tried the scripts, and nothing noticed when a patch stopped applying: three of 32 had.
+Now a patch names its script, and CI checks that all apply. Three were added, each with a script, for faults that [fresh seeds](sweeping-fresh-seeds.md) found:
+`reader-on-an-old-disk`, `blob-absent-on-one-relays-word` and `log-continued-before-a-sync`.
 
 | Bug | First seed | Caught by |
 |---|---|---|

@@ -1,0 +1,71 @@
+# Sweeping fresh seeds
+
+The aim was 200,000 seeds in a row, from a range that nobody had debugged, at the first try. The sweeps on this page did not reach it.
+
+| Commit | Seeds | Failed | Of which |
+|---|---|---|---|
+| fc84bf8 | 0 to 100,000 | 0 | Twelve had failed when they were fresh. |
+| 43694cd | 252,000 from 1,000,000 | 15 | See [copies that reset in turn](copies-that-reset-in-turn.md). |
+| a936977, before its rebase | 319,000 from 2,000,000 | 14 | No wrong answer to a device; one false alarm |
+| c816f4a | 6,000 from 2,400,000 | 1 | A false alarm |
+| 83ae2b6 | 10,000 from 2,410,000 | 2 | One new stall |
+| 650853f, before its rebase | 256,000 from 2,500,000 | 10 | Five false alarms of one new check, one lost invitation, four stalls |
+
+The large sweeps took five minutes on 160 cores. Failover, flow control and paging were replaced between them, so each was a new deal.
+
+## A reader admitted by an old disk
+
+Seed 1118263 at 43694cd. All relays lost power, and one came back with a damaged log, two epochs before a removal. It refused to vote and to bear witness, as designed,
+but it seated the removed device, and a member then handed in edits that were sealed before the removal and made after it. Usually a gateway uses another relay's owner
+while its own catches up, which hides this. Here all five were catching up.
+
+| Option | Verdict |
+|---|---|
+| Admit no reader until the group is recovered from three peers | Edits must be seen without a majority. After a reboot with two relays down, nobody could read. |
+| The same, for at most 4 s | The leak is back after the timer, and an idle group would pay it again and again. |
+| Devices send their last revocation with each edit, as relays do | A sender that has not heard of the removal says nothing. |
+| **Wait for the peers that are in touch** | Chosen. A node that knows its disk is old waits for all of them, since it is the one faulty relay. One that has only rebooted waits for all but one. It needs no timeout. |
+
+The first version waited for peers that had lost their own memory, so five old disks served nobody. An end-to-end test showed that, and now such a peer is not awaited.
+What is left is a relay that reboots on an old disk with at most one peer in touch. It cannot tell that from an ordinary reboot.
+
+## A blob that was refused, not absent
+
+Seed 1438371 at 65ca16b. A device was removed while it fetched the blob of an oversized edit. Twelve refusals made it take the blob for nonexistent. It was added again, and since the edit's
+author was gone too, it called the board synced without it. That rule exists so that removing a writer who never uploaded a blob unblocks the board.
+
+Not counting refusals would have mended the seed. But twelve empty pages from one liar did the same, as a script showed. Now a blob is absent only if a majority of witnesses
+hold no more of it. That costs a round of witnesses for each useless page, and nothing otherwise.
+
+One sibling is known from reading, and not mended. If the blob was freed by a snapshot, a majority truly lacks it, and the device trusts its own relay to offer that snapshot.
+
+## The rest
+
+| Seeds | Cause | Mend |
+|---|---|---|
+| 2194909, 2047932 | After a clean stop a node continues its log. It refused devices' records until that start was on disk, but not its own fences. A crash then made an honest relay tell two stories. | A new log for whatever comes before the first sync. A new check sees a reused position at once. |
+| 2043368, 2227325, 2169004 | A branch of intents was cut whole. No cut names a branch, so peers pulled it for ever and never counted as repaired. | The claim is dropped. |
+| 2167079, 2706106 | Just after its clock jumped back two years, a relay took a paid debt for a spent quota. The invitation was dropped, and the added user never joined. | Without an agreed date the answer is "later". The first mend missed that the verdict is also cached on the path of intents, so a refusal now reads the row again. |
+| 2146157 | A refused rejoin was signed again eight times, unchanged, and spent the user's allowance. | Only a rotation is made again. |
+| 1443704 | A checkpoint outdated a copy's rejoin, and the epoch that refused it called for the next checkpoint. | Such an epoch calls for none. |
+| 2416422, 2418324 | A request that had to be turned away was alone in a slot where a checkpoint was due, and the committer declined for ever. | The checkpoint waits. |
+| 2153488, 2116685, 2248462 | An author sent a freed blob for ever. | Mended with the upload window (1cb8b5a). |
+| 2032116, 1421637, 2084520, 2088493 | Readers beside a liar that were still on their way after a minute: one-record pages, or returns to the liar. | Paging and the choice of relay were replaced. We did not trace the last two further. |
+
+Three scripts passed at first without their fix, each because a second defence hid the fault.
+
+## Not mended
+
+- **2551429, 2569620, 2666939.** A newcomer's relay had trimmed by a snapshot that no other relay vouched for, and its other relay was the liar. A relay is cleared when the next one is stuck too,
+  so the two cleared each other for ever. Not clearing twice in a row brings all three seeds to rest in 21 to 23 s. We traced the snapshot in the first two.
+- **2536786.** Nodes of three relays were a day behind. The device's median was not the acceptors', so its commits were refused. The guarantees ask for a majority with the right date, but the seeds do not keep to that.
+
+## Where the checks were wrong
+
+| Seed | The check | Now |
+|---|---|---|
+| 1213018 | Went by the epochs that a removed device had entered. It had been added again, and read while it had that seat. | Goes by the seats that members saw. |
+| 2187090 | Missed that a writer had merged a removed writer's edit before it knew, since a board that is open unseen reports no merges. | Looks at that board too. |
+| 1318, at a commit before f58742e | Excused an edit that raced a removal and had a liar among its signers, but not the next edit of its stream, which must wait for it. | Excuses both. |
+| 2401146, and five from 2,500,000 | Two checks took every entry of a batch for its sender's own. A relay now also signs again for records in another's log. | Only the sender's logs. |
+| 1200507 | Wanted a flooding viewer's other device to finish within a minute, on a spent allowance. The run removed that user only if the flooding device still had its seat. | Always removes it. |
