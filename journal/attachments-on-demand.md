@@ -26,5 +26,6 @@ updates under the device's lock, so the document now lives outside it (`sdk/src/
 | Slowest save on another board | 102 ms (48 to 175) | 33 ms (22 to 50) |
 | A newcomer's load | 161 ms (109 to 186) | 208 ms (145 to 305) |
 
-The load was measured while a page still took two flights ([slow links](slow-links.md)). The core still holds the lock
+The load was measured while a page still took two flights ([slow links](slow-links.md)). After that fix only
+100,000 edits were run: 71 ms against 88 at 83570da. The core still holds the lock
 for about 30 ms a megabyte, so a board of several megabytes would pass 100 ms. The browser was not measured.

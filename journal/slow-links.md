@@ -53,6 +53,12 @@ count. The browser took 1.02 to 1.13 times at 5232d83 or just before, with keyst
 
 ## What it costs, and what is left
 
+- **A keystroke beside a backlog at 64 kbit/s misses its half second.** In four runs at dba3848 the slowest waited
+  306, 660, 662 and 1,209 ms more. The other SDK rows stayed within 350 ms in all four. The three late runs also took 1.15
+  times, against 1.10, for the same bytes up, so the uplink stood idle. The cause is not known. Look first at what comes
+  down meanwhile.
+- In one run of seed 3655, on a 64 kbit/s line, a blob's page came twice and the device needed over a minute to come
+  to rest. The seed passes at dba3848 (31 s), but nothing was changed to make it.
 - **A fast download is slower.** For 30 MB over loopback, seven turns each, medians: 541 ms at 83570da and 894 ms at
   dba3848. The upload went from 870 to 730 ms. A page takes one flight (seen with strace), so the rest is probably
   the work of cutting and joining parts while only one page is asked for. Asking for the next page before handling
