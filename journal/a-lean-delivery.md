@@ -15,7 +15,7 @@ One run each, in turn on the same 15 virtual machines, with four cores for each 
 | 2dc65cc and one small change: shorthand, the slab, merged gestures, standbys and more | 284 | 6.4 | 3,488 | 2,601 |
 
 The third and fourth runs each had one violation of `progress`: a device that began to catch up after the last phase and was never synced. The same happened at 67a79d6,
-and in three of six later runs on an overloaded machine. Its cause is not known.
+and in three of seven later runs on an overloaded machine. Its cause is not known.
 
 Shorthand alone was counted at a quarter of the size: 4,946 bytes an edit without it and 4,437 with it, at equal writes. Neither it nor the slab has a quiet figure for CPU.
 

@@ -33,6 +33,7 @@ One run each of `workday`, with 18 s measured. Ages are above the links, on wire
 | 15 quieter machines | 100; 30 | 6.44 | 2.33 | 3,488 | 284 | 68, 126 |
 | A quarter of the size, on one busy machine | 50; 30 | 8.44 | 2.38 | 5,566 | | 53, void |
 | The same | 100; 30 | 6.73 | 2.44 | 4,021 | | 68, void |
+| The same | 150; 30 | 6.25 | 2.56 | 3,769 | | 83, 169 |
 | The same | 200; 30 | 5.64 | 2.42 | 3,036 | | 100, 215 |
 | The same | 100; 100 | 8.99 | 1.81 | 4,087 | | 77, 145 |
 
