@@ -7,7 +7,7 @@ use std::time::Duration;
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Error, Event, Store};
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Setup, World, ms, relay};
-use tessellate_wire::device::{Operation, Request, ToDevice};
+use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
 use tessellate_wire::receipt::Holds;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{BlobId, GroupId, Refusal, RelayId, Topic};
@@ -307,11 +307,17 @@ fn a_board_is_not_synced_while_its_relay_withholds_a_removed_writers_blob() {
     let (mut world, [_, bob], group) = with_a_removed_writers_oversized_edit(7);
     pin(&mut world, bob, relay(1));
     world.distrust(relay(1));
+    // It answers for a blob that nobody has made, and so with empty pages.
     world.tamper(|packet| {
-        if let Message::ToDevice(ToDevice::Page { topic: Topic::Blob(..), runs, .. }) = &mut packet.message
-            && packet.from.relay() == Some(relay(1))
-        {
-            runs.clear();
+        let is_liars = [packet.from, packet.to].iter().any(|place| place.relay() == Some(relay(1)));
+        match &mut packet.message {
+            Message::ToRelay(ToRelay::Request(Request::Fetch { topic: Topic::Blob(_, blob), .. }))
+            | Message::ToDevice(ToDevice::Page { topic: Topic::Blob(_, blob), .. })
+                if is_liars =>
+            {
+                blob.0[0] ^= 1
+            }
+            _ => {}
         }
         Fate::Deliver
     });
