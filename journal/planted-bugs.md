@@ -48,3 +48,7 @@ built on, and either habit hides a bug unless several faults line up. The fork t
 A second defence can also hide a first. Once devices held back [edits that build on a lone record](../what-an-edit-builds-on.md), nothing caught
 `receipt-without-dependencies` until its script looked at the receipts themselves.
 So it was with `trust-a-logs-name`, whose first script a later rule also stopped, until the liar hid a log behind one of the same origin.
+
+At 3a789ca the command caught 34 of 35 in nine minutes. It missed `blob-absent-on-one-relays-word`, whose script had caught it an hour before. Once large pages travelled in parts,
+a page that the script emptied on its way made the reader time out and not give up, so the script passed without reaching the rule. We did not trace why. The script now has the relay
+send empty pages itself, and catches the bug again.
