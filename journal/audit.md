@@ -676,7 +676,10 @@ They were read, not run. Those not listed add cases, follow new signatures or ar
 | The simulator excuses edits that wait behind one which raced its author's removal, and a removed device that has had a later seat. | Each excuse is narrow, and the old check was wrong there. |
 | A filled tree is judged by the mean of four groups. | Looser for one removal, whose size is left to chance. |
 | A group's size over six years was judged by its yearly least. | Looser, so a bound on its peak was put back. |
-| Under overload an origin may send 60 batches a second on average after 4 s, where it had to send under 40 after 1 s. A crowd has 600 ms to subscribe, not 400. | **Looser.** |
+| Under overload an origin may send 60 batches a second on average after 4 s, where it had to send under 40 after 1 s. | **Looser.** |
+| A crowd had 600 ms to subscribe, not 400. | Looser, so 400 was put back. |
+| A gateway that is short of time now keeps the owner in its own process, where it had to leave it. | The rule was reversed on purpose. No test bounds its viewers' wait. |
+| Random users' values are not checked on a shape that two people deleted. | **Looser,** though the old check was wrong about Undo. |
 | Two tests of real trunks went with their mechanisms: short turns under a flood, and reports of a lagging peer. | The simulator now checks the outcomes, but no test on real sockets does. |
 | A revoked device that joins by a link is no longer taken out afterwards. | Stricter, since it must now get no seat at all. |
 | Copies that rotate in turn first wait to be in one epoch. | Narrower. It no longer plays that race. |
