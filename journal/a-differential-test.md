@@ -43,6 +43,10 @@ is given early updates too, whenever two authors' edits overtake each other, and
 | The core works out which blocks Yjs can take | A second copy of Yjs's integration rules. |
 | The package takes the waiting part away from Yjs, and applies the original again | Built. It uses `doc.store.pendingStructs`, which is typed but not documented. |
 
+The first version of that was wrong too, and the audit caught it: newcomers were `synced` with most of a board missing. It retried an update when the id that Yjs
+named had come. For a merged update of several authors with gaps, Yjs names a later id than the one that would free a part, so two updates waited for each other.
+Such an update is now retried whenever one of those authors gets further. A fuzzer left 125 of 3,000 boards stuck before, and none after.
+
 ## Two seeds
 
 Seed 7040024 called a board synced without a saved edit. The edit built on a removed writer's unsaved one, which a reader looks for only once it has

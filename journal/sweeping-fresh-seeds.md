@@ -49,6 +49,7 @@ One sibling is known from reading, and not mended. If the blob was freed by a sn
 | 2146157 | A refused rejoin was signed again eight times, unchanged, and spent the user's allowance. | Only a rotation is made again. |
 | 1443704 | A checkpoint outdated a copy's rejoin, and the epoch that refused it called for the next checkpoint. | Such an epoch calls for none. |
 | 2416422, 2418324 | A request that had to be turned away was alone in a slot where a checkpoint was due, and the committer declined for ever. | The checkpoint waits. |
+| 2551429, 2569620, 2666939 | A newcomer's relay had trimmed by a snapshot that no other relay vouched for (traced in the first two), and its other relay was the liar. A relay is cleared when the next one is stuck too, so the two cleared each other for ever. | No clearing twice in a row. The three seeds then rest in 21 to 23 s. It has no script. |
 | 2153488, 2116685, 2248462 | An author sent a freed blob for ever. | Mended with the upload window (1cb8b5a). |
 | 2032116, 1421637, 2084520, 2088493 | Readers beside a liar that were still on their way after a minute: one-record pages, or returns to the liar. | Paging and the choice of relay were replaced. We did not trace the last two further. |
 
@@ -56,8 +57,6 @@ Three scripts passed at first without their fix, each because a second defence h
 
 ## Not mended
 
-- **2551429, 2569620, 2666939.** A newcomer's relay had trimmed by a snapshot that no other relay vouched for, and its other relay was the liar. A relay is cleared when the next one is stuck too,
-  so the two cleared each other for ever. Not clearing twice in a row brings all three seeds to rest in 21 to 23 s. We traced the snapshot in the first two.
 - **2536786.** Nodes of three relays were a day behind. The device's median was not the acceptors', so its commits were refused. The guarantees ask for a majority with the right date, but the seeds do not keep to that.
 
 ## Where the checks were wrong

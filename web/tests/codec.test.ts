@@ -89,3 +89,23 @@ test("what another provider has left waiting goes in with the board's update", (
   applyUpdate(doc, first);
   assert.equal(doc.getMap().size, 2);
 });
+
+test('merged updates of several authors, with gaps, never wait for each other', () => {
+  for (let round = 0; round < 500; round++) {
+    const authors = [0, 1, 2, 0].map((relay) => ({ doc: new Y.Doc(), relay }));
+    const logs: Uint8Array[][] = [[], [], []];
+    for (let edit = 0; edit < 80; edit++) {
+      const author = prng.oneOf(random, authors);
+      let update: Uint8Array = new Uint8Array();
+      author.doc.once('update', (made) => (update = made));
+      author.doc.getMap().set(prng.oneOf(random, ['shared', `${edit}`, `${edit}`, `${edit}`]), edit);
+      for (const { doc } of authors) Y.applyUpdate(doc, update);
+      if (prng.int32(random, 0, 7) === 0) author.relay = prng.int32(random, 0, 2);
+      const log = logs[author.relay] as Uint8Array[];
+      log.push(Y.mergeUpdates([...(prng.int32(random, 0, 7) ? log.splice(-1) : []), update]));
+    }
+    const reader = new Y.Doc();
+    for (const update of logs.flat()) applyUpdate(reader, update);
+    assert.deepEqual(reader.getMap().toJSON(), authors[0]?.doc.getMap().toJSON());
+  }
+});

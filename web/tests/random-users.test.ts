@@ -88,8 +88,11 @@ class Ledger {
     assert.equal(letters.length, new Set(letters).size, 'a letter is there twice');
     for (const shape of board.shapes) {
       // One person's Undo brings back the shape as they knew it, and not the changes that another has deleted.
-      if ((this.deleters.get(shape.id)?.size ?? 0) > 1) continue;
+      const mayBeEarlier = (this.deleters.get(shape.id)?.size ?? 0) > 1;
       for (const property of PROPERTIES) {
+        const wasSeen = ({ shapes }: { shapes: Shape[] }) =>
+          shapes.some((seen) => seen.id === shape.id && seen[property] === shape[property]);
+        if (mayBeEarlier && this.steps.some(wasSeen)) continue;
         const value = this.values[property].get(shape.id);
         if (value !== undefined) assert.equal(shape[property], value, this.storyOf(shape.id, property));
       }

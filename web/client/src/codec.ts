@@ -29,7 +29,11 @@ export function applyUpdate(doc: Y.Doc, update: Uint8Array, origin?: unknown): v
     store.pendingStructs = null;
     Y.applyUpdateV2(doc, update, origin, Decoder);
     const rest = doc.store.pendingStructs;
-    if (rest) held.set(update, rest.missing);
+    if (!rest) return;
+    // Where parts of several authors wait, Yjs may name a later id than the one that would free some of them.
+    if (Y.parseUpdateMetaV2(rest.update).from.size > 1)
+      for (const client of rest.missing.keys()) rest.missing.set(client, Y.getState(store, client));
+    held.set(update, rest.missing);
   };
   try {
     attempt(update);

@@ -27,6 +27,10 @@ impl Core {
         Ok(())
     }
 
+    pub fn checkpoint(&mut self) {
+        self.device.checkpoint();
+    }
+
     #[wasm_bindgen(js_name = boardStatus)]
     pub fn board_status(&self, group: &str) -> Result<JsValue> {
         let group = group.parse()?;

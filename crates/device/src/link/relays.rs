@@ -22,6 +22,8 @@ pub(super) struct Relays {
     visit: Option<(RelayId, Time)>,
     /// The last to be left, if that was for being stuck.
     left_as_stuck: Option<RelayId>,
+    /// The last whose strikes were taken back, because the next relay was stuck too.
+    cleared: Option<RelayId>,
 }
 
 #[derive(Default)]
@@ -165,7 +167,13 @@ impl Relays {
     pub fn strike(&mut self, relay: RelayId, was_wrong: bool, now: Time) {
         // If the next relay is stuck too, the last was not to blame.
         if let Some(earlier) = self.left_as_stuck.filter(|earlier| *earlier != relay && !was_wrong) {
-            self.known[earlier.index()].strikes = Strikes::default();
+            let strikes = &mut self.known[earlier.index()].strikes;
+            // But two that clear each other in turn would keep the device from ever trying a third.
+            if self.cleared.take() == Some(relay) {
+                strikes.add(IF_STUCK, now);
+            } else {
+                (*strikes, self.cleared) = (Strikes::default(), Some(earlier));
+            }
         }
         self.known[relay.index()].strikes.add(if was_wrong { IF_WRONG } else { IF_STUCK }, now);
         self.left_as_stuck = (!was_wrong).then_some(relay);

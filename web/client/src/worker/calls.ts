@@ -35,7 +35,7 @@ export function makeCalls(
     return result;
   };
   return {
-    flush: () => driver.durable(),
+    flush: () => stored((core) => core.checkpoint()),
     offerToken: (token: string | undefined, federation: string) =>
       driver.act((core) => core.offerToken(token, federation)),
     hasUnsaved: () => driver.act((core) => core.hasUnsaved()),
