@@ -8,7 +8,7 @@ import type { Page } from 'playwright-core';
 import * as Y from 'yjs';
 
 import type { Line } from '../support/line.js';
-import { type World, becomes, eventually, openTab } from '../support/world.js';
+import { PATIENCE_MS, type World, becomes, eventually, openTab } from '../support/world.js';
 import { describe } from './describe.js';
 import { KEYS, WORDS, rootsOf } from './edits.js';
 import type { Native, Natives, Shown } from './natives.js';
@@ -85,6 +85,9 @@ function plain(updates: string[]): Y.Doc {
   return doc;
 }
 
+/** Deleting a pair half by half spoils it in plain Yjs's earlier versions too. Merged deletions leave it whole. */
+const splitPairs = (line: string) => line.replaceAll('😀', '\ufffd\ufffd');
+
 export class History {
   private readonly random: Random;
   private readonly keepsHistory: boolean;
@@ -119,7 +122,11 @@ export class History {
     for (const version of this.versions) {
       const then = Y.createDocFromSnapshot(expected, Y.decodeSnapshot(fromHexString(version)));
       const shown = await newcomer.page.evaluate((version) => tab.describeVersion(version), version);
-      assert.deepEqual(shown, describe(then), "the newcomer's earlier version");
+      assert.deepEqual(
+        shown.map(splitPairs),
+        describe(then).map(splitPairs),
+        "the newcomer's earlier version",
+      );
     }
     await this.end([newcomer]);
   }
@@ -209,14 +216,19 @@ export class History {
   /** Only one side is online while it lengthens the log. Returns a newcomer that started from its snapshot. */
   private async takeSnapshot(side: 'browsers' | 'natives'): Promise<Native> {
     const { editors, nativeEditors, natives } = this.cast;
-    for (let padded = 0; ;) {
-      assert.ok(padded < 40 * SNAPSHOT_AFTER, `the ${side} never got the board trimmed`);
+    // A relay that has asked a device on the side that is cut off waits some seconds before it asks another.
+    for (let padded = 0, began = Date.now(); ;) {
+      assert.ok(Date.now() - began < PATIENCE_MS, `the ${side} never got the board trimmed`);
       const newcomer = await natives.start();
       editors[0].line.mend();
       await this.add([newcomer.user], 'viewer');
       if (side === 'natives') editors.forEach(({ line }) => line.cut());
       for (const { call } of nativeEditors) await call({ setOnline: side === 'natives' });
-      for (const end = 2 * padded + 3 * SNAPSHOT_AFTER; padded < end; padded++) {
+      for (
+        const end = padded + Math.min(padded, 20 * SNAPSHOT_AFTER) + 3 * SNAPSHOT_AFTER;
+        padded < end;
+        padded++
+      ) {
         if (side === 'browsers') await editors[padded % 3]?.page.evaluate(() => tab.pad());
         else
           await this.editNatively(nativeEditors[0], { set: 'pad' }).then(() =>

@@ -16,7 +16,7 @@ import { Line } from './line.js';
 import { Profile } from './processes.js';
 
 /** Only there to end a test that hangs. Speed is the benchmarks' business. */
-const PATIENCE_MS = 60_000;
+export const PATIENCE_MS = 60_000;
 
 /** Visitors are then Node.js processes in place of browser profiles. */
 export const IN_NODE = process.env.TESSELLATE_TEST_RUNTIME === 'node';
