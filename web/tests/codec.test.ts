@@ -109,3 +109,12 @@ test('merged updates of several authors, with gaps, never wait for each other', 
     assert.deepEqual(reader.getMap().toJSON(), authors[0]?.doc.getMap().toJSON());
   }
 });
+
+test('a waiting update goes in when another provider brings what it builds on', async () => {
+  const [first, second] = history(2).updates as [Uint8Array, Uint8Array];
+  const doc = new Y.Doc();
+  applyUpdate(doc, second, 'board');
+  Y.applyUpdate(doc, first, 'another');
+  await Promise.resolve();
+  assert.equal(doc.getMap().size, 2);
+});

@@ -11,18 +11,35 @@ const SLOTS = 1024;
 
 const remembered = new Array<string>(SLOTS).fill('');
 
-/** Updates of which a part builds on something that the document lacks, with the ids that they wait for. */
-const waiting = new WeakMap<Y.Doc, Map<Uint8Array, Map<number, number>>>();
+const EMPTY_UPDATE = Uint8Array.of(0, 0);
+
+interface Waiting {
+  /** Updates of which a part builds on something that the document lacks, with the ids that they wait for. */
+  held: Map<Uint8Array, Map<number, number>>;
+  origin: unknown;
+}
+
+const waiting = new WeakMap<Y.Doc, Waiting>();
+
+function startWaiting(doc: Y.Doc): Waiting {
+  const entry: Waiting = { held: new Map(), origin: undefined };
+  // What is missing may come from another provider.
+  doc.on('afterTransactionCleanup', ({ origin, local }) => {
+    if (entry.held.size > 0 && !local && origin !== entry.origin)
+      queueMicrotask(() => applyUpdate(doc, EMPTY_UPDATE, entry.origin));
+  });
+  waiting.set(doc, entry);
+  return entry;
+}
 
 /**
  * Yjs keeps a part that has to wait in its version 2 encoding, which changes some values of formats and embeds.
  * So the update waits here as it came, and is applied again once it can get further.
  */ const float = new DataView(new ArrayBuffer(8));
 
-export function applyUpdate(doc: Y.Doc, update: Uint8Array, origin?: unknown): void {
+export function applyUpdate(doc: Y.Doc, update: Uint8Array, origin: unknown = null): void {
   const { store } = doc;
-  const held = waiting.get(doc) ?? new Map<Uint8Array, Map<number, number>>();
-  waiting.set(doc, held);
+  const { held } = Object.assign(waiting.get(doc) ?? startWaiting(doc), { origin });
   const others = store.pendingStructs;
   const attempt = (update: Uint8Array) => {
     held.delete(update);
@@ -49,7 +66,7 @@ export function applyUpdate(doc: Y.Doc, update: Uint8Array, origin?: unknown): v
     store.pendingStructs = others;
   }
   // What another provider has left waiting is retried by any update, so also by an empty one.
-  if (others) Y.applyUpdate(doc, Uint8Array.of(0, 0), origin);
+  if (others) Y.applyUpdate(doc, EMPTY_UPDATE, origin);
 }
 
 /** Leaves out what is waiting for a dependency, which Yjs adds only with its own encoders. */

@@ -86,7 +86,10 @@ function plain(updates: string[]): Y.Doc {
 }
 
 /** Deleting a pair half by half spoils it in plain Yjs's earlier versions too. Merged deletions leave it whole. */
-const splitPairs = (line: string) => line.replaceAll('😀', '\ufffd\ufffd');
+function mendPairs(expected: string, shown = ''): string {
+  const mend = (pair: string, at: number) => (shown.startsWith('😀', at) ? '😀' : pair);
+  return expected.replace(/\ufffd\ufffd/g, mend);
+}
 
 export class History {
   private readonly random: Random;
@@ -123,8 +126,8 @@ export class History {
       const then = Y.createDocFromSnapshot(expected, Y.decodeSnapshot(fromHexString(version)));
       const shown = await newcomer.page.evaluate((version) => tab.describeVersion(version), version);
       assert.deepEqual(
-        shown.map(splitPairs),
-        describe(then).map(splitPairs),
+        shown,
+        describe(then).map((line, at) => mendPairs(line, shown[at])),
         "the newcomer's earlier version",
       );
     }
