@@ -47,6 +47,17 @@ The first version of that was wrong too, and the audit caught it: newcomers were
 named had come. For a merged update of several authors with gaps, Yjs names a later id than the one that would free a part, so two updates waited for each other.
 Such an update is now retried whenever one of those authors gets further. A fuzzer left 125 of 3,000 boards stuck before, and none after.
 
+## Two thousand histories
+
+At 1d3264e, histories 300,000 to 302,000 all passed the test of `whenSaved()`. The test of equality failed 21, and both kinds were the test's.
+
+- 19 "never got the board trimmed". The wait was bounded by a count of edits, while a relay waits up to 30 s before it asks another device.
+  With a bound of 60 s, 16 of the next 2,000 went past the old bound, and took 18 to 37 s.
+- Two differed in an earlier version. In the one that we read, plain Yjs had spoiled a surrogate pair there and the newcomer had it whole, probably because it was later deleted half by half.
+
+Histories 400,000 to 402,000 then passed. A second model found the excuse for pairs too wide, and it now covers only the oracle's side; that form has run only the quick set.
+It also found that a waiting update was not retried when another provider brought what it lacked.
+
 ## Two seeds
 
 Seed 7040024 called a board synced without a saved edit. The edit built on a removed writer's unsaved one, which a reader looks for only once it has

@@ -68,3 +68,14 @@ Three scripts passed at first without their fix, each because a second defence h
 | 1318, at a commit before f58742e | Excused an edit that raced a removal and had a liar among its signers, but not the next edit of its stream, which must wait for it. | Excuses both. |
 | 2401146, and five from 2,500,000 | Two checks took every entry of a batch for its sender's own. A relay now also signs again for records in another's log. | Only the sender's logs. |
 | 1200507 | Wanted a flooding viewer's other device to finish within a minute, on a spent allowance. The run removed that user only if the flooding device still had its seat. | Always removes it. |
+
+## The sweep of 1d3264e
+
+59 of the seeds 5,000,000 to 5,200,000 failed on the first try. None broke a rule of safety, and none has been fixed.
+
+| Kind | Seeds |
+|---|---|
+| An upload on a narrow line took too many bytes or dials | 47, such as 5001177, 5012089 and 5051490 |
+| Changes still wait after 60 s | 5088295, 5133098, 5142189, 5158121. In the two that we read, the committer's line moved 2 KB in a quarter of a second, and it was still uploading. |
+| A board is not caught up, synced, saved or settled after 60 s | 5040161, 5066200, 5089512, 5094554, 5110717, 5110846, 5158449 |
+| A board has a gap after 60 s | 5081816 |
