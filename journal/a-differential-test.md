@@ -49,9 +49,9 @@ Such an update is now retried whenever one of those authors gets further. A fuzz
 
 ## Two thousand histories
 
-At 1d3264e, histories 300,000 to 302,000 all passed the test of `whenSaved()`. The test of equality failed 21, and both kinds were the test's.
+At 1d3264e, histories 300,000 to 302,000 all passed the test of `whenSaved()`. The test of equality failed 23, and both kinds were the test's.
 
-- 19 "never got the board trimmed". The wait was bounded by a count of edits, while a relay waits up to 30 s before it asks another device.
+- 21 "never got the board trimmed". The wait was bounded by a count of edits, while a relay waits up to 30 s before it asks another device.
   With a bound of 60 s, 16 of the next 2,000 went past the old bound, and took 18 to 37 s.
 - Two differed in an earlier version. In the one that we read, plain Yjs had spoiled a surrogate pair there and the newcomer had it whole, probably because it was later deleted half by half.
 
