@@ -10,6 +10,7 @@ const MAX_SHORT_BYTES = 24;
 const SLOTS = 1024;
 
 const remembered = new Array<string>(SLOTS).fill('');
+const float = new DataView(new ArrayBuffer(8));
 
 const EMPTY_UPDATE = Uint8Array.of(0, 0);
 
@@ -35,8 +36,7 @@ function startWaiting(doc: Y.Doc): Waiting {
 /**
  * Yjs keeps a part that has to wait in its version 2 encoding, which changes some values of formats and embeds.
  * So the update waits here as it came, and is applied again once it can get further.
- */ const float = new DataView(new ArrayBuffer(8));
-
+ */
 export function applyUpdate(doc: Y.Doc, update: Uint8Array, origin: unknown = null): void {
   const { store } = doc;
   const { held } = Object.assign(waiting.get(doc) ?? startWaiting(doc), { origin });
