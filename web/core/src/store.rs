@@ -31,7 +31,9 @@ pub struct MirroredStore {
 impl MirroredStore {
     /// Fill it until it wants nothing, before giving it to a core.
     #[wasm_bindgen(constructor)]
-    pub fn new(#[wasm_bindgen(unchecked_param_type = "Uint8Array[]")] keys: JsValue) -> crate::Result<MirroredStore> {
+    pub fn new(
+        #[wasm_bindgen(unchecked_param_type = "Uint8Array[]")] keys: JsValue,
+    ) -> crate::Result<MirroredStore> {
         let keys: Vec<ByteBuf> = serde_wasm_bindgen::from_value(keys)?;
         let rows: BTreeMap<_, _> = keys.into_iter().map(|key| (key.into_vec(), None)).collect();
         let wanted = RefCell::new(rows.keys().filter(|key| !is_chunk_key(key)).cloned().collect());
@@ -131,7 +133,11 @@ impl Store for MirroredStore {
 
     fn is_at_hand(&self, prefix: &[u8]) -> bool {
         let mut wanted = self.wanted.borrow_mut();
-        self.under(prefix).filter(|(_, value)| value.is_none()).map(|(key, _)| wanted.insert(key.clone())).count() == 0
+        self.under(prefix)
+            .filter(|(_, value)| value.is_none())
+            .map(|(key, _)| wanted.insert(key.clone()))
+            .count()
+            == 0
     }
 
     fn write(&mut self, batch: Batch) -> Result<(), StoreError> {
