@@ -41,6 +41,7 @@ pub struct Access {
     pub link_class: Option<usize>,
     seed: u64,
     pub received_bytes: AtomicU64,
+    pub dials: AtomicU64,
     /// Dials that failed because this process had no descriptor left.
     pub starved_dials: AtomicU64,
     /// Once set, no byte passes and no socket closes, as when a laptop's lid is shut.
@@ -77,12 +78,14 @@ impl Access {
             region,
             seed,
             received_bytes: 0.into(),
+            dials: 0.into(),
             starved_dials: 0.into(),
             is_cut: false.into(),
         }
     }
 
     pub async fn dial(self: Arc<Access>, relay: RelayId, address: &str) -> io::Result<AccessStream> {
+        self.dials.fetch_add(1, Relaxed);
         let mut rng = SmallRng::seed_from_u64(self.seed ^ u64::from(self.clock.now()));
         let handshake_done = self.arrival(relay, 1, &mut rng) + self.delay(relay);
         let mut timer = Box::pin(tokio::time::sleep_until(handshake_done.into()));

@@ -129,6 +129,9 @@ fn figures(tally: &PhaseTally, seconds: f64) -> Value {
     let mut keys = json!({
         "groups": tally.total(Count::Groups),
         "devices_connected": tally.total(Count::DevicesConnected),
+        "devices_away": tally.total(Count::DevicesAway),
+        "dials": tally.total(Count::Dials),
+        "moves": tally.total(Count::Moves),
         "full_device_share": total(Count::FullBoards) / total(Count::Boards).max(1.0),
         "edits_per_s": round(total(Count::EditsSaved) / seconds),
         "deliveries_per_s": round(total(Count::Deliveries) / seconds),

@@ -76,6 +76,10 @@ pub enum Wait {
 pub enum Count {
     Groups,
     DevicesConnected,
+    /// At another relay than their region's.
+    DevicesAway,
+    Dials,
+    Moves,
     Boards,
     FullBoards,
     EditsSaved,
@@ -229,7 +233,8 @@ impl PhaseTally {
 
     /// Adds a later phase: flows add up, and sizes keep their peak.
     pub fn extend(&mut self, later: &PhaseTally) {
-        let sizes = [Count::Groups, Count::DevicesConnected, Count::Boards, Count::FullBoards];
+        let sizes =
+            [Count::Groups, Count::DevicesConnected, Count::DevicesAway, Count::Boards, Count::FullBoards];
         let peaks = sizes.map(|size| (size, self.total(size).max(later.total(size))));
         self.add(later);
         self.counts.extend(peaks);

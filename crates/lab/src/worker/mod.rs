@@ -182,17 +182,20 @@ impl Run {
                 Count::DevicesConnected,
                 self.sum(|recorder| recorder.is_connected.load(Relaxed).into()),
             );
+            tally.count(Count::DevicesAway, self.sum(|recorder| recorder.is_away().into()));
             tally.count(Count::Boards, self.sum(|recorder| recorder.boards.load(Relaxed)));
             tally.count(Count::FullBoards, self.sum(|recorder| recorder.full_boards.load(Relaxed)));
         }
     }
 
-    fn flows(&self) -> [(Count, u64); 4] {
+    fn flows(&self) -> [(Count, u64); 6] {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         [
             (Count::Deliveries, self.sum(|recorder| recorder.deliveries.load(Relaxed))),
             (Count::CursorMoves, self.sum(|recorder| recorder.cursor_moves.load(Relaxed))),
             (Count::DeviceBytes, self.sum(|recorder| recorder.access.received_bytes.load(Relaxed))),
+            (Count::Dials, self.sum(|recorder| recorder.access.dials.load(Relaxed))),
+            (Count::Moves, self.sum(|recorder| recorder.moves.load(Relaxed))),
             (Count::WorkerCpuUs, cpu.as_micros() as u64),
         ]
     }

@@ -19,6 +19,8 @@ const CURSOR_BYTES: usize = 80;
 pub struct Recorder {
     pub access: Arc<Access>,
     pub is_connected: AtomicBool,
+    /// Sessions begun.
+    pub moves: AtomicU64,
     pub deliveries: AtomicU64,
     pub cursor_moves: AtomicU64,
     pub boards: AtomicU64,
@@ -42,6 +44,7 @@ impl Recorder {
         Recorder {
             access: Arc::new(access),
             is_connected: false.into(),
+            moves: 0.into(),
             deliveries: 0.into(),
             cursor_moves: 0.into(),
             boards: 0.into(),
@@ -54,6 +57,12 @@ impl Recorder {
 
     pub fn record(&self) -> MutexGuard<'_, Record> {
         lock(&self.record)
+    }
+
+    /// Whether it is connected to another relay than its region's.
+    pub fn is_away(&self) -> bool {
+        self.is_connected.load(Relaxed)
+            && self.record().node.is_some_and(|node| node.relay != self.access.region)
     }
 
     pub fn with_seat<T>(&self, group: GroupId, change: impl FnOnce(&mut Seat) -> T) -> T {
@@ -144,6 +153,7 @@ impl Recorder {
         self.is_connected.store(node.is_some(), Relaxed);
         let mut record = self.record();
         if std::mem::replace(&mut record.node, node) != node && node.is_some() {
+            self.moves.fetch_add(1, Relaxed);
             record.seats.values_mut().for_each(|seat| seat.start_catching_up(now));
         }
     }
