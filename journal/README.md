@@ -105,6 +105,7 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 - [From a p99 of 150 ms to 16](chasing-the-tail.md)
 - [Running the peak](the-peak.md)
 - [The figures of 0.3.0 and before](figures-of-0.3.md)
+- [The figures of single parts](figures-of-the-parts.md)
 
 ## The app and the package
 

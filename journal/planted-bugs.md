@@ -45,7 +45,7 @@ Now a patch names its script, and CI checks that all apply. Three were added, ea
 Those that no seed catches show the limit of random runs. Devices leave a relay that does not save within seconds and hand in what they
 built on, and either habit hides a bug unless several faults line up. The fork that `three-promises-suffice` brings back was in 1 seed of 100,000.
 
-A second defence can also hide a first. Once devices held back [edits that build on a lone record](../what-an-edit-builds-on.md), nothing caught
+A second defence can also hide a first. Once devices held back [edits that build on a lone record](what-an-edit-builds-on.md), nothing caught
 `receipt-without-dependencies` until its script looked at the receipts themselves.
 So it was with `trust-a-logs-name`, whose first script a later rule also stopped, until the liar hid a log behind one of the same origin.
 
