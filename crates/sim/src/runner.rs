@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use rayon::prelude::*;
 
-use crate::seeded::{Outcome, Plan, run_seed};
+use crate::seeded::{Outcome, Plan, has_narrow_lines, run_seed};
 
 /// A seed takes a fraction of a second. One that loops within a turn would go on until memory runs out.
 const LONGEST_RUN: Duration = Duration::from_secs(60);
@@ -34,6 +34,9 @@ pub struct Command {
     /// Skip the seeds in which no relay lies.
     #[arg(long)]
     liars: bool,
+    /// Skip the seeds in which no line is narrow.
+    #[arg(long)]
+    narrow: bool,
     /// Also name the seeds that pass, but take this long to come to rest. They show what will fail in a rarer seed.
     #[arg(long, value_name = "SECONDS")]
     slower_than: Option<u64>,
@@ -52,7 +55,9 @@ pub fn run_seeds(seeds: Range<u64>) -> Vec<Violation> {
 
 impl Command {
     pub fn run(self) -> ExitCode {
-        let is_wanted = |seed: &u64| !self.liars || Plan::of(*seed).liar.is_some();
+        let is_wanted = |seed: &u64| {
+            (!self.liars || Plan::of(*seed).liar.is_some()) && (!self.narrow || has_narrow_lines(*seed))
+        };
         let seeds: Vec<u64> = self.seeds.clone().filter(is_wanted).collect();
         let (count, began) = (seeds.len(), Instant::now());
         let play = |seed: &u64| self.play(*seed);

@@ -17,6 +17,7 @@ use tessellate_wire::Rng;
 use self::faults::{Fault, Faults};
 use self::mischief::Mischief;
 use self::narrowing::Narrowing;
+pub use self::narrowing::has_narrow_lines;
 pub use self::plan::Plan;
 use self::starving::Starving;
 use self::theft::Thief;

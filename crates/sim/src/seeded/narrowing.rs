@@ -18,11 +18,7 @@ pub struct Narrowing(Option<u64>);
 
 impl Narrowing {
     pub fn begin(seed: u64, founder: Dev, world: &mut World) -> Narrowing {
-        let rng = &mut Rng::seed_from_u64(seed);
-        rng.set_stream(64);
-        if !rng.random_ratio(1, 6) {
-            return Narrowing(None);
-        }
+        let Some(rng) = &mut chosen(seed) else { return Narrowing(None) };
         let mut up_kbit_s = 0;
         for device in some(rng, &world.devices(), 0.4).into_iter().chain([founder]) {
             up_kbit_s = pick(rng, &RATES_KBIT_S);
@@ -45,4 +41,15 @@ impl Narrowing {
         let is_lied_to = plan.liar.as_ref().is_some_and(|liar| liar.never_stops);
         assert!(is_bounded || is_lied_to, "an upload at {kbit_s} kbit/s took {traffic:?}");
     }
+}
+
+pub fn has_narrow_lines(seed: u64) -> bool {
+    chosen(seed).is_some()
+}
+
+/// What the lines are drawn from, if this seed has any.
+fn chosen(seed: u64) -> Option<Rng> {
+    let mut rng = Rng::seed_from_u64(seed);
+    rng.set_stream(64);
+    rng.random_ratio(1, 6).then_some(rng)
 }

@@ -196,7 +196,13 @@ impl World {
             let mut packet = Packet { from, to, message };
             if self.is_tracing && !packet.message.is_heartbeat() {
                 let cut = if self.is_cut(from, to) { " (cut)" } else { "" };
-                self.note(format_args!("{from:?} -> {to:?}{cut} {}", Brief(&packet.message)));
+                let mut bytes = Vec::new();
+                packet.message.encode_into(&mut bytes);
+                self.note(format_args!(
+                    "{from:?} -> {to:?}{cut} {} [{} B]",
+                    Brief(&packet.message),
+                    bytes.len()
+                ));
             }
             self.checks.see(&packet);
             let original = self.is_tracing.then(|| packet.message.clone());
