@@ -8,11 +8,12 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Error, Event, Store};
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
+use tessellate_wire::log::Run;
 use tessellate_wire::receipt::Holds;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{BlobId, GroupId, Refusal, RelayId, Topic};
 
-use crate::{await_key, count_events, message_to, meter, pin, relay_of, request_from, team};
+use crate::{await_key, count_events, message_to, meter, pin, relay_of, request_from, snapshots, team};
 
 fn blob_bytes_to(device: Dev) -> impl Fn(&Packet) -> usize {
     move |packet| match message_to(packet, device) {
@@ -325,6 +326,61 @@ fn a_board_is_not_synced_while_its_relay_withholds_a_removed_writers_blob() {
     assert!(
         !world.run_within(Duration::from_secs(60), |world| world.device(bob).board_status(group).is_synced)
     );
+    world.settle();
+    assert!(world.board(bob, group).contains_key("large"));
+}
+
+#[test]
+fn a_board_is_not_synced_while_its_relay_hides_the_snapshot_that_freed_a_removed_writers_blob() {
+    let mut world = snapshots::world(7, 6);
+    let ([ann, bob, eve, cy], group) = team(&mut world);
+    world.close(bob, group);
+    let blob = watch_uploads(&mut world, eve);
+    let edit = world.set(eve, group, "large", &"x".repeat(200_000));
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    world.run_for(Duration::from_secs(2));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    let blob = Topic::Blob(group, blob.get().unwrap());
+
+    // The liar keeps the records that the others trim.
+    let (board, liar) = (Topic::Board(group), world.federation().owner(relay(1), group.shard()));
+    let mut kept: Vec<Run> = Vec::new();
+    for _ in 0..100 {
+        let store = world.store(liar);
+        for span in store.logs(&board) {
+            let of_log = kept.iter().filter(|run| run.log == span.log);
+            let end = of_log.map(|run| run.records.iter().count() as u64).sum();
+            kept.extend(store.read(&board, span.log, end, 1 << 20));
+        }
+        if kept.len() < 12 {
+            world.set(ann, group, "ann", &kept.len().to_string());
+            world.set(cy, group, "cy", &kept.len().to_string());
+        }
+        world.run_for(ms(200));
+    }
+    assert!(world.nodes().into_iter().all(|node| world.store(node).logs(&blob).is_empty()));
+    pin(&mut world, bob, relay(1));
+    world.distrust(relay(1));
+    world.tamper(move |packet| {
+        let answer = match &mut packet.message {
+            Message::ToDevice(ToDevice::Heads { trimmed, snapshots, .. }) if packet.to == bob.into() => {
+                (*trimmed, *snapshots) = Default::default();
+                return Fate::Deliver;
+            }
+            Message::ToRelay(ToRelay::Request(Request::Fetch { topic, .. })) if packet.from == bob.into() => {
+                let runs = if *topic == board { kept.clone() } else { Vec::new() };
+                ToDevice::Page { topic: *topic, runs, more: false }
+            }
+            _ => return Fate::Deliver,
+        };
+        Fate::Replace(vec![Packet { from: packet.to, to: packet.from, message: Message::ToDevice(answer) }])
+    });
+    world.open(bob, group);
+    assert!(
+        !world.run_within(Duration::from_secs(60), |world| world.device(bob).board_status(group).is_synced)
+    );
+    assert!(count_events(&world, bob, |event| matches!(event, Event::Merged { .. })) > 0);
+    world.stop_tampering();
     world.settle();
     assert!(world.board(bob, group).contains_key("large"));
 }

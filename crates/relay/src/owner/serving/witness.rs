@@ -68,10 +68,12 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// A node that may have lost data, or has turned some away, never says "that is all".
+    /// A node that may have lost data, or has turned some away, never says "that is all". Nor does one that has
+    /// freed a blob: a reader would take its edit for one that was never made, and not look for the snapshot.
     pub(in crate::owner) fn bear_witness(&mut self, to: NodeId, asker: Asker, topic: Topic, nonce: u64) {
         if self.repair.repairing_since.is_none()
             && !self.reserve.has_gap_in(&topic)
+            && !self.is_released(&topic)
             && self.cx.owns(topic.shard())
         {
             let (epoch, heads, is_trimmed) = self.peek(&topic, |state, store| {
