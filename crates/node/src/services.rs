@@ -35,10 +35,8 @@ pub fn start(
     let bind =
         |address: SocketAddr| listener::bind(address).with_context(|| format!("cannot listen on {address}"));
 
-    let (_, pinned) = watch::channel(listener::for_devices(tessellate_trust::tls::server_config(
-        &home.signer.secret,
-        None,
-    )));
+    let (_, pinned) =
+        watch::channel(Arc::new(tessellate_trust::tls::server_config(&home.signer.secret, None)));
     let devices = config.listen.devices.map(|address| (address, Some(pinned)));
     let browsers = config.browsers.as_ref().map(|browsers| (browsers.listen, browser_tls));
     for (address, tls) in devices.into_iter().chain(browsers) {

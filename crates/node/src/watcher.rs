@@ -146,5 +146,5 @@ fn load_certificate(chain: &Path, key: &Path) -> anyhow::Result<Arc<ServerConfig
         .with_no_client_auth()
         .with_single_cert(certificates, secret)
         .with_context(|| format!("{} and {} are not a usable pair", chain.display(), key.display()))?;
-    Ok(crate::devices::listener::for_devices(config))
+    Ok(Arc::new(config))
 }

@@ -107,7 +107,7 @@ impl Bank {
             connection.start_closing();
             outcome.notices.push((session, Notice::Closing));
         }
-        if !is_gone && connection.has_unsent() {
+        if !is_gone && connection.needs_flush() {
             match connection.flush(&mut outcome.calls) {
                 Ok(bytes @ 1..) if !connection.is_closing() => {
                     outcome.notices.push((session, Notice::Written(bytes)))

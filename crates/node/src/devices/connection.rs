@@ -28,8 +28,8 @@ pub struct Connection {
     pub has_hung_up: bool,
     pub last_read_bytes: usize,
     tls: Option<Tls>,
-    /// The start of a TLS record.
-    partial: Vec<u8>,
+    /// TLS has ended. The next flush sends any alert, and fails.
+    is_broken: bool,
     /// For the socket, which has taken the first `sent_bytes`.
     outgoing: Vec<u8>,
     sent_bytes: usize,
@@ -49,11 +49,12 @@ pub enum Ending {
 
 pub struct Scratch {
     received: Vec<u8>,
+    opened: Vec<u8>,
 }
 
 impl Scratch {
     pub fn new() -> Scratch {
-        Scratch { received: vec![0; READ_BYTES] }
+        Scratch { received: vec![0; READ_BYTES], opened: Vec::new() }
     }
 }
 
@@ -66,7 +67,7 @@ impl Connection {
             has_hung_up: false,
             last_read_bytes: 0,
             tls,
-            partial: Vec::new(),
+            is_broken: false,
             outgoing: Vec::new(),
             sent_bytes: 0,
             parser: Some(Parser::default()),
@@ -83,14 +84,13 @@ impl Connection {
         self.parser.as_ref().map_or(0, Parser::unfinished_bytes)
     }
 
-    pub fn has_unsent(&self) -> bool {
-        !self.outgoing.is_empty()
+    pub fn needs_flush(&self) -> bool {
+        !self.outgoing.is_empty() || self.is_broken
     }
 
     /// Makes one system call, and delivers the messages that it completes.
     pub fn read(&mut self, scratch: &mut Scratch, mut deliver: impl FnMut(&[u8])) -> Result<(), Ending> {
-        let kept = self.partial.len();
-        let count = match self.socket.read(&mut scratch.received[kept..]) {
+        let count = match self.socket.read(&mut scratch.received) {
             Ok(count @ 1..) => count,
             Err(error) if error.kind() == ErrorKind::Interrupted => return Ok(()),
             Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
@@ -98,27 +98,22 @@ impl Connection {
         };
         self.last_read_bytes = count;
         // A short read emptied the socket, which saves the call that would only say so.
-        self.is_unread = kept + count == READ_BYTES || (self.has_hung_up && count > 0);
+        self.is_unread = count == READ_BYTES || (self.has_hung_up && count > 0);
         let Some(parser) = &mut self.parser else { return Ok(()) };
-        let mut bytes = &mut scratch.received[..kept + count];
-        bytes[..kept].copy_from_slice(&self.partial);
-        let (mut ping, mut is_closed) = (None, false);
-        let mut feed = |plaintext: &mut [u8]| {
-            parser.feed(plaintext, |kind, payload| match kind {
-                Kind::Binary => deliver(payload),
-                Kind::Ping => ping = Some(payload.to_vec()),
-                Kind::Pong => {}
-                Kind::Close => is_closed = true,
-            })
-        };
+        let mut bytes = &mut scratch.received[..count];
         if let Some(tls) = &mut self.tls {
-            while let Some(plaintext) = tls.open(&mut bytes).map_err(|_| Ending::Gone)? {
-                feed(plaintext).map_err(Ending::Refused)?;
-            }
-            self.partial = bytes.to_vec();
-        } else {
-            feed(bytes).map_err(Ending::Refused)?;
+            scratch.opened.clear();
+            self.is_broken |= tls.open(bytes, &mut scratch.opened, &mut self.outgoing).is_err();
+            bytes = &mut scratch.opened;
         }
+        let (mut ping, mut is_closed) = (None, false);
+        let fed = parser.feed(bytes, |kind, payload| match kind {
+            Kind::Binary => deliver(payload),
+            Kind::Ping => ping = Some(payload.to_vec()),
+            Kind::Pong => {}
+            Kind::Close => is_closed = true,
+        });
+        fed.map_err(Ending::Refused)?;
         // A device that pings and does not read must not fill the queue.
         if let Some(payload) = ping.filter(|_| !self.is_blocked) {
             self.write(Kind::Pong, &payload);
@@ -136,8 +131,8 @@ impl Connection {
     pub fn start_closing(&mut self) {
         self.parser = None;
         self.write(Kind::Close, &[]);
-        if let Some(tls) = &mut self.tls {
-            tls.close(&mut self.outgoing);
+        if let Some(tls) = self.tls.as_mut().filter(|_| !self.is_broken) {
+            self.is_broken = tls.close(&mut self.outgoing).is_err();
         }
     }
 
@@ -154,6 +149,9 @@ impl Connection {
             }
         }
         calls.written_bytes += written as u64;
+        if self.is_broken {
+            return Err(ErrorKind::ConnectionAborted.into());
+        }
         self.sent_bytes += written;
         if self.sent_bytes == self.outgoing.len() {
             let mut spare = std::mem::take(&mut self.outgoing);
@@ -179,11 +177,12 @@ impl Connection {
 
     fn write(&mut self, kind: Kind, payload: &[u8]) {
         let (header, length) = websocket::header(kind, payload.len());
-        if !self.has_unsent() {
+        if self.outgoing.is_empty() {
             self.outgoing = SPARE.take();
         }
         match &mut self.tls {
-            Some(tls) => tls.seal(&header[..length], payload, &mut self.outgoing),
+            Some(_) if self.is_broken => {}
+            Some(tls) => self.is_broken = tls.seal(&header[..length], payload, &mut self.outgoing).is_err(),
             None => {
                 [&header[..length], payload].iter().for_each(|part| self.outgoing.extend_from_slice(part))
             }

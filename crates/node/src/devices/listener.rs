@@ -34,12 +34,6 @@ pub struct Accepted {
 /// Follows a certificate as it is renewed.
 pub type Tls = watch::Receiver<Arc<ServerConfig>>;
 
-/// Lets [`tls`] take a connection's keys over from rustls.
-pub fn for_devices(mut config: ServerConfig) -> Arc<ServerConfig> {
-    config.enable_secret_extraction = true;
-    Arc::new(config)
-}
-
 /// Raises the process's limit on descriptors, and gives one permit for each that devices may use.
 pub fn descriptor_budget() -> Arc<Semaphore> {
     let maximum = getrlimit(Resource::Nofile).maximum;
