@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::gateway::Gateway;
 use crate::intake::Intake;
 use crate::job::Outcome;
-use crate::owner::{LinkNumber, Owner};
+use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
 use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES, Scheduler};
 use crate::{Job, JobDone, NodeConfig, Status};
@@ -103,19 +103,19 @@ impl<S: Store> Node<S> {
     }
 
     pub fn set_clock(&mut self, clock: Clock) {
-        let cx = &mut self.owner.cx;
+        let cx = &mut self.owner.shared.cx;
         cx.calendar.set_own_clock(clock);
         cx.clock = cx.calendar.clock();
     }
 
     /// A device finished its TLS and WebSocket handshakes.
     pub fn handle_device_connected(&mut self) -> SessionId {
-        self.gateway.handle_connected(&mut self.owner.cx)
+        self.gateway.handle_connected(&mut self.owner.shared.cx)
     }
 
     pub fn handle_device_frame(&mut self, session: SessionId, frame: &[u8]) {
-        self.owner.cx.scheduler.charge_unqueued(frame_cost(frame));
-        self.gateway.handle_frame(&mut self.owner.cx, session, frame);
+        self.owner.shared.cx.scheduler.charge_unqueued(frame_cost(frame));
+        self.gateway.handle_frame(&mut self.owner.shared.cx, session, frame);
         // Left to the end of a long turn, they would have to be fetched from memory again.
         if self.gateway.uplinks.local.len() >= LOCAL_AT_ONCE {
             self.exchange_locally();
@@ -125,18 +125,18 @@ impl<S: Store> Node<S> {
     /// The socket took this many more bytes of the session's frames.
     pub fn handle_device_written(&mut self, session: SessionId, bytes: usize) {
         if let Some(session) = self.gateway.sessions.get_mut(session) {
-            session.note_written(self.owner.cx.now(), bytes);
+            session.note_written(self.owner.shared.cx.now(), bytes);
         }
     }
 
     pub fn handle_device_closed(&mut self, session: SessionId) {
-        self.gateway.handle_closed(&mut self.owner.cx, session);
+        self.gateway.handle_closed(&mut self.owner.shared.cx, session);
     }
 
     /// The driver has authenticated `from.relay`. It should pass on all that it can read: what there is no time for
     /// waits here, where its age shows.
     pub fn handle_peer_frame(&mut self, from: NodeId, lane: Lane, frame: &[u8]) {
-        let cx = &self.owner.cx;
+        let cx = &self.owner.shared.cx;
         if from == cx.id || cx.federation.node(from).is_none() {
             return;
         }
@@ -147,11 +147,11 @@ impl<S: Store> Node<S> {
             }
             Lane::Live => {
                 let cost = self.handle_peer_messages(from, frame, true);
-                self.owner.cx.scheduler.charge(Class::Copies, cost);
+                self.owner.shared.cx.scheduler.charge(Class::Copies, cost);
             }
             Lane::Control | Lane::Sessions => {
                 let cost = self.handle_peer_messages(from, frame, true);
-                self.owner.cx.scheduler.charge_unqueued(cost);
+                self.owner.shared.cx.scheduler.charge_unqueued(cost);
             }
         }
     }
@@ -165,7 +165,7 @@ impl<S: Store> Node<S> {
     fn handle_peer_messages(&mut self, from: NodeId, frame: &[u8], takes_batches: bool) -> usize {
         let mut cost = frame_cost(frame);
         for message in codec::messages(frame) {
-            let cx = &mut self.owner.cx;
+            let cx = &mut self.owner.shared.cx;
             match message {
                 Ok(PeerMessage::Down(frame)) => {
                     let mut messages = self.gateway.uplinks.accept(cx, from, frame);
@@ -189,8 +189,8 @@ impl<S: Store> Node<S> {
                 Err(error) => tracing::warn!(?from, %error, "dropping the rest of a peer's frame"),
             }
             cost += MESSAGE_BYTES;
-            self.gateway.restart_unlinked(&mut self.owner.cx);
-            if self.owner.audiences.links.local.len() >= LOCAL_AT_ONCE {
+            self.gateway.restart_unlinked(&mut self.owner.shared.cx);
+            if self.owner.shared.audiences.links.local.len() >= LOCAL_AT_ONCE {
                 self.pass_down_locally();
             }
         }
@@ -205,7 +205,7 @@ impl<S: Store> Node<S> {
 
     pub fn handle_job_done(&mut self, done: JobDone) {
         match done.0 {
-            Outcome::Admit(verdict) => self.gateway.handle_verdict(&mut self.owner.cx, verdict),
+            Outcome::Admit(verdict) => self.gateway.handle_verdict(&mut self.owner.shared.cx, verdict),
             Outcome::Lookup(found) => self.owner.handle_found(found),
             Outcome::Epoch(done) => self.owner.run_epochs(|epochs, host| epochs.handle_job_done(host, *done)),
         }
@@ -223,12 +223,12 @@ impl<S: Store> Node<S> {
 
     /// Devices at these nodes are told to ask again for pages and directories, so that no trunk overflows.
     pub fn set_backed_up_gateways(&mut self, gateways: Vec<NodeId>) {
-        self.owner.audiences.links.backed_up = gateways;
+        self.owner.shared.audiences.links.backed_up = gateways;
     }
 
     /// Takes a newer charter, already verified, in which this node keeps its shards and its key.
     pub fn set_charter(&mut self, charter: Arc<Charter>) {
-        let cx = &mut self.owner.cx;
+        let cx = &mut self.owner.shared.cx;
         let earlier = std::mem::replace(&mut cx.federation, Arc::new(charter.federation.clone()));
         (cx.charter, cx.known_keys) = (charter, Default::default());
         self.gateway.uplinks.handle_new_maps(cx, &earlier);
@@ -246,46 +246,46 @@ impl<S: Store> Node<S> {
     /// The driver then only waits for the store to sync.
     pub fn stop(mut self) -> S {
         self.owner.stop();
-        self.owner.store
+        self.owner.shared.store
     }
 
     /// Runs timers, seals batches, commits the store and fills the output queue.
     pub fn end_turn(&mut self) {
-        let now = self.owner.cx.now();
-        self.owner.cx.scheduler.begin_turn(now - self.due);
+        let now = self.owner.shared.cx.now();
+        self.owner.shared.cx.scheduler.begin_turn(now - self.due);
         let queued = self.live.wait(now);
         self.owner.vitals.note_turn(queued.max(now - self.due));
         self.take_in(now);
         self.owner.review_brake(queued);
         self.exchange_locally();
-        self.gateway.tend_brake(&mut self.owner.cx);
-        self.gateway.start_sessions(&mut self.owner.cx);
+        self.gateway.tend_brake(&mut self.owner.shared.cx);
+        self.gateway.start_sessions(&mut self.owner.shared.cx);
         self.exchange_locally();
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            self.beats.count(now, self.owner.cx.counters.records_taken);
+            self.beats.count(now, self.owner.shared.cx.counters.records_taken);
             self.owner.tick(self.bulk.wait(now));
             self.exchange_locally();
-            self.gateway.tick(&mut self.owner.cx);
+            self.gateway.tick(&mut self.owner.shared.cx);
         }
-        self.gateway.restart_unlinked(&mut self.owner.cx);
+        self.gateway.restart_unlinked(&mut self.owner.shared.cx);
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP;
             self.owner.sweep();
-            self.gateway.sweep(&mut self.owner.cx);
+            self.gateway.sweep(&mut self.owner.shared.cx);
         }
         self.owner.work();
-        self.owner.audiences.release_due(now);
+        self.owner.shared.audiences.release_due(now);
         self.exchange_locally();
-        self.gateway.pass_on_pages(&mut self.owner.cx);
+        self.gateway.pass_on_pages(&mut self.owner.shared.cx);
         let beat = self.beats.take(now, self.work(), self.spacing());
         self.owner.beat(beat);
         if beat.links {
-            self.gateway.uplinks.flush(&mut self.owner.cx);
+            self.gateway.uplinks.flush(&mut self.owner.shared.cx);
         }
         self.exchange_locally();
-        self.gateway.sessions.write_due(&mut self.owner.cx);
-        self.owner.cx.flush(|_, lane| match lane {
+        self.gateway.sessions.write_due(&mut self.owner.shared.cx);
+        self.owner.shared.cx.flush(|_, lane| match lane {
             Lane::Control | Lane::Bulk => true,
             Lane::Live => beat.batches,
             Lane::Sessions => beat.links,
@@ -294,20 +294,20 @@ impl<S: Store> Node<S> {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        let cx = &mut self.owner.cx;
+        let cx = &mut self.owner.shared.cx;
         cx.outputs.pop_front().inspect(|_| cx.scheduler.charge_unqueued(MESSAGE_BYTES))
     }
 
     pub fn deadline(&self) -> Time {
         let beat = self.beats.deadline(self.work(), self.spacing());
-        let now = self.owner.cx.now();
+        let now = self.owner.shared.cx.now();
         let backlog =
             (!self.live.is_empty() || !self.bulk.is_empty() || !self.questions.is_empty()).then_some(now);
         let others = [
             beat,
             backlog,
             self.owner.deadline(),
-            self.owner.audiences.deadline(),
+            self.owner.shared.audiences.deadline(),
             self.gateway.deadline(now),
         ];
         others.into_iter().flatten().fold(self.next_tick, Time::min)
@@ -324,38 +324,38 @@ impl<S: Store> Node<S> {
     }
 
     pub fn store_mut(&mut self) -> &mut S {
-        &mut self.owner.store
+        &mut self.owner.shared.store
     }
 
     /// Handles the frames that have waited, as far as their shares of the turn go.
     fn take_in(&mut self, now: Time) {
-        while self.owner.cx.scheduler.has_credit(Class::Copies)
+        while self.owner.shared.cx.scheduler.has_credit(Class::Copies)
             && let Some((waiting, is_late)) = self.live.pop(now)
         {
             // Pulling costs more than batches where many boards are in use, and saves no edit.
-            let is_late = is_late && self.owner.cx.peers.can_do_without_this_node();
+            let is_late = is_late && self.owner.shared.cx.peers.can_do_without_this_node();
             if is_late {
                 self.fall_behind();
             }
             let cost = self.handle_peer_messages(waiting.from, &waiting.frame, !is_late);
-            self.owner.cx.scheduler.charge(Class::Copies, cost);
+            self.owner.shared.cx.scheduler.charge(Class::Copies, cost);
         }
-        while self.owner.cx.scheduler.has_credit(Class::Witnesses)
+        while self.owner.shared.cx.scheduler.has_credit(Class::Witnesses)
             && let Some((from, question)) = self.questions.pop_front()
         {
             self.owner.handle_peer(from, question);
-            self.owner.cx.scheduler.charge(Class::Witnesses, LOOKUP_BYTES);
+            self.owner.shared.cx.scheduler.charge(Class::Witnesses, LOOKUP_BYTES);
         }
-        while self.owner.cx.scheduler.has_credit(Class::Storing)
+        while self.owner.shared.cx.scheduler.has_credit(Class::Storing)
             && let Some((waiting, _)) = self.bulk.pop(now)
         {
             let cost = self.handle_peer_messages(waiting.from, &waiting.frame, false);
-            self.owner.cx.scheduler.charge(Class::Storing, cost);
+            self.owner.shared.cx.scheduler.charge(Class::Storing, cost);
         }
     }
 
     fn spacing(&self) -> Spacing {
-        let cx = &self.owner.cx;
+        let cx = &self.owner.shared.cx;
         Spacing {
             usual: cx.limits.batch_spacing(),
             own: spacing_for(cx.health.wait()),
@@ -364,7 +364,7 @@ impl<S: Store> Node<S> {
     }
 
     fn work(&self) -> Work {
-        let has_frames = |wanted| self.owner.cx.frames.keys().any(|(_, lane)| *lane == wanted);
+        let has_frames = |wanted| self.owner.shared.cx.frames.keys().any(|(_, lane)| *lane == wanted);
         let Work { batches, links, sync } = self.owner.work_for_beat();
         Work {
             batches: batches || has_frames(Lane::Live),
@@ -384,7 +384,7 @@ impl<S: Store> Node<S> {
     }
 
     fn pass_down_locally(&mut self) {
-        let Owner { cx, audiences, .. } = &mut self.owner;
+        let Shared { cx, audiences, .. } = &mut self.owner.shared;
         self.gateway.handle_downs(cx, cx.id, &mut audiences.links.local);
     }
 }

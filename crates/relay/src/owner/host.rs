@@ -30,16 +30,10 @@ pub struct OwnerHost<'a, S> {
 }
 
 impl<S: Store> Owner<S> {
-    /// For questions. Anything that can make the acceptor learn an epoch goes through [`Owner::run_epochs`].
-    pub(super) fn with_epochs<T>(&mut self, call: impl FnOnce(&mut Epochs, &mut OwnerHost<S>) -> T) -> T {
-        let Owner { cx, store, audiences, when_synced, epochs, .. } = self;
-        call(epochs, &mut OwnerHost { cx, store, audiences, when_synced })
-    }
-
     /// Acts on new epochs before any other record is taken, so that a fence is exact.
     pub fn run_epochs<T>(&mut self, call: impl FnOnce(&mut Epochs, &mut OwnerHost<S>) -> T) -> T {
-        let result = self.with_epochs(call);
-        while let Some(learned) = self.epochs.poll_learned() {
+        let result = self.shared.with_epochs(call);
+        while let Some(learned) = self.shared.epochs.poll_learned() {
             self.enter_epoch(&learned);
         }
         self.ask_directories();
@@ -48,31 +42,31 @@ impl<S: Store> Owner<S> {
 
     fn enter_epoch(&mut self, &Learned { group, standing, revoked_in }: &Learned) {
         let board = Topic::Board(group);
-        if let Some(intents) = self.topics.get_mut(&Topic::Intents(group)) {
+        if let Some(intents) = self.shared.topics.get_mut(&Topic::Intents(group)) {
             intents.standing = Some(standing);
         }
         self.consider_cut(group);
-        self.topic(&board).standing = Some(standing);
+        self.shared.topic(&board).standing = Some(standing);
         self.note_change(&board);
         if standing.is_deleted || revoked_in.is_some() {
-            self.topic(&board).access.clear();
+            self.shared.topic(&board).access.clear();
             self.evict_removed(group, standing.epoch);
             self.copies.newly_revoked.push(group);
             match revoked_in.filter(|_| !standing.is_deleted) {
                 Some(epoch) => self.raise_fence(group, epoch),
-                None => self.erase_group(group),
+                None => self.shared.erase_group(group),
             }
         } else {
-            self.topic(&board).access.retain(|(_, access)| *access == Access::Write);
+            self.shared.topic(&board).access.retain(|(_, access)| *access == Access::Write);
         }
     }
 
     fn evict_removed(&mut self, group: GroupId, epoch: u64) {
         let topic = Topic::Board(group);
-        for (caller, seat) in self.audiences.listeners(&topic).to_vec() {
-            if seat != Seat::Waiting && self.access(group, caller.device) < Access::Read {
-                self.audiences.seat(topic, caller, Seat::Waiting);
-                self.refuse(
+        for (caller, seat) in self.shared.audiences.listeners(&topic).to_vec() {
+            if seat != Seat::Waiting && self.shared.access(group, caller.device) < Access::Read {
+                self.shared.audiences.seat(topic, caller, Seat::Waiting);
+                self.shared.refuse(
                     caller.session,
                     topic,
                     Operation::Subscribe,
@@ -83,9 +77,9 @@ impl<S: Store> Owner<S> {
     }
 
     fn raise_fence(&mut self, group: GroupId, epoch: u64) {
-        let heads = self.topic(&Topic::Board(group)).heads();
+        let heads = self.shared.topic(&Topic::Board(group)).heads();
         if !heads.is_empty() {
-            let fence = Record::Fence(self.cx.signer.sign(Fence { group, epoch, heads }));
+            let fence = Record::Fence(self.shared.cx.signer.sign(Fence { group, epoch, heads }));
             self.take(Topic::Board(group), Records::one(&encode(&fence)), None);
         }
     }

@@ -7,14 +7,14 @@ use tessellate_storage::Store;
 use tessellate_wire::Topic;
 use tessellate_wire::prefetch::{guess_index, prefetch, prefetch_entry};
 
-use super::Owner;
+use super::shared::Shared;
 
 const STEP: usize = 2;
 
 /// Where each topic probably is in the cache of topics. Nothing relies on that.
 pub struct Lookahead(Vec<usize>);
 
-impl<S: Store> Owner<S> {
+impl<S: Store> Shared<S> {
     /// For topics that are about to be appended to, in this order.
     pub(super) fn look_ahead<'a>(&self, topics: impl Iterator<Item = &'a Topic>) -> Lookahead {
         Lookahead(topics.map(|topic| guess_index(&self.topics, topic)).collect())
@@ -34,7 +34,7 @@ impl<S: Store> Owner<S> {
         self.last_topic = places[index];
     }
 
-    /// Goes with [`Owner::step_to`] where the topics' writers are checked.
+    /// Goes with [`Shared::step_to`] where the topics' writers are checked.
     pub(super) fn prefetch_access(&self, Lookahead(places): &Lookahead, index: usize) {
         if let Some((_, state)) = places.get(index + STEP).and_then(|place| self.topics.get_index(*place)) {
             prefetch(&state.access[..]);

@@ -10,6 +10,7 @@ mod repair;
 mod replication;
 mod revocations;
 mod serving;
+mod shared;
 mod space;
 mod topics;
 mod vitals;
@@ -18,21 +19,18 @@ use std::time::Duration;
 
 use backpressure::Backpressure;
 use directories::carrying::Carrying;
-use durable::WhenSynced;
-use host::OwnerHost;
-use indexmap::IndexMap;
 use repair::feed::Feed;
 use repair::follower::Repair;
 use repair::peer_reads::PeerReads;
 use replication::copies::Copies;
 use replication::origin::Origin;
 use replication::pledges::Pledges;
-use serving::audiences::Audiences;
 use serving::backfill::Backfill;
 pub use serving::downlinks::LinkNumber;
 use serving::lookup::RunningLookups;
 pub use serving::lookup::{Found, Lookup};
 use serving::witness::Unsigned;
+pub use shared::Shared;
 use space::allowances::Allowances;
 use space::cuts::Cuts;
 use space::reserve::Reserve;
@@ -40,32 +38,23 @@ use space::snapshot_questions::SnapshotQuestions;
 use space::trims::Trims;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::Shard;
-use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::ids::{MAJORITY, SHARDS};
 use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage, Pong};
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{NodeId, Time, Topic};
-use topics::TopicState;
+use tessellate_wire::{NodeId, Time};
 use vitals::{Signs, Vitals};
 
 use crate::beats::{Beat, Haste, Work};
 use crate::context::Context;
-use crate::epochs::Epochs;
 use crate::intake::LATE;
 use crate::rows::{self, Table};
 use crate::{Boot, PeerStatus, Status};
 
 pub struct Owner<S> {
-    pub cx: Context,
-    pub store: S,
-    pub audiences: Audiences,
+    pub shared: Shared<S>,
     is_disk_nearly_full: bool,
     disk_behind_since: Option<Time>,
-    epochs: Epochs,
-    when_synced: WhenSynced,
-    topics: IndexMap<Topic, Box<TopicState>, MapHasher>,
-    last_topic: usize,
     origin: Origin,
     copies: Copies,
     pledges: Pledges,
@@ -96,28 +85,16 @@ impl<S: Store> Owner<S> {
         Table::Log.delete(&mut store, &[]);
         let log = continued.unwrap_or_else(|| LogId::fresh(cx.id.relay, &mut cx.rng));
         let feed = Feed::open(&mut store, cx.random(), now);
-        let (mut audiences, mut when_synced) = (Audiences::default(), WhenSynced::default());
-        let host = &mut OwnerHost {
-            cx: &mut cx,
-            store: &mut store,
-            audiences: &mut audiences,
-            when_synced: &mut when_synced,
-        };
+        let shared = Shared::new(cx, store, boot);
         let mut owner = Owner {
-            epochs: Epochs::new(host, boot),
             cuts: Cuts::default(),
-            trims: Trims::open(&store, now),
-            pledges: Pledges::open(&store),
-            carrying: Carrying::open(&store, now),
-            cx,
-            store,
-            audiences,
-            when_synced,
+            trims: Trims::open(&shared.store, now),
+            pledges: Pledges::open(&shared.store),
+            carrying: Carrying::open(&shared.store, now),
+            shared,
             feed,
             is_disk_nearly_full: false,
             disk_behind_since: None,
-            topics: IndexMap::default(),
-            last_topic: 0,
             origin: Origin::new(log),
             copies: Copies::default(),
             repair: Repair { repairing_since, ..Repair::default() },
@@ -131,65 +108,68 @@ impl<S: Store> Owner<S> {
             allowances: Allowances::default(),
             lookups: RunningLookups::default(),
         };
-        owner.repair.update_sources(&owner.cx, &owner.store);
+        owner.repair.update_sources(&owner.shared.cx, &owner.shared.store);
         owner.report_health();
         owner
     }
 
     pub fn is_repaired(&self) -> bool {
-        self.repair.repairing_since.is_none() && !self.reserve.has_left_gaps() && self.epochs.is_recovered()
+        self.repair.repairing_since.is_none()
+            && !self.reserve.has_left_gaps()
+            && self.shared.epochs.is_recovered()
     }
 
     pub fn handle_peer(&mut self, from: NodeId, message: PeerMessage) {
-        let shares_shards = from == self.cx.id || self.cx.peers.note_heard(from, self.cx.clock.now);
+        let shares_shards =
+            from == self.shared.cx.id || self.shared.cx.peers.note_heard(from, self.shared.cx.clock.now);
         match message {
-            PeerMessage::Moved(charter) => self.handle_moved(&charter),
+            PeerMessage::Moved(charter) => self.shared.handle_moved(&charter),
             PeerMessage::Ping { sent_us, shards, map_version, batches } => {
-                if self.cx.peers.handle_batch_news(from, batches)
+                if self.shared.cx.peers.handle_batch_news(from, batches)
                     && let Some(source) = self.repair.sources.get_mut(&from)
                 {
                     source.has_missed = true;
                 }
-                if map_version < self.cx.federation.operator(from.relay).map_version {
-                    self.tell_if_moved(from, &shards);
+                if map_version < self.shared.cx.federation.operator(from.relay).map_version {
+                    self.shared.tell_if_moved(from, &shards);
                 }
                 let pong = Pong {
                     sent_us,
-                    can_vote: self.epochs.can_vote(),
+                    can_vote: self.shared.epochs.can_vote(),
                     is_repaired: self.is_repaired(),
-                    health: self.cx.health,
+                    health: self.shared.cx.health,
                     takes_batches: self.vitals.takes_batches(),
-                    unix_s: match from.relay == self.cx.id.relay {
-                        true => self.cx.calendar.agreed_unix_s(),
-                        false => Some(self.cx.calendar.own_unix_s()),
+                    unix_s: match from.relay == self.shared.cx.id.relay {
+                        true => self.shared.cx.calendar.agreed_unix_s(),
+                        false => Some(self.shared.cx.calendar.own_unix_s()),
                     },
                 };
-                self.cx.send(from, Lane::Control, &PeerMessage::Pong(pong));
+                self.shared.cx.send(from, Lane::Control, &PeerMessage::Pong(pong));
             }
             PeerMessage::Up(mut frame) => {
-                let link = self.audiences.links.accept(&mut self.cx, from, &frame);
-                self.audiences.forget_ended_links();
+                let link = self.shared.audiences.links.accept(&mut self.shared.cx, from, &frame);
+                self.shared.audiences.forget_ended_links();
                 if let Some(link) = link {
                     self.handle_ups(link, &mut frame.messages);
                 }
             }
-            PeerMessage::Pong(pong) if from.relay == self.cx.id.relay => {
-                self.cx.calendar.handle_pong(from.relay, true, &pong)
+            PeerMessage::Pong(pong) if from.relay == self.shared.cx.id.relay => {
+                self.shared.cx.calendar.handle_pong(from.relay, true, &pong)
             }
-            PeerMessage::Directory(message) if from.relay == self.cx.id.relay => {
+            PeerMessage::Directory(message) if from.relay == self.shared.cx.id.relay => {
                 self.handle_directory_message(from, message)
             }
             _ if !shares_shards => tracing::debug!(?from, "ignoring a node that shares no shard"),
             PeerMessage::Pong(pong) => {
-                self.cx.calendar.handle_pong(from.relay, false, &pong);
-                if self.cx.peers.handle_pong(from, self.cx.clock.now, pong) {
+                self.shared.cx.calendar.handle_pong(from.relay, false, &pong);
+                if self.shared.cx.peers.handle_pong(from, self.shared.cx.clock.now, pong) {
                     self.repair.ask_up_to_now();
                 }
             }
             PeerMessage::Batch(_) if self.is_disk_stuck() => {}
             PeerMessage::Batch(batch) => self.handle_batch(from, batch),
             PeerMessage::Receipt(receipt) => self.handle_receipt(from, receipt),
-            PeerMessage::LateViewer => self.backpressure.hold(self.cx.now()),
+            PeerMessage::LateViewer => self.backpressure.hold(self.shared.cx.now()),
             PeerMessage::Pledge(message) => self.handle_pledge_message(from, message),
             PeerMessage::Epoch(message) => {
                 self.run_epochs(|epochs, host| epochs.handle_peer(host, from, message))
@@ -198,7 +178,7 @@ impl<S: Store> Owner<S> {
             PeerMessage::Witness { asker, witness } => self.handle_witness(from, asker, witness),
             PeerMessage::AskListing(question) => _ = self.start_listing(from, question),
             PeerMessage::Listing { session, listing } => self.hand_over_listing(session, listing),
-            PeerMessage::Presence(message) => self.handle_presence(from, message),
+            PeerMessage::Presence(message) => self.shared.handle_presence(from, message),
             PeerMessage::Repair(message) => self.handle_repair(from, message),
             PeerMessage::Down(_)
             | PeerMessage::Directory(_)
@@ -209,13 +189,13 @@ impl<S: Store> Owner<S> {
     }
 
     pub fn set_disk_behind(&mut self, is_behind: bool) {
-        self.disk_behind_since = is_behind.then(|| self.disk_behind_since.unwrap_or(self.cx.now()));
+        self.disk_behind_since = is_behind.then(|| self.disk_behind_since.unwrap_or(self.shared.cx.now()));
     }
 
     /// A peer's frame has waited so long that its batches are dropped.
     pub fn fall_behind(&mut self) {
-        self.cx.counters.late_frames += 1;
-        if self.vitals.fall_behind(self.cx.now()) {
+        self.shared.cx.counters.late_frames += 1;
+        if self.vitals.fall_behind(self.shared.cx.now()) {
             self.repair.ask_up_to_now();
         }
         self.report_health();
@@ -223,20 +203,22 @@ impl<S: Store> Owner<S> {
 
     /// Other relays' batches have been waiting at this node for `queued`.
     pub fn review_brake(&mut self, queued: Duration) {
-        let lateness = self.cx.peers.iter().map(|(peer, _)| self.origin.lateness(&self.cx, peer));
-        self.audiences
+        let lateness =
+            self.shared.cx.peers.iter().map(|(peer, _)| self.origin.lateness(&self.shared.cx, peer));
+        self.shared
+            .audiences
             .links
-            .set_braking(self.backpressure.is_on(self.cx.now(), lateness.fold(queued, Duration::max)));
+            .set_braking(self.backpressure.is_on(self.shared.cx.now(), lateness.fold(queued, Duration::max)));
     }
 
     pub fn handle_synced(&mut self, ticket: Ticket) {
-        self.when_synced.handle_synced(ticket);
+        self.shared.when_synced.handle_synced(ticket);
         self.release_synced();
     }
 
     /// Work that is due in every turn.
     pub fn work(&mut self) {
-        if self.epochs.deadline().is_some_and(|due| due <= self.cx.now()) {
+        if self.shared.epochs.deadline().is_some_and(|due| due <= self.shared.cx.now()) {
             self.run_epochs(|epochs, host| epochs.handle_timeout(host));
         }
         self.retry_revoked();
@@ -244,14 +226,14 @@ impl<S: Store> Owner<S> {
         self.start_pulls();
         self.serve_fetches();
         self.serve_peers();
-        self.announce_viewers();
+        self.shared.announce_viewers();
     }
 
     pub fn work_for_beat(&self) -> Work {
         Work {
             batches: self.origin.has_open_batch(),
-            links: self.audiences.links.has_output(),
-            sync: self.when_synced.haste.max(self.copies.haste).max(self.witnesses.haste()),
+            links: self.shared.audiences.links.has_output(),
+            sync: self.shared.when_synced.haste.max(self.copies.haste).max(self.witnesses.haste()),
         }
     }
 
@@ -261,76 +243,77 @@ impl<S: Store> Owner<S> {
         }
         if beat.sync {
             self.sign_improved_copies();
-            self.witnesses.sign(Haste::Hurried, &self.cx.signer, &mut self.when_synced);
+            self.witnesses.sign(Haste::Hurried, &self.shared.cx.signer, &mut self.shared.when_synced);
             if beat.unhurried {
-                self.witnesses.sign(Haste::Unhurried, &self.cx.signer, &mut self.when_synced);
+                self.witnesses.sign(Haste::Unhurried, &self.shared.cx.signer, &mut self.shared.when_synced);
             }
-            self.pledges.tell_covered(&self.cx, &mut self.when_synced);
-            self.feed.write(&mut self.store);
-            self.when_synced.handle_committed(self.store.commit());
+            self.pledges.tell_covered(&self.shared.cx, &mut self.shared.when_synced);
+            self.feed.write(&mut self.shared.store);
+            self.shared.when_synced.handle_committed(self.shared.store.commit());
             self.release_synced();
         }
         if beat.links {
-            self.audiences.links.flush(&mut self.cx);
+            self.shared.audiences.links.flush(&mut self.shared.cx);
         }
     }
 
     /// Repair's frames have been waiting at this node for `unread_for`.
     pub fn tick(&mut self, unread_for: Duration) {
-        let now = self.cx.now();
-        let mut peers: Vec<NodeId> = self.cx.peers.iter().map(|(node, _)| node).collect();
-        if peers.is_empty() && self.cx.calendar.is_stale() {
+        let now = self.shared.cx.now();
+        let mut peers: Vec<NodeId> = self.shared.cx.peers.iter().map(|(node, _)| node).collect();
+        if peers.is_empty() && self.shared.cx.calendar.is_stale() {
             // A node that is only a gateway has no heartbeats to take the date from, and asks an owner.
-            let shard = Shard(self.cx.random() as u16 % SHARDS);
-            peers.push(self.cx.federation.owner(self.cx.id.relay, shard));
+            let shard = Shard(self.shared.cx.random() as u16 % SHARDS);
+            peers.push(self.shared.cx.federation.owner(self.shared.cx.id.relay, shard));
         }
-        let map_version = self.cx.federation.operator(self.cx.id.relay).map_version;
+        let map_version = self.shared.cx.federation.operator(self.shared.cx.id.relay).map_version;
         for peer in peers {
-            let (shards, batches) = (self.cx.shards.clone(), self.origin.news_for(&self.cx, peer));
-            self.cx.send(
+            let (shards, batches) =
+                (self.shared.cx.shards.clone(), self.origin.news_for(&self.shared.cx, peer));
+            self.shared.cx.send(
                 peer,
                 Lane::Control,
                 &PeerMessage::Ping { sent_us: now.0, shards, map_version, batches },
             );
         }
-        if self.cx.peers.expire(now) {
+        if self.shared.cx.peers.expire(now) {
             // It may have died with a batch half sent.
             self.repair.ask_up_to_now();
         }
-        self.audiences.links.keep_alive(now);
-        self.audiences.forget_ended_links();
-        self.origin.tick(&mut self.cx);
+        self.shared.audiences.links.keep_alive(now);
+        self.shared.audiences.forget_ended_links();
+        self.origin.tick(&mut self.shared.cx);
         // What nothing waits for must reach the disk too.
-        self.when_synced.ask_for_sync(Haste::Unhurried);
+        self.shared.when_synced.ask_for_sync(Haste::Unhurried);
         self.tend_pledges();
         self.expire_pulls(unread_for);
         self.tend_carrying();
-        self.repair.follow_feeds(&mut self.cx, &mut self.store);
+        self.repair.follow_feeds(&mut self.shared.cx, &mut self.shared.store);
         self.tidy_backfill();
         self.tend_reserve();
         self.review_health();
-        self.feed.prune(&mut self.store, &self.cx.peers);
+        self.feed.prune(&mut self.shared.store, &self.shared.cx.peers);
         self.trim_due();
         self.tend_cuts();
         self.repeat_snapshot_questions();
         if self.feed.is_era_over(now) {
-            self.feed.end_era(&mut self.store, now);
+            self.feed.end_era(&mut self.shared.store, now);
         }
     }
 
     pub fn sweep(&mut self) {
-        self.evict_topics();
+        self.shared.evict_topics();
         self.settle_allowances();
-        self.audiences.shrink();
+        self.shared.audiences.shrink();
     }
 
     pub fn deadline(&self) -> Option<Time> {
-        let now = self.cx.now();
+        let now = self.shared.cx.now();
         let pulls = (self.repair.pulls.has_work).then_some(now);
         [
-            self.epochs.deadline(),
-            self.copies.deadline(&self.cx),
-            self.backfill.deadline(now, self.cx.scheduler.quantum()),
+            self.shared.epochs.deadline(),
+            self.copies.deadline(&self.shared.cx),
+            self.backfill.deadline(now, self.shared.cx.scheduler.quantum()),
             self.peer_reads.deadline(now),
             pulls,
         ]
@@ -340,20 +323,20 @@ impl<S: Store> Owner<S> {
     }
 
     pub fn handle_federation_changed(&mut self) {
-        self.tell_former_owners();
-        self.cx.peers.update(&self.cx.federation, self.cx.id);
-        self.repair.update_sources(&self.cx, &self.store);
+        self.shared.tell_former_owners();
+        self.shared.cx.peers.update(&self.shared.cx.federation, self.shared.cx.id);
+        self.repair.update_sources(&self.shared.cx, &self.shared.store);
         self.run_epochs(|epochs, host| epochs.set_federation(host));
     }
 
     /// Lets the next start continue this one's logs.
     pub fn stop(&mut self) {
-        Table::Log.put(&mut self.store, &[], &self.origin.log);
+        Table::Log.put(&mut self.shared.store, &[], &self.origin.log);
         self.beat(Beat { batches: true, links: true, sync: true, unhurried: true });
     }
 
     pub fn status(&self) -> Status {
-        let peers = self.cx.peers.iter().map(|(node, peer)| PeerStatus {
+        let peers = self.shared.cx.peers.iter().map(|(node, peer)| PeerStatus {
             node,
             is_up: peer.is_up,
             can_vote: peer.can_vote,
@@ -364,41 +347,44 @@ impl<S: Store> Owner<S> {
                 .sources
                 .get(&node)
                 .and_then(|source| source.caught_up_at)
-                .map(|at| self.cx.now() - at),
+                .map(|at| self.shared.cx.now() - at),
         });
         Status {
-            can_vote: self.epochs.can_vote(),
+            can_vote: self.shared.epochs.can_vote(),
             is_repaired: self.is_repaired(),
-            cached_topics: self.topics.len(),
-            busy_groups: self.epochs.busy_groups(),
-            time_to_commit: self.epochs.time_to_commit.clone(),
-            epochs_dropped: self.epochs.epochs_dropped(),
+            cached_topics: self.shared.topics.len(),
+            busy_groups: self.shared.epochs.busy_groups(),
+            time_to_commit: self.shared.epochs.time_to_commit.clone(),
+            epochs_dropped: self.shared.epochs.epochs_dropped(),
             topics_to_repair: self.repair.backlog(),
             peers: peers.collect(),
-            ..self.cx.counters.clone()
+            ..self.shared.cx.counters.clone()
         }
     }
 
     fn handle_late_viewer(&mut self) {
-        if self.backpressure.handle_late_viewer(self.cx.now()) {
+        if self.backpressure.handle_late_viewer(self.shared.cx.now()) {
             let peers: Vec<NodeId> =
-                self.cx.peers.iter().filter(|(_, peer)| peer.is_up).map(|(node, _)| node).collect();
-            peers.into_iter().for_each(|peer| self.cx.send(peer, Lane::Control, &PeerMessage::LateViewer));
+                self.shared.cx.peers.iter().filter(|(_, peer)| peer.is_up).map(|(node, _)| node).collect();
+            peers
+                .into_iter()
+                .for_each(|peer| self.shared.cx.send(peer, Lane::Control, &PeerMessage::LateViewer));
         }
     }
 
     fn review_health(&mut self) {
-        let (now, peers) = (self.cx.now(), &self.cx.peers);
+        let (now, peers) = (self.shared.cx.now(), &self.shared.cx.peers);
         let signs = Signs {
             is_disk_stuck: self.is_disk_stuck(),
             is_needed: !peers.can_do_without_this_node(),
-            hears_majority: peers.reachable(self.cx.id.relay, now - self.cx.started).len() >= MAJORITY,
+            hears_majority: peers.reachable(self.shared.cx.id.relay, now - self.shared.cx.started).len()
+                >= MAJORITY,
             pulled_until: if self.repair.sources.is_empty() {
                 Some(now)
             } else {
                 self.repair.pulled_until(peers)
             },
-            knows_its_groups: self.epochs.is_recovered(),
+            knows_its_groups: self.shared.epochs.is_recovered(),
             do_batches_fit: self.copies.are_prompt(now),
         };
         if self.vitals.tick(now, signs) {
@@ -408,13 +394,13 @@ impl<S: Store> Owner<S> {
     }
 
     fn report_health(&mut self) {
-        self.cx.health = self.vitals.health(!self.reserve.has_left_gaps() && !self.is_disk_stuck());
-        self.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
+        self.shared.cx.health = self.vitals.health(!self.reserve.has_left_gaps() && !self.is_disk_stuck());
+        self.shared.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
     }
 
     /// Its backlog is no hiccup, and batches would fill the memory.
     fn is_disk_stuck(&self) -> bool {
-        self.disk_behind_since.is_some_and(|since| self.cx.now() - since > 4 * LATE)
+        self.disk_behind_since.is_some_and(|since| self.shared.cx.now() - since > 4 * LATE)
     }
 
     fn handle_repair(&mut self, from: NodeId, message: RepairMessage) {
@@ -424,7 +410,7 @@ impl<S: Store> Owner<S> {
                 self.peer_reads.queue_pull(from, id, is_urgent, cursors);
             }
             RepairMessage::Changes(changes) => {
-                self.repair.handle_changes(&mut self.cx, &mut self.store, from, changes)
+                self.repair.handle_changes(&mut self.shared.cx, &mut self.shared.store, from, changes)
             }
             RepairMessage::Pulled { id, pages } => self.handle_pulled(from, id, pages),
         }
@@ -433,16 +419,16 @@ impl<S: Store> Owner<S> {
     /// What a device waits for leaves at once. The rest rides along with the next batch.
     fn release_synced(&mut self) {
         let mut hurried = Vec::new();
-        while let Some((to, lane, message, haste)) = self.when_synced.poll() {
-            if to == self.cx.id {
+        while let Some((to, lane, message, haste)) = self.shared.when_synced.poll() {
+            if to == self.shared.cx.id {
                 self.handle_peer(to, message);
                 continue;
             }
-            self.cx.send(to, lane, &message);
+            self.shared.cx.send(to, lane, &message);
             if haste == Haste::Hurried && !hurried.contains(&(to, lane)) {
                 hurried.push((to, lane));
             }
         }
-        self.cx.flush(|to, lane| hurried.contains(&(to, lane)));
+        self.shared.cx.flush(|to, lane| hurried.contains(&(to, lane)));
     }
 }

@@ -10,9 +10,9 @@ use tessellate_wire::ids::common_shards;
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{Charter, NodeId, Refusal, Topic};
 
-use super::Owner;
+use super::shared::Shared;
 
-impl<S: Store> Owner<S> {
+impl<S: Store> Shared<S> {
     /// Call it with the new federation and the old peers.
     pub(super) fn tell_former_owners(&mut self) {
         let peers: Vec<_> = self.cx.peers.iter().map(|(node, peer)| (node, peer.shards.clone())).collect();

@@ -5,11 +5,14 @@
 //! A relay that claims a false epoch holds up only what it sends itself.
 
 use tessellate_storage::Store;
+use tessellate_wire::log::Records;
+use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{NodeId, Topic};
 
-use super::Owner;
+use super::shared::Shared;
+use crate::epochs::Access;
 
-impl<S: Store> Owner<S> {
+impl<S: Store> Shared<S> {
     /// What to send with the topic's records. Zero for topics that hold nothing sealed.
     pub(super) fn last_revocation(&mut self, topic: &Topic) -> u64 {
         let (Topic::Board(group) | Topic::Blob(group, _)) = *topic else { return 0 };
@@ -28,5 +31,34 @@ impl<S: Store> Owner<S> {
             self.with_epochs(|epochs, host| epochs.expect_soon(host, group, peer, revoked));
         }
         is_behind
+    }
+
+    /// The leaves, counted from `first_leaf`, whose author may no longer write, and those sealed before a removal.
+    pub(super) fn doubts(
+        &mut self,
+        topic: &Topic,
+        records: &Records,
+        first_leaf: u16,
+    ) -> (Vec<u16>, Vec<u16>) {
+        let (mut except, mut stale) = (Vec::new(), Vec::new());
+        let Topic::Board(group) = *topic else { return (except, stale) };
+        let revoked = self.topic(topic).standing.map_or(0, |standing| standing.last_revocation);
+        for (leaf, bytes) in (first_leaf..).take_while(|_| revoked > 0).zip(records.iter()) {
+            if let Some(Header { kind, author, epoch, .. }) =
+                Header::of(bytes).filter(|header| header.epoch < revoked)
+            {
+                stale.push(leaf);
+                // Readers judge an edit by its epoch, so regaining the right does not mend an older one.
+                if self.access(group, author) < Access::Write
+                    || (kind == Kind::Edit
+                        && self.with_epochs(|epochs, host| {
+                            epochs.has_lost_right_since(host, group, author, epoch)
+                        }))
+                {
+                    except.push(leaf);
+                }
+            }
+        }
+        (except, stale)
     }
 }

@@ -11,6 +11,7 @@ use tessellate_wire::{DeviceId, GroupId, Hash, Set, Topic};
 use super::Owner;
 use super::replication::parked::Parked;
 use super::replication::repeats::Recent;
+use super::shared::Shared;
 use super::space::snapshot_questions::SnapshotWatch;
 use crate::epochs::{Access, Standing};
 use crate::scheduler::LOOKUP_BYTES;
@@ -106,7 +107,7 @@ impl TopicState {
     }
 }
 
-impl<S: Store> Owner<S> {
+impl<S: Store> Shared<S> {
     /// Loads the topic into the cache if need be.
     #[inline]
     pub(super) fn topic(&mut self, topic: &Topic) -> &mut TopicState {
@@ -163,44 +164,6 @@ impl<S: Store> Owner<S> {
         access
     }
 
-    /// The one place where a log grows. `head` is the head after `run`.
-    pub(super) fn append(&mut self, topic: &Topic, run: &Run, head: Head, author: Option<u64>) {
-        let state = self.topic(topic);
-        assert!(state.head(run.log) == run.after, "a run must continue its log");
-        match state.logs.iter_mut().find(|span| span.log == run.log) {
-            Some(span) => span.head = head,
-            None => state.logs.push(LogSpan { log: run.log, base: Head::START, head }),
-        }
-        state.recent.note(run);
-        let likely_audience = state.likely_audience;
-        self.note_change(topic);
-        self.count_usage(topic, run.records.0.len());
-        self.store.append(topic, run, head);
-        for bytes in run.records.iter() {
-            match *topic {
-                Topic::Board(group) => {
-                    Header::of(bytes).inspect(|header| self.inspect_board_record(group, header, bytes));
-                }
-                Topic::Intents(group) => match Record::parse(bytes) {
-                    Ok(Record::Authored(record)) => {
-                        self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record))
-                    }
-                    Ok(Record::Cut(_)) => self.cuts.note_appended(group, bytes),
-                    _ => {}
-                },
-                Topic::Blob(group, _) => {
-                    Header::of(bytes).inspect(|header| self.inspect_chunk(group, header, bytes.len()));
-                }
-                Topic::Keys(user) => self.inspect_keys_record(user, bytes),
-                Topic::Inbox(_) => break,
-            }
-        }
-        if let Some(audience) = self.audiences.find(topic, likely_audience) {
-            self.topic(topic).likely_audience = audience;
-            self.audiences.deliver(audience, run, author, self.cx.now());
-        }
-    }
-
     pub(super) fn evict_topics(&mut self) {
         let idle = self.topics.extract_if(.., |_, state| {
             state.idle_sweeps += 1;
@@ -228,6 +191,46 @@ impl<S: Store> Owner<S> {
             standing,
             is_released: self.is_released(topic),
             ..TopicState::default()
+        }
+    }
+}
+
+impl<S: Store> Owner<S> {
+    /// The one place where a log grows. `head` is the head after `run`.
+    pub(super) fn append(&mut self, topic: &Topic, run: &Run, head: Head, author: Option<u64>) {
+        let state = self.shared.topic(topic);
+        assert!(state.head(run.log) == run.after, "a run must continue its log");
+        match state.logs.iter_mut().find(|span| span.log == run.log) {
+            Some(span) => span.head = head,
+            None => state.logs.push(LogSpan { log: run.log, base: Head::START, head }),
+        }
+        state.recent.note(run);
+        let likely_audience = state.likely_audience;
+        self.note_change(topic);
+        self.shared.count_usage(topic, run.records.0.len());
+        self.shared.store.append(topic, run, head);
+        for bytes in run.records.iter() {
+            match *topic {
+                Topic::Board(group) => {
+                    Header::of(bytes).inspect(|header| self.inspect_board_record(group, header, bytes));
+                }
+                Topic::Intents(group) => match Record::parse(bytes) {
+                    Ok(Record::Authored(record)) => {
+                        self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record))
+                    }
+                    Ok(Record::Cut(_)) => self.cuts.note_appended(group, bytes),
+                    _ => {}
+                },
+                Topic::Blob(group, _) => {
+                    Header::of(bytes).inspect(|header| self.inspect_chunk(group, header, bytes.len()));
+                }
+                Topic::Keys(user) => self.inspect_keys_record(user, bytes),
+                Topic::Inbox(_) => break,
+            }
+        }
+        if let Some(audience) = self.shared.audiences.find(topic, likely_audience) {
+            self.shared.topic(topic).likely_audience = audience;
+            self.shared.audiences.deliver(audience, run, author, self.shared.cx.now());
         }
     }
 }

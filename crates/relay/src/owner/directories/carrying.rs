@@ -56,30 +56,30 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn plan_carrying(&mut self, user: UserId) {
-        let first = self.cx.now() + WAITS[0];
+        let first = self.shared.cx.now() + WAITS[0];
         let (at, number) = self.carrying.due.entry(user).or_insert((first, 0));
         (*at, *number) = (first.min(*at), 0);
-        Table::Carrying.put(&mut self.store, &user.0, &user);
+        Table::Carrying.put(&mut self.shared.store, &user.0, &user);
     }
 
     /// Invitations show a user's groups too, but a thief need not write any.
     pub(super) fn note_seat(&mut self, user: UserId, group: GroupId) {
-        Table::Seatings.put(&mut self.store, &[user.0, group.0].concat(), &group);
+        Table::Seatings.put(&mut self.shared.store, &[user.0, group.0].concat(), &group);
     }
 
     pub(in crate::owner) fn tend_carrying(&mut self) {
-        let now = self.cx.now();
+        let now = self.shared.cx.now();
         let due = self.carrying.due.iter().filter(|(_, (at, _))| *at <= now).map(|(user, _)| *user);
         let room = MAX_ROUNDS_AT_ONCE.saturating_sub(self.carrying.rounds.len());
         for user in due.take(room).collect::<Vec<_>>() {
-            let is_owned = self.cx.owns(Topic::Keys(user).shard());
+            let is_owned = self.shared.cx.owns(Topic::Keys(user).shard());
             if is_owned && self.start_lookup(user, Purpose::Carry).is_err() {
                 continue;
             }
             let next = self.carrying.due.remove(&user).map_or(0, |(_, number)| number + 1);
             match WAITS.get(next) {
                 Some(wait) if is_owned => _ = self.carrying.due.insert(user, (now + *wait, next)),
-                _ => Table::Carrying.delete(&mut self.store, &user.0),
+                _ => Table::Carrying.delete(&mut self.shared.store, &user.0),
             }
         }
         for _ in 0..GROUPS_PER_TICK {
@@ -97,7 +97,7 @@ impl<S: Store> Owner<S> {
         self.carrying.rounds.retain(|round| round.user != user);
         if !revocations.is_empty() {
             let (start, end) = (Table::Seatings.key(&user.0), [&user.0[..], &[u8::MAX; 33]].concat());
-            let seatings = self.store.scan(&start[..]..&Table::Seatings.key(&end)[..], usize::MAX);
+            let seatings = self.shared.store.scan(&start[..]..&Table::Seatings.key(&end)[..], usize::MAX);
             let invitations = self.invitations(user, &Heads::new(), &[]);
             let groups = seatings.iter().map(|(_, row)| parse(row)).chain(invitations).collect();
             self.carrying.rounds.push_back(Round { user, revocations: encode(&revocations).into(), groups });
@@ -105,11 +105,11 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn bring_to_group(&mut self, group: GroupId, revocations: Vec<Revocation>) {
-        let roster = self.with_epochs(|epochs, host| epochs.roster(host, group));
-        let Some(roster) = roster.filter(|_| self.cx.owns(group.shard())) else { return };
+        let roster = self.shared.with_epochs(|epochs, host| epochs.roster(host, group));
+        let Some(roster) = roster.filter(|_| self.shared.cx.owns(group.shard())) else { return };
         for revocation in revocations.into_iter().filter(|revocation| roster.awaits(revocation)) {
             let intent = Intent::carrying(revocation, &roster);
-            if !self.with_epochs(|epochs, host| epochs.is_pooled(host, &intent)) {
+            if !self.shared.with_epochs(|epochs, host| epochs.is_pooled(host, &intent)) {
                 self.take(Topic::Intents(group), Records::one(intent.record()), None);
             }
         }

@@ -11,7 +11,7 @@ use crate::owner::serving::lookup::Purpose;
 impl<S: Store> Owner<S> {
     /// Passes on the acceptor's questions.
     pub(in crate::owner) fn ask_directories(&mut self) {
-        while let Some((check, assumptions)) = self.epochs.poll_question() {
+        while let Some((check, assumptions)) = self.shared.epochs.poll_question() {
             let message = DirectoryMessage::Check { check, assumptions: encode(&assumptions).into() };
             self.tell_own_node(self.own_node_for(Topic::Keys(check.user).shard()), message);
         }

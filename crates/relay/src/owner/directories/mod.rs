@@ -18,7 +18,7 @@ impl<S: Store> Owner<S> {
                 decode(&assumptions).into_iter().for_each(|assumed| self.start_check(from, check, assumed))
             }
             DirectoryMessage::Checked { check, agrees } => {
-                self.with_epochs(|epochs, host| epochs.handle_answer(host, check, agrees))
+                self.shared.with_epochs(|epochs, host| epochs.handle_answer(host, check, agrees))
             }
             DirectoryMessage::Carry { group, revocations } => {
                 decode(&revocations).into_iter().for_each(|carried| self.bring_to_group(group, carried))
@@ -27,13 +27,13 @@ impl<S: Store> Owner<S> {
     }
 
     fn own_node_for(&self, shard: Shard) -> NodeId {
-        self.cx.federation.owner(self.cx.id.relay, shard)
+        self.shared.cx.federation.owner(self.shared.cx.id.relay, shard)
     }
 
     fn tell_own_node(&mut self, to: NodeId, message: DirectoryMessage) {
-        match to == self.cx.id {
+        match to == self.shared.cx.id {
             true => self.handle_directory_message(to, message),
-            false => self.cx.send(to, Lane::Control, &PeerMessage::Directory(message)),
+            false => self.shared.cx.send(to, Lane::Control, &PeerMessage::Directory(message)),
         }
     }
 }

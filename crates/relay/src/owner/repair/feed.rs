@@ -165,7 +165,7 @@ impl Feed {
 impl<S: Store> Owner<S> {
     pub(in crate::owner) fn note_change(&mut self, topic: &Topic) {
         let era = self.feed.era;
-        if std::mem::replace(&mut self.topic(topic).noted_era, era) != era {
+        if std::mem::replace(&mut self.shared.topic(topic).noted_era, era) != era {
             self.feed.unwritten.push(*topic);
         }
     }
@@ -189,12 +189,12 @@ impl<S: Store> Owner<S> {
         let is_at_end = next.listing_from.is_none() && next.sequence >= told.before;
         // Another question may have let the feed forget rows meanwhile. The next one then lists every topic.
         let is_pruned = next.listing_from.is_none() && next.sequence < self.feed.rows.first;
-        let is_late = *so_far > 0 && self.cx.now() - *began >= PAGE_TIME;
+        let is_late = *so_far > 0 && self.shared.cx.now() - *began >= PAGE_TIME;
         let cost = if let Some(topic) = todo.pop() {
-            let holding = self.peek(&topic, |state, _| state.holding(topic));
+            let holding = self.shared.peek(&topic, |state, _| state.holding(topic));
             *bytes += Topic::KEY_BYTES + size_of_val(&holding.heads[..]);
             holdings.push(holding);
-            self.peek_cost(&topic)
+            self.shared.peek_cost(&topic)
         } else if is_at_end || is_pruned || is_late || *bytes >= PAGE_BYTES || *so_far >= PAGE_COST {
             self.send_listing(to, *listing, is_at_end);
             return None;
@@ -203,7 +203,7 @@ impl<S: Store> Owner<S> {
             todo.retain(|topic| shards.contains(&topic.shard().0));
             ROW_TOPICS * TOPIC_COST
         } else {
-            *todo = Table::Changes.get(&self.store, &next.sequence.to_be_bytes()).unwrap_or_default();
+            *todo = Table::Changes.get(&self.shared.store, &next.sequence.to_be_bytes()).unwrap_or_default();
             next.sequence += 1;
             let cost = LOOKUP_BYTES / 8 + todo.len() * TOPIC_COST;
             todo.retain(|topic| shards.contains(&topic.shard().0) && told.topics.insert(*topic));
@@ -222,7 +222,7 @@ impl<S: Store> Owner<S> {
                 self.feed.told.insert(to, (changes.next.clone(), shards, told));
             }
         }
-        self.cx.send(to, Lane::Bulk, &PeerMessage::Repair(RepairMessage::Changes(changes)));
+        self.shared.cx.send(to, Lane::Bulk, &PeerMessage::Repair(RepairMessage::Changes(changes)));
     }
 
     /// A page of every topic in key order, with the boards of groups that have epochs but no records yet.
@@ -230,8 +230,8 @@ impl<S: Store> Owner<S> {
         // A peer chose this key, and the disk panics on a very long one.
         let from = &from[..from.len().min(Topic::KEY_BYTES)];
         let group_from = &from[..from.len().min(32)];
-        let groups = self.with_epochs(|epochs, host| epochs.groups(host, group_from, ROW_TOPICS + 2));
-        let mut topics = self.store.topics(from, ROW_TOPICS + 1);
+        let groups = self.shared.with_epochs(|epochs, host| epochs.groups(host, group_from, ROW_TOPICS + 2));
+        let mut topics = self.shared.store.topics(from, ROW_TOPICS + 1);
         topics.extend(groups.into_iter().map(Topic::Board).filter(|board| &board.key()[..] >= from));
         topics.retain(|topic| topic.shard().0 < end_shard);
         topics.sort_unstable_by_key(Topic::key);

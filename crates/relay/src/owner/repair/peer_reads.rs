@@ -64,8 +64,8 @@ impl PeerReads {
 impl<S: Store> Owner<S> {
     /// The queues take turns, so that none can starve another.
     pub(in crate::owner) fn serve_peers(&mut self) {
-        let now = self.cx.now();
-        while self.cx.scheduler.has_credit(Class::Answering)
+        let now = self.shared.cx.now();
+        while self.shared.cx.scheduler.has_credit(Class::Answering)
             && self.peer_reads.deadline(now).is_some_and(|due| due <= now)
         {
             let mut spent = 0;
@@ -74,7 +74,7 @@ impl<S: Store> Owner<S> {
                 let rest = match read {
                     Read::Pull(pull) => self.pull_next(peer, pull, &mut spent).map(Read::Pull),
                     Read::Changes(ask) => Some(Read::Listing(Box::new(self.feed.begin_listing(
-                        &mut self.store,
+                        &mut self.shared.store,
                         now,
                         peer,
                         ask,
@@ -83,8 +83,8 @@ impl<S: Store> Owner<S> {
                 };
                 rest.into_iter().for_each(|rest| self.peer_reads.queues[queue].push_front((peer, rest)));
             }
-            self.cx.scheduler.charge(Class::Answering, spent);
-            self.peer_reads.budget.spend(now, spent as u64, self.cx.limits.repair_bytes_per_s);
+            self.shared.cx.scheduler.charge(Class::Answering, spent);
+            self.peer_reads.budget.spend(now, spent as u64, self.shared.cx.limits.repair_bytes_per_s);
         }
     }
 
@@ -94,17 +94,17 @@ impl<S: Store> Owner<S> {
         let Some((topic, cursor)) = pull.cursors.next().filter(|_| room > 0) else {
             let lane = if pull.is_urgent && pull.bytes < PULL_BYTES / 8 { Lane::Live } else { Lane::Bulk };
             let pulled = RepairMessage::Pulled { id: pull.id, pages: pull.pages };
-            self.cx.send(peer, lane, &PeerMessage::Repair(pulled));
+            self.shared.cx.send(peer, lane, &PeerMessage::Repair(pulled));
             return None;
         };
-        let (holding, trimmed, page) = self.peek(&topic, |state, store| {
+        let (holding, trimmed, page) = self.shared.peek(&topic, |state, store| {
             let cursor = on_own_stories(store, &topic, &state.logs, &cursor);
             (state.holding(topic), state.trimmed(), read_page(store, &topic, &state.logs, &cursor, room))
         });
-        let snapshots = self.snapshot_notices(&topic);
+        let snapshots = self.shared.snapshot_notices(&topic);
         pull.bytes += page.bytes + snapshots.0.len() + size_of_val(&holding.heads[..]);
         *spent += page.bytes + LOOKUP_BYTES;
-        let revoked = self.last_revocation(&topic);
+        let revoked = self.shared.last_revocation(&topic);
         pull.pages.push(TopicPage { holding, trimmed, snapshots, runs: page.runs, revoked });
         Some(pull)
     }

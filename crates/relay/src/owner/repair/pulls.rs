@@ -108,24 +108,24 @@ impl<S: Store> Owner<S> {
         if !std::mem::take(&mut self.repair.pulls.has_work) {
             return;
         }
-        let is_up = |peer: &NodeId| self.cx.peers.round_trip(*peer).is_some();
+        let is_up = |peer: &NodeId| self.shared.cx.peers.round_trip(*peer).is_some();
         let mut peers: Vec<NodeId> = self.repair.sources.keys().copied().filter(is_up).collect();
         // Taking turns stops a slow or lying peer from keeping a topic to itself.
         self.repair.pulls.rotation += 1;
         let first = self.repair.pulls.rotation % peers.len().max(1);
         peers.rotate_left(first);
         for is_urgent in [true, false] {
-            let granted = self.cx.scheduler.credit(Class::Asking) / if is_urgent { 2 } else { 1 };
+            let granted = self.shared.cx.scheduler.credit(Class::Asking) / if is_urgent { 2 } else { 1 };
             let mut allowed = granted;
             for &peer in &peers {
                 let must_wait = self.disk_behind_since.is_some()
                     || self.is_disk_nearly_full
-                    || self.cx.now() < self.source(peer).pull_from;
+                    || self.shared.cx.now() < self.source(peer).pull_from;
                 if self.repair.pulls.has_room(peer, is_urgent) && (is_urgent || !must_wait) {
                     self.start_pull(peer, is_urgent, &mut allowed);
                 }
             }
-            self.cx.scheduler.charge(Class::Asking, granted - allowed);
+            self.shared.cx.scheduler.charge(Class::Asking, granted - allowed);
         }
     }
 
@@ -137,9 +137,9 @@ impl<S: Store> Owner<S> {
         let is_late = awaited.is_none();
         let Some(mut pull) = awaited.or_else(|| take(&mut self.repair.pulls.overdue)) else { return };
         let is_behind_it = |other: &&mut Pull| other.peer == from && other.sent_at >= pull.sent_at;
-        let now = self.cx.now();
+        let now = self.shared.cx.now();
         self.repair.pulls.in_flight.values_mut().filter(is_behind_it).for_each(|other| other.heard_at = now);
-        let round_trip = self.cx.peers.round_trip(from).unwrap_or_default();
+        let round_trip = self.shared.cx.peers.round_trip(from).unwrap_or_default();
         self.repair.pulls.windows.entry(from).or_default().note_answer(
             pull.bytes,
             now - pull.sent_at,
@@ -153,18 +153,18 @@ impl<S: Store> Owner<S> {
         // Urgent pulls go first, so one that brings nothing would keep its topics from every other peer.
         pull.is_urgent &= has_helped;
         self.requeue(pull);
-        self.repair.follow_feeds(&mut self.cx, &mut self.store);
+        self.repair.follow_feeds(&mut self.shared.cx, &mut self.shared.store);
     }
 
     /// Answers have been waiting at this node for `unread_for`.
     pub(in crate::owner) fn expire_pulls(&mut self, unread_for: Duration) {
-        let now = self.cx.now();
+        let now = self.shared.cx.now();
         let Pulls { in_flight, overdue, windows, .. } = &mut self.repair.pulls;
         overdue.retain(|_, pull| now - pull.sent_at < 2 * LONGEST_PULL);
         let is_lost = |_: &u64, pull: &mut Pull| {
             now - pull.heard_at > windows.entry(pull.peer).or_default().timeout() + unread_for
                 || now - pull.sent_at > LONGEST_PULL
-                || self.cx.peers.round_trip(pull.peer).is_none()
+                || self.shared.cx.peers.round_trip(pull.peer).is_none()
         };
         for (id, mut pull) in in_flight.extract_if(.., is_lost).collect::<Vec<_>>() {
             self.repair.pulls.overdue.insert(id, pull.clone());
@@ -179,10 +179,10 @@ impl<S: Store> Owner<S> {
 
     /// Returns whether the topic grew.
     fn take_page(&mut self, pull: &mut Pull, page: TopicPage) -> bool {
-        let (from, now) = (pull.peer, self.cx.now());
+        let (from, now) = (pull.peer, self.shared.cx.now());
         let topic = page.holding.topic;
         let Some(asked) = pull.holdings.iter_mut().find(|asked| asked.topic == topic) else { return false };
-        if self.awaits_revocation(from, &topic, page.revoked) {
+        if self.shared.awaits_revocation(from, &topic, page.revoked) {
             // The claim moves to where it waits for the epochs.
             let heads = std::mem::take(&mut asked.heads);
             if let Some(source) = self.repair.sources.get_mut(&from) {
@@ -190,7 +190,7 @@ impl<S: Store> Owner<S> {
             }
             return false;
         }
-        let (length, copied) = (self.topic(&topic).length(), self.cx.counters.records_copied);
+        let (length, copied) = (self.shared.topic(&topic).length(), self.shared.cx.counters.records_copied);
         self.adopt_snapshots(topic, from.relay, &page);
         let had = pull.had.get(&topic).cloned().unwrap_or_default();
         let runs = page.runs.iter().filter(|run| run.records.is_well_formed() && !run.records.0.is_empty());
@@ -201,16 +201,16 @@ impl<S: Store> Owner<S> {
             let spent = page.trimmed.iter().filter(|base| page.holding.heads.contains(base));
             out_of_reach.extend(spent.map(|(log, _)| *log));
         }
-        self.cx.counters.records_repaired += self.cx.counters.records_copied - copied;
+        self.shared.cx.counters.records_repaired += self.shared.cx.counters.records_copied - copied;
         // The peer's word on what it holds replaces the claim that led to the pull.
         *asked = page.holding;
         asked.heads.retain(|(log, _)| !out_of_reach.contains(log));
         self.retry_parked(topic);
-        self.topic(&topic).length() != length
+        self.shared.topic(&topic).length() != length
     }
 
     fn start_pull(&mut self, peer: NodeId, is_urgent: bool, allowed: &mut usize) {
-        let now = self.cx.now();
+        let now = self.shared.cx.now();
         let (holdings, had) = Default::default();
         let mut pull = Pull { peer, is_urgent, holdings, had, bytes: 0, sent_at: now, heard_at: now };
         let mut cursors = Vec::new();
@@ -226,12 +226,12 @@ impl<S: Store> Owner<S> {
             };
             let Some((claimant, holding)) = next else { break };
             let topic = holding.topic;
-            *allowed = allowed.saturating_sub(self.peek_cost(&topic));
+            *allowed = allowed.saturating_sub(self.shared.peek_cost(&topic));
             let compare = |state: &TopicState, store: &S| {
                 let plan = || (cursor_for(state, store, &holding), state.heads());
                 (state.epoch(), lacks(state, store, &holding).then(plan))
             };
-            let (epoch, plan) = self.peek_and_keep_if(&topic, compare, |(_, plan)| plan.is_some());
+            let (epoch, plan) = self.shared.peek_and_keep_if(&topic, compare, |(_, plan)| plan.is_some());
             if !is_urgent && epoch < holding.epoch && self.asks_for_epochs(peer, &holding) {
                 // Epochs come first, so that this relay's fences leave out what arrived after a removal.
                 self.source(peer).awaiting_epochs.push((holding, now));
@@ -250,9 +250,13 @@ impl<S: Store> Owner<S> {
         }
         self.repair.pulls.has_work |= *allowed == 0 || pull.bytes == PULL_BYTES;
         if !cursors.is_empty() {
-            let id = self.cx.random();
+            let id = self.shared.cx.random();
             let lane = if is_urgent { Lane::Live } else { Lane::Bulk };
-            self.cx.send(peer, lane, &PeerMessage::Repair(RepairMessage::Pull { id, is_urgent, cursors }));
+            self.shared.cx.send(
+                peer,
+                lane,
+                &PeerMessage::Repair(RepairMessage::Pull { id, is_urgent, cursors }),
+            );
             self.repair.pulls.in_flight.insert(id, pull);
         }
     }
@@ -260,7 +264,7 @@ impl<S: Store> Owner<S> {
     /// A peer that is asked for more than it can send at once, and that `stand_in` can relieve. After an outage
     /// every gap is met in an origin's batches, but the other relays hold the same records.
     fn overworked_source(&self, stand_in: NodeId) -> Option<NodeId> {
-        let (peers, pulls) = (&self.cx.peers, &self.repair.pulls);
+        let (peers, pulls) = (&self.shared.cx.peers, &self.repair.pulls);
         let own = peers.get(stand_in).filter(|peer| peer.is_repaired)?;
         let is_within =
             |shards: &Range<u16>| own.shards.start <= shards.start && shards.end <= own.shards.end;
@@ -297,7 +301,7 @@ impl<S: Store> Owner<S> {
             let Some(mut claims) = self.repair.pulls.busy.remove(topic) else { continue };
             let mut is_rival = |claim: &Claim| {
                 claim.peer != pull.peer
-                    && self.cx.peers.round_trip(claim.peer).is_some()
+                    && self.shared.cx.peers.round_trip(claim.peer).is_some()
                     && self.lacks(&claim.holding)
             };
             let rivals: Vec<_> = claims.iter().filter(|claim| is_rival(claim)).collect();
@@ -343,11 +347,11 @@ impl<S: Store> Owner<S> {
     }
 
     fn recheck_epochs(&mut self, peer: NodeId) {
-        let now = self.cx.now();
+        let now = self.shared.cx.now();
         for (holding, asked_at) in std::mem::take(&mut self.source(peer).awaiting_epochs) {
             // Learning an epoch puts the board in the cache, so most looks need no disk.
             let has_come =
-                self.topics.get(&holding.topic).is_some_and(|state| state.epoch() >= holding.epoch);
+                self.shared.topics.get(&holding.topic).is_some_and(|state| state.epoch() >= holding.epoch);
             if has_come || now - asked_at >= ASK_EPOCHS_EVERY {
                 self.source(peer).backlog.push_back(holding);
             } else {
@@ -359,7 +363,7 @@ impl<S: Store> Owner<S> {
     /// Has the acceptor fetch the peer's epochs, if they are newer than ours.
     fn asks_for_epochs(&mut self, peer: NodeId, holding: &Holding) -> bool {
         let (Topic::Board(group), Some(epoch)) = (holding.topic, holding.epoch) else { return false };
-        let is_behind = self.peek(&holding.topic, |state, _| state.epoch()) < Some(epoch);
+        let is_behind = self.shared.peek(&holding.topic, |state, _| state.epoch()) < Some(epoch);
         if is_behind {
             self.run_epochs(|epochs, host| epochs.catch_up(host, group, Some((peer, epoch))));
         }
@@ -367,6 +371,6 @@ impl<S: Store> Owner<S> {
     }
 
     fn lacks(&mut self, holding: &Holding) -> bool {
-        self.peek(&holding.topic, |state, store| lacks(state, store, holding))
+        self.shared.peek(&holding.topic, |state, store| lacks(state, store, holding))
     }
 }

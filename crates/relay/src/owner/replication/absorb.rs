@@ -34,35 +34,36 @@ pub enum Absorbed {
 impl<S: Store> Owner<S> {
     /// Takes a run from its origin. `digests` are those of its records, and `end` is where they lead.
     pub(super) fn absorb(&mut self, topic: &Topic, run: &Run, digests: &[Hash], end: Head) -> Absorbed {
-        let state = self.topic(topic);
+        let state = self.shared.topic(topic);
         let (head, is_plain) = (state.head(run.log), !state.has_branches() && !state.is_gone());
         if is_plain && head == run.after && head.position > 0 && digests.len() <= PIECE_RECORDS {
             state.note_first_hand(run.log, end);
-            self.cx.counters.records_copied += digests.len() as u64;
+            self.shared.cx.counters.records_copied += digests.len() as u64;
             self.append(topic, run, end, None);
             return Absorbed::Held;
         }
-        self.cx.scheduler.charge(Class::Copies, LOOKUP_BYTES);
+        self.shared.cx.scheduler.charge(Class::Copies, LOOKUP_BYTES);
         let absorbed = self.absorb_from(*topic, run.log.relay, run, digests);
         // A snapshot holds what is trimmed from a board. Nothing holds intents that were skipped at a cut.
         let is_cut =
             |span: &LogSpan| span.log.is_family_of(run.log) && span.base.position > run.after.position;
-        let may_be_skipped = matches!(topic, Topic::Intents(_)) && self.topic(topic).logs.iter().any(is_cut);
+        let may_be_skipped =
+            matches!(topic, Topic::Intents(_)) && self.shared.topic(topic).logs.iter().any(is_cut);
         if may_be_skipped && absorbed == Absorbed::Held { Absorbed::Unverifiable } else { absorbed }
     }
 
     /// For a run that one relay vouches for in another's log. It adds nothing here: only a pull may do that.
     pub(super) fn look_for(&mut self, topic: &Topic, log: LogId, end: Head) -> Absorbed {
-        self.cx.scheduler.charge(Class::Copies, LOOKUP_BYTES);
-        let kin: SmallVec<[LogSpan; 1]> = self.topic(topic).kin(log).copied().collect();
+        self.shared.cx.scheduler.charge(Class::Copies, LOOKUP_BYTES);
+        let kin: SmallVec<[LogSpan; 1]> = self.shared.topic(topic).kin(log).copied().collect();
         if kin.iter().any(|span| {
             span.base.position < end.position
-                && hash_at(&self.store, topic, span, end.position) == Some(end.hash)
+                && hash_at(&self.shared.store, topic, span, end.position) == Some(end.hash)
         }) {
             return Absorbed::Held;
         }
         let is_trimmed = kin.iter().any(|span| span.log == log && span.base.position >= end.position);
-        if is_trimmed || self.topic(topic).is_gone() { Absorbed::Unverifiable } else { Absorbed::Gap }
+        if is_trimmed || self.shared.topic(topic).is_gone() { Absorbed::Unverifiable } else { Absorbed::Gap }
     }
 
     /// Returns whether the rest of the run's log can be had from the teller. `had` is what was here on asking.
@@ -80,28 +81,29 @@ impl<S: Store> Owner<S> {
         if end.position >= claimed.position && end != claimed {
             return false;
         }
-        let length = self.topic(&topic).length();
+        let length = self.shared.topic(&topic).length();
         let mut absorbed = self.absorb_from(topic, teller, run, &digests);
         // The teller went back as far as it could, and that brought nothing. So its story parts from those
         // held here, after the page's end or where this node has trimmed.
         // Without a known lie, a gap only means that this node has yet to adopt the teller's snapshot.
-        let may_part_later = absorbed == Absorbed::Gap && branches_of(self.topic(&topic), run.log.relay) > 0;
+        let may_part_later =
+            absorbed == Absorbed::Gap && branches_of(self.shared.topic(&topic), run.log.relay) > 0;
         let went_back = run.after == head_of(&page.trimmed, run.log)
             && (run.log.is_branch() || may_part_later || head_of(had, run.log).position > run.after.position);
         if went_back
-            && self.topic(&topic).length() == length
-            && !self.topic(&topic).is_gone()
-            && !self.peek(&topic, |state, store| state.holds(store, &topic, run.log, claimed))
+            && self.shared.topic(&topic).length() == length
+            && !self.shared.topic(&topic).is_gone()
+            && !self.shared.peek(&topic, |state, store| state.holds(store, &topic, run.log, claimed))
         {
             absorbed = self.start_log(topic, teller, run, &digests);
         }
         absorbed == Absorbed::Held
             || (run.after != Head::START
-                && self.topic(&topic).kin(run.log).all(|span| span.head.position < run.after.position))
+                && self.shared.topic(&topic).kin(run.log).all(|span| span.head.position < run.after.position))
     }
 
     fn absorb_from(&mut self, topic: Topic, teller: RelayId, run: &Run, digests: &[Hash]) -> Absorbed {
-        let state = self.topic(&topic);
+        let state = self.shared.topic(&topic);
         if state.is_gone() {
             return Absorbed::Unverifiable;
         }
@@ -109,14 +111,14 @@ impl<S: Store> Owner<S> {
         if is_next && run.after.position > 0 && run.log != self.origin.log {
             return self.extend(topic, teller, run.log, run.after, run, digests);
         }
-        let state = self.topic(&topic);
+        let state = self.shared.topic(&topic);
         let kin: SmallVec<[LogSpan; 1]> = state.kin(run.log).copied().collect();
         let (mut extendable, mut is_trimmed) = (None, false);
         for span in kin {
             let Some(known) = span.head.position.checked_sub(run.after.position) else { continue };
             let known = digests.len().min(known as usize);
             let meeting = run.after.followed_by(&digests[..known]);
-            match hash_at(&self.store, &topic, &span, meeting.position) {
+            match hash_at(&self.shared.store, &topic, &span, meeting.position) {
                 None => is_trimmed |= span.log == run.log,
                 Some(hash) if hash != meeting.hash => {}
                 Some(_) if known == digests.len() => return Absorbed::Held,
@@ -147,21 +149,21 @@ impl<S: Store> Owner<S> {
         digests: &[Hash],
     ) -> Absorbed {
         let is_own = run.log == self.origin.log;
-        let state = self.topic(&topic);
+        let state = self.shared.topic(&topic);
         let is_taken = is_own || state.span(run.log).is_some();
         let is_graft = run.after != Head::START;
         let rename = if is_graft { LogId::graft } else { LogId::branch };
         let end = run.after.followed_by(digests);
         let mut log = if is_taken { rename(run.log, &end.hash) } else { run.log };
         // A liar may have given that name to another story. This one would then be pulled for ever.
-        while let Some(span) = self.topic(&topic).span(log).copied()
+        while let Some(span) = self.shared.topic(&topic).span(log).copied()
             && span.base.position <= end.position
-            && hash_at(&self.store, &topic, &span, end.position) != Some(end.hash)
+            && hash_at(&self.shared.store, &topic, &span, end.position) != Some(end.hash)
         {
             log = rename(run.log, &Hash::of("tessellate next name", &(log, end.hash)));
         }
-        if self.topic(&topic).span(log).is_some()
-            || (is_graft && !self.is_under_snapshot(topic, log, run.after))
+        if self.shared.topic(&topic).span(log).is_some()
+            || (is_graft && !self.shared.is_under_snapshot(topic, log, run.after))
         {
             return Absorbed::Unverifiable;
         }
@@ -172,7 +174,7 @@ impl<S: Store> Owner<S> {
             tracing::warn!(?topic, log = ?run.log, ?teller, "a relay has told two stories; keeping both");
         }
         if is_graft {
-            self.trim(topic, log, run.after);
+            self.shared.trim(topic, log, run.after);
             self.note_change(&topic);
         }
         if digests.is_empty() {
@@ -184,8 +186,9 @@ impl<S: Store> Owner<S> {
 
     pub(in crate::owner) fn admits_new_log(&mut self, topic: Topic, teller: RelayId) -> bool {
         // A node that has lost its disk needs every log at once.
-        let logs = if self.repair.repairing_since.is_some() { 0 } else { self.topic(&topic).logs.len() };
-        self.repair.pulls.new_logs.admit(topic, teller, logs, self.cx.now())
+        let logs =
+            if self.repair.repairing_since.is_some() { 0 } else { self.shared.topic(&topic).logs.len() };
+        self.repair.pulls.new_logs.admit(topic, teller, logs, self.shared.cx.now())
     }
 
     /// Whether the teller may add the run to the log here that is called `log`. An origin that contradicts what
@@ -194,7 +197,7 @@ impl<S: Store> Owner<S> {
         if teller != run.log.relay {
             return true;
         }
-        let state = self.topic(&topic);
+        let state = self.shared.topic(&topic);
         let (branches, span) = (branches_of(state, teller), state.span(log).copied());
         if branches == 0 && !log.is_branch() {
             return true;
@@ -202,13 +205,13 @@ impl<S: Store> Owner<S> {
         let told = head_of(&state.first_hand, run.log);
         let hash = match told.position.checked_sub(run.after.position) {
             Some(within) => digests.get(..within as usize).map(|digests| run.after.followed_by(digests).hash),
-            None => {
-                span.and_then(|span| hash_at(&self.store, &topic, &span, told.position)).or(Some(told.hash))
-            }
+            None => span
+                .and_then(|span| hash_at(&self.shared.store, &topic, &span, told.position))
+                .or(Some(told.hash)),
         };
         let is_consistent = hash.map_or(run.records.0.len() >= CUT_SHORT_BYTES, |hash| hash == told.hash);
         (is_consistent && !run.log.is_branch())
-            || self.repair.pulls.new_logs.admit_own_story(topic, teller, branches, self.cx.now())
+            || self.repair.pulls.new_logs.admit_own_story(topic, teller, branches, self.shared.cx.now())
     }
 
     /// Appends the part of the run after `meeting`, which is the head of `log`.
@@ -222,7 +225,7 @@ impl<S: Store> Owner<S> {
         digests: &[Hash],
     ) -> Absorbed {
         let known = (meeting.position - run.after.position) as usize;
-        self.cx.counters.records_copied += (digests.len() - known) as u64;
+        self.shared.cx.counters.records_copied += (digests.len() - known) as u64;
         let mut head = meeting;
         if known == 0 && log == run.log && digests.len() <= PIECE_RECORDS {
             head = head.followed_by(digests);
@@ -236,7 +239,7 @@ impl<S: Store> Owner<S> {
             }
         }
         if teller == run.log.relay {
-            self.topic(&topic).note_first_hand(run.log, head);
+            self.shared.topic(&topic).note_first_hand(run.log, head);
         }
         Absorbed::Held
     }

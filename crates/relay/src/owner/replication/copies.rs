@@ -10,11 +10,11 @@ use std::time::Duration;
 use tessellate_storage::Store;
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::MAX_BATCH_RECORDS;
-use tessellate_wire::log::{Head, Records};
+use tessellate_wire::log::Head;
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, Lane, PeerMessage};
 use tessellate_wire::receipt::Stored;
-use tessellate_wire::record::{Header, Kind, Record};
+use tessellate_wire::record::Record;
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{GroupId, Hash, Map, NodeId, Time, Topic};
 
@@ -22,7 +22,6 @@ use super::absorb::Absorbed;
 use super::parked::{BatchId, Need, Slot};
 use crate::beats::Haste;
 use crate::context::Context;
-use crate::epochs::Access;
 use crate::owner::Owner;
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
@@ -112,7 +111,7 @@ impl<S: Store> Owner<S> {
             records.extend(
                 entry.run.records.iter().take(MAX_BATCH_RECORDS + 1).map(|record| (&entry.topic, record)),
             );
-            let is_sound = self.cx.owns(entry.topic.shard()) && entry.run.records.is_well_formed();
+            let is_sound = self.shared.cx.owns(entry.topic.shard()) && entry.run.records.is_well_formed();
             if !is_sound || records.len() > MAX_BATCH_RECORDS || records.len() == first {
                 return tracing::debug!(?from, "ignoring a batch that is malformed or for another node");
             }
@@ -123,14 +122,15 @@ impl<S: Store> Owner<S> {
         let taken = &batch.taken;
         if (taken.relay, taken.statement.root) != (from.relay, root)
             || taken.statement.except.len() > digests.len()
-            || !taken.is_valid_by(&self.cx.federation, &mut self.cx.known_keys)
+            || !taken.is_valid_by(&self.shared.cx.federation, &mut self.shared.cx.known_keys)
         {
             return tracing::debug!(?from, "ignoring a batch that its origin has not signed");
         }
-        self.pledges.begin(&self.cx, &mut self.store, &batch, &digests);
+        self.pledges.begin(&self.shared.cx, &mut self.shared.store, &batch, &digests);
         // What the origin does not vouch for could be called saved and then not be shown to be.
         let statement = Stored { root, except: batch.taken.statement.except, stale: Vec::new() };
-        let haste = if batch.hurried.contains(self.cx.id.relay) { Haste::Hurried } else { Haste::Unhurried };
+        let haste =
+            if batch.hurried.contains(self.shared.cx.id.relay) { Haste::Hurried } else { Haste::Unhurried };
         let mut copy =
             Copy { from, digests, waiting: Vec::new(), statement, bytes: 0, is_improved: true, haste };
         let id = (from.relay, root);
@@ -139,12 +139,12 @@ impl<S: Store> Owner<S> {
         let chains =
             batch.entries.iter().zip(&leaves).map(|(entry, leaves)| (entry.run.after, copy.digests(leaves)));
         let ends = Head::ends_of(chains);
-        let lookahead = self.look_ahead(batch.entries.iter().map(|entry| &entry.topic));
+        let lookahead = self.shared.look_ahead(batch.entries.iter().map(|entry| &entry.topic));
         for (index, ((entry, leaves), end)) in batch.entries.iter().zip(leaves).zip(ends).enumerate() {
-            self.step_to(&lookahead, index);
+            self.shared.step_to(&lookahead, index);
             let mut is_held = false;
             let need = self.try_cover(&mut copy, entry, &leaves, end, &mut is_held);
-            if is_held && !self.topic(&entry.topic).parked.is_empty() {
+            if is_held && !self.shared.topic(&entry.topic).parked.is_empty() {
                 self.retry_parked(entry.topic);
             }
             if let Some(need) = need {
@@ -163,7 +163,7 @@ impl<S: Store> Owner<S> {
         copy.bytes = batch.entries.iter().map(|entry| size(entry) + size_of::<Waiting>()).sum();
         let mut topics = Vec::new();
         for (index, waiting) in copy.waiting().enumerate() {
-            self.topic(&waiting.need.parked_on(waiting.entry.topic)).parked.insert(Slot {
+            self.shared.topic(&waiting.need.parked_on(waiting.entry.topic)).parked.insert(Slot {
                 need: waiting.need,
                 batch: id,
                 index,
@@ -173,19 +173,19 @@ impl<S: Store> Owner<S> {
         self.copies.pending_bytes += copy.bytes;
         self.copies.pending.insert(id, Box::new(copy));
         self.copies.note_improved(id, haste);
-        self.copies.to_pull.push_back((self.cx.now(), id));
-        self.copies.to_drop.push_back((self.cx.now(), id));
+        self.copies.to_pull.push_back((self.shared.cx.now(), id));
+        self.copies.to_drop.push_back((self.shared.cx.now(), id));
         // Its own later entries may have set free what its earlier ones wait for.
         topics.into_iter().for_each(|topic| self.retry_parked(topic));
     }
 
     /// Call after the topic has grown.
     pub(in crate::owner) fn retry_parked(&mut self, topic: Topic) {
-        while !self.topic(&topic).parked.is_empty() {
-            let state = self.topic(&topic);
+        while !self.shared.topic(&topic).parked.is_empty() {
+            let state = self.shared.topic(&topic);
             let length = state.length();
             state.parked.take_ready(&state.logs).into_iter().for_each(|slot| _ = self.retry(slot));
-            if self.topic(&topic).length() == length {
+            if self.shared.topic(&topic).length() == length {
                 return;
             }
         }
@@ -193,11 +193,11 @@ impl<S: Store> Owner<S> {
 
     pub(in crate::owner) fn retry_revoked(&mut self) {
         while let Some(group) = self.copies.newly_revoked.pop() {
-            for slot in self.topic(&Topic::Board(group)).parked.take_awaiting_revocation() {
+            for slot in self.shared.topic(&Topic::Board(group)).parked.take_awaiting_revocation() {
                 let Some(topic) = self.retry(slot) else { continue };
                 self.retry_parked(topic);
                 // No pull was made for it so far, since the answer would have had to wait as well.
-                self.copies.to_pull.push_back((self.cx.now(), slot.batch));
+                self.copies.to_pull.push_back((self.shared.cx.now(), slot.batch));
             }
         }
     }
@@ -219,19 +219,19 @@ impl<S: Store> Owner<S> {
 
     /// On a busy board a witness is nearly always ahead, by records that are in a batch.
     pub(in crate::owner) fn want_unless_on_its_way(&mut self, from: NodeId, holding: Holding) {
-        let is_ahead = self.topics.get(&holding.topic).is_some_and(|state| {
+        let is_ahead = self.shared.topics.get(&holding.topic).is_some_and(|state| {
             holding.heads.len() <= 2 * RELAYS
                 && holding.heads.iter().any(|(log, head)| state.head(*log).position < head.position)
         });
         if !is_ahead || self.copies.witnessed.len() == MAX_WITNESSED {
             return self.want_now(from, holding);
         }
-        let due = self.cx.now() + patience(&self.cx);
+        let due = self.shared.cx.now() + patience(&self.shared.cx);
         self.copies.witnessed.push_back((due, from, holding));
     }
 
     pub(in crate::owner) fn expire_copies(&mut self) {
-        let (now, wait) = (self.cx.now(), patience(&self.cx));
+        let (now, wait) = (self.shared.cx.now(), patience(&self.shared.cx));
         while let Some((_, from, holding)) = self.copies.witnessed.pop_front_if(|(due, ..)| *due <= now) {
             self.want_now(from, holding);
         }
@@ -248,41 +248,12 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    /// The leaves, counted from `first_leaf`, whose author may no longer write, and those sealed before a removal.
-    pub(super) fn doubts(
-        &mut self,
-        topic: &Topic,
-        records: &Records,
-        first_leaf: u16,
-    ) -> (Vec<u16>, Vec<u16>) {
-        let (mut except, mut stale) = (Vec::new(), Vec::new());
-        let Topic::Board(group) = *topic else { return (except, stale) };
-        let revoked = self.topic(topic).standing.map_or(0, |standing| standing.last_revocation);
-        for (leaf, bytes) in (first_leaf..).take_while(|_| revoked > 0).zip(records.iter()) {
-            if let Some(Header { kind, author, epoch, .. }) =
-                Header::of(bytes).filter(|header| header.epoch < revoked)
-            {
-                stale.push(leaf);
-                // Readers judge an edit by its epoch, so regaining the right does not mend an older one.
-                if self.access(group, author) < Access::Write
-                    || (kind == Kind::Edit
-                        && self.with_epochs(|epochs, host| {
-                            epochs.has_lost_right_since(host, group, author, epoch)
-                        }))
-                {
-                    except.push(leaf);
-                }
-            }
-        }
-        (except, stale)
-    }
-
     fn drop_copy(&mut self, batch: &BatchId) {
         let Some(copy) = self.copies.pending.remove(batch) else { return };
         self.copies.pending_bytes -= copy.bytes;
         for (index, waiting) in copy.waiting.iter().enumerate() {
             if let Some(Waiting { entry, need, .. }) = waiting {
-                self.topic(&need.parked_on(entry.topic)).parked.remove(&Slot {
+                self.shared.topic(&need.parked_on(entry.topic)).parked.remove(&Slot {
                     need: *need,
                     batch: *batch,
                     index,
@@ -300,7 +271,7 @@ impl<S: Store> Owner<S> {
             if let Some(need) =
                 self.try_cover(&mut copy, &waiting.entry, &waiting.leaves, waiting.end, &mut waiting.is_held)
             {
-                self.topic(&need.parked_on(waiting.entry.topic)).parked.insert(Slot { need, ..slot });
+                self.shared.topic(&need.parked_on(waiting.entry.topic)).parked.insert(Slot { need, ..slot });
                 copy.waiting[slot.index] = Some(Waiting { need, ..waiting });
             } else if !std::mem::replace(&mut copy.is_improved, true) {
                 self.copies.note_improved(slot.batch, copy.haste);
@@ -325,7 +296,7 @@ impl<S: Store> Owner<S> {
                 copy.statement.except.extend(leaves.clone());
                 return None;
             }
-            if self.awaits_revocation(copy.from, topic, *revoked) {
+            if self.shared.awaits_revocation(copy.from, topic, *revoked) {
                 return Some(Need::Revocation);
             }
             let absorbed = match run.log.relay == copy.from.relay {
@@ -344,12 +315,12 @@ impl<S: Store> Owner<S> {
                 }
             }
         }
-        let state = self.topic(topic);
+        let state = self.shared.topic(topic);
         let is_missing = |&&(log, position): &&_| state.kin(log).all(|span| span.head.position < position);
         if let Some(&(log, position)) = builds_on.iter().find(is_missing) {
             return Some(Need::of(log, position));
         }
-        let (except, stale) = self.doubts(topic, &run.records, leaves.start);
+        let (except, stale) = self.shared.doubts(topic, &run.records, leaves.start);
         copy.statement.except.extend(except);
         copy.statement.stale.extend(stale);
         None
@@ -361,11 +332,11 @@ impl<S: Store> Owner<S> {
         statement.except.sort_unstable();
         statement.except.dedup();
         if statement.except.is_empty() {
-            self.pledges.announce_covered(&self.cx, &mut self.store, statement.root);
+            self.pledges.announce_covered(&self.shared.cx, &mut self.shared.store, statement.root);
         }
-        let receipt = self.cx.signer.sign(statement);
-        self.pledges.keep_receipt(&mut self.store, &receipt);
-        self.when_synced.push_with(copy.from, Lane::Live, PeerMessage::Receipt(receipt), copy.haste);
+        let receipt = self.shared.cx.signer.sign(statement);
+        self.pledges.keep_receipt(&mut self.shared.store, &receipt);
+        self.shared.when_synced.push_with(copy.from, Lane::Live, PeerMessage::Receipt(receipt), copy.haste);
     }
 
     fn pull_for(&mut self, copy: &Copy) {

@@ -165,14 +165,14 @@ impl<S: Store> Owner<S> {
         digests: &[Hash],
         session: Option<u64>,
     ) {
-        if !self.when_synced.has_synced() {
+        if !self.shared.when_synced.has_synced() {
             // After a crash now, the next start could continue the same log from the same place.
-            self.origin.log = LogId::fresh(self.cx.id.relay, &mut self.cx.rng);
+            self.origin.log = LogId::fresh(self.shared.cx.id.relay, &mut self.shared.cx.rng);
         }
         let log = self.origin.log;
-        let run = Run { log, after: self.topic(&topic).head(log), records };
+        let run = Run { log, after: self.shared.topic(&topic).head(log), records };
         let head = self.add_to_batch(topic, &run, digests, session);
-        self.cx.counters.records_taken += head.position - run.after.position;
+        self.shared.cx.counters.records_taken += head.position - run.after.position;
         self.append(&topic, &run, head, session);
     }
 
@@ -180,7 +180,7 @@ impl<S: Store> Owner<S> {
     pub(super) fn vouch_again(&mut self, topic: Topic, run: &Run, session: u64) {
         let digests = Record::digests(run.records.iter().map(|record| (&topic, record)));
         self.add_to_batch(topic, run, &digests, Some(session));
-        self.cx.counters.records_repeated += digests.len() as u64;
+        self.shared.cx.counters.records_repeated += digests.len() as u64;
     }
 
     /// Returns the log's head after the run.
@@ -188,10 +188,10 @@ impl<S: Store> Owner<S> {
         let is_built_on = |span: &&LogSpan| {
             span.head.position > span.base.position && (span.log != run.log || span.head != run.after)
         };
-        let logs = self.topic(&topic).logs.iter();
+        let logs = self.shared.topic(&topic).logs.iter();
         let builds_on = logs.filter(is_built_on).map(|span| (span.log, span.head.position)).collect();
         let head = run.after.followed_by(digests);
-        let (except, stale) = self.doubts(&topic, &run.records, 0);
+        let (except, stale) = self.shared.doubts(&topic, &run.records, 0);
         let leaves = (0..).zip(digests).map(|(leaf, digest)| Leaf {
             digest: *digest,
             session,
@@ -199,10 +199,10 @@ impl<S: Store> Owner<S> {
             is_stale: stale.contains(&leaf),
         });
         let start = Run { records: Records::default(), ..*run };
-        let entry = BatchEntry { topic, run: start, builds_on, revoked: self.last_revocation(&topic) };
+        let entry = BatchEntry { topic, run: start, builds_on, revoked: self.shared.last_revocation(&topic) };
         let index = self.batch_with_room(topic, digests.len());
-        let likely = self.topic(&topic).likely_entry;
-        self.topic(&topic).likely_entry =
+        let likely = self.shared.topic(&topic).likely_entry;
+        self.shared.topic(&topic).likely_entry =
             self.origin.open[index].push(entry, &run.records, head, leaves, likely);
         head
     }
@@ -217,24 +217,29 @@ impl<S: Store> Owner<S> {
     /// A peer's receipt that must be on this node's disk first comes back from the node itself.
     pub(in crate::owner) fn handle_receipt(&mut self, from: NodeId, receipt: Receipt) {
         let Stored { root, ref except, ref stale } = receipt.statement;
-        if from != self.cx.id {
+        if from != self.shared.cx.id {
             if receipt.relay != from.relay || except.len().max(stale.len()) > MAX_BATCH_RECORDS {
                 return;
             }
-            self.origin.progress.entry(from).or_default().handle_answer(self.cx.now(), &root);
+            self.origin.progress.entry(from).or_default().handle_answer(self.shared.cx.now(), &root);
             if except.is_empty() {
-                self.pledges.note_covered(&self.cx, &mut self.store, from.relay, &root);
+                self.pledges.note_covered(&self.shared.cx, &mut self.shared.store, from.relay, &root);
             }
             let Some(batch) = self.origin.sent.get_mut(&root) else { return };
             let haste = if batch.unsaved_authors() > 0 { Haste::Hurried } else { Haste::Unhurried };
-            let own = batch.back(&receipt, &mut self.cx).map(|own| self.cx.signer.sign(own));
-            let is_kept = self.pledges.keep_receipt(&mut self.store, &receipt);
+            let own = batch.back(&receipt, &mut self.shared.cx).map(|own| self.shared.cx.signer.sign(own));
+            let is_kept = self.pledges.keep_receipt(&mut self.shared.store, &receipt);
             if let Some(own) = own {
-                self.when_synced.push_with(self.cx.id, Lane::Live, PeerMessage::Receipt(own), haste);
+                self.shared.when_synced.push_with(
+                    self.shared.cx.id,
+                    Lane::Live,
+                    PeerMessage::Receipt(own),
+                    haste,
+                );
             }
             if is_kept {
-                return self.when_synced.push_with(
-                    self.cx.id,
+                return self.shared.when_synced.push_with(
+                    self.shared.cx.id,
                     Lane::Live,
                     PeerMessage::Receipt(receipt),
                     haste,
@@ -249,9 +254,10 @@ impl<S: Store> Owner<S> {
         {
             batch.receipts.retain(|earlier| earlier.relay != receipt.relay);
             batch.receipts.push(receipt);
-            let (unsaved, waited) = (batch.unsaved_authors(), self.cx.now() - batch.sent_at);
-            batch.tell_authors(&mut self.audiences.links);
-            (batch.unsaved_authors()..unsaved).for_each(|_| self.cx.counters.time_to_save.record(waited));
+            let (unsaved, waited) = (batch.unsaved_authors(), self.shared.cx.now() - batch.sent_at);
+            batch.tell_authors(&mut self.shared.audiences.links);
+            (batch.unsaved_authors()..unsaved)
+                .for_each(|_| self.shared.cx.counters.time_to_save.record(waited));
         }
         if batch.authors.is_empty() && batch.unanswered.iter().all(|(_, sent_at)| sent_at.is_none()) {
             self.origin.forget(&root);
@@ -259,7 +265,13 @@ impl<S: Store> Owner<S> {
     }
 
     fn batch_with_room(&mut self, topic: Topic, leaves: usize) -> usize {
-        let owners = self.cx.id.relay.others().map(|relay| self.cx.federation.owner(relay, topic.shard()));
+        let owners = self
+            .shared
+            .cx
+            .id
+            .relay
+            .others()
+            .map(|relay| self.shared.cx.federation.owner(relay, topic.shard()));
         let peers: SmallVec<[NodeId; 4]> = owners.collect();
         if let Some(index) = self.origin.open.iter().position(|batch| batch.peers == peers) {
             if self.origin.open[index].has_room(leaves) {
@@ -273,9 +285,9 @@ impl<S: Store> Owner<S> {
     }
 
     fn seal(&mut self, batch: OpenBatch) {
-        let now = self.cx.now();
+        let now = self.shared.cx.now();
         let mut unanswered: SmallVec<[_; 4]> = batch.peers.iter().map(|peer| (*peer, None)).collect();
-        let peers = recipients(&self.cx, batch.peers.iter().copied());
+        let peers = recipients(&self.shared.cx, batch.peers.iter().copied());
         let size = batch.size();
         let (entries, leaves) = batch.close();
         self.origin.last_size = size;
@@ -288,17 +300,17 @@ impl<S: Store> Owner<S> {
 
         // A peer is hurried unless its receipt would come after the nearest one's anyway.
         // One that is catching up may have to fetch what the records build on first.
-        let prompt = peers.iter().filter(|(peer, _)| !self.cx.peers.is_catching_up(peer.relay));
+        let prompt = peers.iter().filter(|(peer, _)| !self.shared.cx.peers.is_catching_up(peer.relay));
         let nearest = prompt.map(|(_, round_trip)| *round_trip).min().unwrap_or_default();
         let is_far = |relay: &RelayId| {
             peers.iter().any(|(peer, own)| peer.relay == *relay && *own >= nearest + UNHURRIED_SYNC / 2)
         };
-        let hurried = self.cx.id.relay.others().filter(|relay| !is_far(relay)).collect();
-        let taken = self.cx.signer.sign(Taken { root, except: except.clone() });
+        let hurried = self.shared.cx.id.relay.others().filter(|relay| !is_far(relay)).collect();
+        let taken = self.shared.cx.signer.sign(Taken { root, except: except.clone() });
         let sealed = Batch { entries, taken, hurried };
-        self.pledges.begin(&self.cx, &mut self.store, &sealed, tree.leaves());
+        self.pledges.begin(&self.shared.cx, &mut self.shared.store, &sealed, tree.leaves());
         if except.is_empty() {
-            self.pledges.announce_covered(&self.cx, &mut self.store, root);
+            self.pledges.announce_covered(&self.shared.cx, &mut self.shared.store, root);
         }
         let mut message = Vec::with_capacity(size.bytes);
         encode_into(&PeerMessage::Batch(sealed), &mut message);
@@ -309,7 +321,7 @@ impl<S: Store> Owner<S> {
             if recipient.is_some_and(|(_, round_trip)| progress.admit(now, *round_trip, root, message.len()))
             {
                 *sent_at = Some(now);
-                self.cx.send_encoded(*peer, Lane::Live, &message);
+                self.shared.cx.send_encoded(*peer, Lane::Live, &message);
             } else {
                 progress.missed += 1;
             }
@@ -317,7 +329,7 @@ impl<S: Store> Owner<S> {
                 progress.start_over();
             }
         }
-        self.when_synced.ask_for_sync(Haste::Unhurried);
+        self.shared.when_synced.ask_for_sync(Haste::Unhurried);
         let unbacked = those(|leaf| !leaf.is_excepted && leaf.session.is_some());
         let own = Stored { root, except: those(|leaf| leaf.is_excepted || leaf.session.is_none()), stale };
 

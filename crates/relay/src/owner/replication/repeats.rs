@@ -97,18 +97,19 @@ impl<S: Store> Owner<S> {
             has_new_own = is_own && !new.is_empty();
         }
         self.take_all(topic, Records(new.into()), Some(caller.session));
-        self.topic(&topic).recent.set_passing(caller.session, !has_new_own);
+        self.shared.topic(&topic).recent.set_passing(caller.session, !has_new_own);
     }
 
     /// A run of just this record.
     fn find_stored(&mut self, topic: &Topic, record: &[u8]) -> Option<Run> {
-        let state = self.topic(topic);
+        let state = self.shared.topic(topic);
         // After a lie, a peer may refuse the story that holds it.
         let is_plain =
             |log: &LogId| state.logs.iter().all(|span| span.log.relay != log.relay || !span.log.is_branch());
         let (log, position) = state.recent.find(record).filter(|(log, _)| is_plain(log))?;
-        self.cx.scheduler.charge_unqueued(LOOKUP_BYTES);
-        let run = self.store.read(topic, log, position, 1).filter(|run| run.after.position == position)?;
+        self.shared.cx.scheduler.charge_unqueued(LOOKUP_BYTES);
+        let run =
+            self.shared.store.read(topic, log, position, 1).filter(|run| run.after.position == position)?;
         let records = run.records.split_at(1).0;
         let is_same = records.iter().next() == Some(record);
         is_same.then_some(Run { records, ..run })

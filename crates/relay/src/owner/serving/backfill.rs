@@ -88,11 +88,11 @@ impl<S: Store> Owner<S> {
         cursor: Heads,
         max_bytes: u32,
     ) -> Result<(), Refusal> {
-        if matches!(topic, Topic::Blob(..)) && self.topic(&topic).is_gone() {
+        if matches!(topic, Topic::Blob(..)) && self.shared.topic(&topic).is_gone() {
             return Err(Refusal::Gone);
         }
         let unread = |span: &LogSpan| span.head.position.saturating_sub(head_of(&cursor, span.log).position);
-        let behind: u64 = self.topic(&topic).logs.iter().map(unread).sum();
+        let behind: u64 = self.shared.topic(&topic).logs.iter().map(unread).sum();
         let Backfill { gaps, urgent, gateways, .. } = &mut self.backfill;
         let far = &mut gateways.entry(LinkNumber::of(caller.session)).or_default().fetches;
         let (fetches, others) = if behind > NEARLY_CURRENT_RECORDS || matches!(topic, Topic::Blob(..)) {
@@ -106,22 +106,23 @@ impl<S: Store> Owner<S> {
         others.into_iter().for_each(|other| other.withdraw(caller.session, topic));
         fetches.push(caller, Fetch { topic, cursor, max_bytes: max_bytes.min(MAX_PAGE_BYTES) as usize })?;
         if fetches.sessions() > CROWD {
-            self.audiences.links.reply(caller.session, Pace::Lazy, &ToDevice::Crowded);
+            self.shared.audiences.links.reply(caller.session, Pace::Lazy, &ToDevice::Crowded);
         }
         Ok(())
     }
 
     /// The kinds of fetch take turns, so that none can starve another.
     pub(in crate::owner) fn serve_fetches(&mut self) {
-        let (now, rate) = (self.cx.now(), self.cx.limits.backfill_bytes_per_s);
-        while self.cx.scheduler.has_credit(Class::Backfill) {
+        let (now, rate) = (self.shared.cx.now(), self.shared.cx.limits.backfill_bytes_per_s);
+        while self.shared.cx.scheduler.has_credit(Class::Backfill) {
             let is_overdrawn = !self.backfill.budget.wait(now, BURST).is_zero();
             if is_overdrawn && !self.backfill.reserve.wait(now, BURST).is_zero() {
                 return;
             }
             let near =
                 [self.backfill.gaps.pop(), if is_overdrawn { None } else { self.backfill.urgent.pop() }];
-            let far = self.backfill.next_gateway(self.cx.scheduler.quantum()).filter(|_| !is_overdrawn);
+            let far =
+                self.backfill.next_gateway(self.shared.cx.scheduler.quantum()).filter(|_| !is_overdrawn);
             let mut bytes = far.map_or(0, |link| LOOKUP_BYTES + self.serve_gateway(link));
             for (fetch, callers) in near.into_iter().flatten() {
                 bytes += LOOKUP_BYTES + self.serve_directly(&fetch, callers);
@@ -139,17 +140,17 @@ impl<S: Store> Owner<S> {
     /// Forgets the gateways that have gone or are owed nothing.
     pub(in crate::owner) fn tidy_backfill(&mut self) {
         self.backfill.gateways.retain(|link, gateway| {
-            self.audiences.links.is_open(*link) && gateway.fetches.sessions() + gateway.owed_bytes > 0
+            self.shared.audiences.links.is_open(*link) && gateway.fetches.sessions() + gateway.owed_bytes > 0
         });
     }
 
     fn serve_directly(&mut self, fetch: &Fetch, callers: Vec<Caller>) -> usize {
         let (sessions, page) = self.read_for(fetch, callers);
-        sessions
-            .iter()
-            .for_each(|session| self.audiences.links.reply_encoded(*session, Pace::Bulk, page.clone()));
+        sessions.iter().for_each(|session| {
+            self.shared.audiences.links.reply_encoded(*session, Pace::Bulk, page.clone())
+        });
         // These skip the gateway's own queue, so their writes are paid for here.
-        self.cx.scheduler.charge(Class::Backfill, page.len() * sessions.len().saturating_sub(1));
+        self.shared.cx.scheduler.charge(Class::Backfill, page.len() * sessions.len().saturating_sub(1));
         page.len() * sessions.len()
     }
 
@@ -162,7 +163,7 @@ impl<S: Store> Owner<S> {
         if bytes > 0 {
             self.backfill.gateways.entry(link).or_default().owed_bytes += bytes;
             let sessions = sessions.into_iter().map(name_of).collect();
-            self.audiences.links.send(link, Down::Page { sessions, message: page });
+            self.shared.audiences.links.send(link, Down::Page { sessions, message: page });
         }
         bytes
     }
@@ -174,18 +175,19 @@ impl<S: Store> Owner<S> {
         for caller in callers {
             // The device may have been removed while it waited.
             let verdict = self.check_reader(caller, topic);
-            match verdict.and_then(|()| self.audiences.links.check_room(caller.session)) {
+            match verdict.and_then(|()| self.shared.audiences.links.check_room(caller.session)) {
                 Ok(()) => sessions.push(caller.session),
-                Err(refusal) => self.refuse(caller.session, topic, Operation::Fetch, refusal),
+                Err(refusal) => self.shared.refuse(caller.session, topic, Operation::Fetch, refusal),
             }
         }
-        self.cx.scheduler.charge(Class::Backfill, LOOKUP_BYTES);
+        self.shared.cx.scheduler.charge(Class::Backfill, LOOKUP_BYTES);
         if sessions.is_empty() {
             return (sessions, Bytes::new());
         }
-        let page = self.peek(&topic, |state, store| read_page(store, &topic, &state.logs, cursor, max_bytes));
-        self.cx.scheduler.charge(Class::Backfill, page.bytes);
-        self.cx.counters.backfill_bytes += (page.bytes * sessions.len()) as u64;
+        let page =
+            self.shared.peek(&topic, |state, store| read_page(store, &topic, &state.logs, cursor, max_bytes));
+        self.shared.cx.scheduler.charge(Class::Backfill, page.bytes);
+        self.shared.cx.counters.backfill_bytes += (page.bytes * sessions.len()) as u64;
         (sessions, encode(&ToDevice::Page { topic, runs: page.runs, more: page.more }).into())
     }
 }

@@ -143,14 +143,15 @@ impl<S: Store> Owner<S> {
     ) -> Result<(), Refusal> {
         let is_by_user = caller.user == user;
         let question = ListingQuestion { session: caller.session, user, nonce, breadth, is_by_user };
-        let started = self.start_listing(self.cx.id, question);
+        let started = self.start_listing(self.shared.cx.id, question);
         // One that cannot answer for itself still passes on what the others say, if the device insists.
         if started.is_err() && breadth == Breadth::Nearest {
             return started;
         }
         let shard = Topic::Keys(user).shard();
-        let owners = self.cx.id.relay.others().map(|relay| self.cx.federation.owner(relay, shard));
-        let mut peers: Vec<_> = (owners.filter_map(|owner| Some((owner, self.cx.peers.get(owner)?))))
+        let owners =
+            self.shared.cx.id.relay.others().map(|relay| self.shared.cx.federation.owner(relay, shard));
+        let mut peers: Vec<_> = (owners.filter_map(|owner| Some((owner, self.shared.cx.peers.get(owner)?))))
             .filter_map(|(owner, peer)| Some((peer.is_busy(), peer.round_trip()?, owner)))
             .collect();
         peers.sort();
@@ -158,7 +159,7 @@ impl<S: Store> Owner<S> {
             peers.truncate(MAJORITY - 1);
         }
         for (.., owner) in peers {
-            self.cx.send(owner, Lane::Live, &PeerMessage::AskListing(question));
+            self.shared.cx.send(owner, Lane::Live, &PeerMessage::AskListing(question));
         }
         started
     }
@@ -168,8 +169,8 @@ impl<S: Store> Owner<S> {
         asker: NodeId,
         question: ListingQuestion,
     ) -> Result<(), Refusal> {
-        let (signer, unix_s) = (Box::new(self.cx.signer.clone()), self.cx.clock.unix_s);
-        let sends_records = asker == self.cx.id || question.breadth == Breadth::All;
+        let (signer, unix_s) = (Box::new(self.shared.cx.signer.clone()), self.shared.cx.clock.unix_s);
+        let sends_records = asker == self.shared.cx.id || question.breadth == Breadth::All;
         self.start_lookup(question.user, Purpose::Listing { asker, question, signer, sends_records, unix_s })
     }
 
@@ -189,7 +190,7 @@ impl<S: Store> Owner<S> {
         // A node that is still catching up may lack a revocation.
         let may_lack_some = self.repair.repairing_since.is_some()
             || self.reserve.has_gap_in(&topic)
-            || !self.cx.owns(topic.shard());
+            || !self.shared.cx.owns(topic.shard());
         if self.lookups.count >= MAX_RUNNING || may_lack_some {
             return Err(LATER);
         }
@@ -200,9 +201,9 @@ impl<S: Store> Owner<S> {
         }
         self.lookups.count += 1;
         self.lookups.bytes += page.bytes;
-        let federation = self.cx.federation.clone();
+        let federation = self.shared.cx.federation.clone();
         let lookup = Lookup { user, purpose, runs: page.runs, read_bytes: page.bytes, federation };
-        self.cx.outputs.push_back(Output::Job(Job(Work::Lookup(lookup))));
+        self.shared.cx.outputs.push_back(Output::Job(Job(Work::Lookup(lookup))));
         Ok(())
     }
 
@@ -223,7 +224,7 @@ impl<S: Store> Owner<S> {
                     InboxAccess::None => Err(Refusal::BadCredential),
                 };
                 if let Err(refusal) = served {
-                    self.refuse(caller.session, topic, Operation::Fetch, refusal);
+                    self.shared.refuse(caller.session, topic, Operation::Fetch, refusal);
                 }
             }
         }
@@ -232,26 +233,26 @@ impl<S: Store> Owner<S> {
     fn answer_lookup(&mut self, asker: NodeId, session: u64, listing: Box<Listing>) {
         if !listing.endorsements.is_empty() && fits_a_frame(&listing) {
             // An endorsement says that what it rests on is synced.
-            self.when_synced.push(asker, Lane::Live, PeerMessage::Listing { session, listing });
-        } else if asker == self.cx.id {
+            self.shared.when_synced.push(asker, Lane::Live, PeerMessage::Listing { session, listing });
+        } else if asker == self.shared.cx.id {
             self.hand_over_listing(session, listing);
         } else if fits_a_frame(&listing) {
-            self.cx.send(asker, Lane::Live, &PeerMessage::Listing { session, listing });
+            self.shared.cx.send(asker, Lane::Live, &PeerMessage::Listing { session, listing });
         }
     }
 
     pub(in crate::owner) fn hand_over_listing(&mut self, session: u64, listing: Box<Listing>) {
         let topic = Topic::Keys(listing.signed.statement.user);
         let room = match fits_a_frame(&listing) {
-            true => self.audiences.links.check_room(session),
+            true => self.shared.audiences.links.check_room(session),
             false => Err(Refusal::TooLarge {
                 what: "a user's directory".into(),
                 limit: MAX_DIRECTORY_BYTES as u64,
             }),
         };
         match room {
-            Ok(()) => self.audiences.links.reply(session, Pace::Now, &ToDevice::Directory(listing)),
-            Err(refusal) => self.refuse(session, topic, Operation::Lookup, refusal),
+            Ok(()) => self.shared.audiences.links.reply(session, Pace::Now, &ToDevice::Directory(listing)),
+            Err(refusal) => self.shared.refuse(session, topic, Operation::Lookup, refusal),
         }
     }
 
@@ -262,9 +263,9 @@ impl<S: Store> Owner<S> {
         cursor: &Heads,
         revoked: &[DeviceId],
     ) -> Result<(), Refusal> {
-        self.audiences.links.check_room(caller.session)?;
+        self.shared.audiences.links.check_room(caller.session)?;
         let groups = self.invitations(caller.user, cursor, revoked);
-        self.audiences.links.reply(caller.session, Pace::Now, &ToDevice::Invitations(groups));
+        self.shared.audiences.links.reply(caller.session, Pace::Now, &ToDevice::Invitations(groups));
         Ok(())
     }
 
@@ -276,8 +277,9 @@ impl<S: Store> Owner<S> {
         revoked: &[DeviceId],
     ) -> Vec<GroupId> {
         let topic = Topic::Inbox(user);
-        let page =
-            self.peek(&topic, |state, store| read_page(store, &topic, &state.logs, cursor, SIFTED_BYTES));
+        let page = self
+            .shared
+            .peek(&topic, |state, store| read_page(store, &topic, &state.logs, cursor, SIFTED_BYTES));
         let records = page.runs.iter().flat_map(|run| run.records.iter());
         records.filter_map(|record| Mail::in_record(record)?.invites(revoked)).collect()
     }
@@ -285,7 +287,7 @@ impl<S: Store> Owner<S> {
     /// Spares the user's other devices the revocations that a revoked one would send in revenge.
     pub(super) fn check_keys_mail(&mut self, user: UserId, record: &[u8]) -> Result<(), Refusal> {
         let Some(Mail::Revocation(revocation)) = Mail::in_record(record) else { return Ok(()) };
-        let directory = fold_trust(user, &self.read_keys(user, usize::MAX).runs, &self.cx.federation);
+        let directory = fold_trust(user, &self.read_keys(user, usize::MAX).runs, &self.shared.cx.federation);
         let is_resent = directory.revocation(&revocation.hash()).is_some();
         if is_resent || !directory.is_disowned(&revocation.signer) {
             Ok(())
@@ -302,16 +304,18 @@ impl<S: Store> Owner<S> {
         }
         let runs = self.read_keys(user, usize::MAX).runs;
         let held: Vec<_> = runs.iter().flat_map(|run| run.records.iter()).collect();
-        let mut directory = fold(user, &held, &self.cx.federation);
+        let mut directory = fold(user, &held, &self.shared.cx.federation);
         records.iter().all(|record| match held.iter().filter(|earlier| **earlier == record).count() {
-            0 => directory.insert_to_revoke(record, |endorsement| endorsement.is_valid(&self.cx.federation)),
+            0 => directory
+                .insert_to_revoke(record, |endorsement| endorsement.is_valid(&self.shared.cx.federation)),
             copies => copies < MAX_COPIES_PAST_QUOTA,
         })
     }
 
     fn read_keys(&mut self, user: UserId, max_bytes: usize) -> Page {
         let topic = Topic::Keys(user);
-        self.peek(&topic, |state, store| read_page(store, &topic, &state.logs, &Heads::new(), max_bytes))
+        self.shared
+            .peek(&topic, |state, store| read_page(store, &topic, &state.logs, &Heads::new(), max_bytes))
     }
 }
 

@@ -9,9 +9,9 @@ use tessellate_wire::{GroupId, NodeId, Refusal, RelayId, Topic};
 
 use super::cursors::State;
 use crate::epochs::Caller;
-use crate::owner::Owner;
+use crate::owner::shared::Shared;
 
-impl<S: Store> Owner<S> {
+impl<S: Store> Shared<S> {
     pub(super) fn take_presence(
         &mut self,
         caller: Caller,

@@ -31,7 +31,7 @@ impl<S: Store> Owner<S> {
         let mut messages = messages.drain(..);
         while !messages.as_slice().is_empty() {
             let next = || messages.as_slice().iter().take(UPS_AT_ONCE).filter_map(submission);
-            let lookahead = self.look_ahead(next().map(|(topic, _)| topic));
+            let lookahead = self.shared.look_ahead(next().map(|(topic, _)| topic));
             let mut short = Vec::with_capacity(messages.len().min(2 * UPS_AT_ONCE));
             for (topic, records) in next() {
                 short.extend(records.iter().take(hashed_ahead(records)).map(|record| (topic, record)));
@@ -41,8 +41,8 @@ impl<S: Store> Owner<S> {
             for message in messages.by_ref().take(UPS_AT_ONCE) {
                 let mut own: &[Hash] = &[];
                 if let Some((_, records)) = submission(&message) {
-                    self.step_to(&lookahead, submissions);
-                    self.prefetch_access(&lookahead, submissions);
+                    self.shared.step_to(&lookahead, submissions);
+                    self.shared.prefetch_access(&lookahead, submissions);
                     submissions += 1;
                     (own, digests) = digests.split_at(hashed_ahead(records));
                 }
@@ -55,7 +55,7 @@ impl<S: Store> Owner<S> {
     fn handle_up(&mut self, link: LinkNumber, message: Up, digests: &[Hash]) {
         match message {
             Up::Closed { session } => {
-                self.audiences.forget(link.session(session));
+                self.shared.audiences.forget(link.session(session));
                 self.backfill.forget(link.session(session));
             }
             Up::LateViewer => self.handle_late_viewer(),
@@ -65,32 +65,21 @@ impl<S: Store> Owner<S> {
                 let (topic, operation) = (request.topic(), request.operation());
                 if let Err(refusal) = self.handle_request(caller, request, digests) {
                     if operation == Operation::Submit
-                        && self.audiences.block(topic, caller.session) > MAX_BLOCKED_TOPICS
+                        && self.shared.audiences.block(topic, caller.session) > MAX_BLOCKED_TOPICS
                     {
-                        return self.audiences.forget(caller.session);
+                        return self.shared.audiences.forget(caller.session);
                     }
-                    self.refuse(caller.session, topic, operation, refusal);
+                    self.shared.refuse(caller.session, topic, operation, refusal);
                 }
             }
         }
-    }
-
-    pub(in crate::owner) fn refuse(
-        &mut self,
-        session: u64,
-        topic: Topic,
-        operation: Operation,
-        refusal: Refusal,
-    ) {
-        self.cx.counters.refusals += 1;
-        self.audiences.links.reply(session, Pace::Now, &ToDevice::Refused { topic, operation, refusal });
     }
 
     pub(super) fn check_reader(&mut self, caller: Caller, topic: Topic) -> Result<(), Refusal> {
         match topic {
             Topic::Board(group) | Topic::Intents(group) | Topic::Blob(group, _) => {
                 self.check_access(caller, group, Access::Read)?;
-                let is_sure = self.with_epochs(|epochs, host| epochs.knows_readers(host, group));
+                let is_sure = self.shared.with_epochs(|epochs, host| epochs.knows_readers(host, group));
                 if is_sure { Ok(()) } else { Err(Refusal::Later { retry_ms: 200 }) }
             }
             Topic::Inbox(user) if user != caller.user => Err(Refusal::NotMember { epoch: None }),
@@ -99,15 +88,15 @@ impl<S: Store> Owner<S> {
     }
 
     fn handle_request(&mut self, caller: Caller, request: Request, digests: &[Hash]) -> Result<(), Refusal> {
-        if !self.cx.owns(request.topic().shard()) {
+        if !self.shared.cx.owns(request.topic().shard()) {
             return Err(Refusal::Later { retry_ms: 500 });
         }
         match request {
             Request::Submit { topic, records, resend } => {
-                if !self.audiences.stays_blocked(&topic, caller.session, resend) {
+                if !self.shared.audiences.stays_blocked(&topic, caller.session, resend) {
                     self.check_submission(caller, topic, &records)?;
                     let session = Some(caller.session);
-                    if resend || self.topic(&topic).recent.may_repeat(caller.session) {
+                    if resend || self.shared.topic(&topic).recent.may_repeat(caller.session) {
                         self.take_again(caller, topic, &records);
                     } else if digests.is_empty() {
                         self.take_all(topic, records, session);
@@ -117,7 +106,7 @@ impl<S: Store> Owner<S> {
                 }
             }
             Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
-            Request::Unsubscribe { topic } => self.audiences.unsubscribe(topic, caller.session),
+            Request::Unsubscribe { topic } => self.shared.audiences.unsubscribe(topic, caller.session),
             Request::Fetch { topic, cursor, max_bytes } => {
                 self.check_reader(caller, topic)?;
                 match topic {
@@ -131,12 +120,12 @@ impl<S: Store> Owner<S> {
             }
             Request::Presence { group, record, waited_ms } => {
                 self.check_access(caller, group, Access::Read)?;
-                self.take_presence(caller, group, record, waited_ms)?;
+                self.shared.take_presence(caller, group, record, waited_ms)?;
             }
             Request::Lookup { user, nonce, breadth } => self.look_up(caller, user, nonce, breadth)?,
             Request::Epoch { group, request } => {
                 if matches!(request, EpochRequest::Create(_))
-                    && self.topic(&Topic::Board(group)).epoch().is_none()
+                    && self.shared.topic(&Topic::Board(group)).epoch().is_none()
                 {
                     self.charge_group(caller.user)?;
                 }
@@ -152,13 +141,13 @@ impl<S: Store> Owner<S> {
         let is_live = interest == Interest::Live && matches!(topic, Topic::Board(_) | Topic::Keys(_));
         let is_member = verdict.is_ok();
         if is_member {
-            self.audiences.seat(
+            self.shared.audiences.seat(
                 topic,
                 caller,
                 if is_live { Seat::Live } else { Seat::Hint { is_told: false } },
             );
-            let snapshots = self.snapshot_notices(&topic);
-            let state = self.topic(&topic);
+            let snapshots = self.shared.snapshot_notices(&topic);
+            let state = self.shared.topic(&topic);
             let heads = ToDevice::Heads {
                 topic,
                 epoch: state.epoch(),
@@ -166,12 +155,12 @@ impl<S: Store> Owner<S> {
                 trimmed: state.trimmed(),
                 snapshots,
             };
-            self.audiences.links.reply(caller.session, Pace::Now, &heads);
+            self.shared.audiences.links.reply(caller.session, Pace::Now, &heads);
         }
         if let Topic::Board(group) = topic {
             if let Err(refusal) = verdict {
-                self.audiences.seat(topic, caller, Seat::Waiting);
-                self.refuse(caller.session, topic, Operation::Subscribe, refusal);
+                self.shared.audiences.seat(topic, caller, Seat::Waiting);
+                self.shared.refuse(caller.session, topic, Operation::Subscribe, refusal);
             }
             self.run_epochs(|epochs, host| epochs.handle_subscribed(host, caller, group));
             if is_member {
@@ -183,13 +172,13 @@ impl<S: Store> Owner<S> {
     }
 
     fn check_access(&mut self, caller: Caller, group: GroupId, needed: Access) -> Result<(), Refusal> {
-        let access = self.access(group, caller.device);
+        let access = self.shared.access(group, caller.device);
         if access >= needed {
             return Ok(());
         }
         // The device may know an epoch that this relay has missed.
         self.run_epochs(|epochs, host| epochs.catch_up(host, group, None));
-        Err(match self.topic(&Topic::Board(group)).epoch() {
+        Err(match self.shared.topic(&Topic::Board(group)).epoch() {
             Some(epoch) if access == Access::Read => Refusal::ReadOnly { epoch },
             epoch => Refusal::NotMember { epoch },
         })
@@ -199,14 +188,17 @@ impl<S: Store> Owner<S> {
         if self.is_disk_nearly_full && !matches!(topic, Topic::Intents(_) | Topic::Keys(_)) {
             return Err(Refusal::DiskFull);
         }
-        if self.origin.is_saturated() || self.disk_behind_since.is_some() || !self.when_synced.has_synced() {
+        if self.origin.is_saturated()
+            || self.disk_behind_since.is_some()
+            || !self.shared.when_synced.has_synced()
+        {
             return Err(Refusal::Later { retry_ms: 50 });
         }
         if !records.is_well_formed() {
             return Err(Refusal::Malformed("a record's length runs past the end".into()));
         }
-        let (now, per_s) = (self.cx.now(), self.cx.limits.group_records_per_s.into());
-        let state = self.topic(&topic);
+        let (now, per_s) = (self.shared.cx.now(), self.shared.cx.limits.group_records_per_s.into());
+        let state = self.shared.topic(&topic);
         if state.is_released {
             return Err(Refusal::Gone);
         }
@@ -225,7 +217,7 @@ impl<S: Store> Owner<S> {
         {
             within_quota?;
         }
-        self.topic(&topic).records.spend(now, count, per_s);
+        self.shared.topic(&topic).records.spend(now, count, per_s);
         Ok(())
     }
 
@@ -259,12 +251,17 @@ impl<S: Store> Owner<S> {
 
     /// Past membership is enough, since its author has been removed.
     fn check_proof(&mut self, caller: Caller, group: GroupId, proof: &SavedProof) -> Result<(), Refusal> {
-        let had_removal =
-            self.topic(&Topic::Board(group)).standing.is_some_and(|s| s.last_revocation > 0 && !s.is_deleted);
-        if !had_removal || !self.with_epochs(|epochs, host| epochs.was_seated(host, group, caller.device)) {
+        let had_removal = self
+            .shared
+            .topic(&Topic::Board(group))
+            .standing
+            .is_some_and(|s| s.last_revocation > 0 && !s.is_deleted);
+        if !had_removal
+            || !self.shared.with_epochs(|epochs, host| epochs.was_seated(host, group, caller.device))
+        {
             return Err(Refusal::Later { retry_ms: 1000 });
         }
-        if proof.receipts.len() > 2 * RELAYS || proof.saved_digests(&self.cx.federation).is_empty() {
+        if proof.receipts.len() > 2 * RELAYS || proof.saved_digests(&self.shared.cx.federation).is_empty() {
             return Err(Refusal::Malformed("the proof shows no record as saved".into()));
         }
         Ok(())

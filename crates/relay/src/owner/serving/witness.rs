@@ -59,11 +59,11 @@ impl<S: Store> Owner<S> {
     ) {
         let asker = Asker { session, pace: if is_routine { Pace::Lazy } else { Pace::Soon } };
         for relay in relays.iter() {
-            let owner = self.cx.federation.owner(relay, topic.shard());
-            if owner == self.cx.id {
+            let owner = self.shared.cx.federation.owner(relay, topic.shard());
+            if owner == self.shared.cx.id {
                 self.bear_witness(owner, asker, topic, nonce);
-            } else if self.cx.peers.round_trip(owner).is_some() {
-                self.cx.send(owner, Lane::Live, &PeerMessage::AskWitness { asker, topic, nonce });
+            } else if self.shared.cx.peers.round_trip(owner).is_some() {
+                self.shared.cx.send(owner, Lane::Live, &PeerMessage::AskWitness { asker, topic, nonce });
             }
         }
     }
@@ -73,16 +73,16 @@ impl<S: Store> Owner<S> {
     pub(in crate::owner) fn bear_witness(&mut self, to: NodeId, asker: Asker, topic: Topic, nonce: u64) {
         if self.repair.repairing_since.is_none()
             && !self.reserve.has_gap_in(&topic)
-            && !self.is_released(&topic)
-            && self.cx.owns(topic.shard())
+            && !self.shared.is_released(&topic)
+            && self.shared.cx.owns(topic.shard())
         {
-            let (epoch, heads, is_trimmed) = self.peek(&topic, |state, store| {
+            let (epoch, heads, is_trimmed) = self.shared.peek(&topic, |state, store| {
                 let is_trimmed = state.logs.iter().any(|span| span.base.position > 0);
                 (state.epoch(), tips(state, store, &topic), is_trimmed)
             });
             let snapshots = match topic {
                 Topic::Board(group) if is_trimmed && asker.pace != Pace::Lazy => {
-                    self.confirmed_snapshots(group)
+                    self.shared.confirmed_snapshots(group)
                 }
                 _ => Vec::new(),
             };
@@ -93,10 +93,10 @@ impl<S: Store> Owner<S> {
 
     pub(in crate::owner) fn handle_witness(&mut self, from: NodeId, asker: Asker, witness: Witness) {
         let Holds { topic, epoch, ref heads, .. } = witness.statement;
-        if from != self.cx.id && self.cx.owns(topic.shard()) {
+        if from != self.shared.cx.id && self.shared.cx.owns(topic.shard()) {
             self.want_unless_on_its_way(from, Holding { topic, epoch, heads: heads.clone() });
         }
-        self.audiences.links.reply(asker.session, asker.pace, &ToDevice::Witness(witness));
+        self.shared.audiences.links.reply(asker.session, asker.pace, &ToDevice::Witness(witness));
     }
 }
 

@@ -92,7 +92,7 @@ impl<S: Store> Owner<S> {
     /// Only the sender is ever refused, so one user cannot close another's inbox.
     fn charge_invitations(&mut self, sender: UserId, recipient: UserId, count: u64) -> Result<(), Refusal> {
         let (records, account) =
-            (self.record_count(Topic::Inbox(recipient)), Account::InvitationsTo(recipient));
+            (self.shared.record_count(Topic::Inbox(recipient)), Account::InvitationsTo(recipient));
         if records >= SMALL_INBOX_RECORDS {
             if self.is_spent(sender, account) {
                 return Err(self.refusal("invitations from one user to another in a month"));
@@ -108,7 +108,7 @@ impl<S: Store> Owner<S> {
 
     /// By this machine's clock alone, a debt that was paid long ago may seem to stand. That is no reason to give up.
     fn refusal(&self, quota: &str) -> Refusal {
-        match self.cx.calendar.agreed_unix_s() {
+        match self.shared.cx.calendar.agreed_unix_s() {
             Some(_) => Refusal::Quota(quota.into()),
             None => Refusal::Later { retry_ms: 1000 },
         }
@@ -123,21 +123,21 @@ impl<S: Store> Owner<S> {
         let budget = self.budget(&account.key(user));
         // The allowance has refilled a little since it ran out, but that must be enough for one more.
         let one = MONTH.div_f64(self.limit(account) as f64);
-        !budget.wait(calendar_time(self.cx.clock.unix_s), MONTH.saturating_sub(one)).is_zero()
+        !budget.wait(calendar_time(self.shared.cx.clock.unix_s), MONTH.saturating_sub(one)).is_zero()
     }
 
     fn spend(&mut self, user: UserId, account: Account, amount: u64) {
         let key = account.key(user);
         let mut budget = self.budget(&key);
         // Until the date is agreed, spending only adds to a debt, so that no wrong date is stored.
-        let now = calendar_time(self.cx.calendar.agreed_unix_s().unwrap_or(0));
+        let now = calendar_time(self.shared.cx.calendar.agreed_unix_s().unwrap_or(0));
         let share = (amount as f64 / self.limit(account) as f64).min(2.0);
         budget.spend_time(now, MONTH.mul_f64(share).as_nanos() as u64);
-        Table::Allowances.put(&mut self.store, &key, &budget);
+        Table::Allowances.put(&mut self.shared.store, &key, &budget);
     }
 
     fn limit(&self, account: Account) -> u64 {
-        let limits = &self.cx.limits;
+        let limits = &self.shared.cx.limits;
         let limit = match account {
             Account::Bytes => limits.user_bytes_per_month,
             Account::Groups => limits.user_groups_per_month,
@@ -147,9 +147,9 @@ impl<S: Store> Owner<S> {
     }
 
     fn budget(&self, key: &[u8]) -> Budget {
-        let now = self.cx.calendar.agreed_unix_s().map(calendar_time);
+        let now = self.shared.cx.calendar.agreed_unix_s().map(calendar_time);
         let is_sound = |budget: &Budget| now.is_none_or(|now| budget.wait(now, LONGEST_DEBT).is_zero());
-        Table::Allowances.get(&self.store, key).filter(is_sound).unwrap_or_default()
+        Table::Allowances.get(&self.shared.store, key).filter(is_sound).unwrap_or_default()
     }
 }
 

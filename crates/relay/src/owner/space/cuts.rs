@@ -13,6 +13,7 @@ use tessellate_wire::{GroupId, RelayId, RelaySigned, Topic, encode};
 
 use crate::owner::Owner;
 use crate::owner::rows::Table;
+use crate::owner::shared::Shared;
 use crate::owner::topics::hash_at;
 
 const GROUPS_PER_TICK: usize = 64;
@@ -39,13 +40,20 @@ impl Cuts {
     }
 }
 
+impl<S: Store> Shared<S> {
+    pub(in crate::owner) fn cuts_of(&self, group: GroupId) -> Vec<RelaySigned<Cut>> {
+        Table::Cuts.get(&self.store, &group.0).unwrap_or_default()
+    }
+}
+
 impl<S: Store> Owner<S> {
     /// The group has a new epoch.
     pub(in crate::owner) fn consider_cut(&mut self, group: GroupId) {
-        let logs = self.topics.get(&Topic::Intents(group)).into_iter().flat_map(|state| &state.logs);
+        let logs = self.shared.topics.get(&Topic::Intents(group)).into_iter().flat_map(|state| &state.logs);
         let own =
             logs.filter(|span| self.is_own(span.log)).map(|span| span.head.position - span.base.position);
-        if own.sum::<u64>() >= self.cx.limits.cut_after_intents && self.cuts.to_make.len() < MAX_QUEUED {
+        if own.sum::<u64>() >= self.shared.cx.limits.cut_after_intents && self.cuts.to_make.len() < MAX_QUEUED
+        {
             self.cuts.to_make.insert(group);
         }
     }
@@ -68,16 +76,16 @@ impl<S: Store> Owner<S> {
                 && cut.statement.bases.iter().all(|(log, base)| {
                     log.relay == cut.relay && !log.is_branch() && base.position < MAX_POSITION
                 })
-                && cut.is_valid(&self.cx.federation)
+                && cut.is_valid(&self.shared.cx.federation)
         };
-        let mut kept = self.cuts_of(group);
+        let mut kept = self.shared.cuts_of(group);
         let offered =
             records.iter().take(MAX_CUTS_FROM_PEER).filter_map(|record| match Record::parse(record) {
                 Ok(Record::Cut(cut)) if !kept.contains(&cut) && is_sound(&cut) => Some(cut),
                 _ => None,
             });
         let new: Vec<_> = offered.collect();
-        if new.is_empty() || !self.cx.owns(group.shard()) || self.topic(&topic).is_gone() {
+        if new.is_empty() || !self.shared.cx.owns(group.shard()) || self.shared.topic(&topic).is_gone() {
             return;
         }
         for cut in &new {
@@ -88,40 +96,41 @@ impl<S: Store> Owner<S> {
                 self.take(topic, Records::one(&encode(&Record::Cut(cut.clone()))), None);
             }
         }
-        let mut unjustified = self.topic(&topic).trimmed();
+        let mut unjustified = self.shared.topic(&topic).trimmed();
         let mut is_needed = |cut: &RelaySigned<Cut>| {
             unjustified.extract_if(.., |(log, base)| covers_base(&cut.statement.bases, *log, *base)).count()
                 > 0
         };
         new.iter().for_each(|cut| _ = is_needed(cut));
         kept.retain(is_needed);
-        Table::Cuts.put(&mut self.store, &group.0, &[new, kept].concat());
-    }
-
-    pub(in crate::owner) fn cuts_of(&self, group: GroupId) -> Vec<RelaySigned<Cut>> {
-        Table::Cuts.get(&self.store, &group.0).unwrap_or_default()
+        Table::Cuts.put(&mut self.shared.store, &group.0, &[new, kept].concat());
     }
 
     fn is_own(&self, log: LogId) -> bool {
-        log.relay == self.cx.id.relay && !log.is_branch()
+        log.relay == self.shared.cx.id.relay && !log.is_branch()
     }
 
     fn make_cut(&mut self, group: GroupId) {
         let topic = Topic::Intents(group);
-        let Some(epoch) = self.topic(&topic).epoch().filter(|_| self.cx.owns(group.shard())) else { return };
+        let Some(epoch) = self.shared.topic(&topic).epoch().filter(|_| self.shared.cx.owns(group.shard()))
+        else {
+            return;
+        };
         // Peers that have yet to learn the deciding epoch would take the newest intents again.
-        let before_epoch = epoch.saturating_sub(self.cx.limits.cut_after_intents / 4);
+        let before_epoch = epoch.saturating_sub(self.shared.cx.limits.cut_after_intents / 4);
         let (mut bases, mut has_moved) = (Heads::default(), false);
-        for span in self.topic(&topic).logs.clone() {
+        for span in self.shared.topic(&topic).logs.clone() {
             if !self.is_own(span.log) {
                 continue;
             }
             let mut base = span.base;
-            let run = self.store.read(&topic, span.log, base.position, READ_BYTES);
+            let run = self.shared.store.read(&topic, span.log, base.position, READ_BYTES);
             for bytes in run.iter().flat_map(|run| run.records.iter()) {
                 if let Ok(Record::Authored(record)) = Record::parse(bytes) {
                     let is_recent = (before_epoch..=epoch).contains(&record.header.epoch);
-                    if is_recent || self.with_epochs(|epochs, host| epochs.is_waiting(host, group, &record)) {
+                    if is_recent
+                        || self.shared.with_epochs(|epochs, host| epochs.is_waiting(host, group, &record))
+                    {
                         break;
                     }
                     has_moved = true;
@@ -131,7 +140,7 @@ impl<S: Store> Owner<S> {
             bases.extend((base.position > 0).then_some((span.log, base)));
         }
         if has_moved {
-            let cut = Record::Cut(self.cx.signer.sign(Cut { group, bases }));
+            let cut = Record::Cut(self.shared.cx.signer.sign(Cut { group, bases }));
             self.take(topic, Records::one(&encode(&cut)), None);
         }
     }
@@ -139,28 +148,34 @@ impl<S: Store> Owner<S> {
     /// Returns whether records were skipped that this node never held.
     fn cut_log(&mut self, group: GroupId, log: LogId, base: Head) -> bool {
         let topic = Topic::Intents(group);
-        let kin: Vec<LogSpan> = self.topic(&topic).kin(log).copied().collect();
+        let kin: Vec<LogSpan> = self.shared.topic(&topic).kin(log).copied().collect();
         let mut is_held = false;
         for span in kin {
-            let is_story = hash_at(&self.store, &topic, &span, base.position) == Some(base.hash);
+            let is_story = hash_at(&self.shared.store, &topic, &span, base.position) == Some(base.hash);
             if is_story || span.log == log {
                 self.rescue_intents(group, &span, base.position);
             }
             if is_story && span.base != base {
                 let (held, dropped) =
                     (span.head.position - span.base.position, base.position - span.base.position);
-                let all: u64 =
-                    self.topic(&topic).logs.iter().map(|span| span.head.position - span.base.position).sum();
-                self.change_usage(topic, |bytes| bytes - bytes / all.max(held) * dropped);
-                self.trim(topic, span.log, base);
+                let all: u64 = self
+                    .shared
+                    .topic(&topic)
+                    .logs
+                    .iter()
+                    .map(|span| span.head.position - span.base.position)
+                    .sum();
+                self.shared.change_usage(topic, |bytes| bytes - bytes / all.max(held) * dropped);
+                self.shared.trim(topic, span.log, base);
             }
             is_held |= is_story;
         }
-        let is_behind =
-            !is_held && log != self.origin.log && self.topic(&topic).head(log).position < base.position;
+        let is_behind = !is_held
+            && log != self.origin.log
+            && self.shared.topic(&topic).head(log).position < base.position;
         let may_skip = is_behind && self.may_begin_at_cut(topic, log, log.relay);
         if may_skip {
-            self.trim(topic, log, base);
+            self.shared.trim(topic, log, base);
             self.note_change(&topic);
         }
         may_skip
@@ -168,7 +183,7 @@ impl<S: Store> Owner<S> {
 
     /// A cut costs its signer nothing, so the logs that it starts count against the same limit as any others.
     pub(super) fn may_begin_at_cut(&mut self, topic: Topic, log: LogId, teller: RelayId) -> bool {
-        self.topic(&topic).span(log).is_some() || self.admits_new_log(topic, teller)
+        self.shared.topic(&topic).span(log).is_some() || self.admits_new_log(topic, teller)
     }
 
     /// Takes the waiting intents before `end` into this node's own log, once each.
@@ -176,13 +191,13 @@ impl<S: Store> Owner<S> {
         let (topic, end) = (Topic::Intents(group), end.min(span.head.position));
         let (mut position, mut waiting) = (span.base.position, Vec::new());
         while position < end
-            && let Some(run) = self.store.read(&topic, span.log, position, READ_BYTES)
+            && let Some(run) = self.shared.store.read(&topic, span.log, position, READ_BYTES)
         {
             for bytes in run.records.iter().take((end - position) as usize) {
                 position += 1;
                 if let Ok(Record::Authored(record)) = Record::parse(bytes)
-                    && self.with_epochs(|epochs, host| epochs.is_waiting(host, group, &record))
-                    && self.topic(&topic).handed_in.insert(Record::digest(&topic, bytes))
+                    && self.shared.with_epochs(|epochs, host| epochs.is_waiting(host, group, &record))
+                    && self.shared.topic(&topic).handed_in.insert(Record::digest(&topic, bytes))
                 {
                     waiting.push(bytes.to_vec());
                 }

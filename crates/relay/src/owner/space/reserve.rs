@@ -43,14 +43,14 @@ impl<S: Store> Owner<S> {
         if !self.is_disk_nearly_full || !is_bulky(&topic) {
             return false;
         }
-        self.reserve.short_at = Some(self.cx.now());
+        self.reserve.short_at = Some(self.shared.cx.now());
         if self.reserve.short_of.len() < MAX_LISTED {
             self.reserve.short_of.insert(topic);
         }
         if self.reserve.told.insert(topic) {
             let refused =
                 ToDevice::Refused { topic, operation: Operation::Fetch, refusal: Refusal::DiskFull };
-            self.audiences.fan_out(topic, Pace::Soon, &refused);
+            self.shared.audiences.fan_out(topic, Pace::Soon, &refused);
         }
         true
     }

@@ -103,10 +103,11 @@ impl SnapshotWatch {
 
 impl<S: Store> Owner<S> {
     pub(in crate::owner) fn consider_snapshot(&mut self, group: GroupId) {
-        let (Need { left, unconfirmed }, now) = (self.weigh_snapshots(group), self.cx.now());
-        let (usual, is_over_quota) = (self.cx.limits.snapshot_after_records, self.is_over_quota(group));
+        let (Need { left, unconfirmed }, now) = (self.weigh_snapshots(group), self.shared.cx.now());
+        let (usual, is_over_quota) =
+            (self.shared.cx.limits.snapshot_after_records, self.shared.is_over_quota(group));
         let is_due = left == 0 || unconfirmed.is_some();
-        let watch = &mut self.topic(&Topic::Board(group)).snapshots;
+        let watch = &mut self.shared.topic(&Topic::Board(group)).snapshots;
         watch.patience = if is_over_quota {
             0
         } else if is_due {
@@ -130,11 +131,11 @@ impl<S: Store> Owner<S> {
 
     pub(in crate::owner) fn inspect_chunk(&mut self, group: GroupId, header: &Header, bytes: usize) {
         if header.stream.0.starts_with(EDIT_MARK) {
-            self.count_oversized_edit(group, header.sequence, bytes as u64);
-            self.topic(&Topic::Board(group)).snapshots.look_again();
+            self.shared.count_oversized_edit(group, header.sequence, bytes as u64);
+            self.shared.topic(&Topic::Board(group)).snapshots.look_again();
         } else if header.stream.0.starts_with(SNAPSHOT_MARK) {
             if header.sequence == 0 {
-                self.forget_oversized_edits(group);
+                self.shared.forget_oversized_edits(group);
             }
             self.handle_snapshot_chunk(group);
         }
@@ -143,15 +144,15 @@ impl<S: Store> Owner<S> {
     /// So one is being made, whichever relay asked. A chunk that comes after its notice delays no confirmation.
     fn handle_snapshot_chunk(&mut self, group: GroupId) {
         if self.snapshot_questions.open.get(&group).is_none_or(|question| question.stage != Stage::Proposed)
-            && !self.audiences.listeners(&Topic::Board(group)).is_empty()
+            && !self.shared.audiences.listeners(&Topic::Board(group)).is_empty()
         {
-            self.snapshot_questions.open(group, Stage::Asked(0), self.cx.now(), ASK_AGAIN_AFTER);
+            self.snapshot_questions.open(group, Stage::Asked(0), self.shared.cx.now(), ASK_AGAIN_AFTER);
         }
     }
 
     /// Records may have piled up while it was made, and no more may come to prompt a look.
     pub(super) fn handle_snapshot_confirmed(&mut self, group: GroupId) {
-        self.snapshot_questions.open(group, Stage::Answered, self.cx.now(), ASK_AGAIN_AFTER);
+        self.snapshot_questions.open(group, Stage::Answered, self.shared.cx.now(), ASK_AGAIN_AFTER);
         self.consider_snapshot(group);
     }
 
@@ -162,19 +163,19 @@ impl<S: Store> Owner<S> {
             // A writer at another relay may be checking it, at about a megabyte a second.
             let extra_s = self.rank(group) + (snapshot.notice.bytes >> 20).min(ASK_AGAIN_AFTER.as_secs());
             let wait = CONFIRMED_WITHIN + Duration::from_secs(extra_s);
-            self.snapshot_questions.open(group, Stage::Proposed, self.cx.now(), wait);
+            self.snapshot_questions.open(group, Stage::Proposed, self.shared.cx.now(), wait);
         } else if has_asked {
-            self.snapshot_questions.open(group, Stage::Asked(1), self.cx.now(), ASK_AGAIN_AFTER);
+            self.snapshot_questions.open(group, Stage::Asked(1), self.shared.cx.now(), ASK_AGAIN_AFTER);
         }
     }
 
     pub(in crate::owner) fn repeat_snapshot_questions(&mut self) {
-        let now = self.cx.now();
+        let now = self.shared.cx.now();
         while let Some(&(_, group)) = self.snapshot_questions.timers.first().filter(|(at, _)| *at <= now) {
             self.repeat_question(group);
         }
         let is_repeated = |question: &&Question| matches!(question.stage, Stage::Asked(2..));
-        self.cx.counters.snapshots_overdue =
+        self.shared.cx.counters.snapshots_overdue =
             self.snapshot_questions.open.values().filter(is_repeated).count();
     }
 
@@ -191,29 +192,34 @@ impl<S: Store> Owner<S> {
         if has_asked {
             let doublings = if let Some(Stage::Asked(doublings)) = stage { doublings } else { 0 };
             let next = Stage::Asked(MOST_DOUBLINGS.min(doublings + 1));
-            self.snapshot_questions.open(group, next, self.cx.now(), ASK_AGAIN_AFTER * (1 << doublings));
+            self.snapshot_questions.open(
+                group,
+                next,
+                self.shared.cx.now(),
+                ASK_AGAIN_AFTER * (1 << doublings),
+            );
         }
     }
 
     fn weigh_snapshots(&mut self, group: GroupId) -> Need {
-        let (least, rank) = (self.cx.limits.snapshot_after_records, self.rank(group));
+        let (least, rank) = (self.shared.cx.limits.snapshot_after_records, self.rank(group));
         let weight = self.record_weight(group);
         let threshold = |typical: u64| {
             let records = (typical / weight).max(least.min(FEWEST_RECORDS));
             records + records * rank / 8
         };
-        let heads = self.topic(&Topic::Board(group)).heads();
+        let heads = self.shared.topic(&Topic::Board(group)).heads();
         let since = |covers: &Heads| -> u64 {
             heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position)).sum()
         };
-        let (total, is_over_quota) = (since(&Heads::new()), self.is_over_quota(group));
+        let (total, is_over_quota) = (since(&Heads::new()), self.shared.is_over_quota(group));
         // An oversized edit is one small record, whatever a reader must download for it. A snapshot may well be as
         // large as the largest, so only the others are a saving.
-        let edits = self.oversized_edits(group);
+        let edits = self.shared.oversized_edits(group);
         let oversized = edits.bytes - edits.largest;
         let fewest_bytes = least.saturating_mul(TYPICAL_RECORD_BYTES / 2).max(edits.largest);
         let is_young = total < least / weight && oversized <= fewest_bytes && !is_over_quota;
-        let snapshots = if is_young { Snapshots::default() } else { self.snapshots_of(group) };
+        let snapshots = if is_young { Snapshots::default() } else { self.shared.snapshots_of(group) };
         let uncovered =
             snapshots.standing().map(|snapshot| since(&snapshot.notice.covers)).min().unwrap_or(total);
         let remaining = |Snapshot { notice, is_confirmed, .. }: &Snapshot| {
@@ -221,7 +227,7 @@ impl<S: Store> Owner<S> {
             let usual = least.max(notice.bytes / TYPICAL_RECORD_BYTES);
             let wanted = match is_confirmed {
                 // Only a snapshot frees what was deleted. One is under way at a time, and its notices are no news.
-                true if is_over_quota && !self.awaits_trim(group, notice.blob) => NOTICES + 1,
+                true if is_over_quota && !self.shared.awaits_trim(group, notice.blob) => NOTICES + 1,
                 true => threshold(usual),
                 // Each that nobody confirms doubles the wait, so that they do not pile up.
                 false => threshold(usual).max(uncovered.saturating_sub(later)),
@@ -244,17 +250,17 @@ impl<S: Store> Owner<S> {
     /// How many typical records each of the board's is worth. One that holds a burst of edits takes as long to read.
     fn record_weight(&mut self, group: GroupId) -> u64 {
         let board = Topic::Board(group);
-        let logs = self.topic(&board).logs.iter();
+        let logs = self.shared.topic(&board).logs.iter();
         let stored = logs.map(|span| span.head.position - span.base.position).fold(0, u64::saturating_add);
         if stored < FEWEST_RECORDS {
             return 1;
         }
-        (self.topic_usage(board) / stored / TYPICAL_RECORD_BYTES).max(1)
+        (self.shared.topic_usage(board) / stored / TYPICAL_RECORD_BYTES).max(1)
     }
 
     /// Relays wait for different lengths, so that usually only one of them asks.
     fn rank(&self, group: GroupId) -> u64 {
-        (self.cx.id.relay.index() as u64 + u64::from(group.0[31])) % RELAYS as u64
+        (self.shared.cx.id.relay.index() as u64 + u64::from(group.0[31])) % RELAYS as u64
     }
 
     /// Returns whether there was one to ask.
@@ -266,17 +272,21 @@ impl<S: Store> Owner<S> {
     ) -> bool {
         let board = Topic::Board(group);
         let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
-        let fit = self.audiences.listeners(&board).iter().filter(|(_, seat)| is_fit(*seat));
+        let fit = self.shared.audiences.listeners(&board).iter().filter(|(_, seat)| is_fit(*seat));
         let mut callers: Vec<_> = fit.map(|(caller, _)| *caller).collect();
-        callers.retain(|caller| self.access(group, caller.device) == Access::Write);
+        callers.retain(|caller| self.shared.access(group, caller.device) == Access::Write);
         if let Some((author, _)) = author.filter(|_| !callers.is_empty()) {
-            let may_second = self.seconders(group, *author);
+            let may_second = self.shared.seconders(group, *author);
             callers.retain(|caller| may_second(caller.device));
         }
-        let Some(caller) = callers.choose(&mut self.cx.rng) else { return false };
+        let Some(caller) = callers.choose(&mut self.shared.cx.rng) else { return false };
         let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
-        self.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { group, confirm });
-        self.topic(&board).snapshots.is_quiet |= unconfirmed.is_none();
+        self.shared.audiences.links.reply(
+            caller.session,
+            Pace::Soon,
+            &ToDevice::SnapshotWanted { group, confirm },
+        );
+        self.shared.topic(&board).snapshots.is_quiet |= unconfirmed.is_none();
         true
     }
 }

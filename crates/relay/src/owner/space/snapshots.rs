@@ -11,6 +11,7 @@ use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, RelaySet, Topic, decode, 
 use crate::epochs::Access;
 use crate::owner::Owner;
 use crate::owner::rows::Table;
+use crate::owner::shared::Shared;
 
 const MAX_UNCONFIRMED: usize = 16;
 const MAX_RECORDS_FROM_VOUCHER: usize = 8;
@@ -92,23 +93,7 @@ fn includes(outer: &Heads, inner: &Heads) -> bool {
     })
 }
 
-impl<S: Store> Owner<S> {
-    pub(in crate::owner) fn inspect_board_record(&mut self, group: GroupId, header: &Header, bytes: &[u8]) {
-        let state = self.topic(&Topic::Board(group));
-        let is_due = state.snapshots.count(header.kind);
-        let epoch = header.epoch;
-        if state.epoch() < Some(epoch) {
-            self.run_epochs(|epochs, host| epochs.catch_up(host, group, None));
-        } else if state.standing.is_some_and(|standing| standing.last_revocation == epoch && epoch > 0) {
-            self.with_epochs(|epochs, host| epochs.handle_epoch_in_use(host, group, epoch));
-        }
-        if header.kind == Kind::Snapshot {
-            self.note_snapshot(group, bytes);
-        } else if is_due {
-            self.consider_snapshot(group);
-        }
-    }
-
+impl<S: Store> Shared<S> {
     pub(in crate::owner) fn snapshot_notices(&self, topic: &Topic) -> Records {
         if let Topic::Intents(group) = topic {
             return self.cuts_of(*group).into_iter().map(|cut| encode(&Record::Cut(cut))).collect();
@@ -138,38 +123,6 @@ impl<S: Store> Owner<S> {
         Table::Snapshots.get(&self.store, &group.0).unwrap_or_default()
     }
 
-    /// Takes note of a signed notice, from the log or from a peer that has trimmed.
-    pub(super) fn note_snapshot(&mut self, group: GroupId, bytes: &[u8]) {
-        let board = Topic::Board(group);
-        let Ok(Record::Authored(record)) = Record::parse(bytes) else { return };
-        let Ok(notice) = decode::<SnapshotNotice>(record.body) else { return };
-        let author = record.header.author;
-        let mut snapshots = self.snapshots_of(group);
-        let blob = notice.blob;
-        let snapshot = snapshots.entry(notice);
-        let digest = Record::digest(&board, bytes);
-        if snapshot.is_confirmed
-            || snapshot.signers.iter().any(|(_, earlier)| *earlier == digest)
-            || record.header.kind != Kind::Snapshot
-            || self.is_released(&Topic::Blob(group, blob))
-            || self.access(group, author) < Access::Write
-            || !record.is_signed_for(&board)
-            || snapshot.signers.first().is_some_and(|(first, _)| !self.seconders(group, *first)(author))
-        {
-            return;
-        }
-        snapshot.signers.push((author, digest));
-        snapshot.keep_record(bytes);
-        snapshot.is_confirmed = snapshot.signers.len() >= 2;
-        if !snapshot.is_confirmed {
-            self.ask_open_boards(group, Some(snapshot));
-            return self.save_snapshots(group, snapshots);
-        }
-        self.schedule_trim(group, blob);
-        self.save_snapshots(group, snapshots);
-        self.handle_snapshot_confirmed(group);
-    }
-
     /// Tells which writers may confirm the author's snapshot: another user's devices where two users write,
     /// else another device, and else the author itself, with a second record.
     pub(super) fn seconders(
@@ -196,5 +149,58 @@ impl<S: Store> Owner<S> {
             self.release_blob(group, blob);
         }
         Table::Snapshots.put(&mut self.store, &group.0, &snapshots);
+    }
+}
+
+impl<S: Store> Owner<S> {
+    pub(in crate::owner) fn inspect_board_record(&mut self, group: GroupId, header: &Header, bytes: &[u8]) {
+        let state = self.shared.topic(&Topic::Board(group));
+        let is_due = state.snapshots.count(header.kind);
+        let epoch = header.epoch;
+        if state.epoch() < Some(epoch) {
+            self.run_epochs(|epochs, host| epochs.catch_up(host, group, None));
+        } else if state.standing.is_some_and(|standing| standing.last_revocation == epoch && epoch > 0) {
+            self.shared.with_epochs(|epochs, host| epochs.handle_epoch_in_use(host, group, epoch));
+        }
+        if header.kind == Kind::Snapshot {
+            self.note_snapshot(group, bytes);
+        } else if is_due {
+            self.consider_snapshot(group);
+        }
+    }
+
+    /// Takes note of a signed notice, from the log or from a peer that has trimmed.
+    pub(super) fn note_snapshot(&mut self, group: GroupId, bytes: &[u8]) {
+        let board = Topic::Board(group);
+        let Ok(Record::Authored(record)) = Record::parse(bytes) else { return };
+        let Ok(notice) = decode::<SnapshotNotice>(record.body) else { return };
+        let author = record.header.author;
+        let mut snapshots = self.shared.snapshots_of(group);
+        let blob = notice.blob;
+        let snapshot = snapshots.entry(notice);
+        let digest = Record::digest(&board, bytes);
+        if snapshot.is_confirmed
+            || snapshot.signers.iter().any(|(_, earlier)| *earlier == digest)
+            || record.header.kind != Kind::Snapshot
+            || self.shared.is_released(&Topic::Blob(group, blob))
+            || self.shared.access(group, author) < Access::Write
+            || !record.is_signed_for(&board)
+            || snapshot
+                .signers
+                .first()
+                .is_some_and(|(first, _)| !self.shared.seconders(group, *first)(author))
+        {
+            return;
+        }
+        snapshot.signers.push((author, digest));
+        snapshot.keep_record(bytes);
+        snapshot.is_confirmed = snapshot.signers.len() >= 2;
+        if !snapshot.is_confirmed {
+            self.ask_open_boards(group, Some(snapshot));
+            return self.shared.save_snapshots(group, snapshots);
+        }
+        self.schedule_trim(group, blob);
+        self.shared.save_snapshots(group, snapshots);
+        self.handle_snapshot_confirmed(group);
     }
 }

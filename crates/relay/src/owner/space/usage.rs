@@ -9,6 +9,7 @@ use tessellate_wire::{BlobId, GroupId, Refusal, Topic};
 
 use crate::owner::Owner;
 use crate::owner::rows::Table;
+use crate::owner::shared::Shared;
 
 /// A busy board's usage row is rewritten this seldom. A quota needs no more precision.
 pub const COUNTING_STEP_BYTES: u64 = 256 * 1024;
@@ -24,7 +25,7 @@ pub struct OversizedEdits {
     pub largest: u64,
 }
 
-impl<S: Store> Owner<S> {
+impl<S: Store> Shared<S> {
     pub(in crate::owner) fn count_usage(&mut self, topic: &Topic, bytes: usize) {
         let state = self.topic(topic);
         state.uncounted_bytes += bytes as u64;
@@ -38,28 +39,6 @@ impl<S: Store> Owner<S> {
         if bytes >= NEGLIGIBLE_BYTES {
             self.change_usage(topic, |used| used + bytes);
         }
-    }
-
-    /// A full group must still be able to change its members, delete things and take the snapshot that frees them.
-    pub(in crate::owner) fn check_quota(&mut self, topic: Topic, records: &Records) -> Result<(), Refusal> {
-        let group = match topic {
-            Topic::Keys(_) if self.record_count(topic) >= MAX_KEYS_RECORDS => {
-                return Err(Refusal::Quota("a user's key packages".into()));
-            }
-            Topic::Board(group) | Topic::Blob(group, _) if self.is_over_quota(group) => group,
-            _ => return Ok(()),
-        };
-        let quota = self.cx.limits.group_stored_bytes;
-        let limit = match topic {
-            _ if records.iter().all(is_of_snapshot) => quota.saturating_mul(2),
-            Topic::Board(_) => quota.saturating_add(quota / 8),
-            _ => quota,
-        };
-        if self.group_usage(group) > limit {
-            self.consider_snapshot(group);
-            return Err(Refusal::Quota("a group's storage".into()));
-        }
-        Ok(())
     }
 
     pub(super) fn is_over_quota(&mut self, group: GroupId) -> bool {
@@ -142,6 +121,30 @@ impl<S: Store> Owner<S> {
         self.store.remove(&topic);
         self.topics.swap_remove(&topic);
         self.change_usage(topic, |_| 0);
+    }
+}
+
+impl<S: Store> Owner<S> {
+    /// A full group must still be able to change its members, delete things and take the snapshot that frees them.
+    pub(in crate::owner) fn check_quota(&mut self, topic: Topic, records: &Records) -> Result<(), Refusal> {
+        let group = match topic {
+            Topic::Keys(_) if self.shared.record_count(topic) >= MAX_KEYS_RECORDS => {
+                return Err(Refusal::Quota("a user's key packages".into()));
+            }
+            Topic::Board(group) | Topic::Blob(group, _) if self.shared.is_over_quota(group) => group,
+            _ => return Ok(()),
+        };
+        let quota = self.shared.cx.limits.group_stored_bytes;
+        let limit = match topic {
+            _ if records.iter().all(is_of_snapshot) => quota.saturating_mul(2),
+            Topic::Board(_) => quota.saturating_add(quota / 8),
+            _ => quota,
+        };
+        if self.shared.group_usage(group) > limit {
+            self.consider_snapshot(group);
+            return Err(Refusal::Quota("a group's storage".into()));
+        }
+        Ok(())
     }
 }
 

@@ -188,15 +188,15 @@ impl Pledges {
 
 impl<S: Store> Owner<S> {
     pub(in crate::owner) fn handle_pledge_message(&mut self, from: NodeId, message: PledgeMessage) {
-        let now = self.cx.now();
+        let now = self.shared.cx.now();
         match message {
-            PledgeMessage::Covered(roots) => roots
-                .iter()
-                .for_each(|root| self.pledges.note_covered(&self.cx, &mut self.store, from.relay, root)),
+            PledgeMessage::Covered(roots) => roots.iter().for_each(|root| {
+                self.pledges.note_covered(&self.shared.cx, &mut self.shared.store, from.relay, root)
+            }),
             PledgeMessage::AskCopied { id, age_us } => {
                 let caught_up_at = self.repair.sources.get(&from).and_then(|source| source.caught_up_at);
                 if caught_up_at.is_some_and(|at| now - at <= Duration::from_micros(age_us)) {
-                    self.when_synced.push(
+                    self.shared.when_synced.push(
                         from,
                         Lane::Live,
                         PeerMessage::Pledge(PledgeMessage::Copied { id }),
@@ -212,7 +212,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub(in crate::owner) fn tend_pledges(&mut self) {
-        self.pledges.expire(&mut self.store, self.cx.now());
+        self.pledges.expire(&mut self.shared.store, self.shared.cx.now());
         self.review_pledges();
         if self.pledges.review.is_none() {
             self.pledges.index = PledgeIndex::default();

@@ -27,7 +27,7 @@ impl<S: Store> Owner<S> {
     /// Call it before a peer's trim replaces this node's copy of a log.
     pub(in crate::owner) fn rescue_pledged(&mut self, group: GroupId, log: LogId) {
         let board = Topic::Board(group);
-        let state = self.topic(&board);
+        let state = self.shared.topic(&board);
         let Some(LogSpan { base, .. }) = state.span(log).copied().filter(|span| span.head != span.base)
         else {
             return;
@@ -36,11 +36,11 @@ impl<S: Store> Owner<S> {
         let mut is_in_doubt = branches_of(state, log.relay) > 0;
         let (pledged, mut position) = (self.pledged_digests(group), base.position);
         while let Some(run) = (is_in_doubt || !pledged.is_empty())
-            .then(|| self.store.read(&board, log, position, READ_BYTES))
+            .then(|| self.shared.store.read(&board, log, position, READ_BYTES))
             .flatten()
         {
             position += run.records.iter().count() as u64;
-            let handed_in = &mut self.topic(&board).handed_in;
+            let handed_in = &mut self.shared.topic(&board).handed_in;
             let is_rescued = |record: &&[u8]| {
                 let digest = Record::digest(&board, record);
                 is_in_doubt |= pledged.contains(&digest);
@@ -56,7 +56,7 @@ impl<S: Store> Owner<S> {
     fn pledged_digests(&mut self, group: GroupId) -> Set<Hash> {
         self.extend_pledge_index();
         let numbers = self.pledges.index.numbers.get(&group).into_iter().flatten();
-        let rows = numbers.filter_map(|number| Table::Pledges.get(&self.store, &row_id(*number, 0)));
+        let rows = numbers.filter_map(|number| Table::Pledges.get(&self.shared.store, &row_id(*number, 0)));
         rows.flat_map(|row: BatchRow| row.digests).collect()
     }
 

@@ -31,7 +31,7 @@ impl<S: Store> Owner<S> {
     pub(super) fn review_pledges(&mut self) {
         if self.pledges.review.is_none() && !self.pledges.overdue.is_empty() {
             let numbers = std::mem::take(&mut self.pledges.overdue);
-            let (id, began) = (self.cx.random(), self.cx.now());
+            let (id, began) = (self.shared.cx.random(), self.shared.cx.now());
             self.pledges.review = Some(Review { id, began, numbers, copied_at: BTreeMap::new() });
         }
         let Some(mut review) = self.pledges.review.take() else { return };
@@ -57,11 +57,11 @@ impl<S: Store> Owner<S> {
     }
 
     fn ask_whether_copied(&mut self, review: &Review) {
-        let age_us = (self.cx.now() - review.began).as_micros() as u64;
+        let age_us = (self.shared.cx.now() - review.began).as_micros() as u64;
         let question = PeerMessage::Pledge(PledgeMessage::AskCopied { id: review.id, age_us });
         for peer in self.repair.sources.keys().filter(|peer| !review.copied_at.contains_key(peer)) {
-            if self.cx.peers.round_trip(*peer).is_some() {
-                self.cx.send(*peer, Lane::Live, &question);
+            if self.shared.cx.peers.round_trip(*peer).is_some() {
+                self.shared.cx.send(*peer, Lane::Live, &question);
             }
         }
     }
@@ -78,7 +78,7 @@ impl<S: Store> Owner<S> {
             let receipts: Vec<Receipt> = rows[1..].iter().filter_map(|(_, row)| decode(row).ok()).collect();
             leaves += batch.digests.len() + 8 * rows.len();
             self.publish_pledges(batch, &receipts);
-            rows.iter().for_each(|(key, _)| self.store.delete(key));
+            rows.iter().for_each(|(key, _)| self.shared.store.delete(key));
             numbers.start = number + 1;
         }
     }
@@ -86,20 +86,21 @@ impl<S: Store> Owner<S> {
     fn publish_pledges(&mut self, BatchRow { taken, digests, edits }: BatchRow, receipts: &[Receipt]) {
         let mut in_doubt: BTreeMap<GroupId, Vec<u16>> = BTreeMap::new();
         for EditLeaves { leaves, group, author, epoch } in edits {
-            if self.with_epochs(|epochs, host| epochs.has_lost_right_since(host, group, author, epoch)) {
+            if self.shared.with_epochs(|epochs, host| epochs.has_lost_right_since(host, group, author, epoch))
+            {
                 in_doubt.entry(group).or_default().extend(leaves);
             }
         }
         let tree = (!in_doubt.is_empty()).then(|| Tree::new(digests));
         for (group, mut leaves) in in_doubt {
             let board = Topic::Board(group);
-            let Some(tree) = tree.as_ref().filter(|_| self.cx.owns(group.shard())) else { continue };
+            let Some(tree) = tree.as_ref().filter(|_| self.shared.cx.owns(group.shard())) else { continue };
             // The last receipts cover the most.
             for receipt in receipts.iter().rev() {
-                let is_genuine = receipt.is_valid(&self.cx.federation);
+                let is_genuine = receipt.is_valid(&self.shared.cx.federation);
                 let is_covered = |leaf: &mut u16| is_genuine && !receipt.statement.except.contains(leaf);
                 let covered: Vec<u16> = leaves.extract_if(.., is_covered).collect();
-                if !covered.is_empty() && !self.topic(&board).is_gone() {
+                if !covered.is_empty() && !self.shared.topic(&board).is_gone() {
                     let pledge = Pledge {
                         records: tree.prove(&covered),
                         taken: taken.clone(),
@@ -113,6 +114,6 @@ impl<S: Store> Owner<S> {
 
     pub(super) fn pledge_rows(&self, numbers: Range<u64>, limit: usize) -> Vec<(Bytes, Bytes)> {
         let [start, end] = [numbers.start, numbers.end].map(|number| Table::Pledges.key(&row_id(number, 0)));
-        self.store.scan(&start[..]..&end[..], limit)
+        self.shared.store.scan(&start[..]..&end[..], limit)
     }
 }

@@ -1,0 +1,54 @@
+//! What every part of the owner works with: the disk, the cache of topics, the epochs and the listeners.
+//!
+//! Nothing here appends to a log or acts on a new epoch. So a part that is lent this is never called again
+//! before it returns, and it hands back what should be appended.
+
+use indexmap::IndexMap;
+use tessellate_storage::Store;
+use tessellate_wire::device::{Operation, ToDevice};
+use tessellate_wire::hashing::MapHasher;
+use tessellate_wire::link::Pace;
+use tessellate_wire::{Refusal, Topic};
+
+use super::durable::WhenSynced;
+use super::host::OwnerHost;
+use super::serving::audiences::Audiences;
+use super::topics::TopicState;
+use crate::Boot;
+use crate::context::Context;
+use crate::epochs::Epochs;
+
+pub struct Shared<S> {
+    pub cx: Context,
+    pub store: S,
+    pub audiences: Audiences,
+    pub(super) when_synced: WhenSynced,
+    pub(super) epochs: Epochs,
+    pub(super) topics: IndexMap<Topic, Box<TopicState>, MapHasher>,
+    pub(super) last_topic: usize,
+}
+
+impl<S: Store> Shared<S> {
+    pub fn new(mut cx: Context, mut store: S, boot: Boot) -> Shared<S> {
+        let (mut audiences, mut when_synced) = (Audiences::default(), WhenSynced::default());
+        let host = &mut OwnerHost {
+            cx: &mut cx,
+            store: &mut store,
+            audiences: &mut audiences,
+            when_synced: &mut when_synced,
+        };
+        let epochs = Epochs::new(host, boot);
+        Shared { cx, store, audiences, when_synced, epochs, topics: IndexMap::default(), last_topic: 0 }
+    }
+
+    /// For questions. Anything that can make the acceptor learn an epoch goes through `Owner::run_epochs`.
+    pub(super) fn with_epochs<T>(&mut self, call: impl FnOnce(&mut Epochs, &mut OwnerHost<S>) -> T) -> T {
+        let Shared { cx, store, audiences, when_synced, epochs, .. } = self;
+        call(epochs, &mut OwnerHost { cx, store, audiences, when_synced })
+    }
+
+    pub(super) fn refuse(&mut self, session: u64, topic: Topic, operation: Operation, refusal: Refusal) {
+        self.cx.counters.refusals += 1;
+        self.audiences.links.reply(session, Pace::Now, &ToDevice::Refused { topic, operation, refusal });
+    }
+}
