@@ -45,12 +45,13 @@ async fn measure_typing(relays: &Relays) {
     let reader = Client::open(SqliteStorage::open(&bob.path).unwrap(), options).unwrap();
     let readers = reader.group(group).open_board().unwrap();
     readers.sync().await.unwrap();
-    arrivals.lock().unwrap().clear();
     let (together, typed) = type_on(&board).await;
     readers.sync().await.unwrap();
 
     let arrivals = arrivals.lock().unwrap();
-    let mut delays: Vec<_> = arrivals.iter().zip(typed).map(|(seen, typed)| *seen - typed).collect();
+    // The first arrivals are what was typed before the reader came.
+    let pairs = arrivals.iter().rev().zip(typed.into_iter().rev());
+    let mut delays: Vec<_> = pairs.map(|(seen, typed)| *seen - typed).collect();
     delays.sort();
     println!("CPU a keystroke: writer {alone:.2?}, writer and reader {together:.2?}");
     println!(

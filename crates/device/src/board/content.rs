@@ -1,10 +1,8 @@
 //! An open board's state and document, and the records on their way into them.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use rand::RngExt;
-use tessellate_wire::{GroupId, Set, Time, Topic};
+use tessellate_wire::{GroupId, Set, Topic};
 
 use super::journal::Journal;
 use super::kept::Kept;
@@ -20,8 +18,6 @@ use crate::rows::Table;
 use crate::sealing::parse_authored;
 use crate::{BoardState, Document, EditId, Edits, Event, Showing, Store, merge_updates};
 
-/// What was only read can be read again, so it is stored in batches.
-const CHECKPOINT_EVERY: Duration = Duration::from_secs(1);
 /// During backfill, updates that would only wait inside the document are gathered up to this much.
 const GATHER_BYTES: usize = 16 << 20;
 
@@ -45,7 +41,8 @@ pub(super) struct Content<D> {
     journal: Journal,
     unapplied: Vec<(Edits, u64, Bytes)>,
     unapplied_bytes: usize,
-    checkpoint_at: Option<Time>,
+    /// What is shown is stored in the same turn, since a device that is removed could not read it again.
+    is_checkpoint_due: bool,
     /// Whether anything has arrived since doubtful records were last searched for a missing dependency.
     may_need_doubtful: bool,
     /// Doubtful records that were merged for that reason.
@@ -97,7 +94,7 @@ impl<D: Document> Content<D> {
             journal,
             unapplied: Vec::new(),
             unapplied_bytes: 0,
-            checkpoint_at: None,
+            is_checkpoint_due: false,
             may_need_doubtful: true,
             borrowed: Set::default(),
             borrowed_at: None,
@@ -151,7 +148,7 @@ impl<D: Document> Content<D> {
     pub fn add_and_store<S: Store>(&mut self, core: &mut Core<S>, update: Bytes, is_shown: bool) {
         self.add(core, [update.clone()], is_shown);
         self.journal.push(update);
-        self.checkpoint_at = Some(Time(0));
+        self.is_checkpoint_due = true;
     }
 
     /// This also rids the document of whatever the app has put in it and the board did not take.
@@ -166,7 +163,6 @@ impl<D: Document> Content<D> {
 
     pub fn handle_arrivals<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor, arrivals: Vec<Arrival>) {
         arrivals.iter().for_each(|arrival| self.kept.relocate(arrival));
-        self.checkpoint_at.get_or_insert(core.context.now() + CHECKPOINT_EVERY);
         self.may_need_doubtful = true;
         for accepted in self.replica.offer(core, arrivals, |digest| self.kept.has_lately_merged(digest)) {
             let (sequence, arrival) = self.take(accepted);
@@ -177,7 +173,7 @@ impl<D: Document> Content<D> {
     pub fn handle_confirmed<S: Store>(&mut self, core: &mut Core<S>, outbox: &mut Outbox, cursor: &Cursor) {
         self.kept.prune_confirmed(cursor);
         self.replica.recallable = self.kept.first_sequences();
-        self.checkpoint_at = Some(Time(0));
+        self.is_checkpoint_due = true;
         if self.replica.admit_confirmed(cursor) {
             self.merge(core, outbox, cursor, false, false);
         }
@@ -194,7 +190,6 @@ impl<D: Document> Content<D> {
     ) {
         loop {
             for accepted in self.replica.retry(core, cursor) {
-                self.checkpoint_at.get_or_insert(core.context.now() + CHECKPOINT_EVERY);
                 self.may_need_doubtful = true;
                 let is_behind_kept =
                     self.kept.has_doubts() && self.kept.has_stream(stream_of(&accepted.edits));
@@ -265,7 +260,7 @@ impl<D: Document> Content<D> {
     }
 
     pub fn checkpoint_if_due<S: Store>(&mut self, core: &mut Core<S>, cursor: &Cursor) {
-        if self.checkpoint_at.is_some_and(|at| core.context.is_due(Topic::Board(self.group), at)) {
+        if self.is_checkpoint_due {
             self.checkpoint(core, cursor);
         }
     }
@@ -278,7 +273,7 @@ impl<D: Document> Content<D> {
         }
         self.journal.write(&mut core.context.rows, cursor, &mut self.replica, state);
         self.kept.checkpoint(&mut core.context.rows);
-        self.checkpoint_at = None;
+        self.is_checkpoint_due = false;
     }
 
     fn add<S: Store>(
@@ -310,6 +305,7 @@ impl<D: Document> Content<D> {
     fn apply<S: Store>(&mut self, core: &mut Core<S>) {
         let unapplied = std::mem::take(&mut self.unapplied);
         self.unapplied_bytes = 0;
+        self.is_checkpoint_due |= !unapplied.is_empty();
         self.add(core, unapplied.iter().map(|(_, _, update)| update.clone()), false);
         if self.premises.awaits_whole() && self.is_whole() {
             self.premises.note_whole(&self.kept);

@@ -160,6 +160,24 @@ fn watch_prints_each_change_until_its_device_is_removed() {
 }
 
 #[test]
+fn a_viewer_that_is_killed_and_then_removed_can_export_all_that_it_showed() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    let mut watch = bob.command(&["board", "watch", &group]).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert_eq!(lines.next().unwrap(), "{}");
+    std::thread::scope(|scope| {
+        scope.spawn(|| alice.set(&group, "a", "1"));
+        assert_eq!(lines.next().unwrap(), r#"{"a":"1"}"#);
+        watch.kill().unwrap();
+    });
+    watch.wait().unwrap();
+    alice.ok(&["group", "remove", &group, &bob.user]);
+    assert_eq!(bob.ok(&["board", "export", &group]).trim(), r#"{"a":"1"}"#);
+}
+
+#[test]
 fn mistakes_exit_with_one_and_name_their_cause() {
     let relays = Relays::start();
     let alice = relays.user("alice");
