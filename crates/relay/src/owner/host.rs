@@ -33,11 +33,15 @@ impl<S: Store> Owner<S> {
     /// Acts on new epochs before any other record is taken, so that a fence is exact.
     pub fn run_epochs<T>(&mut self, call: impl FnOnce(&mut Epochs, &mut OwnerHost<S>) -> T) -> T {
         let result = self.shared.with_epochs(call);
+        self.act_on_epochs();
+        result
+    }
+
+    pub(super) fn act_on_epochs(&mut self) {
         while let Some(learned) = self.shared.epochs.poll_learned() {
             self.enter_epoch(&learned);
         }
         self.ask_directories();
-        result
     }
 
     fn enter_epoch(&mut self, &Learned { group, standing, revoked_in }: &Learned) {
@@ -51,7 +55,7 @@ impl<S: Store> Owner<S> {
         if standing.is_deleted || revoked_in.is_some() {
             self.shared.topic(&board).access.clear();
             self.evict_removed(group, standing.epoch);
-            self.copies.newly_revoked.push(group);
+            self.copies.note_revoked(group);
             match revoked_in.filter(|_| !standing.is_deleted) {
                 Some(epoch) => self.raise_fence(group, epoch),
                 None => self.shared.erase_group(group),

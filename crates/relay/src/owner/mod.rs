@@ -20,9 +20,11 @@ use std::time::Duration;
 use backpressure::Backpressure;
 use directories::carrying::Carrying;
 use repair::feed::Feed;
-use repair::follower::Repair;
+use repair::follower::Follower;
 use repair::peer_reads::PeerReads;
+use repair::pulls::Pulls;
 use replication::copies::Copies;
+use replication::new_logs::NewLogs;
 use replication::origin::Origin;
 use replication::pledges::Pledges;
 use serving::backfill::Backfill;
@@ -53,13 +55,14 @@ use crate::{Boot, PeerStatus, Status};
 
 pub struct Owner<S> {
     pub shared: Shared<S>,
-    is_disk_nearly_full: bool,
     disk_behind_since: Option<Time>,
     origin: Origin,
     copies: Copies,
     pledges: Pledges,
     feed: Feed,
-    repair: Repair,
+    follower: Follower,
+    pulls: Pulls,
+    new_logs: NewLogs,
     backfill: Backfill,
     peer_reads: PeerReads,
     witnesses: Unsigned,
@@ -77,10 +80,7 @@ pub struct Owner<S> {
 impl<S: Store> Owner<S> {
     pub fn new(mut cx: Context, mut store: S, boot: Boot) -> Owner<S> {
         let now = cx.now();
-        if matches!(boot, Boot::Unproven | Boot::Lost) {
-            Table::Repairing.put(&mut store, &[], &());
-        }
-        let repairing_since = Table::Repairing.get(&store, &[]).map(|()| now);
+        let follower = Follower::open(&mut store, boot, now);
         let continued = Table::Log.get(&store, &[]).filter(|_| boot == Boot::Current);
         Table::Log.delete(&mut store, &[]);
         let log = continued.unwrap_or_else(|| LogId::fresh(cx.id.relay, &mut cx.rng));
@@ -93,11 +93,12 @@ impl<S: Store> Owner<S> {
             carrying: Carrying::open(&shared.store, now),
             shared,
             feed,
-            is_disk_nearly_full: false,
             disk_behind_since: None,
             origin: Origin::new(log),
             copies: Copies::default(),
-            repair: Repair { repairing_since, ..Repair::default() },
+            follower,
+            pulls: Pulls::default(),
+            new_logs: NewLogs::default(),
             backfill: Backfill::default(),
             peer_reads: PeerReads::default(),
             witnesses: Unsigned::default(),
@@ -108,15 +109,13 @@ impl<S: Store> Owner<S> {
             allowances: Allowances::default(),
             lookups: RunningLookups::default(),
         };
-        owner.repair.update_sources(&owner.shared.cx, &owner.shared.store);
+        owner.follower.update_sources(&owner.shared, &mut owner.pulls);
         owner.report_health();
         owner
     }
 
     pub fn is_repaired(&self) -> bool {
-        self.repair.repairing_since.is_none()
-            && !self.reserve.has_left_gaps()
-            && self.shared.epochs.is_recovered()
+        !self.follower.is_repairing() && !self.reserve.has_left_gaps() && self.shared.epochs.is_recovered()
     }
 
     pub fn handle_peer(&mut self, from: NodeId, message: PeerMessage) {
@@ -125,10 +124,8 @@ impl<S: Store> Owner<S> {
         match message {
             PeerMessage::Moved(charter) => self.shared.handle_moved(&charter),
             PeerMessage::Ping { sent_us, shards, map_version, batches } => {
-                if self.shared.cx.peers.handle_batch_news(from, batches)
-                    && let Some(source) = self.repair.sources.get_mut(&from)
-                {
-                    source.has_missed = true;
+                if self.shared.cx.peers.handle_batch_news(from, batches) {
+                    self.follower.note_missed(from);
                 }
                 if map_version < self.shared.cx.federation.operator(from.relay).map_version {
                     self.shared.tell_if_moved(from, &shards);
@@ -163,7 +160,7 @@ impl<S: Store> Owner<S> {
             PeerMessage::Pong(pong) => {
                 self.shared.cx.calendar.handle_pong(from.relay, false, &pong);
                 if self.shared.cx.peers.handle_pong(from, self.shared.cx.clock.now, pong) {
-                    self.repair.ask_up_to_now();
+                    self.follower.ask_up_to_now();
                 }
             }
             PeerMessage::Batch(_) if self.is_disk_stuck() => {}
@@ -188,6 +185,13 @@ impl<S: Store> Owner<S> {
         }
     }
 
+    pub fn set_disk_nearly_full(&mut self, is_nearly_full: bool) {
+        // Peers would otherwise list what was turned away only once their eras end.
+        if self.reserve.set_reached(is_nearly_full) {
+            self.follower.ask_up_to_now();
+        }
+    }
+
     pub fn set_disk_behind(&mut self, is_behind: bool) {
         self.disk_behind_since = is_behind.then(|| self.disk_behind_since.unwrap_or(self.shared.cx.now()));
     }
@@ -196,7 +200,7 @@ impl<S: Store> Owner<S> {
     pub fn fall_behind(&mut self) {
         self.shared.cx.counters.late_frames += 1;
         if self.vitals.fall_behind(self.shared.cx.now()) {
-            self.repair.ask_up_to_now();
+            self.follower.ask_up_to_now();
         }
         self.report_health();
     }
@@ -222,8 +226,15 @@ impl<S: Store> Owner<S> {
             self.run_epochs(|epochs, host| epochs.handle_timeout(host));
         }
         self.retry_revoked();
-        self.expire_copies();
-        self.start_pulls();
+        for (peer, holding) in self.copies.take_overdue(&self.shared.cx) {
+            self.want_now(peer, holding);
+        }
+        self.copies.expire(&mut self.shared);
+        let (now, has_room) =
+            (self.shared.cx.now(), self.disk_behind_since.is_none() && !self.reserve.is_reached());
+        if self.pulls.start(&mut self.shared, |peer| has_room && self.follower.is_backlog_due(peer, now)) {
+            self.act_on_epochs();
+        }
         self.serve_fetches();
         self.serve_peers();
         self.shared.announce_viewers();
@@ -233,7 +244,7 @@ impl<S: Store> Owner<S> {
         Work {
             batches: self.origin.has_open_batch(),
             links: self.shared.audiences.links.has_output(),
-            sync: self.shared.when_synced.haste.max(self.copies.haste).max(self.witnesses.haste()),
+            sync: self.shared.when_synced.haste.max(self.copies.haste()).max(self.witnesses.haste()),
         }
     }
 
@@ -242,7 +253,7 @@ impl<S: Store> Owner<S> {
             self.seal_batches();
         }
         if beat.sync {
-            self.sign_improved_copies();
+            self.copies.sign_improved(&mut self.shared, &mut self.pledges);
             self.witnesses.sign(Haste::Hurried, &self.shared.cx.signer, &mut self.shared.when_synced);
             if beat.unhurried {
                 self.witnesses.sign(Haste::Unhurried, &self.shared.cx.signer, &mut self.shared.when_synced);
@@ -278,7 +289,7 @@ impl<S: Store> Owner<S> {
         }
         if self.shared.cx.peers.expire(now) {
             // It may have died with a batch half sent.
-            self.repair.ask_up_to_now();
+            self.follower.ask_up_to_now();
         }
         self.shared.audiences.links.keep_alive(now);
         self.shared.audiences.forget_ended_links();
@@ -286,11 +297,11 @@ impl<S: Store> Owner<S> {
         // What nothing waits for must reach the disk too.
         self.shared.when_synced.ask_for_sync(Haste::Unhurried);
         self.tend_pledges();
-        self.expire_pulls(unread_for);
+        self.pulls.expire(&mut self.shared, unread_for);
         self.tend_carrying();
-        self.repair.follow_feeds(&mut self.shared.cx, &mut self.shared.store);
+        self.follower.follow_feeds(&mut self.shared, &self.pulls);
         self.tidy_backfill();
-        self.tend_reserve();
+        self.reserve.tick(&self.follower);
         self.review_health();
         self.feed.prune(&mut self.shared.store, &self.shared.cx.peers);
         self.trim_due();
@@ -309,13 +320,12 @@ impl<S: Store> Owner<S> {
 
     pub fn deadline(&self) -> Option<Time> {
         let now = self.shared.cx.now();
-        let pulls = (self.repair.pulls.has_work).then_some(now);
         [
             self.shared.epochs.deadline(),
             self.copies.deadline(&self.shared.cx),
             self.backfill.deadline(now, self.shared.cx.scheduler.quantum()),
             self.peer_reads.deadline(now),
-            pulls,
+            self.pulls.deadline(now),
         ]
         .into_iter()
         .flatten()
@@ -325,7 +335,7 @@ impl<S: Store> Owner<S> {
     pub fn handle_federation_changed(&mut self) {
         self.shared.tell_former_owners();
         self.shared.cx.peers.update(&self.shared.cx.federation, self.shared.cx.id);
-        self.repair.update_sources(&self.shared.cx, &self.shared.store);
+        self.follower.update_sources(&self.shared, &mut self.pulls);
         self.run_epochs(|epochs, host| epochs.set_federation(host));
     }
 
@@ -342,12 +352,7 @@ impl<S: Store> Owner<S> {
             can_vote: peer.can_vote,
             is_repaired: peer.is_repaired,
             round_trip: peer.round_trip(),
-            lag: self
-                .repair
-                .sources
-                .get(&node)
-                .and_then(|source| source.caught_up_at)
-                .map(|at| self.shared.cx.now() - at),
+            lag: self.follower.caught_up_at(node).map(|at| self.shared.cx.now() - at),
         });
         Status {
             can_vote: self.shared.epochs.can_vote(),
@@ -356,7 +361,7 @@ impl<S: Store> Owner<S> {
             busy_groups: self.shared.epochs.busy_groups(),
             time_to_commit: self.shared.epochs.time_to_commit.clone(),
             epochs_dropped: self.shared.epochs.epochs_dropped(),
-            topics_to_repair: self.repair.backlog(),
+            topics_to_repair: self.pulls.total_backlog(),
             peers: peers.collect(),
             ..self.shared.cx.counters.clone()
         }
@@ -379,16 +384,12 @@ impl<S: Store> Owner<S> {
             is_needed: !peers.can_do_without_this_node(),
             hears_majority: peers.reachable(self.shared.cx.id.relay, now - self.shared.cx.started).len()
                 >= MAJORITY,
-            pulled_until: if self.repair.sources.is_empty() {
-                Some(now)
-            } else {
-                self.repair.pulled_until(peers)
-            },
+            pulled_until: self.follower.pulled_until(peers, now),
             knows_its_groups: self.shared.epochs.is_recovered(),
             do_batches_fit: self.copies.are_prompt(now),
         };
         if self.vitals.tick(now, signs) {
-            self.repair.ask_up_to_now();
+            self.follower.ask_up_to_now();
         }
         self.report_health();
     }
@@ -410,7 +411,7 @@ impl<S: Store> Owner<S> {
                 self.peer_reads.queue_pull(from, id, is_urgent, cursors);
             }
             RepairMessage::Changes(changes) => {
-                self.repair.handle_changes(&mut self.shared.cx, &mut self.shared.store, from, changes)
+                self.follower.handle_changes(&mut self.shared, &mut self.pulls, from, changes)
             }
             RepairMessage::Pulled { id, pages } => self.handle_pulled(from, id, pages),
         }

@@ -49,7 +49,7 @@ impl<S: Store> Owner<S> {
     pub(in crate::owner) fn inspect_keys_record(&mut self, user: UserId, record: &[u8]) {
         if let Some(Mail::Revocation(revocation) | Mail::Confirmed(revocation, _)) = Mail::in_record(record)
             && is_carried(&revocation)
-            && self.repair.repairing_since.is_none()
+            && !self.follower.is_repairing()
         {
             self.plan_carrying(user);
         }

@@ -7,11 +7,12 @@ use std::time::Duration;
 use tessellate_storage::Store;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::repair::{AskChanges, Changes, Holding, Mark, RepairMessage};
+use tessellate_wire::repair::{AskChanges, Changes, Mark, RepairMessage};
 use tessellate_wire::{NodeId, RelayId, Time, encode};
 
 use super::pulls::Pulls;
-use crate::context::Context;
+use crate::Boot;
+use crate::owner::Shared;
 use crate::owner::replication::copies::patience;
 use crate::owner::rows::Table;
 use crate::peers::Peers;
@@ -26,28 +27,19 @@ const LONGEST_FINISH: Duration = Duration::from_secs(60);
 /// No further page is asked for while this many topics wait to be copied.
 const MAX_BACKLOG: usize = 8192;
 
-#[derive(Default)]
-pub struct Repair {
-    pub sources: BTreeMap<NodeId, Source>,
-    pub pulls: Pulls,
+pub struct Follower {
+    sources: BTreeMap<NodeId, Source>,
     /// Set until the node has caught up after a start on a disk that may have lost something.
-    pub repairing_since: Option<Time>,
+    repairing_since: Option<Time>,
 }
 
 /// A peer, as a source of what this node lacks.
 #[derive(Default)]
-pub struct Source {
+struct Source {
     shards: Range<u16>,
-    /// Everything that the peer held at this time is here.
-    pub caught_up_at: Option<Time>,
-    /// Listed by the feed and not yet copied.
-    pub backlog: VecDeque<Holding>,
-    /// Listed by the feed, and held back until the group's epochs are here. With when they were last asked for.
-    pub awaiting_epochs: Vec<(Holding, Time)>,
-    /// Listed by the feed, and held back until another pull of the same topic ends.
-    pub deferred: usize,
+    caught_up_at: Option<Time>,
     /// Until then the backlog waits, since a routine listing names records that are still in batches.
-    pub pull_from: Time,
+    pull_from: Time,
     stored: Option<Mark>,
     listed: Option<Mark>,
     /// What `caught_up_at` becomes once everything listed has been copied.
@@ -60,7 +52,7 @@ pub struct Source {
     is_routine: bool,
     is_listed_since_outage: bool,
     /// The peer has batches that this node missed, and has not been asked since it said so.
-    pub has_missed: bool,
+    has_missed: bool,
 }
 
 impl Source {
@@ -71,15 +63,32 @@ impl Source {
         self.superseded.push_front(question);
         true
     }
-
-    fn backlog(&self) -> usize {
-        self.backlog.len() + self.awaiting_epochs.len() + self.deferred
-    }
 }
 
-impl Repair {
-    pub fn backlog(&self) -> usize {
-        self.sources.values().map(Source::backlog).sum()
+impl Follower {
+    pub fn open(store: &mut impl Store, boot: Boot, now: Time) -> Follower {
+        if matches!(boot, Boot::Unproven | Boot::Lost) {
+            Table::Repairing.put(store, &[], &());
+        }
+        Follower { sources: BTreeMap::new(), repairing_since: Table::Repairing.get(store, &[]).map(|()| now) }
+    }
+
+    /// Whether the disk may still lack something that it once held.
+    pub fn is_repairing(&self) -> bool {
+        self.repairing_since.is_some()
+    }
+
+    /// Everything that the peer held at this time is here.
+    pub fn caught_up_at(&self, peer: NodeId) -> Option<Time> {
+        self.sources.get(&peer)?.caught_up_at
+    }
+
+    pub fn is_backlog_due(&self, peer: NodeId, now: Time) -> bool {
+        self.sources[&peer].pull_from <= now
+    }
+
+    pub fn note_missed(&mut self, peer: NodeId) {
+        self.sources.entry(peer).and_modify(|source| source.has_missed = true);
     }
 
     /// Whether three other relays had nothing at `time` that this node lacks.
@@ -89,7 +98,10 @@ impl Repair {
 
     /// The latest time at which three other relays, or all that answer if those are fewer, had nothing that this
     /// node lacks.
-    pub fn pulled_until(&self, peers: &Peers) -> Option<Time> {
+    pub fn pulled_until(&self, peers: &Peers, now: Time) -> Option<Time> {
+        if self.sources.is_empty() {
+            return Some(now);
+        }
         let answering = RelayId::ALL.into_iter().filter(|relay| peers.nearest_round_trip(*relay).is_some());
         self.caught_up_with(answering.count().clamp(1, MAJORITY))
     }
@@ -112,11 +124,12 @@ impl Repair {
         }
     }
 
-    pub fn update_sources(&mut self, cx: &Context, store: &impl Store) {
+    pub fn update_sources(&mut self, Shared { cx, store, .. }: &Shared<impl Store>, pulls: &mut Pulls) {
         let mut earlier = std::mem::take(&mut self.sources);
         for (node, peer) in cx.peers.iter() {
             let source =
                 earlier.remove(&node).filter(|source| source.shards == peer.shards).unwrap_or_else(|| {
+                    pulls.add_peer(node);
                     let stored: Option<Mark> = Table::Marks.get(store, &encode(&(node, &peer.shards)));
                     Source {
                         shards: peer.shards.clone(),
@@ -127,16 +140,17 @@ impl Repair {
                 });
             self.sources.insert(node, source);
         }
+        pulls.retain_peers(|peer| self.sources.contains_key(&peer));
     }
 
     pub fn handle_changes(
         &mut self,
-        cx: &mut Context,
-        store: &mut impl Store,
+        shared: &mut Shared<impl Store>,
+        pulls: &mut Pulls,
         from: NodeId,
         changes: Changes,
     ) {
-        let (now, patience) = (cx.now(), patience(cx));
+        let (now, patience) = (shared.cx.now(), patience(&shared.cx));
         let Some(source) = self.sources.get_mut(&from) else { return };
         let mut open = source.question.iter().chain(&source.superseded);
         let Some(&(id, asked_at)) = open.find(|(id, _)| *id == changes.id) else { return };
@@ -145,10 +159,13 @@ impl Repair {
         source.superseded.clear();
         let in_shards =
             changes.holdings.into_iter().filter(|holding| source.shards.contains(&holding.topic.shard().0));
-        if source.is_listed_since_outage && source.backlog.is_empty() && changes.complete_age_us.is_some() {
+        if source.is_listed_since_outage
+            && !pulls.has_ready_backlog(from)
+            && changes.complete_age_us.is_some()
+        {
             source.pull_from = now + patience;
         }
-        source.backlog.extend(in_shards);
+        pulls.want_listed(from, in_shards);
         source.listed = Some(changes.next);
         (source.is_routine, source.timeouts) = (source.is_routine || is_fresh, 0);
         if let Some(age_us) = changes.complete_age_us {
@@ -157,15 +174,14 @@ impl Repair {
                 (source.next_question, source.is_listed_since_outage) = (now + POLL_EVERY, true);
             }
         }
-        self.pulls.has_work = true;
-        self.follow_feeds(cx, store);
+        self.follow_feeds(shared, pulls);
     }
 
-    pub fn follow_feeds(&mut self, cx: &mut Context, store: &mut impl Store) {
+    pub fn follow_feeds(&mut self, Shared { cx, store, .. }: &mut Shared<impl Store>, pulls: &Pulls) {
         let now = cx.now();
         for (node, source) in &mut self.sources {
-            let backlog = source.backlog();
-            if backlog == 0 && !self.pulls.has_backlog_in_flight(*node) {
+            let backlog = pulls.backlog(*node);
+            if backlog == 0 && !pulls.has_backlog_in_flight(*node) {
                 source.caught_up_at = source.caught_up_at.max(source.listed_at);
                 if source.stored != source.listed {
                     source.stored.clone_from(&source.listed);

@@ -5,4 +5,4 @@ pub mod feed;
 pub mod follower;
 pub mod peer_reads;
 mod pull_window;
-mod pulls;
+pub mod pulls;

@@ -186,9 +186,8 @@ impl<S: Store> Owner<S> {
 
     pub(in crate::owner) fn admits_new_log(&mut self, topic: Topic, teller: RelayId) -> bool {
         // A node that has lost its disk needs every log at once.
-        let logs =
-            if self.repair.repairing_since.is_some() { 0 } else { self.shared.topic(&topic).logs.len() };
-        self.repair.pulls.new_logs.admit(topic, teller, logs, self.shared.cx.now())
+        let logs = if self.follower.is_repairing() { 0 } else { self.shared.topic(&topic).logs.len() };
+        self.new_logs.admit(topic, teller, logs, self.shared.cx.now())
     }
 
     /// Whether the teller may add the run to the log here that is called `log`. An origin that contradicts what
@@ -211,7 +210,7 @@ impl<S: Store> Owner<S> {
         };
         let is_consistent = hash.map_or(run.records.0.len() >= CUT_SHORT_BYTES, |hash| hash == told.hash);
         (is_consistent && !run.log.is_branch())
-            || self.repair.pulls.new_logs.admit_own_story(topic, teller, branches, self.shared.cx.now())
+            || self.new_logs.admit_own_story(topic, teller, branches, self.shared.cx.now())
     }
 
     /// Appends the part of the run after `meeting`, which is the head of `log`.

@@ -1,4 +1,4 @@
-//! Storing other origins' batches, and signing for them.
+//! Other origins' batches, from when they come until they are signed for.
 //!
 //! Batches arrive in any order. An entry that cannot be covered yet is parked on its topic, and the rest of
 //! its batch is signed for without it, so one lost packet delays no other group.
@@ -18,11 +18,11 @@ use tessellate_wire::record::Record;
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{GroupId, Hash, Map, NodeId, Time, Topic};
 
-use super::absorb::Absorbed;
 use super::parked::{BatchId, Need, Slot};
+use super::pledges::Pledges;
 use crate::beats::Haste;
 use crate::context::Context;
-use crate::owner::Owner;
+use crate::owner::Shared;
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
 /// Long enough for mere reordering to sort itself out.
@@ -39,16 +39,17 @@ pub struct Copies {
     /// Batches to sign for at the next beat. No receipt could leave sooner, and by then it may cover more.
     improved: Vec<BatchId>,
     /// The greatest among those.
-    pub haste: Option<Haste>,
+    haste: Option<Haste>,
     /// What witnesses hold beyond this node, and when to pull whatever has not come.
     witnessed: VecDeque<(Time, NodeId, Holding)>,
     /// Groups whose entries may have waited for an epoch that has just come.
-    pub newly_revoked: Vec<GroupId>,
+    newly_revoked: Vec<GroupId>,
     to_pull: VecDeque<(Time, BatchId)>,
     to_drop: VecDeque<(Time, BatchId)>,
 }
 
-struct Copy {
+/// One batch, and how much of it this node can sign for.
+pub struct Copy {
     from: NodeId,
     digests: Vec<Hash>,
     /// `None` once covered.
@@ -59,14 +60,27 @@ struct Copy {
     haste: Haste,
 }
 
-struct Waiting {
-    entry: BatchEntry,
+/// Where an entry lies in its batch and in its log.
+pub struct Place {
     leaves: Range<u16>,
     /// The log's head after the entry.
-    end: Head,
-    /// Stored, but not yet everything that it builds on.
-    is_held: bool,
-    need: Need,
+    pub end: Head,
+    /// Stored, but perhaps not yet everything that it builds on.
+    pub is_held: bool,
+}
+
+pub struct Waiting {
+    pub entry: BatchEntry,
+    pub place: Place,
+    pub need: Need,
+}
+
+/// What becomes of a batch whose entries have each been tried once.
+pub enum Kept {
+    /// It is signed for, and these records of it are left to pulls.
+    No(Vec<Holding>),
+    /// It has entries parked on these topics.
+    Parked(Vec<Topic>),
 }
 
 /// How long to wait for missing records before pulling them. While batches queue, they are probably in one.
@@ -80,10 +94,148 @@ impl Copies {
         pulls.into_iter().chain(self.witnessed.front().map(|(due, ..)| *due)).min()
     }
 
+    /// Of the receipts that wait for the next beat.
+    pub fn haste(&self) -> Option<Haste> {
+        self.haste
+    }
+
     /// Whether no batch has waited for longer than a pull should take.
     pub fn are_prompt(&self, now: Time) -> bool {
         let oldest = self.to_drop.iter().find(|(_, batch)| self.pending.contains_key(batch));
         oldest.is_none_or(|(arrived, _)| now - *arrived <= MOST_PATIENCE)
+    }
+
+    pub fn keep(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        pledges: &mut Pledges,
+        mut copy: Copy,
+        entries: &[BatchEntry],
+    ) -> Kept {
+        if copy.waiting.is_empty() || self.pending_bytes > MAX_PENDING_BYTES {
+            copy.sign(shared, pledges);
+            return Kept::No(copy.missing().collect());
+        }
+        // The entries share one buffer, so any of them keeps it all.
+        let size = |entry: &BatchEntry| entry.run.records.0.len() + size_of_val(&entry.builds_on[..]);
+        copy.bytes = entries.iter().map(|entry| size(entry) + size_of::<Waiting>()).sum();
+        let (batch, now) = (copy.id(), shared.cx.now());
+        let mut topics = Vec::new();
+        for (index, Waiting { entry, need, .. }) in copy.waiting().enumerate() {
+            shared.topic(&need.parked_on(entry.topic)).parked.insert(Slot { need: *need, batch, index });
+            topics.push(entry.topic);
+        }
+        self.pending_bytes += copy.bytes;
+        self.note_improved(batch, copy.haste);
+        self.put(Box::new(copy));
+        self.to_pull.push_back((now, batch));
+        self.to_drop.push_back((now, batch));
+        Kept::Parked(topics)
+    }
+
+    /// Lends out an entry that is still waiting, with its batch, until [`Copies::give_back`].
+    pub fn lend(&mut self, slot: Slot) -> Option<(Box<Copy>, Waiting)> {
+        let waiting = self.pending.get_mut(&slot.batch)?.waiting.get_mut(slot.index)?.take()?;
+        Some((self.pending.remove(&slot.batch)?, waiting))
+    }
+
+    /// With the entry, if it has to wait again.
+    pub fn give_back(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        slot: Slot,
+        mut copy: Box<Copy>,
+        waiting: Option<Waiting>,
+    ) {
+        if let Some(Waiting { ref entry, need, .. }) = waiting {
+            shared.topic(&need.parked_on(entry.topic)).parked.insert(Slot { need, ..slot });
+        } else if !std::mem::replace(&mut copy.is_improved, true) {
+            self.note_improved(slot.batch, copy.haste);
+        }
+        copy.waiting[slot.index] = waiting;
+        self.put(copy);
+    }
+
+    pub fn note_revoked(&mut self, group: GroupId) {
+        self.newly_revoked.push(group);
+    }
+
+    pub fn poll_revoked(&mut self) -> Option<GroupId> {
+        self.newly_revoked.pop()
+    }
+
+    pub fn pull_later(&mut self, batch: BatchId, now: Time) {
+        self.to_pull.push_back((now, batch));
+    }
+
+    pub fn sign_improved(&mut self, shared: &mut Shared<impl Store>, pledges: &mut Pledges) {
+        self.haste = None;
+        for batch in std::mem::take(&mut self.improved) {
+            let Some(copy) = self.pending.get_mut(&batch) else { continue };
+            if std::mem::take(&mut copy.is_improved) {
+                copy.sign(shared, pledges);
+            }
+            if copy.waiting().next().is_none() {
+                self.forget(shared, &batch);
+            }
+        }
+    }
+
+    /// On a busy board a witness is nearly always ahead, by records that are in a batch. Hands the claim back
+    /// if it is to be acted on at once.
+    pub fn await_witnessed<S>(
+        &mut self,
+        shared: &Shared<S>,
+        from: NodeId,
+        holding: Holding,
+    ) -> Option<Holding> {
+        let is_ahead = shared.topics.get(&holding.topic).is_some_and(|state| {
+            holding.heads.len() <= 2 * RELAYS
+                && holding.heads.iter().any(|(log, head)| state.head(*log).position < head.position)
+        });
+        if !is_ahead || self.witnessed.len() == MAX_WITNESSED {
+            return Some(holding);
+        }
+        self.witnessed.push_back((shared.cx.now() + patience(&shared.cx), from, holding));
+        None
+    }
+
+    /// What has not come by itself in time, and who has it.
+    pub fn take_overdue(&mut self, cx: &Context) -> Vec<(NodeId, Holding)> {
+        let (now, wait, mut overdue) = (cx.now(), patience(cx), Vec::new());
+        while let Some((_, from, holding)) = self.witnessed.pop_front_if(|(due, ..)| *due <= now) {
+            overdue.push((from, holding));
+        }
+        while let Some((_, batch)) = self.to_pull.pop_front_if(|(arrived, _)| *arrived + wait <= now) {
+            let Some(copy) = self.pending.get(&batch) else { continue };
+            overdue.extend(copy.missing().map(|holding| (copy.from, holding)));
+        }
+        overdue
+    }
+
+    pub fn expire(&mut self, shared: &mut Shared<impl Store>) {
+        let now = shared.cx.now();
+        while let Some((_, batch)) = self.to_drop.pop_front_if(|(at, _)| *at + GIVE_UP_AFTER <= now) {
+            self.forget(shared, &batch);
+        }
+        assert!(self.pending.len() <= self.to_drop.len(), "every batch that is kept has a time to go");
+    }
+
+    pub fn forget(&mut self, shared: &mut Shared<impl Store>, batch: &BatchId) {
+        let Some(copy) = self.pending.remove(batch) else { return };
+        self.pending_bytes -= copy.bytes;
+        assert_eq!(self.pending_bytes == 0, self.pending.is_empty());
+        for (index, waiting) in copy.waiting.iter().enumerate() {
+            if let Some(Waiting { entry, need, .. }) = waiting {
+                let slot = Slot { need: *need, batch: *batch, index };
+                shared.topic(&need.parked_on(entry.topic)).parked.remove(&slot);
+            }
+        }
+    }
+
+    fn put(&mut self, copy: Box<Copy>) {
+        let earlier = self.pending.insert(copy.id(), copy);
+        assert!(earlier.is_none(), "a batch is kept once");
     }
 
     fn note_improved(&mut self, batch: BatchId, haste: Haste) {
@@ -93,258 +245,114 @@ impl Copies {
 }
 
 impl Copy {
-    fn waiting(&self) -> impl Iterator<Item = &Waiting> {
-        self.waiting.iter().flatten()
-    }
-
-    fn digests(&self, leaves: &Range<u16>) -> &[Hash] {
-        &self.digests[leaves.start.into()..leaves.end.into()]
-    }
-}
-
-impl<S: Store> Owner<S> {
-    pub(in crate::owner) fn handle_batch(&mut self, from: NodeId, batch: Batch) {
+    /// With the place of each entry, if the batch is sound.
+    pub fn of(cx: &mut Context, from: NodeId, batch: &Batch) -> Option<(Copy, Vec<Place>)> {
         let mut records = Vec::with_capacity(2 * batch.entries.len());
         let mut leaves = Vec::with_capacity(batch.entries.len());
-        for entry in &batch.entries {
+        for BatchEntry { topic, run, .. } in &batch.entries {
             let first = records.len();
-            records.extend(
-                entry.run.records.iter().take(MAX_BATCH_RECORDS + 1).map(|record| (&entry.topic, record)),
-            );
-            let is_sound = self.shared.cx.owns(entry.topic.shard()) && entry.run.records.is_well_formed();
+            records.extend(run.records.iter().take(MAX_BATCH_RECORDS + 1).map(|record| (topic, record)));
+            let is_sound = cx.owns(topic.shard()) && run.records.is_well_formed();
             if !is_sound || records.len() > MAX_BATCH_RECORDS || records.len() == first {
-                return tracing::debug!(?from, "ignoring a batch that is malformed or for another node");
+                tracing::debug!(?from, "ignoring a batch that is malformed or for another node");
+                return None;
             }
             leaves.push(first as u16..records.len() as u16);
         }
         let digests = Record::digests(records.into_iter());
-        let root = Tree::new(digests.clone()).root();
-        let taken = &batch.taken;
+        let (root, taken) = (Tree::new(digests.clone()).root(), &batch.taken);
         if (taken.relay, taken.statement.root) != (from.relay, root)
             || taken.statement.except.len() > digests.len()
-            || !taken.is_valid_by(&self.shared.cx.federation, &mut self.shared.cx.known_keys)
+            || !taken.is_valid_by(&cx.federation, &mut cx.known_keys)
         {
-            return tracing::debug!(?from, "ignoring a batch that its origin has not signed");
+            tracing::debug!(?from, "ignoring a batch that its origin has not signed");
+            return None;
         }
-        self.pledges.begin(&self.shared.cx, &mut self.shared.store, &batch, &digests);
         // What the origin does not vouch for could be called saved and then not be shown to be.
-        let statement = Stored { root, except: batch.taken.statement.except, stale: Vec::new() };
-        let haste =
-            if batch.hurried.contains(self.shared.cx.id.relay) { Haste::Hurried } else { Haste::Unhurried };
-        let mut copy =
-            Copy { from, digests, waiting: Vec::new(), statement, bytes: 0, is_improved: true, haste };
-        let id = (from.relay, root);
-        // A resent batch starts afresh, since the same records may now sit at other positions.
-        self.drop_copy(&id);
-        let chains =
-            batch.entries.iter().zip(&leaves).map(|(entry, leaves)| (entry.run.after, copy.digests(leaves)));
-        let ends = Head::ends_of(chains);
-        let lookahead = self.shared.look_ahead(batch.entries.iter().map(|entry| &entry.topic));
-        for (index, ((entry, leaves), end)) in batch.entries.iter().zip(leaves).zip(ends).enumerate() {
-            self.shared.step_to(&lookahead, index);
-            let mut is_held = false;
-            let need = self.try_cover(&mut copy, entry, &leaves, end, &mut is_held);
-            if is_held && !self.shared.topic(&entry.topic).parked.is_empty() {
-                self.retry_parked(entry.topic);
-            }
-            if let Some(need) = need {
-                copy.waiting.push(Some(Waiting { entry: entry.clone(), leaves, end, is_held, need }));
-            }
-        }
-        if copy.waiting.is_empty() {
-            return self.sign_for(&copy);
-        }
-        if self.copies.pending_bytes > MAX_PENDING_BYTES {
-            self.sign_for(&copy);
-            return self.pull_for(&copy);
-        }
-        // The entries share one buffer, so any of them keeps it all.
-        let size = |entry: &BatchEntry| entry.run.records.0.len() + size_of_val(&entry.builds_on[..]);
-        copy.bytes = batch.entries.iter().map(|entry| size(entry) + size_of::<Waiting>()).sum();
-        let mut topics = Vec::new();
-        for (index, waiting) in copy.waiting().enumerate() {
-            self.shared.topic(&waiting.need.parked_on(waiting.entry.topic)).parked.insert(Slot {
-                need: waiting.need,
-                batch: id,
-                index,
-            });
-            topics.push(waiting.entry.topic);
-        }
-        self.copies.pending_bytes += copy.bytes;
-        self.copies.pending.insert(id, Box::new(copy));
-        self.copies.note_improved(id, haste);
-        self.copies.to_pull.push_back((self.shared.cx.now(), id));
-        self.copies.to_drop.push_back((self.shared.cx.now(), id));
-        // Its own later entries may have set free what its earlier ones wait for.
-        topics.into_iter().for_each(|topic| self.retry_parked(topic));
+        let statement = Stored { root, except: taken.statement.except.clone(), stale: Vec::new() };
+        let haste = if batch.hurried.contains(cx.id.relay) { Haste::Hurried } else { Haste::Unhurried };
+        let chains = batch.entries.iter().zip(&leaves);
+        let ends = Head::ends_of(chains.map(|(entry, leaves)| (entry.run.after, those(&digests, leaves))));
+        let places = leaves.into_iter().zip(ends).map(|(leaves, end)| Place { leaves, end, is_held: false });
+        let copy = Copy { from, digests, waiting: Vec::new(), statement, bytes: 0, is_improved: true, haste };
+        Some((copy, places.collect()))
     }
 
-    /// Call after the topic has grown.
-    pub(in crate::owner) fn retry_parked(&mut self, topic: Topic) {
-        while !self.shared.topic(&topic).parked.is_empty() {
-            let state = self.shared.topic(&topic);
-            let length = state.length();
-            state.parked.take_ready(&state.logs).into_iter().for_each(|slot| _ = self.retry(slot));
-            if self.shared.topic(&topic).length() == length {
-                return;
-            }
-        }
+    pub fn id(&self) -> BatchId {
+        (self.from.relay, self.statement.root)
     }
 
-    pub(in crate::owner) fn retry_revoked(&mut self) {
-        while let Some(group) = self.copies.newly_revoked.pop() {
-            for slot in self.shared.topic(&Topic::Board(group)).parked.take_awaiting_revocation() {
-                let Some(topic) = self.retry(slot) else { continue };
-                self.retry_parked(topic);
-                // No pull was made for it so far, since the answer would have had to wait as well.
-                self.copies.to_pull.push_back((self.shared.cx.now(), slot.batch));
-            }
-        }
+    pub fn origin(&self) -> NodeId {
+        self.from
     }
 
-    pub(in crate::owner) fn sign_improved_copies(&mut self) {
-        self.copies.haste = None;
-        for batch in std::mem::take(&mut self.copies.improved) {
-            let Some(mut copy) = self.copies.pending.remove(&batch) else { continue };
-            if std::mem::take(&mut copy.is_improved) {
-                self.sign_for(&copy);
-            }
-            if copy.waiting().next().is_some() {
-                self.copies.pending.insert(batch, copy);
-            } else {
-                self.copies.pending_bytes -= copy.bytes;
-            }
-        }
+    pub fn digests(&self) -> &[Hash] {
+        &self.digests
     }
 
-    /// On a busy board a witness is nearly always ahead, by records that are in a batch.
-    pub(in crate::owner) fn want_unless_on_its_way(&mut self, from: NodeId, holding: Holding) {
-        let is_ahead = self.shared.topics.get(&holding.topic).is_some_and(|state| {
-            holding.heads.len() <= 2 * RELAYS
-                && holding.heads.iter().any(|(log, head)| state.head(*log).position < head.position)
-        });
-        if !is_ahead || self.copies.witnessed.len() == MAX_WITNESSED {
-            return self.want_now(from, holding);
-        }
-        let due = self.shared.cx.now() + patience(&self.shared.cx);
-        self.copies.witnessed.push_back((due, from, holding));
+    pub fn digests_at(&self, place: &Place) -> &[Hash] {
+        those(&self.digests, &place.leaves)
     }
 
-    pub(in crate::owner) fn expire_copies(&mut self) {
-        let (now, wait) = (self.shared.cx.now(), patience(&self.shared.cx));
-        while let Some((_, from, holding)) = self.copies.witnessed.pop_front_if(|(due, ..)| *due <= now) {
-            self.want_now(from, holding);
-        }
-        while let Some((_, batch)) = self.copies.to_pull.pop_front_if(|(arrived, _)| *arrived + wait <= now) {
-            if let Some(copy) = self.copies.pending.remove(&batch) {
-                self.pull_for(&copy);
-                self.copies.pending.insert(batch, copy);
-            }
-        }
-        while let Some((_, batch)) =
-            self.copies.to_drop.pop_front_if(|(arrived, _)| *arrived + GIVE_UP_AFTER <= now)
-        {
-            self.drop_copy(&batch);
-        }
+    pub fn put_off(&mut self, waiting: Waiting) {
+        self.waiting.push(Some(waiting));
     }
 
-    fn drop_copy(&mut self, batch: &BatchId) {
-        let Some(copy) = self.copies.pending.remove(batch) else { return };
-        self.copies.pending_bytes -= copy.bytes;
-        for (index, waiting) in copy.waiting.iter().enumerate() {
-            if let Some(Waiting { entry, need, .. }) = waiting {
-                self.shared.topic(&need.parked_on(entry.topic)).parked.remove(&Slot {
-                    need: *need,
-                    batch: *batch,
-                    index,
-                });
-            }
-        }
+    /// No receipt will ever cover the entry.
+    pub fn leave_out(&mut self, place: &Place) {
+        self.statement.except.extend(place.leaves.clone());
     }
 
-    /// Returns the entry's topic, if it was still waiting.
-    fn retry(&mut self, slot: Slot) -> Option<Topic> {
-        let mut copy = self.copies.pending.remove(&slot.batch)?;
-        let waiting = copy.waiting.get_mut(slot.index).and_then(Option::take);
-        let topic = waiting.as_ref().map(|waiting| waiting.entry.topic);
-        if let Some(mut waiting) = waiting {
-            if let Some(need) =
-                self.try_cover(&mut copy, &waiting.entry, &waiting.leaves, waiting.end, &mut waiting.is_held)
-            {
-                self.shared.topic(&need.parked_on(waiting.entry.topic)).parked.insert(Slot { need, ..slot });
-                copy.waiting[slot.index] = Some(Waiting { need, ..waiting });
-            } else if !std::mem::replace(&mut copy.is_improved, true) {
-                self.copies.note_improved(slot.batch, copy.haste);
-            }
-        }
-        self.copies.pending.insert(slot.batch, copy);
-        topic
-    }
-
-    /// Viewers get a run as soon as it continues its log. A receipt also needs all that the run builds on.
-    /// Returns what the entry has to wait for.
-    fn try_cover(
+    /// A receipt for an entry also needs all that it builds on. Returns what it has to wait for.
+    pub fn cover(
         &mut self,
-        copy: &mut Copy,
-        BatchEntry { topic, run, builds_on, revoked }: &BatchEntry,
-        leaves: &Range<u16>,
-        end: Head,
-        is_held: &mut bool,
+        shared: &mut Shared<impl Store>,
+        entry: &BatchEntry,
+        place: &Place,
     ) -> Option<Need> {
-        if !*is_held {
-            if self.turns_away(*topic) {
-                copy.statement.except.extend(leaves.clone());
-                return None;
-            }
-            if self.shared.awaits_revocation(copy.from, topic, *revoked) {
-                return Some(Need::Revocation);
-            }
-            let absorbed = match run.log.relay == copy.from.relay {
-                true => self.absorb(topic, run, copy.digests(leaves), end),
-                false => self.look_for(topic, run.log, end),
-            };
-            match absorbed {
-                Absorbed::Held => *is_held = true,
-                Absorbed::Gap if run.log.relay == copy.from.relay => {
-                    return Some(Need::of(run.log, run.after.position));
-                }
-                Absorbed::Gap => return Some(Need::of(run.log, end.position)),
-                Absorbed::Unverifiable => {
-                    copy.statement.except.extend(leaves.clone());
-                    return None;
-                }
-            }
-        }
-        let state = self.shared.topic(topic);
+        assert!(place.is_held, "only what is stored is signed for");
+        let state = shared.topic(&entry.topic);
         let is_missing = |&&(log, position): &&_| state.kin(log).all(|span| span.head.position < position);
-        if let Some(&(log, position)) = builds_on.iter().find(is_missing) {
+        if let Some(&(log, position)) = entry.builds_on.iter().find(is_missing) {
             return Some(Need::of(log, position));
         }
-        let (except, stale) = self.shared.doubts(topic, &run.records, leaves.start);
-        copy.statement.except.extend(except);
-        copy.statement.stale.extend(stale);
+        let (except, stale) = shared.doubts(&entry.topic, &entry.run.records, place.leaves.start);
+        self.statement.except.extend(except);
+        self.statement.stale.extend(stale);
         None
     }
 
-    fn sign_for(&mut self, copy: &Copy) {
-        let mut statement = copy.statement.clone();
-        statement.except.extend(copy.waiting().flat_map(|waiting| waiting.leaves.clone()));
+    fn waiting(&self) -> impl Iterator<Item = &Waiting> {
+        self.waiting.iter().flatten()
+    }
+
+    fn sign(&self, shared: &mut Shared<impl Store>, pledges: &mut Pledges) {
+        let Shared { cx, store, when_synced, .. } = shared;
+        let mut statement = self.statement.clone();
+        statement.except.extend(self.waiting().flat_map(|waiting| waiting.place.leaves.clone()));
         statement.except.sort_unstable();
         statement.except.dedup();
         if statement.except.is_empty() {
-            self.pledges.announce_covered(&self.shared.cx, &mut self.shared.store, statement.root);
+            pledges.announce_covered(cx, store, statement.root);
         }
-        let receipt = self.shared.cx.signer.sign(statement);
-        self.pledges.keep_receipt(&mut self.shared.store, &receipt);
-        self.shared.when_synced.push_with(copy.from, Lane::Live, PeerMessage::Receipt(receipt), copy.haste);
+        let receipt = cx.signer.sign(statement);
+        pledges.keep_receipt(store, &receipt);
+        when_synced.push_with(self.from, Lane::Live, PeerMessage::Receipt(receipt), self.haste);
     }
 
-    fn pull_for(&mut self, copy: &Copy) {
-        for Waiting { entry, end, .. } in copy.waiting().filter(|waiting| waiting.need != Need::Revocation) {
-            let positions =
-                entry.builds_on.iter().map(|&(log, position)| (log, Head { position, hash: Hash::ZERO }));
-            let heads = positions.chain([(entry.run.log, *end)]).collect();
-            self.want_now(copy.from, Holding { topic: entry.topic, epoch: None, heads });
-        }
+    /// What the origin is known to hold, for each entry that waits for records.
+    fn missing(&self) -> impl Iterator<Item = Holding> {
+        self.waiting().filter(|waiting| waiting.need != Need::Revocation).map(
+            |Waiting { entry, place, .. }| {
+                let positions =
+                    entry.builds_on.iter().map(|&(log, position)| (log, Head { position, hash: Hash::ZERO }));
+                let heads = positions.chain([(entry.run.log, place.end)]).collect();
+                Holding { topic: entry.topic, epoch: None, heads }
+            },
+        )
     }
+}
+
+fn those<'a>(digests: &'a [Hash], leaves: &Range<u16>) -> &'a [Hash] {
+    &digests[leaves.start.into()..leaves.end.into()]
 }

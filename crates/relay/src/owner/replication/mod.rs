@@ -8,4 +8,5 @@ pub mod origin;
 pub mod parked;
 pub mod pledges;
 mod progress;
+mod receiving;
 pub mod repeats;

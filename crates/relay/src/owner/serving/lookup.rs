@@ -188,7 +188,7 @@ impl<S: Store> Owner<S> {
         const LATER: Refusal = Refusal::Later { retry_ms: 500 };
         let topic = Topic::Keys(user);
         // A node that is still catching up may lack a revocation.
-        let may_lack_some = self.repair.repairing_since.is_some()
+        let may_lack_some = self.follower.is_repairing()
             || self.reserve.has_gap_in(&topic)
             || !self.shared.cx.owns(topic.shard());
         if self.lookups.count >= MAX_RUNNING || may_lack_some {

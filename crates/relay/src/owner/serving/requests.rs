@@ -185,7 +185,7 @@ impl<S: Store> Owner<S> {
     }
 
     fn check_submission(&mut self, caller: Caller, topic: Topic, records: &Records) -> Result<(), Refusal> {
-        if self.is_disk_nearly_full && !matches!(topic, Topic::Intents(_) | Topic::Keys(_)) {
+        if self.reserve.is_reached() && !matches!(topic, Topic::Intents(_) | Topic::Keys(_)) {
             return Err(Refusal::DiskFull);
         }
         if self.origin.is_saturated()

@@ -71,7 +71,7 @@ impl<S: Store> Owner<S> {
     /// A node that may have lost data, or has turned some away, never says "that is all". Nor does one that has
     /// freed a blob: a reader would take its edit for one that was never made, and not look for the snapshot.
     pub(in crate::owner) fn bear_witness(&mut self, to: NodeId, asker: Asker, topic: Topic, nonce: u64) {
-        if self.repair.repairing_since.is_none()
+        if !self.follower.is_repairing()
             && !self.reserve.has_gap_in(&topic)
             && !self.shared.is_released(&topic)
             && self.shared.cx.owns(topic.shard())
@@ -94,7 +94,10 @@ impl<S: Store> Owner<S> {
     pub(in crate::owner) fn handle_witness(&mut self, from: NodeId, asker: Asker, witness: Witness) {
         let Holds { topic, epoch, ref heads, .. } = witness.statement;
         if from != self.shared.cx.id && self.shared.cx.owns(topic.shard()) {
-            self.want_unless_on_its_way(from, Holding { topic, epoch, heads: heads.clone() });
+            let holding = Holding { topic, epoch, heads: heads.clone() };
+            if let Some(holding) = self.copies.await_witnessed(&self.shared, from, holding) {
+                self.want_now(from, holding);
+            }
         }
         self.shared.audiences.links.reply(asker.session, asker.pace, &ToDevice::Witness(witness));
     }

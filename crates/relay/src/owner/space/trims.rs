@@ -67,7 +67,7 @@ impl<S: Store> Owner<S> {
         let grace = Duration::from_secs(self.shared.cx.limits.trim_grace_s);
         for _ in 0..TRIMS_PER_TICK {
             let is_due = |(learned, ..): &mut (Time, GroupId, BlobId)| {
-                self.shared.cx.now() - *learned >= grace && self.repair.has_caught_up_since(*learned)
+                self.shared.cx.now() - *learned >= grace && self.follower.has_caught_up_since(*learned)
             };
             let Some((_, group, blob)) = self.trims.0.pop_front_if(is_due) else { break };
             Table::Trims.delete(&mut self.shared.store, &Topic::Blob(group, blob).key());

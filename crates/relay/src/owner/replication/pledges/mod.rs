@@ -194,7 +194,7 @@ impl<S: Store> Owner<S> {
                 self.pledges.note_covered(&self.shared.cx, &mut self.shared.store, from.relay, root)
             }),
             PledgeMessage::AskCopied { id, age_us } => {
-                let caught_up_at = self.repair.sources.get(&from).and_then(|source| source.caught_up_at);
+                let caught_up_at = self.follower.caught_up_at(from);
                 if caught_up_at.is_some_and(|at| now - at <= Duration::from_micros(age_us)) {
                     self.shared.when_synced.push(
                         from,

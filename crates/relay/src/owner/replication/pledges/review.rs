@@ -15,6 +15,7 @@ use tessellate_wire::{GroupId, NodeId, RelayId, Time, Topic, decode, encode};
 use super::{BatchRow, EditLeaves, OTHER_HOLDERS, number_of, row_id};
 use crate::owner::Owner;
 use crate::owner::rows::Table;
+use crate::peers::Peer;
 
 /// In leaves, each of which costs a read.
 const REVIEWED_PER_TICK: usize = 4096;
@@ -47,10 +48,13 @@ impl<S: Store> Owner<S> {
     /// author that may still write here could when they copied, and their fences will cover it.
     fn is_review_due(&self, review: &Review) -> bool {
         let is_level = |relay: &RelayId| {
-            let mut sources = self.repair.sources.iter().filter(|(node, _)| node.relay == *relay).peekable();
-            sources.peek().is_some()
-                && sources.all(|(node, source)| {
-                    review.copied_at.get(node).is_some_and(|at| source.caught_up_at >= Some(*at))
+            let mut peers = self.shared.cx.peers.iter().filter(|(node, _)| node.relay == *relay).peekable();
+            peers.peek().is_some()
+                && peers.all(|(node, _)| {
+                    review
+                        .copied_at
+                        .get(&node)
+                        .is_some_and(|at| self.follower.caught_up_at(node) >= Some(*at))
                 })
         };
         RelayId::ALL.into_iter().filter(is_level).count() >= OTHER_HOLDERS
@@ -59,11 +63,9 @@ impl<S: Store> Owner<S> {
     fn ask_whether_copied(&mut self, review: &Review) {
         let age_us = (self.shared.cx.now() - review.began).as_micros() as u64;
         let question = PeerMessage::Pledge(PledgeMessage::AskCopied { id: review.id, age_us });
-        for peer in self.repair.sources.keys().filter(|peer| !review.copied_at.contains_key(peer)) {
-            if self.shared.cx.peers.round_trip(*peer).is_some() {
-                self.shared.cx.send(*peer, Lane::Live, &question);
-            }
-        }
+        let is_asked = |(node, peer): &(NodeId, &Peer)| peer.is_up && !review.copied_at.contains_key(node);
+        let peers: Vec<_> = self.shared.cx.peers.iter().filter(is_asked).map(|(node, _)| node).collect();
+        peers.into_iter().for_each(|peer| self.shared.cx.send(peer, Lane::Live, &question));
     }
 
     fn go_on_reviewing(&mut self, numbers: &mut Range<u64>) {

@@ -1,0 +1,139 @@
+//! Storing what peers send, in batches and in answer to pulls.
+
+use tessellate_storage::Store;
+use tessellate_wire::peer::{Batch, BatchEntry};
+use tessellate_wire::repair::{Holding, TopicPage};
+use tessellate_wire::{NodeId, Topic};
+
+use super::absorb::Absorbed;
+use super::copies::{Copy, Kept, Place, Waiting};
+use super::parked::{Need, Slot};
+use crate::owner::Owner;
+use crate::owner::repair::pulls::{self, Answer};
+
+impl<S: Store> Owner<S> {
+    pub(in crate::owner) fn handle_batch(&mut self, from: NodeId, batch: Batch) {
+        let Some((mut copy, places)) = Copy::of(&mut self.shared.cx, from, &batch) else { return };
+        self.pledges.begin(&self.shared.cx, &mut self.shared.store, &batch, copy.digests());
+        // A resent batch starts afresh, since the same records may now sit at other positions.
+        self.copies.forget(&mut self.shared, &copy.id());
+        let lookahead = self.shared.look_ahead(batch.entries.iter().map(|entry| &entry.topic));
+        for (index, (entry, mut place)) in batch.entries.iter().zip(places).enumerate() {
+            self.shared.step_to(&lookahead, index);
+            let need = self.try_cover(&mut copy, entry, &mut place);
+            if place.is_held {
+                self.retry_parked(entry.topic);
+            }
+            if let Some(need) = need {
+                copy.put_off(Waiting { entry: entry.clone(), place, need });
+            }
+        }
+        match self.copies.keep(&mut self.shared, &mut self.pledges, copy, &batch.entries) {
+            Kept::No(missing) => missing.into_iter().for_each(|holding| self.want_now(from, holding)),
+            // Its own later entries may have set free what its earlier ones wait for.
+            Kept::Parked(topics) => topics.into_iter().for_each(|topic| self.retry_parked(topic)),
+        }
+    }
+
+    pub(in crate::owner) fn handle_pulled(&mut self, from: NodeId, id: u64, pages: Vec<TopicPage>) {
+        let Some(mut answer) = self.pulls.open_answer(&self.shared.cx, from, id) else { return };
+        pages.into_iter().for_each(|page| self.take_page(from, &mut answer, page));
+        if self.pulls.close_answer(&mut self.shared, answer) {
+            self.follower.follow_feeds(&mut self.shared, &self.pulls);
+        }
+    }
+
+    /// A head whose hash is zero claims only its position.
+    pub(in crate::owner) fn want_now(&mut self, peer: NodeId, holding: Holding) {
+        if pulls::asks_for_epochs(&mut self.shared, peer, &holding) {
+            self.act_on_epochs();
+        }
+        if pulls::is_lacking(&mut self.shared, &holding)
+            && !self.reserve.turns_away(&mut self.shared, holding.topic)
+        {
+            self.pulls.want_now(peer, holding);
+        }
+    }
+
+    /// Call after the topic has grown.
+    pub(in crate::owner) fn retry_parked(&mut self, topic: Topic) {
+        while let state = self.shared.topic(&topic)
+            && !state.parked.is_empty()
+        {
+            let length = state.length();
+            state.parked.take_ready(&state.logs).into_iter().for_each(|slot| _ = self.retry(slot));
+            if self.shared.topic(&topic).length() == length {
+                return;
+            }
+        }
+    }
+
+    pub(in crate::owner) fn retry_revoked(&mut self) {
+        while let Some(group) = self.copies.poll_revoked() {
+            for slot in self.shared.topic(&Topic::Board(group)).parked.take_awaiting_revocation() {
+                let Some(topic) = self.retry(slot) else { continue };
+                self.retry_parked(topic);
+                // No pull was made for it so far, since the answer would have had to wait as well.
+                self.copies.pull_later(slot.batch, self.shared.cx.now());
+            }
+        }
+    }
+
+    /// Returns the entry's topic, if it was still waiting.
+    fn retry(&mut self, slot: Slot) -> Option<Topic> {
+        let (mut copy, Waiting { entry, mut place, .. }) = self.copies.lend(slot)?;
+        let (topic, need) = (entry.topic, self.try_cover(&mut copy, &entry, &mut place));
+        self.copies.give_back(&mut self.shared, slot, copy, need.map(|need| Waiting { entry, place, need }));
+        Some(topic)
+    }
+
+    /// Viewers get a run as soon as it continues its log. Returns what a receipt for it has to wait for.
+    fn try_cover(&mut self, copy: &mut Copy, entry: &BatchEntry, place: &mut Place) -> Option<Need> {
+        let BatchEntry { topic, run, revoked, .. } = entry;
+        if !place.is_held {
+            let is_origins = run.log.relay == copy.origin().relay;
+            let absorbed = if self.reserve.turns_away(&mut self.shared, *topic) {
+                Absorbed::Unverifiable
+            } else if self.shared.awaits_revocation(copy.origin(), topic, *revoked) {
+                return Some(Need::Revocation);
+            } else if is_origins {
+                self.absorb(topic, run, copy.digests_at(place), place.end)
+            } else {
+                self.look_for(topic, run.log, place.end)
+            };
+            match absorbed {
+                Absorbed::Held => place.is_held = true,
+                Absorbed::Gap if is_origins => return Some(Need::of(run.log, run.after.position)),
+                Absorbed::Gap => return Some(Need::of(run.log, place.end.position)),
+                Absorbed::Unverifiable => {
+                    copy.leave_out(place);
+                    return None;
+                }
+            }
+        }
+        copy.cover(&mut self.shared, entry, place)
+    }
+
+    fn take_page(&mut self, from: NodeId, answer: &mut Answer, page: TopicPage) {
+        let topic = page.holding.topic;
+        let Some(had) = answer.had(&topic) else { return };
+        if self.shared.awaits_revocation(from, &topic, page.revoked) {
+            return self.pulls.await_epoch(answer, topic, page.revoked, self.shared.cx.now());
+        }
+        let (length, copied) = (self.shared.topic(&topic).length(), self.shared.cx.counters.records_copied);
+        self.adopt_snapshots(topic, from.relay, &page);
+        let runs = page.runs.iter().filter(|run| run.records.is_well_formed() && !run.records.0.is_empty());
+        let mut out_of_reach: Vec<_> =
+            runs.filter(|run| !self.absorb_pulled(from.relay, &page, run, had)).map(|run| run.log).collect();
+        if matches!(topic, Topic::Intents(_)) {
+            // Nothing is left of a story that is cut whole, and no cut names one that was kept as a branch.
+            let spent = page.trimmed.iter().filter(|base| page.holding.heads.contains(base));
+            out_of_reach.extend(spent.map(|(log, _)| *log));
+        }
+        self.shared.cx.counters.records_repaired += self.shared.cx.counters.records_copied - copied;
+        let mut holding = page.holding;
+        holding.heads.retain(|(log, _)| !out_of_reach.contains(log));
+        self.retry_parked(topic);
+        answer.note_page(holding, self.shared.topic(&topic).length() != length);
+    }
+}
