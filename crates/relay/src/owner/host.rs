@@ -49,9 +49,9 @@ impl<S: Store> Owner<S> {
         if let Some(intents) = self.shared.topics.get_mut(&Topic::Intents(group)) {
             intents.standing = Some(standing);
         }
-        self.consider_cut(group);
+        self.cuts.note_epoch(&self.shared, group);
         self.shared.topic(&board).standing = Some(standing);
-        self.note_change(&board);
+        self.feed.note_change(&mut self.shared, &board);
         if standing.is_deleted || revoked_in.is_some() {
             self.shared.topic(&board).access.clear();
             self.evict_removed(group, standing.epoch);

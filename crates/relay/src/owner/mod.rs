@@ -1,5 +1,6 @@
 //! The side of a node that holds shards: their logs, their epochs and their listeners.
 
+mod appending;
 mod backpressure;
 mod directories;
 mod durable;
@@ -34,17 +35,18 @@ pub use serving::lookup::{Found, Lookup};
 use serving::witness::Unsigned;
 pub use shared::Shared;
 use space::allowances::Allowances;
-use space::cuts::Cuts;
+use space::cut_queue::CutQueue;
 use space::reserve::Reserve;
 use space::snapshot_questions::SnapshotQuestions;
 use space::trims::Trims;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::Shard;
 use tessellate_wire::ids::{MAJORITY, SHARDS};
-use tessellate_wire::log::LogId;
+use tessellate_wire::log::{LogId, Records};
 use tessellate_wire::peer::{Lane, PeerMessage, Pong};
+use tessellate_wire::record::Record;
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{NodeId, Time};
+use tessellate_wire::{NodeId, Time, Topic, encode};
 use vitals::{Signs, Vitals};
 
 use crate::beats::{Beat, Haste, Work};
@@ -70,7 +72,7 @@ pub struct Owner<S> {
     backpressure: Backpressure,
     reserve: Reserve,
     trims: Trims,
-    cuts: Cuts,
+    cuts: CutQueue,
     snapshot_questions: SnapshotQuestions,
     allowances: Allowances,
     lookups: RunningLookups,
@@ -87,7 +89,7 @@ impl<S: Store> Owner<S> {
         let feed = Feed::open(&mut store, cx.random(), now);
         let shared = Shared::new(cx, store, boot);
         let mut owner = Owner {
-            cuts: Cuts::default(),
+            cuts: CutQueue::default(),
             trims: Trims::open(&shared.store, now),
             pledges: Pledges::open(&shared.store),
             carrying: Carrying::open(&shared.store, now),
@@ -165,9 +167,13 @@ impl<S: Store> Owner<S> {
             }
             PeerMessage::Batch(_) if self.is_disk_stuck() => {}
             PeerMessage::Batch(batch) => self.handle_batch(from, batch),
-            PeerMessage::Receipt(receipt) => self.handle_receipt(from, receipt),
+            PeerMessage::Receipt(receipt) => {
+                self.origin.handle_receipt(&mut self.shared, &mut self.pledges, from, receipt)
+            }
             PeerMessage::LateViewer => self.backpressure.hold(self.shared.cx.now()),
-            PeerMessage::Pledge(message) => self.handle_pledge_message(from, message),
+            PeerMessage::Pledge(message) => {
+                self.pledges.handle_message(&mut self.shared, &self.follower, from, message)
+            }
             PeerMessage::Epoch(message) => {
                 self.run_epochs(|epochs, host| epochs.handle_peer(host, from, message))
             }
@@ -236,7 +242,7 @@ impl<S: Store> Owner<S> {
             self.act_on_epochs();
         }
         self.serve_fetches();
-        self.serve_peers();
+        self.peer_reads.serve(&mut self.shared, &mut self.feed);
         self.shared.announce_viewers();
     }
 
@@ -250,7 +256,7 @@ impl<S: Store> Owner<S> {
 
     pub fn beat(&mut self, beat: Beat) {
         if beat.batches {
-            self.seal_batches();
+            self.origin.seal_batches(&mut self.shared, &mut self.pledges);
         }
         if beat.sync {
             self.copies.sign_improved(&mut self.shared, &mut self.pledges);
@@ -296,7 +302,10 @@ impl<S: Store> Owner<S> {
         self.origin.tick(&mut self.shared.cx);
         // What nothing waits for must reach the disk too.
         self.shared.when_synced.ask_for_sync(Haste::Unhurried);
-        self.tend_pledges();
+        for (group, pledge) in self.pledges.tick(&mut self.shared, &self.follower) {
+            let record = encode(&Record::Pledge(Box::new(pledge)));
+            self.take(Topic::Board(group), Records::one(&record), None);
+        }
         self.pulls.expire(&mut self.shared, unread_for);
         self.tend_carrying();
         self.follower.follow_feeds(&mut self.shared, &self.pulls);
@@ -304,9 +313,9 @@ impl<S: Store> Owner<S> {
         self.reserve.tick(&self.follower);
         self.review_health();
         self.feed.prune(&mut self.shared.store, &self.shared.cx.peers);
-        self.trim_due();
+        self.trims.tick(&mut self.shared, &self.follower, &mut self.snapshot_questions);
         self.tend_cuts();
-        self.repeat_snapshot_questions();
+        self.snapshot_questions.tick(&mut self.shared);
         if self.feed.is_era_over(now) {
             self.feed.end_era(&mut self.shared.store, now);
         }
@@ -314,7 +323,7 @@ impl<S: Store> Owner<S> {
 
     pub fn sweep(&mut self) {
         self.shared.evict_topics();
-        self.settle_allowances();
+        self.allowances.settle(&mut self.shared);
         self.shared.audiences.shrink();
     }
 
@@ -341,7 +350,7 @@ impl<S: Store> Owner<S> {
 
     /// Lets the next start continue this one's logs.
     pub fn stop(&mut self) {
-        Table::Log.put(&mut self.shared.store, &[], &self.origin.log);
+        Table::Log.put(&mut self.shared.store, &[], &self.origin.log());
         self.beat(Beat { batches: true, links: true, sync: true, unhurried: true });
     }
 

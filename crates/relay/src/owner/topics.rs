@@ -3,12 +3,10 @@
 use smallvec::SmallVec;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::Budget;
-use tessellate_wire::log::{Head, Heads, LogId, Run};
-use tessellate_wire::record::{Header, Record};
+use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::repair::Holding;
 use tessellate_wire::{DeviceId, GroupId, Hash, Set, Topic};
 
-use super::Owner;
 use super::replication::parked::Parked;
 use super::replication::repeats::Recent;
 use super::shared::Shared;
@@ -191,46 +189,6 @@ impl<S: Store> Shared<S> {
             standing,
             is_released: self.is_released(topic),
             ..TopicState::default()
-        }
-    }
-}
-
-impl<S: Store> Owner<S> {
-    /// The one place where a log grows. `head` is the head after `run`.
-    pub(super) fn append(&mut self, topic: &Topic, run: &Run, head: Head, author: Option<u64>) {
-        let state = self.shared.topic(topic);
-        assert!(state.head(run.log) == run.after, "a run must continue its log");
-        match state.logs.iter_mut().find(|span| span.log == run.log) {
-            Some(span) => span.head = head,
-            None => state.logs.push(LogSpan { log: run.log, base: Head::START, head }),
-        }
-        state.recent.note(run);
-        let likely_audience = state.likely_audience;
-        self.note_change(topic);
-        self.shared.count_usage(topic, run.records.0.len());
-        self.shared.store.append(topic, run, head);
-        for bytes in run.records.iter() {
-            match *topic {
-                Topic::Board(group) => {
-                    Header::of(bytes).inspect(|header| self.inspect_board_record(group, header, bytes));
-                }
-                Topic::Intents(group) => match Record::parse(bytes) {
-                    Ok(Record::Authored(record)) => {
-                        self.run_epochs(|epochs, host| epochs.handle_intent(host, group, &record))
-                    }
-                    Ok(Record::Cut(_)) => self.cuts.note_appended(group, bytes),
-                    _ => {}
-                },
-                Topic::Blob(group, _) => {
-                    Header::of(bytes).inspect(|header| self.inspect_chunk(group, header, bytes.len()));
-                }
-                Topic::Keys(user) => self.inspect_keys_record(user, bytes),
-                Topic::Inbox(_) => break,
-            }
-        }
-        if let Some(audience) = self.shared.audiences.find(topic, likely_audience) {
-            self.shared.topic(topic).likely_audience = audience;
-            self.shared.audiences.deliver(audience, run, author, self.shared.cx.now());
         }
     }
 }

@@ -14,7 +14,7 @@ use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, Changes, Mark, RepairMessage};
 use tessellate_wire::{NodeId, Set, Time, Topic};
 
-use crate::owner::Owner;
+use crate::owner::Shared;
 use crate::owner::rows::Table;
 use crate::peers::Peers;
 use crate::scheduler::LOOKUP_BYTES;
@@ -35,7 +35,7 @@ const PRUNED_PER_TICK: u64 = 256;
 
 pub struct Feed {
     /// Starts at one, so that a freshly loaded topic is never taken as listed.
-    pub era: u64,
+    era: u64,
     era_began: Time,
     /// Rows before this belong to finished eras.
     finished: u64,
@@ -160,19 +160,18 @@ impl Feed {
         };
         Some(mark.sequence.min(end)).filter(|sequence| *sequence >= self.rows.first)
     }
-}
 
-impl<S: Store> Owner<S> {
-    pub(in crate::owner) fn note_change(&mut self, topic: &Topic) {
-        let era = self.feed.era;
-        if std::mem::replace(&mut self.shared.topic(topic).noted_era, era) != era {
-            self.feed.unwritten.push(*topic);
+    pub fn note_change(&mut self, shared: &mut Shared<impl Store>, topic: &Topic) {
+        let era = self.era;
+        if std::mem::replace(&mut shared.topic(topic).noted_era, era) != era {
+            self.unwritten.push(*topic);
         }
     }
 
     /// Takes one small step, or sends the page.
-    pub(super) fn list_next(
+    pub fn list_next(
         &mut self,
+        shared: &mut Shared<impl Store>,
         to: NodeId,
         mut listing: Box<Listing>,
         spent: &mut usize,
@@ -188,22 +187,22 @@ impl<S: Store> Owner<S> {
         } = &mut *listing;
         let is_at_end = next.listing_from.is_none() && next.sequence >= told.before;
         // Another question may have let the feed forget rows meanwhile. The next one then lists every topic.
-        let is_pruned = next.listing_from.is_none() && next.sequence < self.feed.rows.first;
-        let is_late = *so_far > 0 && self.shared.cx.now() - *began >= PAGE_TIME;
+        let is_pruned = next.listing_from.is_none() && next.sequence < self.rows.first;
+        let is_late = *so_far > 0 && shared.cx.now() - *began >= PAGE_TIME;
         let cost = if let Some(topic) = todo.pop() {
-            let holding = self.shared.peek(&topic, |state, _| state.holding(topic));
+            let holding = shared.peek(&topic, |state, _| state.holding(topic));
             *bytes += Topic::KEY_BYTES + size_of_val(&holding.heads[..]);
             holdings.push(holding);
-            self.shared.peek_cost(&topic)
+            shared.peek_cost(&topic)
         } else if is_at_end || is_pruned || is_late || *bytes >= PAGE_BYTES || *so_far >= PAGE_COST {
-            self.send_listing(to, *listing, is_at_end);
+            self.send_listing(shared, to, *listing, is_at_end);
             return None;
         } else if let Some(from) = next.listing_from.take() {
-            (*todo, next.listing_from) = self.list_all(&from, shards.end);
+            (*todo, next.listing_from) = list_all(shared, &from, shards.end);
             todo.retain(|topic| shards.contains(&topic.shard().0));
             ROW_TOPICS * TOPIC_COST
         } else {
-            *todo = Table::Changes.get(&self.shared.store, &next.sequence.to_be_bytes()).unwrap_or_default();
+            *todo = Table::Changes.get(&shared.store, &next.sequence.to_be_bytes()).unwrap_or_default();
             next.sequence += 1;
             let cost = LOOKUP_BYTES / 8 + todo.len() * TOPIC_COST;
             todo.retain(|topic| shards.contains(&topic.shard().0) && told.topics.insert(*topic));
@@ -214,30 +213,36 @@ impl<S: Store> Owner<S> {
         Some(listing)
     }
 
-    fn send_listing(&mut self, to: NodeId, listing: Listing, is_at_end: bool) {
+    fn send_listing(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        to: NodeId,
+        listing: Listing,
+        is_at_end: bool,
+    ) {
         let Listing { mut changes, shards, told, .. } = listing;
         if !is_at_end {
             changes.complete_age_us = None;
             if told.topics.len() < MAX_TOLD {
-                self.feed.told.insert(to, (changes.next.clone(), shards, told));
+                self.told.insert(to, (changes.next.clone(), shards, told));
             }
         }
-        self.shared.cx.send(to, Lane::Bulk, &PeerMessage::Repair(RepairMessage::Changes(changes)));
+        shared.cx.send(to, Lane::Bulk, &PeerMessage::Repair(RepairMessage::Changes(changes)));
     }
+}
 
-    /// A page of every topic in key order, with the boards of groups that have epochs but no records yet.
-    fn list_all(&mut self, from: &[u8], end_shard: u16) -> (Vec<Topic>, Option<Vec<u8>>) {
-        // A peer chose this key, and the disk panics on a very long one.
-        let from = &from[..from.len().min(Topic::KEY_BYTES)];
-        let group_from = &from[..from.len().min(32)];
-        let groups = self.shared.with_epochs(|epochs, host| epochs.groups(host, group_from, ROW_TOPICS + 2));
-        let mut topics = self.shared.store.topics(from, ROW_TOPICS + 1);
-        topics.extend(groups.into_iter().map(Topic::Board).filter(|board| &board.key()[..] >= from));
-        topics.retain(|topic| topic.shard().0 < end_shard);
-        topics.sort_unstable_by_key(Topic::key);
-        topics.dedup();
-        let next = topics.get(ROW_TOPICS).map(|topic| topic.key().to_vec());
-        topics.truncate(ROW_TOPICS);
-        (topics, next)
-    }
+/// A page of every topic in key order, with the boards of groups that have epochs but no records yet.
+fn list_all(shared: &mut Shared<impl Store>, from: &[u8], end_shard: u16) -> (Vec<Topic>, Option<Vec<u8>>) {
+    // A peer chose this key, and the disk panics on a very long one.
+    let from = &from[..from.len().min(Topic::KEY_BYTES)];
+    let group_from = &from[..from.len().min(32)];
+    let groups = shared.with_epochs(|epochs, host| epochs.groups(host, group_from, ROW_TOPICS + 2));
+    let mut topics = shared.store.topics(from, ROW_TOPICS + 1);
+    topics.extend(groups.into_iter().map(Topic::Board).filter(|board| &board.key()[..] >= from));
+    topics.retain(|topic| topic.shard().0 < end_shard);
+    topics.sort_unstable_by_key(Topic::key);
+    topics.dedup();
+    let next = topics.get(ROW_TOPICS).map(|topic| topic.key().to_vec());
+    topics.truncate(ROW_TOPICS);
+    (topics, next)
 }

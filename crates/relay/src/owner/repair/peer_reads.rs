@@ -9,8 +9,8 @@ use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{AskChanges, RepairMessage, TopicPage};
 use tessellate_wire::{NodeId, Time, Topic};
 
-use super::feed::Listing;
-use crate::owner::Owner;
+use super::feed::{Feed, Listing};
+use crate::owner::Shared;
 use crate::owner::serving::backfill::read_page;
 use crate::owner::topics::hash_at;
 use crate::scheduler::{Class, LOOKUP_BYTES};
@@ -59,55 +59,57 @@ impl PeerReads {
         self.queues[2].retain(|(peer, _)| *peer != from);
         self.queues[2].push_back((from, Read::Changes(ask)));
     }
-}
 
-impl<S: Store> Owner<S> {
     /// The queues take turns, so that none can starve another.
-    pub(in crate::owner) fn serve_peers(&mut self) {
-        let now = self.shared.cx.now();
-        while self.shared.cx.scheduler.has_credit(Class::Answering)
-            && self.peer_reads.deadline(now).is_some_and(|due| due <= now)
+    pub fn serve(&mut self, shared: &mut Shared<impl Store>, feed: &mut Feed) {
+        let now = shared.cx.now();
+        while shared.cx.scheduler.has_credit(Class::Answering)
+            && self.deadline(now).is_some_and(|due| due <= now)
         {
             let mut spent = 0;
-            for queue in 0..self.peer_reads.queues.len() {
-                let Some((peer, read)) = self.peer_reads.queues[queue].pop_front() else { continue };
+            for queue in 0..self.queues.len() {
+                let Some((peer, read)) = self.queues[queue].pop_front() else { continue };
                 let rest = match read {
-                    Read::Pull(pull) => self.pull_next(peer, pull, &mut spent).map(Read::Pull),
-                    Read::Changes(ask) => Some(Read::Listing(Box::new(self.feed.begin_listing(
-                        &mut self.shared.store,
-                        now,
-                        peer,
-                        ask,
-                    )))),
-                    Read::Listing(listing) => self.list_next(peer, listing, &mut spent).map(Read::Listing),
+                    Read::Pull(pull) => pull_next(shared, peer, pull, &mut spent).map(Read::Pull),
+                    Read::Changes(ask) => {
+                        Some(Read::Listing(Box::new(feed.begin_listing(&mut shared.store, now, peer, ask))))
+                    }
+                    Read::Listing(listing) => {
+                        feed.list_next(shared, peer, listing, &mut spent).map(Read::Listing)
+                    }
                 };
-                rest.into_iter().for_each(|rest| self.peer_reads.queues[queue].push_front((peer, rest)));
+                rest.into_iter().for_each(|rest| self.queues[queue].push_front((peer, rest)));
             }
-            self.shared.cx.scheduler.charge(Class::Answering, spent);
-            self.peer_reads.budget.spend(now, spent as u64, self.shared.cx.limits.repair_bytes_per_s);
+            shared.cx.scheduler.charge(Class::Answering, spent);
+            self.budget.spend(now, spent as u64, shared.cx.limits.repair_bytes_per_s);
         }
     }
+}
 
-    /// Reads one more topic, or sends the answer.
-    fn pull_next(&mut self, peer: NodeId, mut pull: Pull, spent: &mut usize) -> Option<Pull> {
-        let room = PULL_BYTES.saturating_sub(pull.bytes);
-        let Some((topic, cursor)) = pull.cursors.next().filter(|_| room > 0) else {
-            let lane = if pull.is_urgent && pull.bytes < PULL_BYTES / 8 { Lane::Live } else { Lane::Bulk };
-            let pulled = RepairMessage::Pulled { id: pull.id, pages: pull.pages };
-            self.shared.cx.send(peer, lane, &PeerMessage::Repair(pulled));
-            return None;
-        };
-        let (holding, trimmed, page) = self.shared.peek(&topic, |state, store| {
-            let cursor = on_own_stories(store, &topic, &state.logs, &cursor);
-            (state.holding(topic), state.trimmed(), read_page(store, &topic, &state.logs, &cursor, room))
-        });
-        let snapshots = self.shared.snapshot_notices(&topic);
-        pull.bytes += page.bytes + snapshots.0.len() + size_of_val(&holding.heads[..]);
-        *spent += page.bytes + LOOKUP_BYTES;
-        let revoked = self.shared.last_revocation(&topic);
-        pull.pages.push(TopicPage { holding, trimmed, snapshots, runs: page.runs, revoked });
-        Some(pull)
-    }
+/// Reads one more topic, or sends the answer.
+fn pull_next(
+    shared: &mut Shared<impl Store>,
+    peer: NodeId,
+    mut pull: Pull,
+    spent: &mut usize,
+) -> Option<Pull> {
+    let room = PULL_BYTES.saturating_sub(pull.bytes);
+    let Some((topic, cursor)) = pull.cursors.next().filter(|_| room > 0) else {
+        let lane = if pull.is_urgent && pull.bytes < PULL_BYTES / 8 { Lane::Live } else { Lane::Bulk };
+        let pulled = RepairMessage::Pulled { id: pull.id, pages: pull.pages };
+        shared.cx.send(peer, lane, &PeerMessage::Repair(pulled));
+        return None;
+    };
+    let (holding, trimmed, page) = shared.peek(&topic, |state, store| {
+        let cursor = on_own_stories(store, &topic, &state.logs, &cursor);
+        (state.holding(topic), state.trimmed(), read_page(store, &topic, &state.logs, &cursor, room))
+    });
+    let snapshots = shared.snapshot_notices(&topic);
+    pull.bytes += page.bytes + snapshots.0.len() + size_of_val(&holding.heads[..]);
+    *spent += page.bytes + LOOKUP_BYTES;
+    let revoked = shared.last_revocation(&topic);
+    pull.pages.push(TopicPage { holding, trimmed, snapshots, runs: page.runs, revoked });
+    Some(pull)
 }
 
 /// For each log, the furthest of a peer's heads of that name that is not on another story.

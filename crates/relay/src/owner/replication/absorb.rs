@@ -108,7 +108,7 @@ impl<S: Store> Owner<S> {
             return Absorbed::Unverifiable;
         }
         let is_next = !run.log.is_branch() && !state.has_branches() && state.head(run.log) == run.after;
-        if is_next && run.after.position > 0 && run.log != self.origin.log {
+        if is_next && run.after.position > 0 && run.log != self.origin.log() {
             return self.extend(topic, teller, run.log, run.after, run, digests);
         }
         let state = self.shared.topic(&topic);
@@ -123,7 +123,7 @@ impl<S: Store> Owner<S> {
                 Some(hash) if hash != meeting.hash => {}
                 Some(_) if known == digests.len() => return Absorbed::Held,
                 // Nobody else can know more of this node's own log than it does.
-                Some(_) if span.log == self.origin.log => {}
+                Some(_) if span.log == self.origin.log() => {}
                 Some(_) if extendable.is_none() || span.log == run.log => {
                     extendable = Some((span.log, meeting))
                 }
@@ -148,7 +148,7 @@ impl<S: Store> Owner<S> {
         run: &Run,
         digests: &[Hash],
     ) -> Absorbed {
-        let is_own = run.log == self.origin.log;
+        let is_own = run.log == self.origin.log();
         let state = self.shared.topic(&topic);
         let is_taken = is_own || state.span(run.log).is_some();
         let is_graft = run.after != Head::START;
@@ -175,7 +175,7 @@ impl<S: Store> Owner<S> {
         }
         if is_graft {
             self.shared.trim(topic, log, run.after);
-            self.note_change(&topic);
+            self.feed.note_change(&mut self.shared, &topic);
         }
         if digests.is_empty() {
             Absorbed::Held

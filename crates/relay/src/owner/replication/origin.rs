@@ -14,15 +14,15 @@ use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Batch, BatchEntry, BatchNews, Lane, PeerMessage};
 use tessellate_wire::receipt::{Receipt, SavedProof, Stored, Taken};
-use tessellate_wire::record::Record;
 use tessellate_wire::{Hash, Map, NodeId, RelayId, RelaySet, Time, Topic, encode};
 
 use super::open_batch::{Leaf, OpenBatch, Size};
+use super::pledges::Pledges;
 use super::progress::Progress;
 use crate::beats::{Haste, UNHURRIED_SYNC};
 use crate::context::Context;
 use crate::intake::LATE;
-use crate::owner::Owner;
+use crate::owner::Shared;
 use crate::owner::serving::downlinks::Downlinks;
 
 /// After this a batch is left to repair, and its authors resend.
@@ -30,7 +30,7 @@ const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 const MAX_SENT_BYTES: usize = 256 << 20;
 
 pub struct Origin {
-    pub log: LogId,
+    log: LogId,
     /// One for each set of peers, since every peer must get a batch whole to compute its root.
     open: Vec<OpenBatch>,
     /// Of the batch that was sealed last.
@@ -138,60 +138,36 @@ impl Origin {
         self.sent_bytes -= self.sent.remove(root).map_or(0, |batch| batch.message.len());
         assert_eq!(self.sent_bytes == 0, self.sent.is_empty());
     }
-}
 
-/// The peers that answer and take batches, with their round trips. Others that answer make up the two that settle
-/// an edit, since its author would otherwise send it again.
-fn recipients(cx: &Context, nodes: impl Iterator<Item = NodeId>) -> SmallVec<[(NodeId, Duration); 4]> {
-    let mut peers: SmallVec<[_; 4]> =
-        nodes.filter_map(|node| Some((node, cx.peers.get(node).filter(|peer| peer.is_up)?))).collect();
-    peers.sort_by_key(|(_, peer)| (peer.is_behind, !peer.is_repaired));
-    let wanted =
-        peers.iter().enumerate().filter(|(rank, (_, peer))| !peer.is_behind || *rank < SETTLED_RELAYS - 1);
-    wanted.filter_map(|(_, (node, peer))| Some((*node, peer.round_trip()?))).collect()
-}
-
-impl<S: Store> Owner<S> {
-    /// Appends at most a batch of records to this relay's log of the topic.
-    pub(in crate::owner) fn take(&mut self, topic: Topic, records: Records, session: Option<u64>) {
-        let digests = Record::digests(records.iter().map(|record| (&topic, record)));
-        self.take_hashed(topic, records, &digests, session);
+    pub fn log(&self) -> LogId {
+        self.log
     }
 
-    pub(in crate::owner) fn take_hashed(
-        &mut self,
-        topic: Topic,
-        records: Records,
-        digests: &[Hash],
-        session: Option<u64>,
-    ) {
-        if !self.shared.when_synced.has_synced() {
+    pub fn log_to_continue<S>(&mut self, shared: &mut Shared<S>) -> LogId {
+        if !shared.when_synced.has_synced() {
             // After a crash now, the next start could continue the same log from the same place.
-            self.origin.log = LogId::fresh(self.shared.cx.id.relay, &mut self.shared.cx.rng);
+            self.log = LogId::fresh(shared.cx.id.relay, &mut shared.cx.rng);
         }
-        let log = self.origin.log;
-        let run = Run { log, after: self.shared.topic(&topic).head(log), records };
-        let head = self.add_to_batch(topic, &run, digests, session);
-        self.shared.cx.counters.records_taken += head.position - run.after.position;
-        self.append(&topic, &run, head, session);
-    }
-
-    /// Has the peers sign once more for a run that is stored here, in any relay's log.
-    pub(super) fn vouch_again(&mut self, topic: Topic, run: &Run, session: u64) {
-        let digests = Record::digests(run.records.iter().map(|record| (&topic, record)));
-        self.add_to_batch(topic, run, &digests, Some(session));
-        self.shared.cx.counters.records_repeated += digests.len() as u64;
+        self.log
     }
 
     /// Returns the log's head after the run.
-    fn add_to_batch(&mut self, topic: Topic, run: &Run, digests: &[Hash], session: Option<u64>) -> Head {
+    pub fn add(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        pledges: &mut Pledges,
+        topic: Topic,
+        run: &Run,
+        digests: &[Hash],
+        session: Option<u64>,
+    ) -> Head {
         let is_built_on = |span: &&LogSpan| {
             span.head.position > span.base.position && (span.log != run.log || span.head != run.after)
         };
-        let logs = self.shared.topic(&topic).logs.iter();
+        let logs = shared.topic(&topic).logs.iter();
         let builds_on = logs.filter(is_built_on).map(|span| (span.log, span.head.position)).collect();
         let head = run.after.followed_by(digests);
-        let (except, stale) = self.shared.doubts(&topic, &run.records, 0);
+        let (except, stale) = shared.doubts(&topic, &run.records, 0);
         let leaves = (0..).zip(digests).map(|(leaf, digest)| Leaf {
             digest: *digest,
             session,
@@ -199,54 +175,54 @@ impl<S: Store> Owner<S> {
             is_stale: stale.contains(&leaf),
         });
         let start = Run { records: Records::default(), ..*run };
-        let entry = BatchEntry { topic, run: start, builds_on, revoked: self.shared.last_revocation(&topic) };
-        let index = self.batch_with_room(topic, digests.len());
-        let likely = self.shared.topic(&topic).likely_entry;
-        self.shared.topic(&topic).likely_entry =
-            self.origin.open[index].push(entry, &run.records, head, leaves, likely);
+        let entry = BatchEntry { topic, run: start, builds_on, revoked: shared.last_revocation(&topic) };
+        let index = self.batch_with_room(shared, pledges, topic, digests.len());
+        let likely = shared.topic(&topic).likely_entry;
+        shared.topic(&topic).likely_entry = self.open[index].push(entry, &run.records, head, leaves, likely);
         head
     }
 
-    pub(in crate::owner) fn seal_batches(&mut self) {
-        while let Some(batch) = self.origin.open.pop() {
-            self.seal(batch);
+    pub fn seal_batches(&mut self, shared: &mut Shared<impl Store>, pledges: &mut Pledges) {
+        while let Some(batch) = self.open.pop() {
+            self.seal(shared, pledges, batch);
         }
     }
 
     /// The origin checks only the signatures that its own receipt rests on. The author checks them all.
     /// A peer's receipt that must be on this node's disk first comes back from the node itself.
-    pub(in crate::owner) fn handle_receipt(&mut self, from: NodeId, receipt: Receipt) {
+    pub fn handle_receipt(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        pledges: &mut Pledges,
+        from: NodeId,
+        receipt: Receipt,
+    ) {
         let Stored { root, ref except, ref stale } = receipt.statement;
-        if from != self.shared.cx.id {
+        if from != shared.cx.id {
             if receipt.relay != from.relay || except.len().max(stale.len()) > MAX_BATCH_RECORDS {
                 return;
             }
-            self.origin.progress.entry(from).or_default().handle_answer(self.shared.cx.now(), &root);
+            self.progress.entry(from).or_default().handle_answer(shared.cx.now(), &root);
             if except.is_empty() {
-                self.pledges.note_covered(&self.shared.cx, &mut self.shared.store, from.relay, &root);
+                pledges.note_covered(&shared.cx, &mut shared.store, from.relay, &root);
             }
-            let Some(batch) = self.origin.sent.get_mut(&root) else { return };
+            let Some(batch) = self.sent.get_mut(&root) else { return };
             let haste = if batch.unsaved_authors() > 0 { Haste::Hurried } else { Haste::Unhurried };
-            let own = batch.back(&receipt, &mut self.shared.cx).map(|own| self.shared.cx.signer.sign(own));
-            let is_kept = self.pledges.keep_receipt(&mut self.shared.store, &receipt);
+            let own = batch.back(&receipt, &mut shared.cx).map(|own| shared.cx.signer.sign(own));
+            let is_kept = pledges.keep_receipt(&mut shared.store, &receipt);
             if let Some(own) = own {
-                self.shared.when_synced.push_with(
-                    self.shared.cx.id,
-                    Lane::Live,
-                    PeerMessage::Receipt(own),
-                    haste,
-                );
+                shared.when_synced.push_with(shared.cx.id, Lane::Live, PeerMessage::Receipt(own), haste);
             }
             if is_kept {
-                return self.shared.when_synced.push_with(
-                    self.shared.cx.id,
+                return shared.when_synced.push_with(
+                    shared.cx.id,
                     Lane::Live,
                     PeerMessage::Receipt(receipt),
                     haste,
                 );
             }
         }
-        let Some(batch) = self.origin.sent.get_mut(&root) else { return };
+        let Some(batch) = self.sent.get_mut(&root) else { return };
         batch.unanswered.retain(|(peer, _)| peer.relay != receipt.relay);
         let earlier = batch.receipts.iter().position(|earlier| earlier.relay == receipt.relay);
         if earlier
@@ -254,43 +230,43 @@ impl<S: Store> Owner<S> {
         {
             batch.receipts.retain(|earlier| earlier.relay != receipt.relay);
             batch.receipts.push(receipt);
-            let (unsaved, waited) = (batch.unsaved_authors(), self.shared.cx.now() - batch.sent_at);
-            batch.tell_authors(&mut self.shared.audiences.links);
-            (batch.unsaved_authors()..unsaved)
-                .for_each(|_| self.shared.cx.counters.time_to_save.record(waited));
+            let (unsaved, waited) = (batch.unsaved_authors(), shared.cx.now() - batch.sent_at);
+            batch.tell_authors(&mut shared.audiences.links);
+            (batch.unsaved_authors()..unsaved).for_each(|_| shared.cx.counters.time_to_save.record(waited));
         }
         if batch.authors.is_empty() && batch.unanswered.iter().all(|(_, sent_at)| sent_at.is_none()) {
-            self.origin.forget(&root);
+            self.forget(&root);
         }
     }
 
-    fn batch_with_room(&mut self, topic: Topic, leaves: usize) -> usize {
-        let owners = self
-            .shared
-            .cx
-            .id
-            .relay
-            .others()
-            .map(|relay| self.shared.cx.federation.owner(relay, topic.shard()));
+    fn batch_with_room(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        pledges: &mut Pledges,
+        topic: Topic,
+        leaves: usize,
+    ) -> usize {
+        let owners =
+            shared.cx.id.relay.others().map(|relay| shared.cx.federation.owner(relay, topic.shard()));
         let peers: SmallVec<[NodeId; 4]> = owners.collect();
-        if let Some(index) = self.origin.open.iter().position(|batch| batch.peers == peers) {
-            if self.origin.open[index].has_room(leaves) {
+        if let Some(index) = self.open.iter().position(|batch| batch.peers == peers) {
+            if self.open[index].has_room(leaves) {
                 return index;
             }
-            let full = self.origin.open.swap_remove(index);
-            self.seal(full);
+            let full = self.open.swap_remove(index);
+            self.seal(shared, pledges, full);
         }
-        self.origin.open.push(OpenBatch::new(peers, self.origin.last_size));
-        self.origin.open.len() - 1
+        self.open.push(OpenBatch::new(peers, self.last_size));
+        self.open.len() - 1
     }
 
-    fn seal(&mut self, batch: OpenBatch) {
-        let now = self.shared.cx.now();
+    fn seal(&mut self, shared: &mut Shared<impl Store>, pledges: &mut Pledges, batch: OpenBatch) {
+        let now = shared.cx.now();
         let mut unanswered: SmallVec<[_; 4]> = batch.peers.iter().map(|peer| (*peer, None)).collect();
-        let peers = recipients(&self.shared.cx, batch.peers.iter().copied());
+        let peers = recipients(&shared.cx, batch.peers.iter().copied());
         let size = batch.size();
         let (entries, leaves) = batch.close();
-        self.origin.last_size = size;
+        self.last_size = size;
         let those = |is_one: fn(&Leaf) -> bool| -> Vec<u16> {
             (0..).zip(&leaves).filter(|(_, leaf)| is_one(leaf)).map(|(index, _)| index).collect()
         };
@@ -300,28 +276,28 @@ impl<S: Store> Owner<S> {
 
         // A peer is hurried unless its receipt would come after the nearest one's anyway.
         // One that is catching up may have to fetch what the records build on first.
-        let prompt = peers.iter().filter(|(peer, _)| !self.shared.cx.peers.is_catching_up(peer.relay));
+        let prompt = peers.iter().filter(|(peer, _)| !shared.cx.peers.is_catching_up(peer.relay));
         let nearest = prompt.map(|(_, round_trip)| *round_trip).min().unwrap_or_default();
         let is_far = |relay: &RelayId| {
             peers.iter().any(|(peer, own)| peer.relay == *relay && *own >= nearest + UNHURRIED_SYNC / 2)
         };
-        let hurried = self.shared.cx.id.relay.others().filter(|relay| !is_far(relay)).collect();
-        let taken = self.shared.cx.signer.sign(Taken { root, except: except.clone() });
+        let hurried = shared.cx.id.relay.others().filter(|relay| !is_far(relay)).collect();
+        let taken = shared.cx.signer.sign(Taken { root, except: except.clone() });
         let sealed = Batch { entries, taken, hurried };
-        self.pledges.begin(&self.shared.cx, &mut self.shared.store, &sealed, tree.leaves());
+        pledges.begin(&shared.cx, &mut shared.store, &sealed, tree.leaves());
         if except.is_empty() {
-            self.pledges.announce_covered(&self.shared.cx, &mut self.shared.store, root);
+            pledges.announce_covered(&shared.cx, &mut shared.store, root);
         }
         let mut message = Vec::with_capacity(size.bytes);
         encode_into(&PeerMessage::Batch(sealed), &mut message);
         let message = Bytes::from(message);
         for (peer, sent_at) in &mut unanswered {
-            let progress = self.origin.progress.entry(*peer).or_default();
+            let progress = self.progress.entry(*peer).or_default();
             let recipient = peers.iter().find(|(recipient, _)| recipient == peer);
             if recipient.is_some_and(|(_, round_trip)| progress.admit(now, *round_trip, root, message.len()))
             {
                 *sent_at = Some(now);
-                self.shared.cx.send_encoded(*peer, Lane::Live, &message);
+                shared.cx.send_encoded(*peer, Lane::Live, &message);
             } else {
                 progress.missed += 1;
             }
@@ -329,7 +305,7 @@ impl<S: Store> Owner<S> {
                 progress.start_over();
             }
         }
-        self.shared.when_synced.ask_for_sync(Haste::Unhurried);
+        shared.when_synced.ask_for_sync(Haste::Unhurried);
         let unbacked = those(|leaf| !leaf.is_excepted && leaf.session.is_some());
         let own = Stored { root, except: those(|leaf| leaf.is_excepted || leaf.session.is_none()), stale };
 
@@ -343,11 +319,11 @@ impl<S: Store> Owner<S> {
             signers: 0,
         });
         // A device that resends the very same records makes the same root. The newer batch takes over.
-        self.origin.forget(&root);
-        self.origin.sent_bytes += message.len();
-        self.origin.sent_order.push_back((now, root));
+        self.forget(&root);
+        self.sent_bytes += message.len();
+        self.sent_order.push_back((now, root));
         let authors = by_session.collect();
-        self.origin.sent.insert(
+        self.sent.insert(
             root,
             SentBatch {
                 tree,
@@ -362,6 +338,17 @@ impl<S: Store> Owner<S> {
             },
         );
     }
+}
+
+/// The peers that answer and take batches, with their round trips. Others that answer make up the two that settle
+/// an edit, since its author would otherwise send it again.
+fn recipients(cx: &Context, nodes: impl Iterator<Item = NodeId>) -> SmallVec<[(NodeId, Duration); 4]> {
+    let mut peers: SmallVec<[_; 4]> =
+        nodes.filter_map(|node| Some((node, cx.peers.get(node).filter(|peer| peer.is_up)?))).collect();
+    peers.sort_by_key(|(_, peer)| (peer.is_behind, !peer.is_repaired));
+    let wanted =
+        peers.iter().enumerate().filter(|(rank, (_, peer))| !peer.is_behind || *rank < SETTLED_RELAYS - 1);
+    wanted.filter_map(|(_, (node, peer))| Some((*node, peer.round_trip()?))).collect()
 }
 
 impl SentBatch {

@@ -6,7 +6,7 @@ use tessellate_storage::Store;
 use tessellate_wire::device::{Interest, Operation, Request, ToDevice};
 use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::limits::{MAX_BATCH_RECORDS, MAX_RECORD_BYTES};
+use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::SavedProof;
@@ -17,6 +17,7 @@ use super::audiences::Seat;
 use super::downlinks::LinkNumber;
 use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
+use crate::owner::space::allowances::charge_group;
 
 const GROUP_BURST: Duration = Duration::from_secs(2);
 /// Past this many refused topics, the owner forgets a session and all its subscriptions.
@@ -127,7 +128,7 @@ impl<S: Store> Owner<S> {
                 if matches!(request, EpochRequest::Create(_))
                     && self.shared.topic(&Topic::Board(group)).epoch().is_none()
                 {
-                    self.charge_group(caller.user)?;
+                    charge_group(&mut self.shared, caller.user)?;
                 }
                 self.run_epochs(|epochs, host| epochs.handle_request(host, caller, group, request));
             }
@@ -164,7 +165,7 @@ impl<S: Store> Owner<S> {
             }
             self.run_epochs(|epochs, host| epochs.handle_subscribed(host, caller, group));
             if is_member {
-                self.consider_snapshot(group);
+                self.snapshot_questions.consider(&mut self.shared, group);
             }
             return Ok(());
         }
@@ -209,8 +210,9 @@ impl<S: Store> Owner<S> {
             self.check_record(caller, topic, bytes)?;
             count += 1;
         }
-        let within_quota = (self.check_quota(topic, records))
-            .and_then(|()| self.charge_records(caller.user, topic, count, records.0.len()));
+        let within_quota = (self.check_quota(topic, records)).and_then(|()| {
+            self.allowances.charge_records(&mut self.shared, caller.user, topic, count, records.0.len())
+        });
         // A thief can use up its user's quotas, and must not stay in by that.
         if !(within_quota.is_err()
             && matches!(topic, Topic::Keys(user) if self.are_needed_to_revoke(user, records)))
@@ -265,17 +267,6 @@ impl<S: Store> Owner<S> {
             return Err(Refusal::Malformed("the proof shows no record as saved".into()));
         }
         Ok(())
-    }
-
-    pub(in crate::owner) fn take_all(&mut self, topic: Topic, mut records: Records, session: Option<u64>) {
-        while records.iter().nth(MAX_BATCH_RECORDS).is_some() {
-            let (first, rest) = records.split_at(MAX_BATCH_RECORDS);
-            self.take(topic, first, session);
-            records = rest;
-        }
-        if !records.0.is_empty() {
-            self.take(topic, records, session);
-        }
     }
 }
 

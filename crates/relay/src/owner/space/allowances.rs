@@ -10,7 +10,7 @@ use tessellate_wire::budget::Budget;
 use tessellate_wire::{Map, Refusal, Time, Topic, UserId};
 
 use super::usage::{COUNTING_STEP_BYTES, NEGLIGIBLE_BYTES};
-use crate::owner::Owner;
+use crate::owner::Shared;
 use crate::rows::Table;
 
 const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
@@ -42,117 +42,6 @@ enum Account {
     InvitationsTo(UserId),
 }
 
-impl<S: Store> Owner<S> {
-    pub(in crate::owner) fn charge_records(
-        &mut self,
-        user: UserId,
-        topic: Topic,
-        count: u64,
-        bytes: usize,
-    ) -> Result<(), Refusal> {
-        // Like a full group, a user can always change who is a member.
-        // What is remembered may have been judged by a wrong date, so a refusal takes a second look.
-        if !matches!(topic, Topic::Intents(_))
-            && self.writing(user).is_spent
-            && self.is_spent(user, Account::Bytes)
-        {
-            return Err(self.refusal("what one user may store in a month"));
-        }
-        if let Topic::Inbox(recipient) = topic {
-            self.charge_invitations(user, recipient, count.max(bytes.div_ceil(MAX_INVITATION_BYTES) as u64))?;
-        }
-        let writing = self.writing(user);
-        (writing.uncounted_bytes, writing.idle_sweeps) = (writing.uncounted_bytes + bytes as u64, 0);
-        if writing.uncounted_bytes >= COUNTING_STEP_BYTES {
-            let bytes = writing.uncounted_bytes;
-            self.allowances.0.remove(&user);
-            self.spend(user, Account::Bytes, bytes);
-        }
-        Ok(())
-    }
-
-    pub(in crate::owner) fn charge_group(&mut self, user: UserId) -> Result<(), Refusal> {
-        if self.is_spent(user, Account::Groups) {
-            return Err(self.refusal("the groups that one user may create in a month"));
-        }
-        self.spend(user, Account::Groups, 1);
-        Ok(())
-    }
-
-    pub(in crate::owner) fn settle_allowances(&mut self) {
-        for (user, writing) in std::mem::take(&mut self.allowances.0) {
-            if writing.uncounted_bytes >= NEGLIGIBLE_BYTES {
-                self.spend(user, Account::Bytes, writing.uncounted_bytes);
-            } else if !writing.is_spent && writing.idle_sweeps < KEPT_FOR_SWEEPS {
-                self.allowances.0.insert(user, Writing { idle_sweeps: writing.idle_sweeps + 1, ..writing });
-            }
-        }
-    }
-
-    /// Only the sender is ever refused, so one user cannot close another's inbox.
-    fn charge_invitations(&mut self, sender: UserId, recipient: UserId, count: u64) -> Result<(), Refusal> {
-        let (records, account) =
-            (self.shared.record_count(Topic::Inbox(recipient)), Account::InvitationsTo(recipient));
-        if records >= SMALL_INBOX_RECORDS {
-            if self.is_spent(sender, account) {
-                return Err(self.refusal("invitations from one user to another in a month"));
-            }
-            self.spend(
-                sender,
-                account,
-                count * if records < FLOODED_INBOX_RECORDS { 1 } else { FLOODED_WEIGHT },
-            );
-        }
-        Ok(())
-    }
-
-    /// By this machine's clock alone, a debt that was paid long ago may seem to stand. That is no reason to give up.
-    fn refusal(&self, quota: &str) -> Refusal {
-        match self.shared.cx.calendar.agreed_unix_s() {
-            Some(_) => Refusal::Quota(quota.into()),
-            None => Refusal::Later { retry_ms: 1000 },
-        }
-    }
-
-    fn writing(&mut self, user: UserId) -> &mut Writing {
-        let is_spent = !self.allowances.0.contains_key(&user) && self.is_spent(user, Account::Bytes);
-        self.allowances.0.entry(user).or_insert(Writing { is_spent, uncounted_bytes: 0, idle_sweeps: 0 })
-    }
-
-    fn is_spent(&self, user: UserId, account: Account) -> bool {
-        let budget = self.budget(&account.key(user));
-        // The allowance has refilled a little since it ran out, but that must be enough for one more.
-        let one = MONTH.div_f64(self.limit(account) as f64);
-        !budget.wait(calendar_time(self.shared.cx.clock.unix_s), MONTH.saturating_sub(one)).is_zero()
-    }
-
-    fn spend(&mut self, user: UserId, account: Account, amount: u64) {
-        let key = account.key(user);
-        let mut budget = self.budget(&key);
-        // Until the date is agreed, spending only adds to a debt, so that no wrong date is stored.
-        let now = calendar_time(self.shared.cx.calendar.agreed_unix_s().unwrap_or(0));
-        let share = (amount as f64 / self.limit(account) as f64).min(2.0);
-        budget.spend_time(now, MONTH.mul_f64(share).as_nanos() as u64);
-        Table::Allowances.put(&mut self.shared.store, &key, &budget);
-    }
-
-    fn limit(&self, account: Account) -> u64 {
-        let limits = &self.shared.cx.limits;
-        let limit = match account {
-            Account::Bytes => limits.user_bytes_per_month,
-            Account::Groups => limits.user_groups_per_month,
-            Account::InvitationsTo(_) => limits.invitations_per_month,
-        };
-        limit.max(1)
-    }
-
-    fn budget(&self, key: &[u8]) -> Budget {
-        let now = self.shared.cx.calendar.agreed_unix_s().map(calendar_time);
-        let is_sound = |budget: &Budget| now.is_none_or(|now| budget.wait(now, LONGEST_DEBT).is_zero());
-        Table::Allowances.get(&self.shared.store, key).filter(is_sound).unwrap_or_default()
-    }
-}
-
 /// Unlike the core's own clock, it goes on across restarts.
 fn calendar_time(unix_s: u64) -> Time {
     Time(unix_s.saturating_mul(1_000_000))
@@ -166,4 +55,127 @@ impl Account {
             Account::InvitationsTo(recipient) => [&user.0[..], b"i", &recipient.0].concat(),
         }
     }
+}
+
+impl Allowances {
+    pub fn charge_records(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        user: UserId,
+        topic: Topic,
+        count: u64,
+        bytes: usize,
+    ) -> Result<(), Refusal> {
+        // Like a full group, a user can always change who is a member.
+        // What is remembered may have been judged by a wrong date, so a refusal takes a second look.
+        if !matches!(topic, Topic::Intents(_))
+            && self.writing(shared, user).is_spent
+            && is_spent(shared, user, Account::Bytes)
+        {
+            return Err(refusal(shared, "what one user may store in a month"));
+        }
+        if let Topic::Inbox(recipient) = topic {
+            charge_invitations(
+                shared,
+                user,
+                recipient,
+                count.max(bytes.div_ceil(MAX_INVITATION_BYTES) as u64),
+            )?;
+        }
+        let writing = self.writing(shared, user);
+        (writing.uncounted_bytes, writing.idle_sweeps) = (writing.uncounted_bytes + bytes as u64, 0);
+        if writing.uncounted_bytes >= COUNTING_STEP_BYTES {
+            let bytes = writing.uncounted_bytes;
+            self.0.remove(&user);
+            spend(shared, user, Account::Bytes, bytes);
+        }
+        Ok(())
+    }
+
+    pub fn settle(&mut self, shared: &mut Shared<impl Store>) {
+        for (user, writing) in std::mem::take(&mut self.0) {
+            if writing.uncounted_bytes >= NEGLIGIBLE_BYTES {
+                spend(shared, user, Account::Bytes, writing.uncounted_bytes);
+            } else if !writing.is_spent && writing.idle_sweeps < KEPT_FOR_SWEEPS {
+                self.0.insert(user, Writing { idle_sweeps: writing.idle_sweeps + 1, ..writing });
+            }
+        }
+    }
+
+    fn writing(&mut self, shared: &mut Shared<impl Store>, user: UserId) -> &mut Writing {
+        let is_spent = !self.0.contains_key(&user) && is_spent(shared, user, Account::Bytes);
+        self.0.entry(user).or_insert(Writing { is_spent, uncounted_bytes: 0, idle_sweeps: 0 })
+    }
+}
+
+pub fn charge_group(shared: &mut Shared<impl Store>, user: UserId) -> Result<(), Refusal> {
+    if is_spent(shared, user, Account::Groups) {
+        return Err(refusal(shared, "the groups that one user may create in a month"));
+    }
+    spend(shared, user, Account::Groups, 1);
+    Ok(())
+}
+
+/// Only the sender is ever refused, so one user cannot close another's inbox.
+fn charge_invitations(
+    shared: &mut Shared<impl Store>,
+    sender: UserId,
+    recipient: UserId,
+    count: u64,
+) -> Result<(), Refusal> {
+    let (records, account) =
+        (shared.record_count(Topic::Inbox(recipient)), Account::InvitationsTo(recipient));
+    if records >= SMALL_INBOX_RECORDS {
+        if is_spent(shared, sender, account) {
+            return Err(refusal(shared, "invitations from one user to another in a month"));
+        }
+        spend(
+            shared,
+            sender,
+            account,
+            count * if records < FLOODED_INBOX_RECORDS { 1 } else { FLOODED_WEIGHT },
+        );
+    }
+    Ok(())
+}
+
+/// By this machine's clock alone, a debt that was paid long ago may seem to stand. That is no reason to give up.
+fn refusal(shared: &Shared<impl Store>, quota: &str) -> Refusal {
+    match shared.cx.calendar.agreed_unix_s() {
+        Some(_) => Refusal::Quota(quota.into()),
+        None => Refusal::Later { retry_ms: 1000 },
+    }
+}
+
+fn is_spent(shared: &Shared<impl Store>, user: UserId, account: Account) -> bool {
+    let budget = budget(shared, &account.key(user));
+    // The allowance has refilled a little since it ran out, but that must be enough for one more.
+    let one = MONTH.div_f64(limit(shared, account) as f64);
+    !budget.wait(calendar_time(shared.cx.clock.unix_s), MONTH.saturating_sub(one)).is_zero()
+}
+
+fn spend(shared: &mut Shared<impl Store>, user: UserId, account: Account, amount: u64) {
+    let key = account.key(user);
+    let mut budget = budget(shared, &key);
+    // Until the date is agreed, spending only adds to a debt, so that no wrong date is stored.
+    let now = calendar_time(shared.cx.calendar.agreed_unix_s().unwrap_or(0));
+    let share = (amount as f64 / limit(shared, account) as f64).min(2.0);
+    budget.spend_time(now, MONTH.mul_f64(share).as_nanos() as u64);
+    Table::Allowances.put(&mut shared.store, &key, &budget);
+}
+
+fn limit(shared: &Shared<impl Store>, account: Account) -> u64 {
+    let limits = &shared.cx.limits;
+    let limit = match account {
+        Account::Bytes => limits.user_bytes_per_month,
+        Account::Groups => limits.user_groups_per_month,
+        Account::InvitationsTo(_) => limits.invitations_per_month,
+    };
+    limit.max(1)
+}
+
+fn budget(shared: &Shared<impl Store>, key: &[u8]) -> Budget {
+    let now = shared.cx.calendar.agreed_unix_s().map(calendar_time);
+    let is_sound = |budget: &Budget| now.is_none_or(|now| budget.wait(now, LONGEST_DEBT).is_zero());
+    Table::Allowances.get(&shared.store, key).filter(is_sound).unwrap_or_default()
 }

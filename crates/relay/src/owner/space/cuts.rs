@@ -3,42 +3,22 @@
 //! Only a log's own relay may cut it, or a liar could make the others skip what an honest one has yet to write.
 //! A cut that comes too soon hides nothing: whoever holds a waiting intent under it takes that into its own log.
 
-use std::collections::{BTreeSet, VecDeque};
-
-use bytes::Bytes;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base};
 use tessellate_wire::record::{Cut, Record};
 use tessellate_wire::{GroupId, RelayId, RelaySigned, Topic, encode};
 
+use super::cut_queue::may_cut;
 use crate::owner::Owner;
 use crate::owner::rows::Table;
 use crate::owner::shared::Shared;
 use crate::owner::topics::hash_at;
 
-const GROUPS_PER_TICK: usize = 64;
-const MAX_QUEUED: usize = 16_384;
 const MAX_CUTS_FROM_PEER: usize = 64;
 /// No log gets this long, and sums of positions stay far from overflowing.
 const MAX_POSITION: u64 = 1 << 40;
 /// Of one log at a time. The next cut goes further.
 const READ_BYTES: usize = 1 << 20;
-
-/// Work that is put off to the next tick, since logs are growing when it comes up. The next cut makes up for any
-/// that is lost.
-#[derive(Default)]
-pub struct Cuts {
-    to_make: BTreeSet<GroupId>,
-    to_apply: VecDeque<(GroupId, Bytes)>,
-}
-
-impl Cuts {
-    pub fn note_appended(&mut self, group: GroupId, record: &[u8]) {
-        if self.to_apply.len() < MAX_QUEUED {
-            self.to_apply.push_back((group, Bytes::copy_from_slice(record)));
-        }
-    }
-}
 
 impl<S: Store> Shared<S> {
     pub(in crate::owner) fn cuts_of(&self, group: GroupId) -> Vec<RelaySigned<Cut>> {
@@ -47,23 +27,9 @@ impl<S: Store> Shared<S> {
 }
 
 impl<S: Store> Owner<S> {
-    /// The group has a new epoch.
-    pub(in crate::owner) fn consider_cut(&mut self, group: GroupId) {
-        let logs = self.shared.topics.get(&Topic::Intents(group)).into_iter().flat_map(|state| &state.logs);
-        let own =
-            logs.filter(|span| self.is_own(span.log)).map(|span| span.head.position - span.base.position);
-        if own.sum::<u64>() >= self.shared.cx.limits.cut_after_intents && self.cuts.to_make.len() < MAX_QUEUED
-        {
-            self.cuts.to_make.insert(group);
-        }
-    }
-
     pub(in crate::owner) fn tend_cuts(&mut self) {
-        for _ in 0..GROUPS_PER_TICK {
-            self.cuts.to_make.pop_first().into_iter().for_each(|group| self.make_cut(group));
-        }
-        for _ in 0..self.cuts.to_apply.len().min(5 * GROUPS_PER_TICK) {
-            let Some((group, record)) = self.cuts.to_apply.pop_front() else { return };
+        self.cuts.take_to_make().into_iter().for_each(|group| self.make_cut(group));
+        for (group, record) in self.cuts.take_to_apply() {
             self.apply_cuts(group, &Records::one(&record));
             self.retry_parked(Topic::Intents(group));
         }
@@ -106,10 +72,6 @@ impl<S: Store> Owner<S> {
         Table::Cuts.put(&mut self.shared.store, &group.0, &[new, kept].concat());
     }
 
-    fn is_own(&self, log: LogId) -> bool {
-        log.relay == self.shared.cx.id.relay && !log.is_branch()
-    }
-
     fn make_cut(&mut self, group: GroupId) {
         let topic = Topic::Intents(group);
         let Some(epoch) = self.shared.topic(&topic).epoch().filter(|_| self.shared.cx.owns(group.shard()))
@@ -120,7 +82,7 @@ impl<S: Store> Owner<S> {
         let before_epoch = epoch.saturating_sub(self.shared.cx.limits.cut_after_intents / 4);
         let (mut bases, mut has_moved) = (Heads::default(), false);
         for span in self.shared.topic(&topic).logs.clone() {
-            if !self.is_own(span.log) {
+            if !may_cut(&self.shared.cx, span.log) {
                 continue;
             }
             let mut base = span.base;
@@ -171,12 +133,12 @@ impl<S: Store> Owner<S> {
             is_held |= is_story;
         }
         let is_behind = !is_held
-            && log != self.origin.log
+            && log != self.origin.log()
             && self.shared.topic(&topic).head(log).position < base.position;
         let may_skip = is_behind && self.may_begin_at_cut(topic, log, log.relay);
         if may_skip {
             self.shared.trim(topic, log, base);
-            self.note_change(&topic);
+            self.feed.note_change(&mut self.shared, &topic);
         }
         may_skip
     }

@@ -1,7 +1,8 @@
 //! Bounding what is stored: quotas, the reserve on the disk, and the snapshots that let logs be trimmed.
 
 pub mod allowances;
-pub mod cuts;
+pub mod cut_queue;
+mod cuts;
 pub mod reserve;
 pub mod snapshot_questions;
 mod snapshots;

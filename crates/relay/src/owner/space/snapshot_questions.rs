@@ -16,7 +16,7 @@ use tessellate_wire::{GroupId, Map, Time, Topic};
 
 use super::snapshots::{Snapshot, Snapshots};
 use crate::epochs::Access;
-use crate::owner::Owner;
+use crate::owner::Shared;
 use crate::owner::serving::audiences::Seat;
 
 /// A new snapshot must replace at least about its own size in records.
@@ -85,6 +85,194 @@ impl SnapshotQuestions {
     fn close(&mut self, group: GroupId) -> Option<Question> {
         self.open.remove(&group).inspect(|question| _ = self.timers.remove(&(question.repeat_at, group)))
     }
+
+    pub fn consider(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
+        let (Need { left, unconfirmed }, now) = (weigh_snapshots(shared, group), shared.cx.now());
+        let (usual, is_over_quota) = (shared.cx.limits.snapshot_after_records, shared.is_over_quota(group));
+        let is_due = left == 0 || unconfirmed.is_some();
+        let watch = &mut shared.topic(&Topic::Board(group)).snapshots;
+        watch.patience = if is_over_quota {
+            0
+        } else if is_due {
+            usual / 16
+        } else {
+            left
+        };
+        let is_quiet = watch.is_quiet;
+        let is_outrun = unconfirmed.as_ref().is_some_and(|(_, later)| *later > usual.saturating_mul(BURST));
+        match self.open.get(&group).copied() {
+            _ if !is_due => {}
+            Some(Question { stage: Stage::Proposed, .. }) if is_outrun => self.repeat(shared, group),
+            Some(Question { stage, asked_at, .. })
+                if now - asked_at < ASK_AGAIN_AFTER && (stage != Stage::Answered || is_quiet) => {}
+            _ => {
+                let unconfirmed = unconfirmed.filter(|_| left > 0);
+                self.ask_open_boards(shared, group, unconfirmed.as_ref().map(|(snapshot, _)| snapshot));
+            }
+        }
+    }
+
+    pub fn inspect_chunk(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        group: GroupId,
+        header: &Header,
+        bytes: usize,
+    ) {
+        if header.stream.0.starts_with(EDIT_MARK) {
+            shared.count_oversized_edit(group, header.sequence, bytes as u64);
+            shared.topic(&Topic::Board(group)).snapshots.look_again();
+        } else if header.stream.0.starts_with(SNAPSHOT_MARK) {
+            if header.sequence == 0 {
+                shared.forget_oversized_edits(group);
+            }
+            self.handle_chunk(shared, group);
+        }
+    }
+
+    /// So one is being made, whichever relay asked. A chunk that comes after its notice delays no confirmation.
+    fn handle_chunk(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
+        if self.open.get(&group).is_none_or(|question| question.stage != Stage::Proposed)
+            && !shared.audiences.listeners(&Topic::Board(group)).is_empty()
+        {
+            self.open(group, Stage::Asked(0), shared.cx.now(), ASK_AGAIN_AFTER);
+        }
+    }
+
+    /// Records may have piled up while it was made, and no more may come to prompt a look.
+    pub fn handle_confirmed(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
+        self.open(group, Stage::Answered, shared.cx.now(), ASK_AGAIN_AFTER);
+        self.consider(shared, group);
+    }
+
+    /// Asks a writer that has the board open to take a snapshot, or to confirm this one.
+    pub fn ask_open_boards(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        group: GroupId,
+        unconfirmed: Option<&Snapshot>,
+    ) {
+        let has_asked = ask_a_writer(shared, group, unconfirmed, |seat| seat == Seat::Live);
+        if let Some(snapshot) = unconfirmed {
+            // A writer at another relay may be checking it, at about a megabyte a second.
+            let extra_s = rank(shared, group) + (snapshot.notice.bytes >> 20).min(ASK_AGAIN_AFTER.as_secs());
+            let wait = CONFIRMED_WITHIN + Duration::from_secs(extra_s);
+            self.open(group, Stage::Proposed, shared.cx.now(), wait);
+        } else if has_asked {
+            self.open(group, Stage::Asked(1), shared.cx.now(), ASK_AGAIN_AFTER);
+        }
+    }
+
+    pub fn tick(&mut self, shared: &mut Shared<impl Store>) {
+        let now = shared.cx.now();
+        while let Some(&(_, group)) = self.timers.first().filter(|(at, _)| *at <= now) {
+            self.repeat(shared, group);
+        }
+        let is_repeated = |question: &&Question| matches!(question.stage, Stage::Asked(2..));
+        shared.cx.counters.snapshots_overdue = self.open.values().filter(is_repeated).count();
+    }
+
+    /// To confirm, a writer with the board closed will now do. With nobody to ask, the next subscriber prompts a look.
+    fn repeat(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
+        let stage = self.close(group).map(|question| question.stage);
+        let Need { left, unconfirmed } = weigh_snapshots(shared, group);
+        let mut has_asked = unconfirmed.is_some_and(|(snapshot, _)| {
+            ask_a_writer(shared, group, Some(&snapshot), |seat| seat != Seat::Waiting)
+        });
+        if left == 0 && !(has_asked && stage == Some(Stage::Proposed)) {
+            has_asked |= ask_a_writer(shared, group, None, |seat| seat == Seat::Live);
+        }
+        if has_asked {
+            let doublings = if let Some(Stage::Asked(doublings)) = stage { doublings } else { 0 };
+            let next = Stage::Asked(MOST_DOUBLINGS.min(doublings + 1));
+            self.open(group, next, shared.cx.now(), ASK_AGAIN_AFTER * (1 << doublings));
+        }
+    }
+}
+
+fn weigh_snapshots(shared: &mut Shared<impl Store>, group: GroupId) -> Need {
+    let (least, rank) = (shared.cx.limits.snapshot_after_records, rank(shared, group));
+    let weight = record_weight(shared, group);
+    let threshold = |typical: u64| {
+        let records = (typical / weight).max(least.min(FEWEST_RECORDS));
+        records + records * rank / 8
+    };
+    let heads = shared.topic(&Topic::Board(group)).heads();
+    let since = |covers: &Heads| -> u64 {
+        heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position)).sum()
+    };
+    let (total, is_over_quota) = (since(&Heads::new()), shared.is_over_quota(group));
+    // An oversized edit is one small record, whatever a reader must download for it. A snapshot may well be as
+    // large as the largest, so only the others are a saving.
+    let edits = shared.oversized_edits(group);
+    let oversized = edits.bytes - edits.largest;
+    let fewest_bytes = least.saturating_mul(TYPICAL_RECORD_BYTES / 2).max(edits.largest);
+    let is_young = total < least / weight && oversized <= fewest_bytes && !is_over_quota;
+    let snapshots = if is_young { Snapshots::default() } else { shared.snapshots_of(group) };
+    let uncovered =
+        snapshots.standing().map(|snapshot| since(&snapshot.notice.covers)).min().unwrap_or(total);
+    let remaining = |Snapshot { notice, is_confirmed, .. }: &Snapshot| {
+        let later = since(&notice.covers);
+        let usual = least.max(notice.bytes / TYPICAL_RECORD_BYTES);
+        let wanted = match is_confirmed {
+            // Only a snapshot frees what was deleted. One is under way at a time, and its notices are no news.
+            true if is_over_quota && !shared.awaits_trim(group, notice.blob) => NOTICES + 1,
+            true => threshold(usual),
+            // Each that nobody confirms doubles the wait, so that they do not pile up.
+            false => threshold(usual).max(uncovered.saturating_sub(later)),
+        };
+        wanted.saturating_sub(later)
+    };
+    let first = if is_over_quota { 0 } else { threshold(least).saturating_sub(total) };
+    let ignored = snapshots.0.iter().rev().take_while(|one| !one.is_confirmed).count();
+    let credible = snapshots.0.into_iter().filter(|one| one.is_confirmed || !one.signers.is_empty());
+    let best =
+        credible.max_by_key(|one| (remaining(one), Reverse(since(&one.notice.covers)), one.is_confirmed));
+    let enough = best.as_ref().map_or(0, |one| one.notice.bytes).max(fewest_bytes);
+    let enough =
+        enough.saturating_add(enough / 16 * rank).saturating_mul(1 << ignored.saturating_sub(1).min(16));
+    let left = if oversized > enough { 0 } else { best.as_ref().map_or(first, remaining) };
+    let later = best.as_ref().map_or(0, |one| since(&one.notice.covers));
+    Need { left, unconfirmed: best.filter(|one| !one.is_confirmed).map(|one| (one, later)) }
+}
+
+/// How many typical records each of the board's is worth. One that holds a burst of edits takes as long to read.
+fn record_weight(shared: &mut Shared<impl Store>, group: GroupId) -> u64 {
+    let board = Topic::Board(group);
+    let logs = shared.topic(&board).logs.iter();
+    let stored = logs.map(|span| span.head.position - span.base.position).fold(0, u64::saturating_add);
+    if stored < FEWEST_RECORDS {
+        return 1;
+    }
+    (shared.topic_usage(board) / stored / TYPICAL_RECORD_BYTES).max(1)
+}
+
+/// Relays wait for different lengths, so that usually only one of them asks.
+fn rank(shared: &Shared<impl Store>, group: GroupId) -> u64 {
+    (shared.cx.id.relay.index() as u64 + u64::from(group.0[31])) % RELAYS as u64
+}
+
+/// Returns whether there was one to ask.
+fn ask_a_writer(
+    shared: &mut Shared<impl Store>,
+    group: GroupId,
+    unconfirmed: Option<&Snapshot>,
+    is_fit: fn(Seat) -> bool,
+) -> bool {
+    let board = Topic::Board(group);
+    let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
+    let fit = shared.audiences.listeners(&board).iter().filter(|(_, seat)| is_fit(*seat));
+    let mut callers: Vec<_> = fit.map(|(caller, _)| *caller).collect();
+    callers.retain(|caller| shared.access(group, caller.device) == Access::Write);
+    if let Some((author, _)) = author.filter(|_| !callers.is_empty()) {
+        let may_second = shared.seconders(group, *author);
+        callers.retain(|caller| may_second(caller.device));
+    }
+    let Some(caller) = callers.choose(&mut shared.cx.rng) else { return false };
+    let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
+    shared.audiences.links.reply(caller.session, Pace::Soon, &ToDevice::SnapshotWanted { group, confirm });
+    shared.topic(&board).snapshots.is_quiet |= unconfirmed.is_none();
+    true
 }
 
 impl SnapshotWatch {
@@ -98,195 +286,5 @@ impl SnapshotWatch {
         self.patience = self.patience.saturating_sub(1);
         self.is_quiet &= record != Kind::Edit;
         is_due
-    }
-}
-
-impl<S: Store> Owner<S> {
-    pub(in crate::owner) fn consider_snapshot(&mut self, group: GroupId) {
-        let (Need { left, unconfirmed }, now) = (self.weigh_snapshots(group), self.shared.cx.now());
-        let (usual, is_over_quota) =
-            (self.shared.cx.limits.snapshot_after_records, self.shared.is_over_quota(group));
-        let is_due = left == 0 || unconfirmed.is_some();
-        let watch = &mut self.shared.topic(&Topic::Board(group)).snapshots;
-        watch.patience = if is_over_quota {
-            0
-        } else if is_due {
-            usual / 16
-        } else {
-            left
-        };
-        let is_quiet = watch.is_quiet;
-        let is_outrun = unconfirmed.as_ref().is_some_and(|(_, later)| *later > usual.saturating_mul(BURST));
-        match self.snapshot_questions.open.get(&group).copied() {
-            _ if !is_due => {}
-            Some(Question { stage: Stage::Proposed, .. }) if is_outrun => self.repeat_question(group),
-            Some(Question { stage, asked_at, .. })
-                if now - asked_at < ASK_AGAIN_AFTER && (stage != Stage::Answered || is_quiet) => {}
-            _ => {
-                let unconfirmed = unconfirmed.filter(|_| left > 0);
-                self.ask_open_boards(group, unconfirmed.as_ref().map(|(snapshot, _)| snapshot));
-            }
-        }
-    }
-
-    pub(in crate::owner) fn inspect_chunk(&mut self, group: GroupId, header: &Header, bytes: usize) {
-        if header.stream.0.starts_with(EDIT_MARK) {
-            self.shared.count_oversized_edit(group, header.sequence, bytes as u64);
-            self.shared.topic(&Topic::Board(group)).snapshots.look_again();
-        } else if header.stream.0.starts_with(SNAPSHOT_MARK) {
-            if header.sequence == 0 {
-                self.shared.forget_oversized_edits(group);
-            }
-            self.handle_snapshot_chunk(group);
-        }
-    }
-
-    /// So one is being made, whichever relay asked. A chunk that comes after its notice delays no confirmation.
-    fn handle_snapshot_chunk(&mut self, group: GroupId) {
-        if self.snapshot_questions.open.get(&group).is_none_or(|question| question.stage != Stage::Proposed)
-            && !self.shared.audiences.listeners(&Topic::Board(group)).is_empty()
-        {
-            self.snapshot_questions.open(group, Stage::Asked(0), self.shared.cx.now(), ASK_AGAIN_AFTER);
-        }
-    }
-
-    /// Records may have piled up while it was made, and no more may come to prompt a look.
-    pub(super) fn handle_snapshot_confirmed(&mut self, group: GroupId) {
-        self.snapshot_questions.open(group, Stage::Answered, self.shared.cx.now(), ASK_AGAIN_AFTER);
-        self.consider_snapshot(group);
-    }
-
-    /// Asks a writer that has the board open to take a snapshot, or to confirm this one.
-    pub(super) fn ask_open_boards(&mut self, group: GroupId, unconfirmed: Option<&Snapshot>) {
-        let has_asked = self.ask_a_writer(group, unconfirmed, |seat| seat == Seat::Live);
-        if let Some(snapshot) = unconfirmed {
-            // A writer at another relay may be checking it, at about a megabyte a second.
-            let extra_s = self.rank(group) + (snapshot.notice.bytes >> 20).min(ASK_AGAIN_AFTER.as_secs());
-            let wait = CONFIRMED_WITHIN + Duration::from_secs(extra_s);
-            self.snapshot_questions.open(group, Stage::Proposed, self.shared.cx.now(), wait);
-        } else if has_asked {
-            self.snapshot_questions.open(group, Stage::Asked(1), self.shared.cx.now(), ASK_AGAIN_AFTER);
-        }
-    }
-
-    pub(in crate::owner) fn repeat_snapshot_questions(&mut self) {
-        let now = self.shared.cx.now();
-        while let Some(&(_, group)) = self.snapshot_questions.timers.first().filter(|(at, _)| *at <= now) {
-            self.repeat_question(group);
-        }
-        let is_repeated = |question: &&Question| matches!(question.stage, Stage::Asked(2..));
-        self.shared.cx.counters.snapshots_overdue =
-            self.snapshot_questions.open.values().filter(is_repeated).count();
-    }
-
-    /// To confirm, a writer with the board closed will now do. With nobody to ask, the next subscriber prompts a look.
-    fn repeat_question(&mut self, group: GroupId) {
-        let stage = self.snapshot_questions.close(group).map(|question| question.stage);
-        let Need { left, unconfirmed } = self.weigh_snapshots(group);
-        let mut has_asked = unconfirmed.is_some_and(|(snapshot, _)| {
-            self.ask_a_writer(group, Some(&snapshot), |seat| seat != Seat::Waiting)
-        });
-        if left == 0 && !(has_asked && stage == Some(Stage::Proposed)) {
-            has_asked |= self.ask_a_writer(group, None, |seat| seat == Seat::Live);
-        }
-        if has_asked {
-            let doublings = if let Some(Stage::Asked(doublings)) = stage { doublings } else { 0 };
-            let next = Stage::Asked(MOST_DOUBLINGS.min(doublings + 1));
-            self.snapshot_questions.open(
-                group,
-                next,
-                self.shared.cx.now(),
-                ASK_AGAIN_AFTER * (1 << doublings),
-            );
-        }
-    }
-
-    fn weigh_snapshots(&mut self, group: GroupId) -> Need {
-        let (least, rank) = (self.shared.cx.limits.snapshot_after_records, self.rank(group));
-        let weight = self.record_weight(group);
-        let threshold = |typical: u64| {
-            let records = (typical / weight).max(least.min(FEWEST_RECORDS));
-            records + records * rank / 8
-        };
-        let heads = self.shared.topic(&Topic::Board(group)).heads();
-        let since = |covers: &Heads| -> u64 {
-            heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position)).sum()
-        };
-        let (total, is_over_quota) = (since(&Heads::new()), self.shared.is_over_quota(group));
-        // An oversized edit is one small record, whatever a reader must download for it. A snapshot may well be as
-        // large as the largest, so only the others are a saving.
-        let edits = self.shared.oversized_edits(group);
-        let oversized = edits.bytes - edits.largest;
-        let fewest_bytes = least.saturating_mul(TYPICAL_RECORD_BYTES / 2).max(edits.largest);
-        let is_young = total < least / weight && oversized <= fewest_bytes && !is_over_quota;
-        let snapshots = if is_young { Snapshots::default() } else { self.shared.snapshots_of(group) };
-        let uncovered =
-            snapshots.standing().map(|snapshot| since(&snapshot.notice.covers)).min().unwrap_or(total);
-        let remaining = |Snapshot { notice, is_confirmed, .. }: &Snapshot| {
-            let later = since(&notice.covers);
-            let usual = least.max(notice.bytes / TYPICAL_RECORD_BYTES);
-            let wanted = match is_confirmed {
-                // Only a snapshot frees what was deleted. One is under way at a time, and its notices are no news.
-                true if is_over_quota && !self.shared.awaits_trim(group, notice.blob) => NOTICES + 1,
-                true => threshold(usual),
-                // Each that nobody confirms doubles the wait, so that they do not pile up.
-                false => threshold(usual).max(uncovered.saturating_sub(later)),
-            };
-            wanted.saturating_sub(later)
-        };
-        let first = if is_over_quota { 0 } else { threshold(least).saturating_sub(total) };
-        let ignored = snapshots.0.iter().rev().take_while(|one| !one.is_confirmed).count();
-        let credible = snapshots.0.into_iter().filter(|one| one.is_confirmed || !one.signers.is_empty());
-        let best =
-            credible.max_by_key(|one| (remaining(one), Reverse(since(&one.notice.covers)), one.is_confirmed));
-        let enough = best.as_ref().map_or(0, |one| one.notice.bytes).max(fewest_bytes);
-        let enough =
-            enough.saturating_add(enough / 16 * rank).saturating_mul(1 << ignored.saturating_sub(1).min(16));
-        let left = if oversized > enough { 0 } else { best.as_ref().map_or(first, remaining) };
-        let later = best.as_ref().map_or(0, |one| since(&one.notice.covers));
-        Need { left, unconfirmed: best.filter(|one| !one.is_confirmed).map(|one| (one, later)) }
-    }
-
-    /// How many typical records each of the board's is worth. One that holds a burst of edits takes as long to read.
-    fn record_weight(&mut self, group: GroupId) -> u64 {
-        let board = Topic::Board(group);
-        let logs = self.shared.topic(&board).logs.iter();
-        let stored = logs.map(|span| span.head.position - span.base.position).fold(0, u64::saturating_add);
-        if stored < FEWEST_RECORDS {
-            return 1;
-        }
-        (self.shared.topic_usage(board) / stored / TYPICAL_RECORD_BYTES).max(1)
-    }
-
-    /// Relays wait for different lengths, so that usually only one of them asks.
-    fn rank(&self, group: GroupId) -> u64 {
-        (self.shared.cx.id.relay.index() as u64 + u64::from(group.0[31])) % RELAYS as u64
-    }
-
-    /// Returns whether there was one to ask.
-    fn ask_a_writer(
-        &mut self,
-        group: GroupId,
-        unconfirmed: Option<&Snapshot>,
-        is_fit: fn(Seat) -> bool,
-    ) -> bool {
-        let board = Topic::Board(group);
-        let author = unconfirmed.and_then(|snapshot| snapshot.signers.first());
-        let fit = self.shared.audiences.listeners(&board).iter().filter(|(_, seat)| is_fit(*seat));
-        let mut callers: Vec<_> = fit.map(|(caller, _)| *caller).collect();
-        callers.retain(|caller| self.shared.access(group, caller.device) == Access::Write);
-        if let Some((author, _)) = author.filter(|_| !callers.is_empty()) {
-            let may_second = self.shared.seconders(group, *author);
-            callers.retain(|caller| may_second(caller.device));
-        }
-        let Some(caller) = callers.choose(&mut self.shared.cx.rng) else { return false };
-        let confirm = unconfirmed.and_then(|snapshot| snapshot.records.first().cloned());
-        self.shared.audiences.links.reply(
-            caller.session,
-            Pace::Soon,
-            &ToDevice::SnapshotWanted { group, confirm },
-        );
-        self.shared.topic(&board).snapshots.is_quiet |= unconfirmed.is_none();
-        true
     }
 }

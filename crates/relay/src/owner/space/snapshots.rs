@@ -1,18 +1,21 @@
-//! A board's snapshots, and the two notices that confirm each.
+//! A board's snapshots, the two notices that confirm each, and skipping what peers have dropped under them.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_group::Access as SeatAccess;
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::log::{Heads, Records, head_of};
+use tessellate_wire::log::{Heads, Records, Run, head_of};
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
-use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, RelaySet, Topic, decode, encode};
+use tessellate_wire::repair::TopicPage;
+use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, RelayId, RelaySet, Topic, decode, encode};
 
 use crate::epochs::Access;
 use crate::owner::Owner;
+use crate::owner::replication::absorb::branches_of;
 use crate::owner::rows::Table;
 use crate::owner::shared::Shared;
 
+const MAX_NOTICES_FROM_PEER: usize = 32;
 const MAX_UNCONFIRMED: usize = 16;
 const MAX_RECORDS_FROM_VOUCHER: usize = 8;
 
@@ -165,7 +168,7 @@ impl<S: Store> Owner<S> {
         if header.kind == Kind::Snapshot {
             self.note_snapshot(group, bytes);
         } else if is_due {
-            self.consider_snapshot(group);
+            self.snapshot_questions.consider(&mut self.shared, group);
         }
     }
 
@@ -196,11 +199,82 @@ impl<S: Store> Owner<S> {
         snapshot.keep_record(bytes);
         snapshot.is_confirmed = snapshot.signers.len() >= 2;
         if !snapshot.is_confirmed {
-            self.ask_open_boards(group, Some(snapshot));
+            self.snapshot_questions.ask_open_boards(&mut self.shared, group, Some(snapshot));
             return self.shared.save_snapshots(group, snapshots);
         }
-        self.schedule_trim(group, blob);
+        self.trims.schedule(&mut self.shared, group, blob);
         self.shared.save_snapshots(group, snapshots);
-        self.handle_snapshot_confirmed(group);
+        self.snapshot_questions.handle_confirmed(&mut self.shared, group);
+    }
+
+    /// Lets this node's logs begin where a peer's do, as far as confirmed snapshots or cuts cover the difference.
+    pub(in crate::owner) fn adopt_snapshots(&mut self, topic: Topic, teller: RelayId, page: &TopicPage) {
+        match topic {
+            Topic::Board(group) => {
+                for record in page.snapshots.iter().take(MAX_NOTICES_FROM_PEER) {
+                    self.note_snapshot(group, record);
+                    self.note_voucher(group, teller, record);
+                }
+            }
+            Topic::Intents(group) => self.apply_cuts(group, &page.snapshots),
+            _ => return,
+        }
+        for &(log, base) in &page.trimmed {
+            // The base of a story that is held may be trimmed here too, and would become a log that never grows.
+            let mut places = [base, head_of(&page.holding.heads, log)]
+                .into_iter()
+                .filter(|place| place.position >= base.position);
+            if places
+                .any(|place| self.shared.peek(&topic, |state, store| state.holds(store, &topic, log, place)))
+            {
+                continue;
+            }
+            if let Topic::Board(group) = topic
+                && self.shared.is_under_snapshot(topic, log, base)
+            {
+                for records in self.pledges.rescue(&mut self.shared, group, log) {
+                    self.take_all(topic, records, None);
+                }
+            }
+            let state = self.shared.topic(&topic);
+            let is_behind = match state.span(log) {
+                // If the origin has lied, what is here may be another story and not the start of this one.
+                Some(span) => span.head.position < base.position && branches_of(state, log.relay) == 0,
+                None => true,
+            };
+            let may_skip =
+                is_behind && log != self.origin.log() && self.shared.is_under_snapshot(topic, log, base);
+            if may_skip && (matches!(topic, Topic::Board(_)) || self.may_begin_at_cut(topic, log, teller)) {
+                self.shared.trim(topic, log, base);
+                self.feed.note_change(&mut self.shared, &topic);
+            } else if !is_behind {
+                self.start_log(topic, teller, &Run { log, after: base, records: Records::default() }, &[]);
+            }
+        }
+    }
+
+    /// At most one relay lies, so a snapshot that two call confirmed is.
+    fn note_voucher(&mut self, group: GroupId, teller: RelayId, bytes: &[u8]) {
+        let Ok(Record::Authored(record)) = Record::parse(bytes) else { return };
+        let Ok(notice) = decode::<SnapshotNotice>(record.body) else { return };
+        let mut snapshots = self.shared.snapshots_of(group);
+        let blob = notice.blob;
+        let snapshot = snapshots.entry(notice);
+        // The rest of a voucher's records may follow the one that has settled it.
+        if (snapshot.is_confirmed && !snapshot.vouchers.contains(teller))
+            || self.shared.is_released(&Topic::Blob(group, blob))
+            || !record.is_signed_for(&Topic::Board(group))
+        {
+            return;
+        }
+        let is_new_voucher = !snapshot.vouchers.contains(teller);
+        snapshot.vouchers.insert(teller);
+        if !snapshot.keep_record(bytes) && !is_new_voucher {
+            return;
+        }
+        if snapshot.vouchers.len() >= 2 && !std::mem::replace(&mut snapshot.is_confirmed, true) {
+            self.trims.schedule(&mut self.shared, group, blob);
+        }
+        self.shared.save_snapshots(group, snapshots);
     }
 }

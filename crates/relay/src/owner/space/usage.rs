@@ -141,7 +141,7 @@ impl<S: Store> Owner<S> {
             _ => quota,
         };
         if self.shared.group_usage(group) > limit {
-            self.consider_snapshot(group);
+            self.snapshot_questions.consider(&mut self.shared, group);
             return Err(Refusal::Quota("a group's storage".into()));
         }
         Ok(())

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
 use tessellate_wire::limits::SETTLED_RELAYS;
 use tessellate_wire::peer::{Batch, Lane, PeerMessage, PledgeMessage};
-use tessellate_wire::receipt::{Receipt, Taken};
+use tessellate_wire::receipt::{Pledge, Receipt, Taken};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{DeviceId, GroupId, Hash, Map, NodeId, RelayId, RelaySet, RelaySigned};
 use tessellate_wire::{Set, Time, Topic};
@@ -24,8 +24,9 @@ use self::rescue::PledgeIndex;
 use self::review::Review;
 use crate::beats::Haste;
 use crate::context::Context;
-use crate::owner::Owner;
+use crate::owner::Shared;
 use crate::owner::durable::WhenSynced;
+use crate::owner::repair::follower::Follower;
 use crate::owner::rows::Table;
 
 /// Longer than any relay gives or passes on receipts for a batch.
@@ -184,19 +185,23 @@ impl Pledges {
         self.next_number += 1;
         number
     }
-}
 
-impl<S: Store> Owner<S> {
-    pub(in crate::owner) fn handle_pledge_message(&mut self, from: NodeId, message: PledgeMessage) {
-        let now = self.shared.cx.now();
+    pub fn handle_message(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        follower: &Follower,
+        from: NodeId,
+        message: PledgeMessage,
+    ) {
+        let now = shared.cx.now();
         match message {
-            PledgeMessage::Covered(roots) => roots.iter().for_each(|root| {
-                self.pledges.note_covered(&self.shared.cx, &mut self.shared.store, from.relay, root)
-            }),
+            PledgeMessage::Covered(roots) => roots
+                .iter()
+                .for_each(|root| self.note_covered(&shared.cx, &mut shared.store, from.relay, root)),
             PledgeMessage::AskCopied { id, age_us } => {
-                let caught_up_at = self.follower.caught_up_at(from);
+                let caught_up_at = follower.caught_up_at(from);
                 if caught_up_at.is_some_and(|at| now - at <= Duration::from_micros(age_us)) {
-                    self.shared.when_synced.push(
+                    shared.when_synced.push(
                         from,
                         Lane::Live,
                         PeerMessage::Pledge(PledgeMessage::Copied { id }),
@@ -204,19 +209,21 @@ impl<S: Store> Owner<S> {
                 }
             }
             PledgeMessage::Copied { id } => {
-                if let Some(review) = self.pledges.review.as_mut().filter(|review| review.id == id) {
+                if let Some(review) = self.review.as_mut().filter(|review| review.id == id) {
                     review.copied_at.entry(from).or_insert(now);
                 }
             }
         }
     }
 
-    pub(in crate::owner) fn tend_pledges(&mut self) {
-        self.pledges.expire(&mut self.shared.store, self.shared.cx.now());
-        self.review_pledges();
-        if self.pledges.review.is_none() {
-            self.pledges.index = PledgeIndex::default();
+    /// Returns the pledges to append to their boards.
+    pub fn tick(&mut self, shared: &mut Shared<impl Store>, follower: &Follower) -> Vec<(GroupId, Pledge)> {
+        self.expire(&mut shared.store, shared.cx.now());
+        let published = self.review(shared, follower);
+        if self.review.is_none() {
+            self.index = PledgeIndex::default();
         }
+        published
     }
 }
 

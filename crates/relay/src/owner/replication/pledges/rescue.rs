@@ -9,8 +9,9 @@ use tessellate_wire::log::{LogId, Records};
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::{GroupId, Hash, Map, Set, Topic, decode};
 
-use super::{BatchRow, number_of, row_id};
-use crate::owner::Owner;
+use super::review::pledge_rows;
+use super::{BatchRow, Pledges, number_of, row_id};
+use crate::owner::Shared;
 use crate::owner::replication::absorb::branches_of;
 use crate::owner::rows::Table;
 
@@ -23,24 +24,25 @@ pub struct PledgeIndex {
     next_number: u64,
 }
 
-impl<S: Store> Owner<S> {
-    /// Call it before a peer's trim replaces this node's copy of a log.
-    pub(in crate::owner) fn rescue_pledged(&mut self, group: GroupId, log: LogId) {
+impl Pledges {
+    /// Call it before a peer's trim replaces this node's copy of a log. Returns the records to take again.
+    pub fn rescue(&mut self, shared: &mut Shared<impl Store>, group: GroupId, log: LogId) -> Vec<Records> {
         let board = Topic::Board(group);
-        let state = self.shared.topic(&board);
+        let state = shared.topic(&board);
         let Some(LogSpan { base, .. }) = state.span(log).copied().filter(|span| span.head != span.base)
         else {
-            return;
+            return Vec::new();
         };
         // After a known lie the whole copy is in doubt. Otherwise it is from the first pledged record on.
         let mut is_in_doubt = branches_of(state, log.relay) > 0;
-        let (pledged, mut position) = (self.pledged_digests(group), base.position);
+        let (pledged, mut position) = (self.pledged_digests(shared, group), base.position);
+        let mut rescued = Vec::new();
         while let Some(run) = (is_in_doubt || !pledged.is_empty())
-            .then(|| self.shared.store.read(&board, log, position, READ_BYTES))
+            .then(|| shared.store.read(&board, log, position, READ_BYTES))
             .flatten()
         {
             position += run.records.iter().count() as u64;
-            let handed_in = &mut self.shared.topic(&board).handed_in;
+            let handed_in = &mut shared.topic(&board).handed_in;
             let is_rescued = |record: &&[u8]| {
                 let digest = Record::digest(&board, record);
                 is_in_doubt |= pledged.contains(&digest);
@@ -48,27 +50,27 @@ impl<S: Store> Owner<S> {
                     && Header::of(record).is_some_and(|header| header.kind == Kind::Edit)
                     && handed_in.insert(digest)
             };
-            let rescued: Records = run.records.iter().filter(is_rescued).collect();
-            self.take_all(board, rescued, None);
+            rescued.push(run.records.iter().filter(is_rescued).collect());
         }
+        rescued
     }
 
-    fn pledged_digests(&mut self, group: GroupId) -> Set<Hash> {
-        self.extend_pledge_index();
-        let numbers = self.pledges.index.numbers.get(&group).into_iter().flatten();
-        let rows = numbers.filter_map(|number| Table::Pledges.get(&self.shared.store, &row_id(*number, 0)));
+    fn pledged_digests(&mut self, shared: &mut Shared<impl Store>, group: GroupId) -> Set<Hash> {
+        self.extend_index(shared);
+        let numbers = self.index.numbers.get(&group).into_iter().flatten();
+        let rows = numbers.filter_map(|number| Table::Pledges.get(&shared.store, &row_id(*number, 0)));
         rows.flat_map(|row: BatchRow| row.digests).collect()
     }
 
-    fn extend_pledge_index(&mut self) {
-        let numbers = self.pledges.index.next_number..self.pledges.next_number;
-        self.pledges.index.next_number = numbers.end;
-        for (key, row) in self.pledge_rows(numbers, usize::MAX) {
+    fn extend_index(&mut self, shared: &mut Shared<impl Store>) {
+        let numbers = self.index.next_number..self.next_number;
+        self.index.next_number = numbers.end;
+        for (key, row) in pledge_rows(shared, numbers, usize::MAX) {
             let number = number_of(&key);
             if key[1..] == row_id(number, 0) {
                 let batch: BatchRow = decode(&row).expect("the store returns rows as they were written");
                 for edits in batch.edits {
-                    let numbers = self.pledges.index.numbers.entry(edits.group).or_default();
+                    let numbers = self.index.numbers.entry(edits.group).or_default();
                     numbers.extend(Some(number).filter(|number| numbers.last() != Some(number)));
                 }
             }

@@ -5,15 +5,14 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tessellate_storage::Store;
-use tessellate_wire::log::Records;
 use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Lane, PeerMessage, PledgeMessage};
 use tessellate_wire::receipt::{Pledge, Receipt};
-use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, NodeId, RelayId, Time, Topic, decode, encode};
+use tessellate_wire::{GroupId, NodeId, RelayId, Time, Topic, decode};
 
-use super::{BatchRow, EditLeaves, OTHER_HOLDERS, number_of, row_id};
-use crate::owner::Owner;
+use super::{BatchRow, EditLeaves, OTHER_HOLDERS, Pledges, number_of, row_id};
+use crate::owner::Shared;
+use crate::owner::repair::follower::Follower;
 use crate::owner::rows::Table;
 use crate::peers::Peer;
 
@@ -28,94 +27,103 @@ pub struct Review {
     pub copied_at: BTreeMap<NodeId, Time>,
 }
 
-impl<S: Store> Owner<S> {
-    pub(super) fn review_pledges(&mut self) {
-        if self.pledges.review.is_none() && !self.pledges.overdue.is_empty() {
-            let numbers = std::mem::take(&mut self.pledges.overdue);
-            let (id, began) = (self.shared.cx.random(), self.shared.cx.now());
-            self.pledges.review = Some(Review { id, began, numbers, copied_at: BTreeMap::new() });
+impl Pledges {
+    pub(super) fn review(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        follower: &Follower,
+    ) -> Vec<(GroupId, Pledge)> {
+        if self.review.is_none() && !self.overdue.is_empty() {
+            let numbers = std::mem::take(&mut self.overdue);
+            let (id, began) = (shared.cx.random(), shared.cx.now());
+            self.review = Some(Review { id, began, numbers, copied_at: BTreeMap::new() });
         }
-        let Some(mut review) = self.pledges.review.take() else { return };
-        if self.is_review_due(&review) {
-            self.go_on_reviewing(&mut review.numbers);
+        let mut published = Vec::new();
+        let Some(mut review) = self.review.take() else { return published };
+        if is_review_due(shared, follower, &review) {
+            go_on_reviewing(shared, &mut review.numbers, &mut published);
         } else {
-            self.ask_whether_copied(&review);
+            ask_whether_copied(shared, &review);
         }
-        self.pledges.review = Some(review).filter(|review| !review.numbers.is_empty());
+        self.review = Some(review).filter(|review| !review.numbers.is_empty());
+        published
     }
+}
 
-    /// Two relays have copied the records, and this node has since learned every epoch that they knew. So an
-    /// author that may still write here could when they copied, and their fences will cover it.
-    fn is_review_due(&self, review: &Review) -> bool {
-        let is_level = |relay: &RelayId| {
-            let mut peers = self.shared.cx.peers.iter().filter(|(node, _)| node.relay == *relay).peekable();
-            peers.peek().is_some()
-                && peers.all(|(node, _)| {
-                    review
-                        .copied_at
-                        .get(&node)
-                        .is_some_and(|at| self.follower.caught_up_at(node) >= Some(*at))
-                })
+/// Two relays have copied the records, and this node has since learned every epoch that they knew. So an
+/// author that may still write here could when they copied, and their fences will cover it.
+fn is_review_due(shared: &Shared<impl Store>, follower: &Follower, review: &Review) -> bool {
+    let is_level = |relay: &RelayId| {
+        let mut peers = shared.cx.peers.iter().filter(|(node, _)| node.relay == *relay).peekable();
+        peers.peek().is_some()
+            && peers.all(|(node, _)| {
+                review.copied_at.get(&node).is_some_and(|at| follower.caught_up_at(node) >= Some(*at))
+            })
+    };
+    RelayId::ALL.into_iter().filter(is_level).count() >= OTHER_HOLDERS
+}
+
+fn ask_whether_copied(shared: &mut Shared<impl Store>, review: &Review) {
+    let age_us = (shared.cx.now() - review.began).as_micros() as u64;
+    let question = PeerMessage::Pledge(PledgeMessage::AskCopied { id: review.id, age_us });
+    let is_asked = |(node, peer): &(NodeId, &Peer)| peer.is_up && !review.copied_at.contains_key(node);
+    let peers: Vec<_> = shared.cx.peers.iter().filter(is_asked).map(|(node, _)| node).collect();
+    peers.into_iter().for_each(|peer| shared.cx.send(peer, Lane::Live, &question));
+}
+
+fn go_on_reviewing(
+    shared: &mut Shared<impl Store>,
+    numbers: &mut Range<u64>,
+    published: &mut Vec<(GroupId, Pledge)>,
+) {
+    let mut leaves = 0;
+    while leaves < REVIEWED_PER_TICK {
+        let Some((key, first)) = pledge_rows(shared, numbers.clone(), 1).pop() else {
+            return numbers.start = numbers.end;
         };
-        RelayId::ALL.into_iter().filter(is_level).count() >= OTHER_HOLDERS
+        let number = number_of(&key);
+        let batch: BatchRow = decode(&first).expect("a batch's rows are written and deleted together");
+        let rows = pledge_rows(shared, number..number + 1, usize::MAX);
+        let receipts: Vec<Receipt> = rows[1..].iter().filter_map(|(_, row)| decode(row).ok()).collect();
+        leaves += batch.digests.len() + 8 * rows.len();
+        published.extend(pledges_of(shared, batch, &receipts));
+        rows.iter().for_each(|(key, _)| shared.store.delete(key));
+        numbers.start = number + 1;
     }
+}
 
-    fn ask_whether_copied(&mut self, review: &Review) {
-        let age_us = (self.shared.cx.now() - review.began).as_micros() as u64;
-        let question = PeerMessage::Pledge(PledgeMessage::AskCopied { id: review.id, age_us });
-        let is_asked = |(node, peer): &(NodeId, &Peer)| peer.is_up && !review.copied_at.contains_key(node);
-        let peers: Vec<_> = self.shared.cx.peers.iter().filter(is_asked).map(|(node, _)| node).collect();
-        peers.into_iter().for_each(|peer| self.shared.cx.send(peer, Lane::Live, &question));
-    }
-
-    fn go_on_reviewing(&mut self, numbers: &mut Range<u64>) {
-        let mut leaves = 0;
-        while leaves < REVIEWED_PER_TICK {
-            let Some((key, first)) = self.pledge_rows(numbers.clone(), 1).pop() else {
-                return numbers.start = numbers.end;
-            };
-            let number = number_of(&key);
-            let batch: BatchRow = decode(&first).expect("a batch's rows are written and deleted together");
-            let rows = self.pledge_rows(number..number + 1, usize::MAX);
-            let receipts: Vec<Receipt> = rows[1..].iter().filter_map(|(_, row)| decode(row).ok()).collect();
-            leaves += batch.digests.len() + 8 * rows.len();
-            self.publish_pledges(batch, &receipts);
-            rows.iter().for_each(|(key, _)| self.shared.store.delete(key));
-            numbers.start = number + 1;
+fn pledges_of(
+    shared: &mut Shared<impl Store>,
+    BatchRow { taken, digests, edits }: BatchRow,
+    receipts: &[Receipt],
+) -> Vec<(GroupId, Pledge)> {
+    let mut in_doubt: BTreeMap<GroupId, Vec<u16>> = BTreeMap::new();
+    for EditLeaves { leaves, group, author, epoch } in edits {
+        if shared.with_epochs(|epochs, host| epochs.has_lost_right_since(host, group, author, epoch)) {
+            in_doubt.entry(group).or_default().extend(leaves);
         }
     }
-
-    fn publish_pledges(&mut self, BatchRow { taken, digests, edits }: BatchRow, receipts: &[Receipt]) {
-        let mut in_doubt: BTreeMap<GroupId, Vec<u16>> = BTreeMap::new();
-        for EditLeaves { leaves, group, author, epoch } in edits {
-            if self.shared.with_epochs(|epochs, host| epochs.has_lost_right_since(host, group, author, epoch))
-            {
-                in_doubt.entry(group).or_default().extend(leaves);
-            }
-        }
-        let tree = (!in_doubt.is_empty()).then(|| Tree::new(digests));
-        for (group, mut leaves) in in_doubt {
-            let board = Topic::Board(group);
-            let Some(tree) = tree.as_ref().filter(|_| self.shared.cx.owns(group.shard())) else { continue };
-            // The last receipts cover the most.
-            for receipt in receipts.iter().rev() {
-                let is_genuine = receipt.is_valid(&self.shared.cx.federation);
-                let is_covered = |leaf: &mut u16| is_genuine && !receipt.statement.except.contains(leaf);
-                let covered: Vec<u16> = leaves.extract_if(.., is_covered).collect();
-                if !covered.is_empty() && !self.shared.topic(&board).is_gone() {
-                    let pledge = Pledge {
-                        records: tree.prove(&covered),
-                        taken: taken.clone(),
-                        receipt: receipt.clone(),
-                    };
-                    self.take(board, Records::one(&encode(&Record::Pledge(Box::new(pledge)))), None);
-                }
+    let mut published = Vec::new();
+    let tree = (!in_doubt.is_empty()).then(|| Tree::new(digests));
+    for (group, mut leaves) in in_doubt {
+        let board = Topic::Board(group);
+        let Some(tree) = tree.as_ref().filter(|_| shared.cx.owns(group.shard())) else { continue };
+        // The last receipts cover the most.
+        for receipt in receipts.iter().rev() {
+            let is_genuine = receipt.is_valid(&shared.cx.federation);
+            let is_covered = |leaf: &mut u16| is_genuine && !receipt.statement.except.contains(leaf);
+            let covered: Vec<u16> = leaves.extract_if(.., is_covered).collect();
+            if !covered.is_empty() && !shared.topic(&board).is_gone() {
+                let pledge =
+                    Pledge { records: tree.prove(&covered), taken: taken.clone(), receipt: receipt.clone() };
+                published.push((group, pledge));
             }
         }
     }
+    published
+}
 
-    pub(super) fn pledge_rows(&self, numbers: Range<u64>, limit: usize) -> Vec<(Bytes, Bytes)> {
-        let [start, end] = [numbers.start, numbers.end].map(|number| Table::Pledges.key(&row_id(number, 0)));
-        self.shared.store.scan(&start[..]..&end[..], limit)
-    }
+pub fn pledge_rows(shared: &Shared<impl Store>, numbers: Range<u64>, limit: usize) -> Vec<(Bytes, Bytes)> {
+    let [start, end] = [numbers.start, numbers.end].map(|number| Table::Pledges.key(&row_id(number, 0)));
+    shared.store.scan(&start[..]..&end[..], limit)
 }

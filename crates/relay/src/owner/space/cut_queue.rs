@@ -1,0 +1,50 @@
+//! The cuts of intents that are to be made or applied.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use tessellate_wire::log::LogId;
+use tessellate_wire::{GroupId, Topic};
+
+use crate::context::Context;
+use crate::owner::Shared;
+
+const GROUPS_PER_TICK: usize = 64;
+const MAX_QUEUED: usize = 16_384;
+
+/// Work that is put off to the next tick, since logs are growing when it comes up. The next cut makes up for any
+/// that is lost.
+#[derive(Default)]
+pub struct CutQueue {
+    to_make: BTreeSet<GroupId>,
+    to_apply: VecDeque<(GroupId, Bytes)>,
+}
+
+impl CutQueue {
+    pub fn note_appended(&mut self, group: GroupId, record: &[u8]) {
+        if self.to_apply.len() < MAX_QUEUED {
+            self.to_apply.push_back((group, Bytes::copy_from_slice(record)));
+        }
+    }
+
+    pub fn note_epoch<S>(&mut self, Shared { cx, topics, .. }: &Shared<S>, group: GroupId) {
+        let logs = topics.get(&Topic::Intents(group)).into_iter().flat_map(|state| &state.logs);
+        let own =
+            logs.filter(|span| may_cut(cx, span.log)).map(|span| span.head.position - span.base.position);
+        if own.sum::<u64>() >= cx.limits.cut_after_intents && self.to_make.len() < MAX_QUEUED {
+            self.to_make.insert(group);
+        }
+    }
+
+    pub fn take_to_make(&mut self) -> Vec<GroupId> {
+        std::iter::from_fn(|| self.to_make.pop_first()).take(GROUPS_PER_TICK).collect()
+    }
+
+    pub fn take_to_apply(&mut self) -> Vec<(GroupId, Bytes)> {
+        self.to_apply.drain(..self.to_apply.len().min(5 * GROUPS_PER_TICK)).collect()
+    }
+}
+
+pub fn may_cut(cx: &Context, log: LogId) -> bool {
+    log.relay == cx.id.relay && !log.is_branch()
+}
