@@ -309,7 +309,7 @@ impl<S: Store> Owner<S> {
         self.pulls.expire(&mut self.shared, unread_for);
         self.tend_carrying();
         self.follower.follow_feeds(&mut self.shared, &self.pulls);
-        self.tidy_backfill();
+        self.backfill.tidy(&mut self.shared);
         self.reserve.tick(&self.follower);
         self.review_health();
         self.feed.prune(&mut self.shared.store, &self.shared.cx.peers);

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::budget::{BURST, Budget};
-use tessellate_wire::device::{Operation, ToDevice};
+use tessellate_wire::device::ToDevice;
 use tessellate_wire::limits::MAX_PAGE_BYTES;
 use tessellate_wire::link::{Down, Pace};
 use tessellate_wire::log::{Heads, Run, head_of};
@@ -16,8 +16,9 @@ use tessellate_wire::{Refusal, Time, Topic, encode};
 
 use super::downlinks::{LinkNumber, name_of};
 use super::fetches::{Fetch, Fetches};
+use crate::context::Context;
 use crate::epochs::Caller;
-use crate::owner::Owner;
+use crate::owner::Shared;
 use crate::scheduler::{Class, LOOKUP_BYTES};
 
 /// A reader this close to the head skips the gateways' queues.
@@ -49,6 +50,15 @@ struct Gateway {
     owed_bytes: usize,
 }
 
+/// A fetch whose turn has come, with everyone who waits for the same page.
+pub struct Due {
+    pub fetch: Fetch,
+    pub callers: Vec<Caller>,
+    /// The gateway in whose queue the page is to wait, if any.
+    link: Option<LinkNumber>,
+    is_overdrawn: bool,
+}
+
 impl Backfill {
     pub fn deadline(&self, now: Time, turn_bytes: usize) -> Option<Time> {
         let wait = self.budget.wait(now, BURST);
@@ -78,22 +88,21 @@ impl Backfill {
             self.gateways.iter().filter(|(_, to)| to.fetches.sessions() > 0 && to.owed_bytes < window);
         ready.map(|(link, _)| *link).min_by_key(|link| (Some(*link) <= self.last_served, *link))
     }
-}
 
-impl<S: Store> Owner<S> {
-    pub(super) fn queue_fetch(
+    pub fn queue(
         &mut self,
+        shared: &mut Shared<impl Store>,
         caller: Caller,
         topic: Topic,
         cursor: Heads,
         max_bytes: u32,
     ) -> Result<(), Refusal> {
-        if matches!(topic, Topic::Blob(..)) && self.shared.topic(&topic).is_gone() {
+        if matches!(topic, Topic::Blob(..)) && shared.topic(&topic).is_gone() {
             return Err(Refusal::Gone);
         }
         let unread = |span: &LogSpan| span.head.position.saturating_sub(head_of(&cursor, span.log).position);
-        let behind: u64 = self.shared.topic(&topic).logs.iter().map(unread).sum();
-        let Backfill { gaps, urgent, gateways, .. } = &mut self.backfill;
+        let behind: u64 = shared.topic(&topic).logs.iter().map(unread).sum();
+        let Backfill { gaps, urgent, gateways, .. } = self;
         let far = &mut gateways.entry(LinkNumber::of(caller.session)).or_default().fetches;
         let (fetches, others) = if behind > NEARLY_CURRENT_RECORDS || matches!(topic, Topic::Blob(..)) {
             (far, [gaps, urgent])
@@ -106,89 +115,64 @@ impl<S: Store> Owner<S> {
         others.into_iter().for_each(|other| other.withdraw(caller.session, topic));
         fetches.push(caller, Fetch { topic, cursor, max_bytes: max_bytes.min(MAX_PAGE_BYTES) as usize })?;
         if fetches.sessions() > CROWD {
-            self.shared.audiences.links.reply(caller.session, Pace::Lazy, &ToDevice::Crowded);
+            shared.audiences.links.reply(caller.session, Pace::Lazy, &ToDevice::Crowded);
         }
         Ok(())
     }
 
-    /// The kinds of fetch take turns, so that none can starve another.
-    pub(in crate::owner) fn serve_fetches(&mut self) {
-        let (now, rate) = (self.shared.cx.now(), self.shared.cx.limits.backfill_bytes_per_s);
-        while self.shared.cx.scheduler.has_credit(Class::Backfill) {
-            let is_overdrawn = !self.backfill.budget.wait(now, BURST).is_zero();
-            if is_overdrawn && !self.backfill.reserve.wait(now, BURST).is_zero() {
-                return;
-            }
-            let near =
-                [self.backfill.gaps.pop(), if is_overdrawn { None } else { self.backfill.urgent.pop() }];
-            let far =
-                self.backfill.next_gateway(self.shared.cx.scheduler.quantum()).filter(|_| !is_overdrawn);
-            let mut bytes = far.map_or(0, |link| LOOKUP_BYTES + self.serve_gateway(link));
-            for (fetch, callers) in near.into_iter().flatten() {
-                bytes += LOOKUP_BYTES + self.serve_directly(&fetch, callers);
-            }
-            if bytes == 0 {
-                return;
-            }
-            self.backfill.budget.spend(now, bytes as u64, rate);
-            if is_overdrawn {
-                self.backfill.reserve.spend(now, bytes as u64, rate / RESERVED_ONE_IN);
-            }
-        }
-    }
-
     /// Forgets the gateways that have gone or are owed nothing.
-    pub(in crate::owner) fn tidy_backfill(&mut self) {
-        self.backfill.gateways.retain(|link, gateway| {
-            self.shared.audiences.links.is_open(*link) && gateway.fetches.sessions() + gateway.owed_bytes > 0
+    pub fn tidy(&mut self, shared: &mut Shared<impl Store>) {
+        self.gateways.retain(|link, gateway| {
+            shared.audiences.links.is_open(*link) && gateway.fetches.sessions() + gateway.owed_bytes > 0
         });
     }
 
-    fn serve_directly(&mut self, fetch: &Fetch, callers: Vec<Caller>) -> usize {
-        let (sessions, page) = self.read_for(fetch, callers);
-        sessions.iter().for_each(|session| {
-            self.shared.audiences.links.reply_encoded(*session, Pace::Bulk, page.clone())
-        });
-        // These skip the gateway's own queue, so their writes are paid for here.
-        self.shared.cx.scheduler.charge(Class::Backfill, page.len() * sessions.len().saturating_sub(1));
-        page.len() * sessions.len()
-    }
-
-    fn serve_gateway(&mut self, link: LinkNumber) -> usize {
-        self.backfill.last_served = Some(link);
-        let next = self.backfill.gateways.get_mut(&link).and_then(|gateway| gateway.fetches.pop());
-        let Some((fetch, callers)) = next else { return 0 };
-        let (sessions, page) = self.read_for(&fetch, callers);
-        let bytes = page.len() * sessions.len();
-        if bytes > 0 {
-            self.backfill.gateways.entry(link).or_default().owed_bytes += bytes;
-            let sessions = sessions.into_iter().map(name_of).collect();
-            self.shared.audiences.links.send(link, Down::Page { sessions, message: page });
+    /// The kinds of fetch take turns, so that none can starve another.
+    pub fn next_round(&mut self, cx: &Context) -> Option<Vec<Due>> {
+        let has_room = self.budget.wait(cx.now(), BURST).is_zero();
+        if !cx.scheduler.has_credit(Class::Backfill)
+            || !has_room && !self.reserve.wait(cx.now(), BURST).is_zero()
+        {
+            return None;
         }
-        bytes
+        let link = self.next_gateway(cx.scheduler.quantum()).filter(|_| has_room);
+        self.last_served = link.or(self.last_served);
+        let far = link.and_then(|link| self.gateways.get_mut(&link)?.fetches.pop());
+        let urgent = has_room.then(|| self.urgent.pop()).flatten();
+        let due =
+            [(link, far), (None, self.gaps.pop()), (None, urgent)].into_iter().filter_map(|(link, next)| {
+                next.map(|(fetch, callers)| Due { fetch, callers, link, is_overdrawn: !has_room })
+            });
+        Some(due.collect::<Vec<_>>()).filter(|round| !round.is_empty() || link.is_some())
     }
 
-    /// The sessions that may have the page, and the page, encoded. The others are refused.
-    fn read_for(&mut self, fetch: &Fetch, callers: Vec<Caller>) -> (Vec<u64>, Bytes) {
-        let Fetch { topic, ref cursor, max_bytes } = *fetch;
-        let mut sessions = Vec::new();
-        for caller in callers {
-            // The device may have been removed while it waited.
-            let verdict = self.check_reader(caller, topic);
-            match verdict.and_then(|()| self.shared.audiences.links.check_room(caller.session)) {
-                Ok(()) => sessions.push(caller.session),
-                Err(refusal) => self.shared.refuse(caller.session, topic, Operation::Fetch, refusal),
+    /// Sends the page to the callers that are left, which must be allowed to read it.
+    pub fn serve(&mut self, shared: &mut Shared<impl Store>, due: Due) {
+        let Due { fetch: Fetch { topic, cursor, max_bytes }, callers, link, is_overdrawn } = due;
+        let (mut work, mut sent) = (LOOKUP_BYTES, 0);
+        if !callers.is_empty() {
+            let page =
+                shared.peek(&topic, |state, store| read_page(store, &topic, &state.logs, &cursor, max_bytes));
+            shared.cx.counters.backfill_bytes += (page.bytes * callers.len()) as u64;
+            let message = Bytes::from(encode(&ToDevice::Page { topic, runs: page.runs, more: page.more }));
+            (work, sent) = (work + page.bytes, message.len() * callers.len());
+            let (links, sessions) =
+                (&mut shared.audiences.links, callers.iter().map(|caller| caller.session));
+            if let Some(link) = link {
+                self.gateways.entry(link).or_default().owed_bytes += sent;
+                links.send(link, Down::Page { sessions: sessions.map(name_of).collect(), message });
+            } else {
+                // These skip the gateway's own queue, so their writes are paid for here.
+                work += sent - message.len();
+                sessions.for_each(|session| links.reply_encoded(session, Pace::Bulk, message.clone()));
             }
         }
-        self.shared.cx.scheduler.charge(Class::Backfill, LOOKUP_BYTES);
-        if sessions.is_empty() {
-            return (sessions, Bytes::new());
+        let (cx, bytes) = (&mut shared.cx, (LOOKUP_BYTES + sent) as u64);
+        cx.scheduler.charge(Class::Backfill, work);
+        self.budget.spend(cx.now(), bytes, cx.limits.backfill_bytes_per_s);
+        if is_overdrawn {
+            self.reserve.spend(cx.now(), bytes, cx.limits.backfill_bytes_per_s / RESERVED_ONE_IN);
         }
-        let page =
-            self.shared.peek(&topic, |state, store| read_page(store, &topic, &state.logs, cursor, max_bytes));
-        self.shared.cx.scheduler.charge(Class::Backfill, page.bytes);
-        self.shared.cx.counters.backfill_bytes += (page.bytes * sessions.len()) as u64;
-        (sessions, encode(&ToDevice::Page { topic, runs: page.runs, more: page.more }).into())
     }
 }
 

@@ -219,7 +219,9 @@ impl<S: Store> Owner<S> {
             Answer::InboxFetch(InboxFetch { caller, cursor, max_bytes }, access) => {
                 let topic = Topic::Inbox(caller.user);
                 let served = match access {
-                    InboxAccess::Whole => self.queue_fetch(caller, topic, cursor, max_bytes),
+                    InboxAccess::Whole => {
+                        self.backfill.queue(&mut self.shared, caller, topic, cursor, max_bytes)
+                    }
                     InboxAccess::Before(revoked) => self.send_invitations(caller, &cursor, &revoked),
                     InboxAccess::None => Err(Refusal::BadCredential),
                 };

@@ -112,7 +112,7 @@ impl<S: Store> Owner<S> {
                 self.check_reader(caller, topic)?;
                 match topic {
                     Topic::Inbox(_) => self.vet_inbox_fetch(caller, cursor, max_bytes)?,
-                    _ => self.queue_fetch(caller, topic, cursor, max_bytes)?,
+                    _ => self.backfill.queue(&mut self.shared, caller, topic, cursor, max_bytes)?,
                 }
             }
             Request::AskWitnesses { topic, nonce, relays, is_routine } => {
@@ -267,6 +267,24 @@ impl<S: Store> Owner<S> {
             return Err(Refusal::Malformed("the proof shows no record as saved".into()));
         }
         Ok(())
+    }
+
+    pub(in crate::owner) fn serve_fetches(&mut self) {
+        while let Some(round) = self.backfill.next_round(&self.shared.cx) {
+            for mut due in round {
+                // A device may have been removed while it waited.
+                let topic = due.fetch.topic;
+                due.callers.retain(|caller| {
+                    self.check_reader(*caller, topic)
+                        .and_then(|()| self.shared.audiences.links.check_room(caller.session))
+                        .map_err(|refusal| {
+                            self.shared.refuse(caller.session, topic, Operation::Fetch, refusal)
+                        })
+                        .is_ok()
+                });
+                self.backfill.serve(&mut self.shared, due);
+            }
+        }
     }
 }
 

@@ -42,21 +42,6 @@ enum Account {
     InvitationsTo(UserId),
 }
 
-/// Unlike the core's own clock, it goes on across restarts.
-fn calendar_time(unix_s: u64) -> Time {
-    Time(unix_s.saturating_mul(1_000_000))
-}
-
-impl Account {
-    fn key(self, user: UserId) -> Vec<u8> {
-        match self {
-            Account::Bytes => [&user.0[..], b"b"].concat(),
-            Account::Groups => [&user.0[..], b"g"].concat(),
-            Account::InvitationsTo(recipient) => [&user.0[..], b"i", &recipient.0].concat(),
-        }
-    }
-}
-
 impl Allowances {
     pub fn charge_records(
         &mut self,
@@ -178,4 +163,19 @@ fn budget(shared: &Shared<impl Store>, key: &[u8]) -> Budget {
     let now = shared.cx.calendar.agreed_unix_s().map(calendar_time);
     let is_sound = |budget: &Budget| now.is_none_or(|now| budget.wait(now, LONGEST_DEBT).is_zero());
     Table::Allowances.get(&shared.store, key).filter(is_sound).unwrap_or_default()
+}
+
+/// Unlike the core's own clock, it goes on across restarts.
+fn calendar_time(unix_s: u64) -> Time {
+    Time(unix_s.saturating_mul(1_000_000))
+}
+
+impl Account {
+    fn key(self, user: UserId) -> Vec<u8> {
+        match self {
+            Account::Bytes => [&user.0[..], b"b"].concat(),
+            Account::Groups => [&user.0[..], b"g"].concat(),
+            Account::InvitationsTo(recipient) => [&user.0[..], b"i", &recipient.0].concat(),
+        }
+    }
 }
