@@ -31,6 +31,7 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 - [Checking a Yjs update before any library sees it](checking-yjs-updates.md)
 - [Who confirms a snapshot when one writer works alone](who-confirms-a-snapshot.md)
 - [Damage in a device's store](damage-in-a-devices-store.md)
+- [Storing what is shown](storing-what-is-shown.md)
 - [Attachments on demand, and a large board off the lock](attachments-on-demand.md)
 - [What backfill costs a device](backfill-on-a-device.md)
 - [What a device keeps of a group](idle-groups-on-devices.md)
