@@ -6,7 +6,8 @@ import { test } from 'node:test';
 import * as prng from 'lib0/prng';
 import * as Y from 'yjs';
 
-import { applyUpdate, encodeState } from '../client/src/codec.js';
+import { encodeState } from '../client/src/codec.js';
+import { applyUpdate } from '../client/src/waiting-updates.js';
 
 const random = prng.create(1);
 

@@ -4,12 +4,13 @@ import * as Y from 'yjs';
 
 import type { Board } from './board.js';
 import type { Tessellate } from './client.js';
-import { applyUpdate, encodeState } from './codec.js';
+import { encodeState } from './codec.js';
 import { platform } from './platform/index.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
 import { Subdocuments } from './subdocuments.js';
 import type { Access, BoardId, SaveState, UserId } from './types.js';
+import { applyUpdate } from './waiting-updates.js';
 
 /** `connecting` also covers being offline, since the device keeps trying. */
 export type Status = 'connected' | 'connecting' | 'disconnected';
