@@ -114,6 +114,7 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 - [Shapes merge by property](shapes-by-property.md)
 - [The notes are one text](notes-as-markdown.md)
 - [A frozen tab](a-frozen-tab.md)
+- [The size of the package](the-size-of-the-package.md)
 - [Moving in: Node.js, tokens and imports](moving-in.md)
 
 ## Testing
