@@ -49,9 +49,15 @@ impl<S: Store> Core<S> {
         let bytes = earlier.unwrap_or_else(|| {
             let mut keys = context.rows.keys(&Table::Chunk.of_topic(topic));
             keys.retain(|key| blob::is_chunk_key(key));
-            let last = keys.pop().filter(|key| context.rows.is_at_hand(key));
-            let last_bytes = last.and_then(|key| context.rows.get_bytes(&key)).map(|data| data.len());
-            (keys.len() * PLAINTEXT_BYTES + last_bytes.unwrap_or(PLAINTEXT_BYTES)) as u64
+            let bytes_of = |key: Option<&Vec<u8>>| {
+                let data = key
+                    .filter(|key| context.rows.is_at_hand(key))
+                    .and_then(|key| context.rows.get_bytes(key));
+                data.map_or(PLAINTEXT_BYTES, |data| data.len())
+            };
+            // All but the last are of one size, and the latest are likeliest to be at hand.
+            let last = keys.pop();
+            (keys.len() * bytes_of(keys.last()) + bytes_of(last.as_ref())) as u64
         });
         let cache = &mut context.cache;
         cache.uses += 1;

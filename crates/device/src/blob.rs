@@ -25,6 +25,10 @@ use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 
 /// The largest attachment, edit or snapshot.
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
+/// A session that ends takes an unfinished chunk with it, so each should be a small share of its blob.
+const WANTED_CHUNKS: usize = 16;
+/// A second at 64 kbit/s. Smaller ones would cost more in signatures and receipts than they can save.
+const LEAST_CHUNK_BYTES: usize = 8 << 10;
 /// Useless answers in a row after which a blob is taken not to exist. An attachment is waited for instead.
 const PATIENCE: u32 = 12;
 pub(crate) const ABSENT_FOR: Duration = Duration::from_secs(30);
@@ -36,10 +40,11 @@ pub(crate) fn id(author: DeviceId, stream: StreamId) -> BlobId {
 
 /// Each chunk's index, the number of chunks, and its data. An empty blob has one.
 pub(crate) fn chunks(content: &Bytes) -> impl Iterator<Item = (u64, u64, Bytes)> {
-    let count = content.len().div_ceil(PLAINTEXT_BYTES).max(1);
+    let size = content.len().div_ceil(WANTED_CHUNKS).clamp(LEAST_CHUNK_BYTES, PLAINTEXT_BYTES);
+    let count = content.len().div_ceil(size).max(1);
     (0..count).map(move |index| {
-        let start = index * PLAINTEXT_BYTES;
-        (index as u64, count as u64, content.slice(start..content.len().min(start + PLAINTEXT_BYTES)))
+        let start = index * size;
+        (index as u64, count as u64, content.slice(start..content.len().min(start + size)))
     })
 }
 

@@ -40,6 +40,9 @@ pub struct Command {
     /// Also name the seeds that pass, but take this long to come to rest. They show what will fail in a rarer seed.
     #[arg(long, value_name = "SECONDS")]
     slower_than: Option<u64>,
+    /// Also name the seeds that pass, but whose last upload takes this multiple of its bytes, or a second dial.
+    #[arg(long, value_name = "TIMES")]
+    costlier_than: Option<f64>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -95,6 +98,11 @@ impl Command {
                 }
                 _ => {}
             }
+        }
+        if let (Ok(Outcome { upload: Some(cost), .. }), Some(least)) = (&outcome, self.costlier_than)
+            && (cost.share > least || cost.dials > 1)
+        {
+            println!("costly {seed}: {:.2} times the bytes, and {} dials", cost.share, cost.dials);
         }
         // At once, since a sweep may be cut short.
         outcome.err().inspect(|Violation { seed, what }| println!("seed {seed}: {what}"))

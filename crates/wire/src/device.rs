@@ -15,7 +15,7 @@ use crate::parts::{Part, Took};
 use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::shorthand::Short;
 use crate::time::Dated;
-use crate::{GroupId, Refusal, RelayId, RelaySet, RelaySigned, Signature, Topic, UserId};
+use crate::{GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Signature, Topic, UserId};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRelay {
@@ -104,6 +104,28 @@ pub enum Request {
         group: GroupId,
         request: EpochRequest,
     },
+    /// Has relays sign again for the chunks that this one holds, as if they were submitted anew. Answered by
+    /// [`ToDevice::Recalled`], or refused as a submission would be.
+    Recall {
+        topic: Topic,
+        stubs: Vec<Stub>,
+    },
+}
+
+/// Enough of a record for a relay to find it among a topic's latest.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stub {
+    pub start: Bytes,
+    pub bytes: u32,
+}
+
+impl Stub {
+    /// A record's header, which names it, and the start of its body.
+    pub const START_BYTES: usize = 96;
+
+    pub fn of(record: &Bytes) -> Stub {
+        Stub { start: record.slice(..record.len().min(Stub::START_BYTES)), bytes: record.len() as u32 }
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -210,6 +232,11 @@ pub enum ToDevice {
     Unheard,
     /// Stands for a `Run` of a board.
     Short(Short),
+    /// The digests of the recalled chunks that the relay holds. Receipts for them follow.
+    Recalled {
+        topic: Topic,
+        held: Vec<Hash>,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -228,6 +255,7 @@ impl Request {
     pub fn topic(&self) -> Topic {
         match self {
             Request::Submit { topic, .. }
+            | Request::Recall { topic, .. }
             | Request::Subscribe { topic, .. }
             | Request::Unsubscribe { topic }
             | Request::Fetch { topic, .. }
@@ -239,7 +267,7 @@ impl Request {
 
     pub fn operation(&self) -> Operation {
         match self {
-            Request::Submit { .. } => Operation::Submit,
+            Request::Submit { .. } | Request::Recall { .. } => Operation::Submit,
             Request::Subscribe { .. } | Request::Unsubscribe { .. } => Operation::Subscribe,
             Request::Fetch { .. } => Operation::Fetch,
             Request::AskWitnesses { .. } => Operation::AskWitnesses,

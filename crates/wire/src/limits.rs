@@ -8,6 +8,8 @@ pub const MAX_RECORD_BYTES: usize = 64 * 1024;
 pub const MAX_FRAME_BYTES: usize = 8 * 1024 * 1024;
 /// Records under one receipt.
 pub const MAX_BATCH_RECORDS: usize = 1024;
+/// Chunks that a device may ask about at once.
+pub const MAX_RECALLED_CHUNKS: usize = 64;
 /// One page of backfill, unless a single record is larger.
 pub const MAX_PAGE_BYTES: u32 = 256 * 1024;
 /// Begins the stream id of a snapshot's chunks, which relays take even from a group that is over its quota.

@@ -28,6 +28,7 @@ use self::kept::Kept;
 pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
 use self::snapshot::Offers;
+pub(crate) use self::snapshot::is_only_being_checked;
 use crate::blob::ABSENT_FOR;
 use crate::context::{Context, Core, Standing};
 use crate::outbox::Outbox;
@@ -350,6 +351,10 @@ impl<D: Document> Board<D> {
             && self.witnesses.is_synced
             && !self.witnesses.is_asking()
             && (self.tally.is_skimming() || self.feed.is_caught_up())
+    }
+
+    pub fn drop_audit_of(&mut self, snapshot: BlobId) {
+        self.full.iter_mut().for_each(|full| _ = full.audit.take_if(|audit| audit.notice.blob == snapshot));
     }
 
     fn audit(&mut self) -> Option<&mut Audit> {

@@ -147,6 +147,12 @@ fn discard_earlier<S: Store>(context: &mut Context<S>, group: GroupId, blob: Blo
     }
 }
 
+/// Whether the blob is a snapshot that the device fetches to confirm it, and has no need of itself.
+pub(crate) fn is_only_being_checked<S: Store>(context: &Context<S>, group: GroupId, blob: BlobId) -> bool {
+    let fetched: [Option<BlobId>; 2] = context.rows.get(&Table::Fetched.of_group(group)).unwrap_or_default();
+    fetched[Purpose::Check as usize] == Some(blob) && fetched[Purpose::Load as usize] != Some(blob)
+}
+
 /// How far a snapshot takes a reader: to what it covers, and to the bases of branches grafted onto that.
 /// Where the relay has told another story, only to where that relay's log begins.
 /// The logs go by the relay's names, to which the renaming leads from the author's.

@@ -11,8 +11,8 @@ use tessellate_wire::shorthand::Short;
 use tessellate_wire::{Malformed, NodeId, Refusal, Topic};
 
 use super::Device;
-use crate::board::Board;
-use crate::context::{Context, Standing};
+use crate::board::{Board, is_only_being_checked};
+use crate::context::{Context, Errand, Standing};
 use crate::link::{Trouble, dismissal};
 use crate::reading::cursor::Cursor;
 use crate::reading::mailbox::Mailbox;
@@ -162,6 +162,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             ToDevice::Changed { topic } => self.handle_changed(topic),
             ToDevice::Saved(proof) => self.outbox.handle_saved(core, proof),
+            ToDevice::Recalled { topic, held } => self.outbox.handle_recalled(&mut core.context, topic, held),
             ToDevice::Receipt(receipt) => self.outbox.handle_receipt(core, receipt),
             ToDevice::Witness(witness) => {
                 let topic = witness.statement.topic;
@@ -326,7 +327,13 @@ impl<S: Store, D: Document> Device<S, D> {
             (Operation::Fetch, _) if refusal == Refusal::DiskFull => core.context.report(Trouble::Full),
             (Operation::Fetch, Some(board)) => board.handle_fetch_refused(&mut core.context, &refusal),
             (Operation::Fetch, None) => {
-                if let Some(download) = self.downloads.get_mut(&topic) {
+                if let (Refusal::Gone, Topic::Blob(group, blob)) = (&refusal, topic)
+                    && is_only_being_checked(&core.context, group, blob)
+                {
+                    // Another snapshot has overtaken it. A relay that says so falsely could as well not have asked.
+                    self.boards.get_mut(&group).into_iter().for_each(|board| board.drop_audit_of(blob));
+                    core.context.errands.push_back(Errand::Discard(topic));
+                } else if let Some(download) = self.downloads.get_mut(&topic) {
                     download.handle_refused(&mut core.context, &refusal);
                 } else if let Some(mailbox) = self.mailboxes.get_mut(&topic) {
                     mailbox.handle_no_page(core, Some(&refusal));

@@ -219,6 +219,12 @@ impl Link {
             (None, stage) if stage == Stage::Reached || is_preferred => STEP_WITHIN,
             // A device that knows nothing races them all.
             (None, _) if latency.is_none() => Duration::ZERO,
+            // The handshake shares the line with a transfer that is moving, and more of them would only slow it.
+            (Some(_), _)
+                if self.bulk_at.is_some_and(|at| now - at < STEP_WITHIN) && !self.is_overdue(now) =>
+            {
+                2 * STEP_WITHIN
+            }
             // Each dial that goes unanswered makes it likelier that many relays are out of reach.
             _ => {
                 (latency.unwrap_or_default() + self.slowest_pong.get(now) + SLACK / 2)

@@ -54,6 +54,7 @@ pub(crate) struct Link {
     edited_at: Option<Time>,
     delivered_at: Option<Time>,
     saved_at: Option<Time>,
+    bulk_at: Option<Time>,
     /// The relay of the last session that failed, and when.
     lost: Option<(RelayId, Time)>,
     /// Until then a relay that serves is not left.
@@ -227,7 +228,7 @@ impl Link {
 
     /// A long transfer is under way, which another relay might make the device begin again.
     pub fn note_bulk(&mut self, now: Time) {
-        self.calm_at = self.calm_at.max(now + CALM_AFTER);
+        (self.bulk_at, self.calm_at) = (Some(now), self.calm_at.max(now + CALM_AFTER));
     }
 
     /// A record took this long to be saved.

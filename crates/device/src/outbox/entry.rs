@@ -92,6 +92,10 @@ impl Entry {
         matches!(self.cargo, Cargo::Record(_))
     }
 
+    pub fn is_chunk(&self) -> bool {
+        matches!(self.cargo, Cargo::Chunk { .. })
+    }
+
     pub fn is_in_attachment(&self) -> bool {
         matches!(&self.cargo, Cargo::Chunk { data, .. } if data.is_empty())
     }

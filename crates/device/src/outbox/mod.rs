@@ -4,6 +4,7 @@ mod entry;
 mod gate;
 mod gesture;
 mod queue;
+mod recall;
 mod receipts;
 mod refusals;
 mod upload_window;
@@ -250,6 +251,13 @@ impl Outbox {
 
     pub fn handle_took<S: Store>(&mut self, context: &mut Context<S>) {
         self.awaiting_link.drain().for_each(|topic| context.agenda.touch(topic));
+    }
+
+    pub fn handle_recalled<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, held: Vec<Hash>) {
+        if let Some(queue) = self.queues.get_mut(&topic) {
+            queue.recall.handle_answer(held);
+            context.agenda.touch(topic);
+        }
     }
 
     /// Someone may have lost the right to read. What has yet to leave is sealed again, with a key that they lack.

@@ -10,6 +10,7 @@ use tessellate_wire::log::Records;
 use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
 
 use super::entry::{Cargo, Entry};
+use super::recall::Recall;
 use crate::agenda::{doubled, jittered};
 use crate::carrier::Carrier;
 use crate::context::{Context, Core};
@@ -54,6 +55,7 @@ pub(super) struct Queue {
     pub refused_at: RelaySet,
     /// Whether edits had to wait, and so may be merged.
     pub has_backlog: bool,
+    pub recall: Recall,
     /// Entries before this index have been sent in this pass.
     sent: usize,
     /// Entries before this index are saved.
@@ -94,6 +96,7 @@ impl Queue {
             is_careful: false,
             refused_at: RelaySet::default(),
             has_backlog: false,
+            recall: Recall::default(),
             sent: 0,
             saved: 0,
             gate: None,
@@ -158,6 +161,7 @@ impl Queue {
     /// Starts a new pass from the first unsettled record.
     pub fn rewind(&mut self) {
         (self.sent, self.in_flight, self.starts_pass) = (0, 0, true);
+        self.recall = Recall::default();
     }
 
     /// Takes entries out, with their rows.
@@ -367,13 +371,20 @@ impl Queue {
                 core.context.awaiting_rows.insert(self.topic);
                 break;
             }
+            let Some(is_held) = self.recall.is_held(entry) else {
+                if self.starts_pass {
+                    core.context.carrier.withdraw(self.topic);
+                }
+                self.submit(&mut core.context, &mut buffer);
+                return self.recall.ask(&mut core.context, self.topic, self.entries.range(self.sent..));
+            };
             self.sent += 1;
             entry.submission = self.submissions;
             if entry.is_settled() {
                 continue;
             }
             entry.sent_at = core.context.now();
-            if let Some(parcel) = entry.repack(core, &self.topic, clearance.key.as_ref()) {
+            if !is_held && let Some(parcel) = entry.repack(core, &self.topic, clearance.key.as_ref()) {
                 clearance.awaited.insert(parcel.digest, (self.topic, entry.rows.start));
                 entry.parcel.replace(parcel).map(|old| clearance.awaited.remove(&old.digest));
             }
@@ -382,8 +393,11 @@ impl Queue {
             if let (Topic::Board(group), Some(edits)) = (self.topic, entry.edits()) {
                 core.context.emit(Event::Sent { group, edits, epoch: parcel.epoch });
             }
-            // A verbatim record goes alone, since relays take a proof only that way.
-            let (record, is_alone) = (parcel.record.clone(), entry.is_verbatim());
+            if is_held {
+                continue;
+            }
+            // Relays take a proof only alone. A chunk that has arrived alone outlasts the session.
+            let (record, is_alone) = (parcel.record.clone(), entry.is_verbatim() || entry.is_chunk());
             if is_alone || buffer.len() >= SUBMIT_BYTES || count == MAX_BATCH_RECORDS {
                 self.submit(&mut core.context, &mut buffer);
                 (count, self.entries[self.sent - 1].submission) = (0, self.submissions);

@@ -2,7 +2,7 @@
 
 pub mod closed_boards;
 pub mod cursor;
-mod exchange;
+pub mod exchange;
 pub mod feed;
 pub mod mailbox;
 mod page_size;

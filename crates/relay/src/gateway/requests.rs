@@ -62,7 +62,17 @@ impl Gateway {
 fn admit(cx: &Context, session: &mut Session, request: &Request, bytes: usize) -> Result<(), Refusal> {
     let limits = &cx.limits;
     session.requests.try_spend(cx.now(), 1, limits.device_requests_per_s.into(), REQUEST_BURST)?;
-    session.bytes.try_spend(cx.now(), bytes as u64, limits.device_bytes_per_s.into(), BYTES_BURST)?;
+    // Relays have the same work with a recalled chunk as with one that is sent again.
+    let recalled = match request {
+        Request::Recall { stubs, .. } => stubs.iter().map(|stub| u64::from(stub.bytes)).sum(),
+        _ => 0,
+    };
+    session.bytes.try_spend(
+        cx.now(),
+        bytes as u64 + recalled,
+        limits.device_bytes_per_s.into(),
+        BYTES_BURST,
+    )?;
     match request {
         Request::Fetch { .. } if session.backlog() + session.unsent_bulk() > FETCH_BACKLOG_BYTES => {
             Err(Refusal::Later { retry_ms: 200 })

@@ -17,6 +17,7 @@ use tessellate_wire::Rng;
 use self::faults::{Fault, Faults};
 use self::mischief::Mischief;
 use self::narrowing::Narrowing;
+pub use self::narrowing::UploadCost;
 pub use self::narrowing::has_narrow_lines;
 pub use self::plan::Plan;
 use self::starving::Starving;
@@ -26,13 +27,14 @@ use crate::{Setup, Skips, World, ms};
 
 const STEPS: usize = 60;
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Debug, PartialEq)]
 pub struct Outcome {
     /// See [`World::history`].
     pub history: u64,
     /// The longest that the run took to come to rest, of the minute that it may.
     pub slowest_rest: Duration,
     pub skips: Skips,
+    pub upload: Option<UploadCost>,
 }
 
 /// Plays the seed, and panics if a promise breaks.
@@ -67,8 +69,8 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     work.finish(&mut world);
     mischief.check(&world);
     world.check_trunk_bytes();
-    narrowing.check(&plan, work.founder, work.groups[0], &mut world);
-    Outcome { history: world.history(), slowest_rest: world.slowest_rest, skips: world.skips() }
+    let upload = narrowing.check(&plan, work.founder, work.groups[0], &mut world);
+    Outcome { history: world.history(), slowest_rest: world.slowest_rest, skips: world.skips(), upload }
 }
 
 fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World {

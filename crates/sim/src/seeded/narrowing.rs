@@ -1,17 +1,31 @@
 //! Devices on narrow lines, in a sixth of the seeds. They stay narrow when the faults end.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use rand::{RngExt, SeedableRng};
-use tessellate_wire::{GroupId, Rng};
+use tessellate_wire::device::{Request, ToRelay};
+use tessellate_wire::limits::SNAPSHOT_MARK;
+use tessellate_wire::record::{Header, Kind};
+use tessellate_wire::{GroupId, Map, Rng, StreamId};
 
 use super::{Plan, pick, some};
-use crate::{Dev, World, ms, time_for};
+use crate::{Dev, Fate, Message, World, ms, time_for};
 
 const RATES_KBIT_S: [u64; 3] = [64, 256, 500];
 const LAST_UPLOAD_BYTES: usize = 150_000;
 /// Beside the upload, the device keeps its groups, pings and asks witnesses.
-const ALLOWED_BYTES: usize = LAST_UPLOAD_BYTES * 3 / 2;
+const ALLOWED_SHARE: f64 = 1.5;
 /// A move to a better relay or gateway may be under way as it begins.
 const ALLOWED_DIALS: usize = 2;
+
+/// Of the last upload.
+#[derive(Debug, PartialEq)]
+pub struct UploadCost {
+    /// The bytes that went up, as a multiple of the attachment's.
+    pub share: f64,
+    pub dials: usize,
+}
 
 /// The founder's rate up, if any line is narrow.
 pub struct Narrowing(Option<u64>);
@@ -28,19 +42,46 @@ impl Narrowing {
     }
 
     /// Whatever the faults have left behind, an upload ends. Unless a relay still lies, it is also sent only once.
-    pub fn check(&self, plan: &Plan, founder: Dev, group: GroupId, world: &mut World) {
-        let Some(kbit_s) = self.0 else { return };
+    pub fn check(&self, plan: &Plan, founder: Dev, group: GroupId, world: &mut World) -> Option<UploadCost> {
+        let kbit_s = self.0?;
         world.take_traffic(founder);
+        let snapshot_chunks = watch_snapshots(founder, world);
+        world.note(format_args!("{founder:?} begins the last upload"));
         world.act(founder, |core| core.add_attachment(group, &[7; LAST_UPLOAD_BYTES])).expect("it may write");
         world.run_for(time_for(LAST_UPLOAD_BYTES, kbit_s) - ms(1_000));
         world.run_until("an attachment is saved over a narrow line", |world| {
             world.device(founder).board_status(group).unsaved_attachments == 0
         });
-        let traffic = world.take_traffic(founder);
-        let is_bounded = traffic.up_bytes <= ALLOWED_BYTES && traffic.dials <= ALLOWED_DIALS;
-        let is_lied_to = plan.liar.as_ref().is_some_and(|liar| liar.never_stops);
-        assert!(is_bounded || is_lied_to, "an upload at {kbit_s} kbit/s took {traffic:?}");
+        if plan.liar.as_ref().is_some_and(|liar| liar.never_stops) {
+            return None;
+        }
+        let (traffic, snapshots) = (world.take_traffic(founder), snapshot_chunks.borrow().values().sum());
+        let share = traffic.up_bytes.saturating_sub(snapshots) as f64 / LAST_UPLOAD_BYTES as f64;
+        assert!(
+            share <= ALLOWED_SHARE && traffic.dials <= ALLOWED_DIALS,
+            "an upload at {kbit_s} kbit/s took {traffic:?}, with {snapshots} bytes of snapshots"
+        );
+        Some(UploadCost { share, dials: traffic.dials })
     }
+}
+
+/// A relay may ask for a snapshot at any time. Each chunk of one is excused once, without its packets' headers.
+fn watch_snapshots(device: Dev, world: &mut World) -> Rc<RefCell<Map<(StreamId, u64), usize>>> {
+    let chunks = Rc::new(RefCell::new(Map::default()));
+    let seen = chunks.clone();
+    world.tamper(move |packet| {
+        if let Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) = &packet.message
+            && packet.from == device.into()
+        {
+            seen.borrow_mut().extend(records.iter().filter_map(|record| {
+                let Header { kind, stream, sequence, .. } = Header::of(record)?;
+                let is_snapshot = kind == Kind::Chunk && stream.0.starts_with(SNAPSHOT_MARK);
+                is_snapshot.then_some(((stream, sequence), record.len()))
+            }));
+        }
+        Fate::Deliver
+    });
+    chunks
 }
 
 pub fn has_narrow_lines(seed: u64) -> bool {

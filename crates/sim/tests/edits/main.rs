@@ -23,6 +23,7 @@ mod presence;
 mod reading;
 mod removal;
 mod restarts;
+mod resuming;
 mod slow_repair;
 mod snapshots;
 mod stalls;

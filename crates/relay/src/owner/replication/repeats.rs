@@ -9,6 +9,7 @@ use std::hash::BuildHasher;
 use smallvec::SmallVec;
 use tessellate_storage::Store;
 use tessellate_wire::Topic;
+use tessellate_wire::device::Stub;
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::log::{LogId, Records, Run};
 use tessellate_wire::record::{Header, Kind};
@@ -19,8 +20,6 @@ use crate::scheduler::LOOKUP_BYTES;
 
 /// Of each log. An older record is appended once more.
 const REMEMBERED: usize = 2048;
-/// A record's header, which names it, and the start of its body.
-const MARKED_BYTES: usize = 96;
 const MAX_PASSES: usize = 64;
 
 /// Short marks of the records that a topic has gained since it came into the cache.
@@ -85,7 +84,7 @@ impl<S: Store> Owner<S> {
         for record in records.iter() {
             let header = Header::of(record).filter(|header| matches!(header.kind, Kind::Edit | Kind::Chunk));
             let is_own = header.is_some_and(|header| header.author == caller.device);
-            match header.and_then(|_| self.find_stored(&topic, record)) {
+            match header.and_then(|_| self.find_stored(&topic, record, record.len())) {
                 Some(run) if is_own => {
                     // What is new goes first, since a repeat's receipt must cover all that came before it.
                     self.take_all(topic, Records(std::mem::take(&mut new).into()), Some(caller.session));
@@ -100,23 +99,24 @@ impl<S: Store> Owner<S> {
         self.shared.topic(&topic).recent.set_passing(caller.session, !has_new_own);
     }
 
-    /// A run of just this record.
-    fn find_stored(&mut self, topic: &Topic, record: &[u8]) -> Option<Run> {
+    /// A run of just the record that begins so and has this size.
+    pub(in crate::owner) fn find_stored(&mut self, topic: &Topic, start: &[u8], bytes: usize) -> Option<Run> {
         let state = self.shared.topic(topic);
         // After a lie, a peer may refuse the story that holds it.
         let is_plain =
             |log: &LogId| state.logs.iter().all(|span| span.log.relay != log.relay || !span.log.is_branch());
-        let (log, position) = state.recent.find(record).filter(|(log, _)| is_plain(log))?;
+        let (log, position) = state.recent.find(start).filter(|(log, _)| is_plain(log))?;
         self.shared.cx.scheduler.charge_unqueued(LOOKUP_BYTES);
         let run =
             self.shared.store.read(topic, log, position, 1).filter(|run| run.after.position == position)?;
         let records = run.records.split_at(1).0;
-        let is_same = records.iter().next() == Some(record);
+        let is_same =
+            records.iter().next().is_some_and(|record| record.len() == bytes && record.starts_with(start));
         is_same.then_some(Run { records, ..run })
     }
 }
 
 /// Anyone can make two records with one mark, which only gets the first of them appended twice.
 fn mark_of(record: &[u8]) -> u32 {
-    MapHasher::default().hash_one(&record[..record.len().min(MARKED_BYTES)]) as u32
+    MapHasher::default().hash_one(&record[..record.len().min(Stub::START_BYTES)]) as u32
 }

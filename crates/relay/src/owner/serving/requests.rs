@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tessellate_storage::Store;
-use tessellate_wire::device::{Interest, Operation, Request, ToDevice};
+use tessellate_wire::device::{Interest, Operation, Request, Stub, ToDevice};
 use tessellate_wire::epoch::EpochRequest;
 use tessellate_wire::ids::RELAYS;
-use tessellate_wire::limits::MAX_RECORD_BYTES;
+use tessellate_wire::limits::{MAX_RECALLED_CHUNKS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::SavedProof;
@@ -106,6 +106,7 @@ impl<S: Store> Owner<S> {
                     }
                 }
             }
+            Request::Recall { topic, stubs } => self.recall(caller, topic, &stubs)?,
             Request::Subscribe { topic, interest } => self.subscribe(caller, topic, interest)?,
             Request::Unsubscribe { topic } => self.shared.audiences.unsubscribe(topic, caller.session),
             Request::Fetch { topic, cursor, max_bytes } => {
@@ -133,6 +134,24 @@ impl<S: Store> Owner<S> {
                 self.run_epochs(|epochs, host| epochs.handle_request(host, caller, group, request));
             }
         }
+        Ok(())
+    }
+
+    fn recall(&mut self, caller: Caller, topic: Topic, stubs: &[Stub]) -> Result<(), Refusal> {
+        let (Topic::Blob(group, _), ..=MAX_RECALLED_CHUNKS) = (topic, stubs.len()) else {
+            return Err(Refusal::Malformed("only a few chunks of a blob can be recalled".into()));
+        };
+        self.check_access(caller, group, Access::Write)?;
+        let found =
+            stubs.iter().filter_map(|stub| self.find_stored(&topic, &stub.start, stub.bytes as usize));
+        let (runs, mut held) = (found.collect::<Vec<_>>(), Vec::new());
+        let records = runs.iter().map(|run| &run.records.0[..]).collect::<Vec<_>>().concat();
+        self.check_submission(caller, topic, &Records(records.into()))?;
+        for run in &runs {
+            held.extend(run.records.iter().map(|record| Record::digest(&topic, record)));
+            self.vouch_again(topic, run, caller.session);
+        }
+        self.shared.audiences.links.reply(caller.session, Pace::Now, &ToDevice::Recalled { topic, held });
         Ok(())
     }
 
