@@ -204,6 +204,16 @@ struct Choice {
     needs_vouchers: bool,
 }
 
+/// Who stands behind a snapshot. Any but the best is a last resort.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Backing {
+    /// It may be from when nobody else could write.
+    OneUser,
+    /// Two users, but this signer has been removed, and could have signed since in an old epoch.
+    FormerWriter,
+    Sound,
+}
+
 /// Of loading a snapshot, against reading the records under it.
 #[derive(PartialEq, PartialOrd)]
 enum Worth {
@@ -283,31 +293,36 @@ impl Offers {
             self.notices.iter().filter_map(|record| parse_notice(content.group, record)).collect();
         // Only the writer that confirms one has seen that a majority of relays hold what it covers.
         let confirmations = notices.iter().filter(|(header, _)| {
-            header.sequence == Stance::Confirms as u64
-                && matches!(core.authority(content.group, header), Authority::Holds | Authority::LostIn(_))
+            header.sequence == Stance::Confirms as u64 && could_write(core, content.group, header)
         });
         let confirmed: Vec<&SnapshotNotice> = confirmations.map(|(_, notice)| notice).collect();
         let mut usable = Vec::new();
         for (header, notice) in &notices {
-            let (worth, authority) =
-                (self.worth(notice, content, feed), core.authority(content.group, header));
+            let worth = self.worth(notice, content, feed);
             if self.tried.contains(&notice.blob) || !confirmed.contains(&notice) || worth == Worth::Nothing {
                 continue;
             }
             let signers = notices.iter().filter(|(_, other)| other == notice).map(|(header, _)| header);
-            let is_seconded = is_seconded(core, content.group, signers);
-            let is_sound = is_seconded && matches!(authority, Authority::Holds);
-            // A writer that has been removed could sign a notice in an old epoch, and one user's snapshot may be
-            // from when nobody else could write. Either's word is a last resort.
-            let could_write = matches!(authority, Authority::Holds | Authority::LostIn(_));
-            let is_usable = is_sound || (could_write && worth == Worth::Needed);
-            usable.extend(is_usable.then_some((is_seconded, is_sound, notice)));
+            let backing = match core.authority(content.group, header) {
+                Authority::Never | Authority::Unknown => continue,
+                _ if !is_seconded(core, content.group, signers) => Backing::OneUser,
+                Authority::LostIn(_) => Backing::FormerWriter,
+                Authority::Holds => Backing::Sound,
+            };
+            usable.extend((backing == Backing::Sound || worth == Worth::Needed).then_some((backing, notice)));
         }
-        let best = usable.into_iter().max_by_key(|(is_seconded, is_sound, notice)| {
-            (*is_seconded, cursor.distance_to(&notice.covers), *is_sound)
+        let best = usable.into_iter().max_by_key(|(backing, notice)| {
+            (*backing > Backing::OneUser, cursor.distance_to(&notice.covers), *backing)
         });
-        best.map(|(_, is_sound, notice)| Choice { notice: notice.clone(), needs_vouchers: !is_sound })
+        best.map(|(backing, notice)| Choice {
+            notice: notice.clone(),
+            needs_vouchers: backing < Backing::Sound,
+        })
     }
+}
+
+fn could_write<S: Store>(core: &mut Core<S>, group: GroupId, header: &Header) -> bool {
+    matches!(core.authority(group, header), Authority::Holds | Authority::LostIn(_))
 }
 
 /// Whether two users that could write have signed, unless the board has only one.
@@ -318,7 +333,7 @@ fn is_seconded<'a, S: Store>(
 ) -> bool {
     let mut users = BTreeSet::new();
     for header in signers {
-        if matches!(core.authority(group, header), Authority::Holds | Authority::LostIn(_)) {
+        if could_write(core, group, header) {
             users.extend(core.membership.user_of(&mut core.context, group, header.author));
         }
     }
