@@ -26,7 +26,7 @@ pub enum ToRelay {
     /// Answers [`ToDevice::Restart`].
     Restarted,
     Request(Request),
-    /// Follows the greeting of a device that had a session, or used a board, a moment ago. It goes ahead of a crowd.
+    /// Opens the session of a device that had one, or used a board, a moment ago. It goes ahead of a crowd.
     Hurry,
     /// Each relay in reach answers with a [`ToDevice::Date`].
     AskDates {

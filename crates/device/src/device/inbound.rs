@@ -63,14 +63,16 @@ impl<S: Store, D: Document> Device<S, D> {
                     let (link, now) = (&mut context.link, context.clock.now);
                     context.calendar.hear(pong.unix_s, now);
                     let was_short = link.is_short_of_signers(SAVED_RELAYS, now);
-                    if link.handle_pong(connection, pong, now) {
+                    if link.handle_pong(connection, pong, now, &mut context.rng) {
                         context.rows.put(Table::Distances.key(), &link.latencies());
                     }
                     if was_short && !link.is_short_of_signers(SAVED_RELAYS, now) {
                         self.outbox.touch_waiting(context);
                     }
                 }
-                ToDevice::Reachable(reachable) => context.link.handle_reachable(connection, reachable),
+                ToDevice::Reachable(reachable) => {
+                    context.link.handle_reachable(connection, reachable, context.clock.now, &mut context.rng)
+                }
                 ToDevice::Unheard => context.link.handle_unheard(connection, context.clock.now),
                 // It proves itself, and a relay sends it once, often before the connection is the session.
                 ToDevice::Charter(charter) => context.follow_charter(&charter),

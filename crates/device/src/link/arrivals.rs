@@ -6,7 +6,8 @@ use tessellate_wire::{Refusal, RelayId, RelaySet, Rng, Time};
 
 use super::Link;
 use super::connection::{Connection, Stage};
-use super::timers::{GIVE_UP_AFTER, IN_USE_FOR, SETTLE_IN, STEP_WITHIN, Slowest, WORD_HOLDS_FOR};
+use super::timers::{CROWD_SPREAD, GIVE_UP_AFTER, SETTLE_IN, STEP_WITHIN, Slowest, WORD_HOLDS_FOR};
+use crate::agenda::up_to;
 use crate::{ConnectionId, Output};
 
 impl Link {
@@ -22,19 +23,16 @@ impl Link {
 
     /// The greeting leaves at the end of the turn, with the first requests if the connection is the session by then.
     pub fn handle_challenge(&mut self, id: ConnectionId, hello: impl FnOnce() -> ToRelay, now: Time) {
-        let is_failing_over =
-            self.session.is_some() || self.lost.is_some_and(|(_, at)| now - at < IN_USE_FOR);
-        let hurry = (is_failing_over || self.was_in_use(now)).then_some(ToRelay::Hurry);
         let is_it = |one: &&mut Connection| one.id == id && one.stage < Stage::Greeted;
         let Some(connection) = self.candidates.iter_mut().find(is_it) else { return };
-        [hello()].iter().chain(&hurry).for_each(|message| connection.send(message, &mut self.outputs));
+        connection.send(&hello(), &mut self.outputs);
         connection.ping(now);
         connection.stage = Stage::Greeted;
         self.spend_token(now);
     }
 
     /// Returns whether the latencies are worth storing again.
-    pub fn handle_pong(&mut self, id: ConnectionId, pong: Pong, now: Time) -> bool {
+    pub fn handle_pong(&mut self, id: ConnectionId, pong: Pong, now: Time, rng: &mut Rng) -> bool {
         let is_network_new = self.is_network_new;
         let Some(connection) = self.connection(id).filter(|one| one.stage == Stage::Greeted) else {
             return false;
@@ -55,25 +53,25 @@ impl Link {
             let is_late = is_in_use && session.connection.was_ping_late();
             let suffers = std::mem::take(&mut session.was_slow) || is_late || is_blind;
             session.busy_until = match session.connection.says_it_is_busy() {
-                true if suffers && is_in_use => now + GIVE_UP_AFTER,
+                true if suffers && is_in_use && !session.is_among_refugees(now) => now + GIVE_UP_AFTER,
                 true => session.busy_until,
                 false => now,
             };
             self.slowest_pong.note(round_trip.min(2 * STEP_WITHIN), now);
             self.is_network_new = false;
-            self.hear(earlier);
+            self.hear(earlier, now, rng);
         }
         self.relays.nearest_first() != order
     }
 
-    pub fn handle_reachable(&mut self, id: ConnectionId, reachable: RelaySet) {
+    pub fn handle_reachable(&mut self, id: ConnectionId, reachable: RelaySet, now: Time, rng: &mut Rng) {
         let Some(word) = self.connection(id).and_then(|connection| connection.word.as_mut()) else { return };
         let earlier = *word;
         // A relay that has come back is named only once it is ready.
         word.busy = word.busy.iter().filter(|relay| earlier.reachable.contains(*relay)).collect();
         word.reachable = reachable;
         if self.is_session(id) {
-            self.hear(Some(earlier));
+            self.hear(Some(earlier), now, rng);
         }
     }
 
@@ -112,9 +110,18 @@ impl Link {
     }
 
     /// The session's word has been renewed.
-    pub(super) fn hear(&mut self, earlier: Option<Pong>) {
+    pub(super) fn hear(&mut self, earlier: Option<Pong>, now: Time, rng: &mut Rng) {
         let (Some(own), Some(word)) = (self.relay(), self.word()) else { return };
         self.relays.hear(own, &word, earlier);
+        // Those that came as a crowd are served here, and would swamp their home if they all went back at once.
+        let is_ready = |word: Pong, relay| word.reachable.contains(relay) && !word.busy.contains(relay);
+        let is_back =
+            |relay| is_ready(word, relay) && earlier.is_some_and(|earlier| !is_ready(earlier, relay));
+        if self.session.as_ref().is_some_and(|session| session.crowded_at.is_some())
+            && own.others().any(|relay| is_back(relay) && self.is_worth_dialling(relay, now))
+        {
+            self.calm_at = self.calm_at.max(now + up_to(CROWD_SPREAD, rng));
+        }
         let was_missed = |relay: &RelayId| earlier.is_some_and(|earlier| !earlier.reachable.contains(*relay));
         word.reachable.iter().filter(was_missed).for_each(|relay| self.gateways.failures[relay.index()] = 0);
         self.is_cut_off &= self.in_use().is_some_and(|one| one.reach() != Condition::Ready);

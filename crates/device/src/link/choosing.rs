@@ -8,7 +8,7 @@ use tessellate_wire::{Federation, NodeId, RelayId, Rng, Time};
 
 use super::connection::{Connection, Stage};
 use super::session::Session;
-use super::timers::{CALM_AFTER, FIRST_REVIEW, GIVE_UP_AFTER, SETTLE_IN, SLACK, STEP_WITHIN};
+use super::timers::{CALM_AFTER, FIRST_REVIEW, GIVE_UP_AFTER, IN_USE_FOR, SETTLE_IN, SLACK, STEP_WITHIN};
 use super::{Link, TOKENS};
 use crate::agenda::jittered;
 use crate::{ConnectionId, Output};
@@ -52,8 +52,7 @@ impl Link {
     pub fn dial(&mut self, federation: &Federation, now: Time, rng: &mut Rng) {
         let standby_relay = self.standby_relay(now);
         let is_standby = |one: &Connection| {
-            standby_relay.is_some()
-                && Some(one.node.relay) != self.relay()
+            standby_relay == Some(one.node.relay)
                 && !one.says_it_is_busy()
                 && one.word.is_some()
                 && one.reach() == Condition::Ready
@@ -84,7 +83,13 @@ impl Link {
         while let Some((_, relay)) = self.next_dial(now).filter(|(at, _)| *at <= now) {
             let better = self.gateways.better.filter(|better| better.relay == relay && !self.is_network_new);
             match better.or_else(|| self.gateways.next_to_try(federation, relay)) {
-                Some(node) => self.connect(node, now),
+                Some(node) => {
+                    // The relay in use may only have seemed far, and its answer would spare the rest of the handshake.
+                    if self.standby_relay(now) != Some(relay) && !self.is_in_trouble(now) {
+                        self.probe();
+                    }
+                    self.connect(node, now);
+                }
                 None => {
                     self.relays.pause(relay, now, rng);
                     break;
@@ -288,7 +293,8 @@ impl Link {
 
     fn adopt(&mut self, mut connection: Connection, now: Time, rng: &mut Rng) {
         let (was_overdue, relay) = (self.is_overdue(now), connection.node.relay);
-        if connection.stands_by {
+        let has_failed_over = self.lost.is_some_and(|(_, at)| now - at < IN_USE_FOR);
+        if self.session.is_some() || has_failed_over || self.was_in_use(now) {
             connection.send(&ToRelay::Hurry, &mut self.outputs);
         }
         let mut session = Session::new(connection, now);
@@ -315,6 +321,6 @@ impl Link {
         self.gateways.handle_session(relay);
         (self.calm_at, self.reviews, self.review_at) =
             (now + CALM_AFTER, 0, now + jittered(FIRST_REVIEW, rng));
-        self.hear(None);
+        self.hear(None, now, rng);
     }
 }

@@ -28,8 +28,6 @@ pub(super) struct Connection {
     pub id: ConnectionId,
     pub node: NodeId,
     pub stage: Stage,
-    /// The node has been told that it is a standby.
-    pub stands_by: bool,
     /// What the node said last. Only a pong shows that it has admitted the device.
     pub word: Option<Pong>,
     /// At first, when it was dialled.
@@ -47,7 +45,6 @@ impl Connection {
             id,
             node,
             stage: Stage::Dialled,
-            stands_by: false,
             word: None,
             heard_at: now,
             pinged_at: now,

@@ -249,6 +249,7 @@ impl Link {
         let Some(session) = self.session.as_mut().filter(has_had_time) else { return };
         match trouble {
             Trouble::Late if has_strikes => session.note_stuck(now),
+            Trouble::Slow | Trouble::Late if session.is_among_refugees(now) => {}
             Trouble::Slow | Trouble::Late => (session.was_slow, session.wants_ping) = (true, true),
             Trouble::Stuck => session.note_stuck(now),
             // Each relay is left once, so that the device comes to rest if all are full.

@@ -107,6 +107,10 @@ impl Relays {
 
     /// Queues only add to a round trip, so the least is kept.
     pub fn measure(&mut self, relay: RelayId, round_trip: Duration) {
+        // What has just shortened this one may be a queue that has gone, and the others were timed in that too.
+        if self.latencies().iter().flatten().all(|earlier| round_trip + CLEAR_GAIN < *earlier) {
+            self.doubt_latencies();
+        }
         let known = &mut self.known[relay.index()];
         let least = known.at_most(round_trip);
         (known.latency, known.least_latency, known.is_measured) = (Some(least), least, true);
@@ -198,9 +202,12 @@ impl Relays {
 
     /// A measurement may have met a queue, and hearsay may be a lie.
     pub fn doubt_everything(&mut self) {
-        for known in &mut self.known {
-            (known.is_measured, known.least_latency, known.hearsay) = Default::default();
-        }
+        self.doubt_latencies();
+        self.known.iter_mut().for_each(|known| known.hearsay = None);
+    }
+
+    fn doubt_latencies(&mut self) {
+        self.known.iter_mut().for_each(|known| (known.is_measured, known.least_latency) = Default::default());
     }
 }
 

@@ -6,7 +6,7 @@ use tessellate_wire::{RelayId, Rng, Time};
 
 use super::Link;
 use super::connection::Connection;
-use super::timers::{CALM_AFTER, PING_WHEN_IDLE, STANDBY_WITHIN, STEP_WITHIN};
+use super::timers::{CALM_AFTER, CROWD_SPREAD, PING_WHEN_IDLE, STEP_WITHIN};
 use crate::agenda::up_to;
 use crate::{ConnectionId, Output};
 
@@ -31,7 +31,6 @@ impl Link {
     /// Keeps a candidate that is no gain.
     pub(super) fn stand_by(&mut self, mut connection: Connection, own: RelayId) {
         connection.send(&ToRelay::StandBy { in_use: own }, &mut self.outputs);
-        connection.stands_by = true;
         self.relays.unpause(connection.node.relay);
         self.standby = Some(connection);
     }
@@ -44,7 +43,7 @@ impl Link {
         }
         // Devices that need one at the same moment must not all dial then.
         if is_used && self.standby_at.is_none() {
-            self.standby_at = Some(now + CALM_AFTER + up_to(STANDBY_WITHIN, rng));
+            self.standby_at = Some(now + CALM_AFTER + up_to(CROWD_SPREAD, rng));
         }
         let may_be_gain = |standby: &Connection| {
             self.next_dial(now).is_some_and(|(at, relay)| at <= now && relay == standby.node.relay)
@@ -93,6 +92,7 @@ impl Link {
             let condition = if self.relays.has_missed(relay) { Condition::Silent } else { Condition::Ready };
             (relay, self.relays.standing(relay, condition, now))
         };
-        choose(None, self.relay()?.others().filter(is_sound).map(standing))
+        // While that one is away none takes its place, since all its standbys would dial the relay that has its devices.
+        choose(None, self.relay()?.others().map(standing)).filter(is_sound)
     }
 }

@@ -30,8 +30,8 @@ pub const IN_USE_FOR: Duration = Duration::from_secs(15);
 pub const WORD_HOLDS_FOR: Duration = Duration::from_secs(15);
 /// After a session begins: what is known of other relays is doubted, and promising ones are dialled. It grows fourfold.
 pub const FIRST_REVIEW: Duration = Duration::from_secs(16);
-/// After a board comes into use, or a move: a standby is dialled at a random moment within this.
-pub const STANDBY_WITHIN: Duration = Duration::from_secs(25);
+/// A dial that a crowd might make together is made at a random moment within this: to a standby, or back home.
+pub const CROWD_SPREAD: Duration = Duration::from_secs(25);
 /// The bucket gains one handshake or resend.
 pub const TOKEN_EVERY: Duration = Duration::from_secs(1);
 

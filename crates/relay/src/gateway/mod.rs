@@ -112,7 +112,7 @@ impl Gateway {
             return self.dismiss(cx, id, Refusal::Quota("connections of one device".into()));
         }
         self.share_charter(cx, id);
-        // A device that asks for nothing yet is moving here from a relay that serves it. It has no time to lose.
+        // A device that asks for nothing yet is served by another relay, and says `Hurry` if it moves here.
         if waiting.iter().any(|message| matches!(message, ToRelay::Request(_) | ToRelay::Part(_))) {
             self.enter_lobby(cx, id, waiting.contains(&ToRelay::Hurry));
         }
@@ -271,7 +271,8 @@ impl Gateway {
             (Stage::Ready { .. }, ToRelay::Took(took)) => self.sessions.handle_took(cx, id, took),
             (Stage::Ready { .. }, ToRelay::StandBy { in_use }) => self.standbys.insert(id, in_use),
             (Stage::Ready { .. }, ToRelay::Hurry) => {
-                if self.standbys.remove(id) && !self.lobby.holds(id) {
+                self.standbys.remove(id);
+                if session.subscribed.is_empty() && !self.lobby.holds(id) {
                     self.enter_lobby(cx, id, true);
                 }
             }

@@ -30,9 +30,8 @@ impl Standbys {
         self.open.insert(id, in_use);
     }
 
-    /// Returns whether it was one.
-    pub fn remove(&mut self, id: SessionId) -> bool {
-        self.open.swap_remove(&id).is_some()
+    pub fn remove(&mut self, id: SessionId) {
+        self.open.swap_remove(&id);
     }
 
     /// One to close, if the node is nearly full. A standby must never keep out a device that has no relay.

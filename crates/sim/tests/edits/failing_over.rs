@@ -1,5 +1,7 @@
 //! How long editors wait when their relay fails or they are cut off, and where devices come to rest.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, World, ms, relay};
@@ -161,6 +163,85 @@ fn a_round_trip_that_met_a_crowd_neither_drives_a_device_on_nor_keeps_it_from_ho
     assert_eq!(relay_of(&world, ann), Some(relay(0)));
 }
 
+/// As on a machine that is busy starting up. Each relay seems nearer than those that were timed before it.
+#[test]
+fn a_device_whose_first_round_trips_met_a_queue_that_drains_is_soon_at_the_nearest_relay() {
+    for draining_s in [4, 6, 8, 10, 12] {
+        let mut world = World::new(draining_s);
+        let lag = Rc::new(Cell::new(ms(600)));
+        let lag_now = lag.clone();
+        world.tamper(move |packet| match packet.message {
+            Message::ToDevice(_) if !lag_now.get().is_zero() => Fate::Delay(lag_now.get()),
+            _ => Fate::Deliver,
+        });
+        let devices: [Dev; 5] = world.add_users();
+        for step in (0..10).rev() {
+            world.run_for(ms(100 * draining_s));
+            lag.set(ms(60 * step));
+        }
+        let group = world.group_of(devices[0], &devices[1..]);
+        for _ in 0..8 {
+            devices.iter().for_each(|device| _ = world.set(*device, group, "typing", "1"));
+            world.run_for(Duration::from_secs(1));
+        }
+        assert!(are_at_nearest(&world, &devices), "after {draining_s} s");
+    }
+}
+
+/// Twelve editors lose the first relay. The second says that it has a queue, and for a while that it is busy.
+fn crowd_of_refugees() -> (World, Vec<(Dev, GroupId)>) {
+    let mut world = World::new(5);
+    let devices: [Dev; 60] = world.add_users();
+    let mut crowd = Vec::new();
+    for device in devices.into_iter().step_by(5) {
+        crowd.push((device, world.group_of(device, &[])));
+    }
+    keep_typing(&mut world, &crowd, 30);
+    world.tamper(|packet| match &mut packet.message {
+        Message::ToDevice(ToDevice::Pong(pong)) if packet.from.relay() == Some(relay(1)) => {
+            pong.busy.insert(relay(1));
+            let crowded = Packet { message: Message::ToDevice(ToDevice::Crowded), ..packet.clone() };
+            Fate::Replace(vec![crowded, packet.clone()])
+        }
+        Message::ToDevice(ToDevice::Saved(_)) if packet.from.relay() == Some(relay(1)) => {
+            Fate::Delay(ms(900))
+        }
+        _ => Fate::Deliver,
+    });
+    world.kill(relay(0));
+    keep_typing(&mut world, &crowd, 4);
+    world.stop_tampering();
+    (world, crowd)
+}
+
+fn keep_typing(world: &mut World, crowd: &[(Dev, GroupId)], seconds: u32) {
+    for _ in 0..2 * seconds {
+        crowd.iter().for_each(|(device, group)| _ = world.set(*device, *group, "typing", "1"));
+        world.run_for(ms(500));
+    }
+}
+
+fn count_at(world: &World, crowd: &[(Dev, GroupId)], seat: usize) -> usize {
+    crowd.iter().filter(|(device, _)| relay_of(world, *device) == Some(relay(seat))).count()
+}
+
+#[test]
+fn a_crowd_that_has_failed_over_does_not_flee_from_the_queue_that_it_makes() {
+    let (world, crowd) = crowd_of_refugees();
+    assert_eq!(count_at(&world, &crowd, 1), crowd.len());
+}
+
+#[test]
+fn a_crowd_goes_home_a_few_at_a_time() {
+    let (mut world, crowd) = crowd_of_refugees();
+    keep_typing(&mut world, &crowd, 10);
+    world.start(relay(0));
+    keep_typing(&mut world, &crowd, 8);
+    assert!((1..=crowd.len() / 2).contains(&count_at(&world, &crowd, 0)));
+    keep_typing(&mut world, &crowd, 22);
+    assert_eq!(count_at(&world, &crowd, 0), crowd.len());
+}
+
 /// Each restart costs handshakes, which must leave enough in the bucket to send the outbox again.
 #[test]
 fn an_edit_whose_receipts_are_lost_after_many_quick_restarts_is_sent_again_in_time() {
@@ -179,4 +260,32 @@ fn an_edit_whose_receipts_are_lost_after_many_quick_restarts_is_sent_again_in_ti
     world.run_for(Duration::from_secs(1));
     world.stop_tampering();
     assert!(world.run_within(Duration::from_secs(3), |world| world.is_saved(edit)));
+}
+
+#[test]
+fn editors_carry_on_soon_after_the_last_of_ten_quick_kills() {
+    let kills: [(&[usize], u64); 10] = [
+        (&[1, 3], 1200),
+        (&[0, 1, 3, 4], 600),
+        (&[0, 1, 2, 3, 4], 750),
+        (&[0, 1, 2, 3, 4], 600),
+        (&[0, 2, 3], 1050),
+        (&[0, 1, 2, 3, 4], 1000),
+        (&[0, 1, 2, 3, 4], 1250),
+        (&[1, 4], 650),
+        (&[0, 1, 2, 3, 4], 1100),
+        (&[0, 1, 2, 3, 4], 0),
+    ];
+    for seed in 0..10 {
+        let (mut world, devices, group) = editors::<5>(seed);
+        for (seats, up_ms) in kills {
+            devices.iter().for_each(|device| _ = world.set(*device, group, "typing", "1"));
+            seats.iter().for_each(|seat| world.kill(relay(*seat)));
+            world.run_for(ms(200));
+            seats.iter().for_each(|seat| world.start(relay(*seat)));
+            world.run_for(ms(up_ms));
+        }
+        let took = time_to_share(&mut world, &devices, &devices, group, true);
+        assert!(took < Duration::from_secs(3), "{took:?}");
+    }
 }
