@@ -32,23 +32,18 @@ impl<H: Host> Group<'_, H> {
     }
 
     /// Whether this node knows every removal that it knew before its disk came into doubt, as far as the peers
-    /// in reach can tell it. Unlike a vote, reading must go on without a majority.
+    /// in reach can tell it. Unlike a vote, reading must go on without a majority. But with no report at all, an old
+    /// disk looks just like one that was only switched off.
     pub fn knows_readers(&self) -> bool {
         let in_touch = self.host.relays_in_touch(self.id);
+        let mut remembering = self.peers();
+        remembering.retain(|peer| !self.memory.forgetful.contains(peer));
         let is_awaited =
-            |peer: &NodeId| in_touch.contains(peer.relay) || self.host.silence(*peer) < FIRST_HEARTBEAT;
-        let (forgetful, others): (Vec<_>, Vec<_>) = self
-            .peers()
-            .into_iter()
-            .filter(is_awaited)
-            .partition(|peer| self.memory.forgetful.contains(peer));
-        let needed = match self.memory.is_intact(self.id) {
-            // The faulty relay may be a peer, and never answer.
-            true => others.len().saturating_sub(1),
-            false if others.is_empty() && forgetful.is_empty() => return self.is_recovered(),
-            false => others.len(),
-        };
-        self.is_recovered() || self.merging.merged.len() >= needed
+            |peer: &&NodeId| in_touch.contains(peer.relay) || self.host.silence(**peer) < FIRST_HEARTBEAT;
+        // Unless this disk is known to be at fault, the faulty relay may be a peer, and never answer.
+        let excused = usize::from(self.memory.is_intact(self.id));
+        let needed = remembering.iter().filter(is_awaited).count().saturating_sub(excused).max(1);
+        self.is_recovered() || remembering.is_empty() || self.merging.merged.len() >= needed
     }
 
     /// The report counts towards the node's current incarnation.

@@ -439,8 +439,31 @@ fn nor_does_one_whose_old_disk_is_hidden_by_a_reboot() {
 }
 
 #[test]
+fn nor_does_such_a_one_that_is_in_touch_with_one_peer_or_none() {
+    for peers in 0..2 {
+        assert_an_old_disk_hands_eve_nothing(|world| {
+            world.power_off(relay(4));
+            (peers..4).for_each(|seat| world.cut(relay(4), relay(seat)));
+        });
+    }
+}
+
+/// Nothing tells this disk from an old one, so the edit has to wait.
+#[test]
+fn a_relay_that_reboots_alone_passes_edits_on_once_one_peer_is_back() {
+    let (mut world, [_, bob, eve], group) = with_eve_at_relay_4(15);
+    RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+    world.start(relay(4));
+    world.set(bob, group, "after", "1");
+    world.run_for(Duration::from_secs(60));
+    assert!(world.board(eve, group).is_empty());
+    world.start(relay(0));
+    assert!(world.run_within(Duration::from_secs(5), |world| world.board(eve, group).contains_key("after")));
+}
+
+#[test]
 fn relays_that_reboot_without_a_majority_still_pass_edits_on() {
-    for survivors in 1..=3 {
+    for survivors in 2..=3 {
         let (mut world, [_, bob, eve], group) = with_eve_at_relay_4(15);
         RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
         (5 - survivors..5).for_each(|seat| world.start(relay(seat)));
