@@ -11,6 +11,9 @@ use crate::error::require;
 use crate::{Action, Error, Intent, Role};
 
 const MOST_DEBT_S: u64 = 600;
+/// What a user may owe on top for getting keys back, so that the rotations of one copy of a store cannot keep another
+/// copy waiting. It covers a reset, and sharing the keys that this skipped.
+const MENDING_DEBT_S: u64 = 60;
 /// Of each intent of a viewer or an editor.
 const INTENT_COST_S: u64 = 10;
 /// Of all that an admin or a link's holders ask in one epoch, so that onboarding is not slowed.
@@ -56,7 +59,9 @@ impl Roster {
 
     /// How many seconds from the date `unix_s` the intent must wait for its payer's allowance.
     pub fn wait_s(&self, payer: Payer, intent: &Intent, unix_s: u64) -> u64 {
-        let wait_s = self.overdraft_s(payer, unix_s);
+        let mends_keys = intent.action().is_rejoin() || matches!(intent.action(), Action::ShareKeys(_));
+        let wait_s =
+            self.overdraft_s(payer, unix_s).saturating_sub(if mends_keys { MENDING_DEBT_S } else { 0 });
         if wait_s > 0 && self.frees_a_seat(intent) { 0 } else { wait_s }
     }
 
@@ -124,7 +129,10 @@ impl Draft<'_> {
     pub(super) fn charge_reset(&mut self) -> Result<(), Error> {
         let Some(seat) = self.before.seat(self.committer) else { return Ok(()) };
         let payer = self.before.payer_of(seat.user);
-        require(self.roster.overdraft_s(payer, self.unix_s) == 0, "a user resets the group too often")?;
+        require(
+            self.roster.overdraft_s(payer, self.unix_s) <= MENDING_DEBT_S,
+            "a user resets the group too often",
+        )?;
         self.spend(payer, RESET_COSTS * payer.cost_s());
         Ok(())
     }
@@ -138,7 +146,7 @@ impl Draft<'_> {
     fn spend(&mut self, payer: Payer, cost_s: u64) {
         let debt_s = self.roster.debt_s(payer, self.unix_s);
         // Removals add nothing to a full debt.
-        let debt_s = if debt_s < MOST_DEBT_S { debt_s + cost_s } else { debt_s };
+        let debt_s = if debt_s < MOST_DEBT_S + MENDING_DEBT_S { debt_s + cost_s } else { debt_s };
         if let Some(extension) = &mut self.roster.standing.extension {
             extension.spent_until.insert(payer.user, self.unix_s.saturating_add(debt_s));
         }

@@ -298,3 +298,32 @@ fn checkpoints_and_a_copys_rejoins_do_not_call_for_each_other_without_end() {
         assert_eq!(world.epoch(ann, group), epoch);
     }
 }
+
+#[test]
+fn a_copy_gets_its_keys_at_once_though_its_twin_has_used_up_their_allowance() {
+    for is_alone in [false, true] {
+        let mut world = World::new(1);
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        let copy = world.copy_device(bob);
+        world.kill(copy);
+        (0..70).for_each(|_| _ = world.commit(bob, group, Change::Rotate));
+        if is_alone {
+            world.kill(ann);
+        }
+        (0..20).for_each(|_| _ = world.change(bob, group, Change::Rotate));
+        world.start(copy);
+        world.open(copy, group);
+        world.run_for(seconds(20));
+
+        let mut longest = seconds(0);
+        for nth in 0..100 {
+            let began = world.now();
+            world.save(copy, group, &format!("key {nth}"));
+            longest = longest.max(world.now() - began);
+            world.run_for(seconds(1));
+        }
+        println!("alone: {is_alone}, {longest:?}");
+        assert!(longest < seconds(if is_alone { 5 } else { 2 }), "an edit waited {longest:?}");
+    }
+}
