@@ -38,6 +38,8 @@ pub(crate) enum Table {
     Posts = b'P',
     /// By change id: what was asked, and the outcome once there is one.
     Ledger = b'Q',
+    /// By change id: new recovery keys that wait for a majority's list of the user's devices.
+    Replacements = b'R',
     /// By device: its name and date.
     Labels = b'T',
     /// By change id: revocations that wait for a majority's list of the user's devices.

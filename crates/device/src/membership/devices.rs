@@ -1,18 +1,15 @@
-//! Linking and naming the user's devices, and replacing its recovery key.
+//! Linking and naming the user's devices, and recovering with its recovery key.
 
 use std::time::Duration;
 
 use tessellate_group::{Action, Identity, MAX_SPARED};
-use tessellate_wire::identity::Credential;
 use tessellate_wire::listing::Endorsement;
 use tessellate_wire::{DeviceId, Time, Topic};
 
 use super::changes::Part;
 use super::confirming::Ending;
 use super::group::{Goal, Group};
-use super::{
-    Asked, ChangeId, DeviceStanding, Error, Event, Host, LinkCode, Membership, RecoveryKey, Refused,
-};
+use super::{ChangeId, DeviceStanding, Error, Event, Host, LinkCode, Membership, RecoveryKey, Refused};
 use super::{Role, Status};
 
 const CODE_LIFE_S: u64 = 3600;
@@ -36,35 +33,6 @@ impl Membership {
         self.shared.account.labels.rename(host, own, name)?;
         self.shared.events.push_back(Event::Devices);
         Ok(())
-    }
-
-    /// `new`, a [`RecoveryKey::successor`], works in place of `current` once the change has committed.
-    /// Asking for the current key keeps the thief of a device from locking its user out.
-    pub fn replace_recovery_key(
-        &mut self,
-        host: &mut impl Host,
-        current: &RecoveryKey,
-        new: &RecoveryKey,
-    ) -> Result<ChangeId, Error> {
-        self.require_active()?;
-        let (old, account) = (self.check_key(current)?, &self.shared.account);
-        if new.0.credential.links.is_empty() || new.0.credential.certifier() != old.credential {
-            return Err(Error::Invalid("the new recovery key was not made from the current one".into()));
-        }
-        let holders = account.known_holders().into_iter().map(|(credential, _)| credential);
-        let trusted: Vec<_> = holders.filter(|held| account.directory.trusts(held)).collect();
-        let is_linked_by =
-            |held: &Credential, other: &Credential| held != other && held.links.starts_with(&other.links);
-        let eldest = trusted.iter().filter(|held| !trusted.iter().any(|other| is_linked_by(held, other)));
-        let kept = eldest.filter_map(Credential::claimed_device).collect();
-        let handover = account.directory.replacement(old, &new.0, kept);
-        check_spared(&handover.spared)?;
-
-        let context = &mut self.shared.with(host);
-        let change = context.changes.start(context.host, None, Asked::ReplaceRecoveryKey);
-        context.account.publish(context.host, context.changes, &new.0.recovery_seat().1.mail(), Some(change));
-        context.account.publish_revocation(context.host, context.changes, handover, Some(change));
-        Ok(change)
     }
 
     /// Goes on with a recovery that was cut short, since the key is never stored.
@@ -100,6 +68,7 @@ impl Membership {
         }
         self.advance_enrolment(host);
         self.advance_revoking(host);
+        self.advance_replacing(host);
         if let Some(unix_s) = host.date().filter(|_| host.relay().is_some()) {
             self.publish_dated(host, unix_s);
         }

@@ -21,6 +21,7 @@ mod operations;
 mod own_links;
 mod pacing;
 mod questions;
+mod replacing;
 mod retry;
 mod revoking;
 mod text;
@@ -40,6 +41,7 @@ pub use ledger::{Asked, ChangeInfo};
 pub use lookups::Lookup;
 use lookups::Lookups;
 use pacing::Pacing;
+use replacing::Replacement;
 pub use revoking::Revoking;
 use revoking::Unsent;
 pub use tessellate_group::{ContentKey, Identity, InviteLink, Role};
@@ -49,6 +51,7 @@ pub struct Membership {
     shared: Shared,
     groups: Groups,
     unsent: BTreeMap<ChangeId, Unsent>,
+    replacements: BTreeMap<ChangeId, Replacement>,
 
     upkeep_at: Time,
     is_connected: bool,
@@ -144,6 +147,7 @@ impl Membership {
             shared,
             groups,
             unsent: Unsent::load_all(host),
+            replacements: Replacement::load_all(host),
             upkeep_at: Time::default(),
             is_connected: false,
             is_dated: false,

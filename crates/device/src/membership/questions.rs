@@ -118,6 +118,7 @@ impl Membership {
         unread.is_empty()
             && is_named
             && self.unsent.is_empty()
+            && self.replacements.is_empty()
             && account.codes.unpublished.is_empty()
             && account.confirming.is_idle()
             && !changes.is_posting_to(account.keys_topic())

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tessellate_wire::record::Record;
-use tessellate_wire::{GroupId, Refusal, Topic, encode};
+use tessellate_wire::{GroupId, Refusal, RelaySet, Topic, encode};
 
 use super::{Cargo, Outbox};
 use crate::context::{Core, Errand};
@@ -33,9 +33,9 @@ impl Outbox {
         let is_lasting = match refusal {
             Refusal::NotMember { epoch } => epoch.is_some() && epoch >= own_epoch,
             Refusal::ReadOnly { epoch } => Some(epoch) >= own_epoch,
+            Refusal::BadCredential if core.membership.is_revoked() => true,
             // Otherwise one relay could stop a revocation by saying that its signer is revoked, or has no quota.
-            Refusal::BadCredential if matches!(topic, Topic::Keys(_)) => core.membership.is_revoked(),
-            Refusal::Malformed(_) | Refusal::TooLarge { .. } | Refusal::Quota(_)
+            Refusal::Malformed(_) | Refusal::TooLarge { .. } | Refusal::Quota(_) | Refusal::BadCredential
                 if matches!(topic, Topic::Keys(_)) =>
             {
                 core.context.link.relay().into_iter().for_each(|relay| _ = queue.refused_at.insert(relay));
@@ -59,6 +59,7 @@ impl Outbox {
             culprit.and_then(|entry| Some((entry.rows.start, entry.parcel.as_ref()?.digest)))
         {
             if std::mem::replace(&mut queue.is_careful, true) {
+                queue.refused_at = RelaySet::default();
                 queue.remove(&mut core.context, &mut self.awaited, |entry| {
                     entry.rows.start == row || entry.has_receipts && entry.is_verbatim()
                 });

@@ -109,3 +109,57 @@ fn of_two_replacements_at_once_at_most_one_commits_and_the_user_can_try_again() 
     world.await_accounts(&[found]);
     assert_eq!(world.device(found).membership().standing(), DeviceStanding::Active);
 }
+
+/// Ann's device has yet to hear of one that her key has started.
+fn with_an_unseen_device() -> (World, [Dev; 2], RecoveryKey) {
+    let mut world = World::new(1);
+    let (ann, key) = world.add_user();
+    world.await_accounts(&[ann]);
+    world.isolate(ann);
+    let unseen = world.add_device(Enrolment::Recover(key.clone()));
+    world.await_accounts(&[unseen]);
+    (world, [ann, unseen], key)
+}
+
+#[test]
+fn replacing_the_key_keeps_a_device_that_the_caller_had_not_heard_of() {
+    let (mut world, [ann, unseen], key) = with_an_unseen_device();
+    let (_, change) = replace(&mut world, ann, &key).unwrap();
+    world.heal();
+    world.await_outcome(ann, change).unwrap();
+    world.settle();
+    assert_eq!(world.device(unseen).membership().standing(), DeviceStanding::Active);
+    assert!(replace(&mut world, unseen, &key).is_err());
+}
+
+/// The key is never stored, so after a restart the device cannot sign for a longer list.
+#[test]
+fn a_replacement_that_was_cut_short_goes_on_only_if_it_keeps_every_device() {
+    let (mut world, [ann, unseen], key) = with_an_unseen_device();
+    for is_list_whole in [false, true] {
+        world.isolate(ann);
+        let (_, change) = replace(&mut world, ann, &key).unwrap();
+        world.run_for(seconds(1));
+        world.restart(ann);
+        world.heal();
+        assert_eq!(world.await_outcome(ann, change).is_ok(), is_list_whole);
+        world.settle();
+        assert_eq!(world.device(unseen).membership().standing(), DeviceStanding::Active);
+    }
+}
+
+#[test]
+fn what_is_signed_with_a_key_that_was_replaced_unseen_is_refused_and_holds_up_nothing() {
+    let mut world = World::new(1);
+    let (ann, key) = world.add_user();
+    world.await_accounts(&[ann]);
+    let [phone, lost] = [(); 2].map(|()| linked(&mut world, ann));
+    world.isolate(phone);
+    replaced(&mut world, ann, &key);
+    let in_vain =
+        revoke_with(&mut world, phone, lost, &Revoking { keep: Vec::new(), recovery_key: Some(key) });
+    world.heal();
+    assert!(world.await_outcome(phone, in_vain).is_err());
+    let change = revoke(&mut world, phone, lost);
+    world.await_outcome(phone, change).unwrap();
+}

@@ -168,7 +168,7 @@ impl RecoveryKeyCommand {
         let RecoveryKeyCommand::Replace { key, key_output } = self;
         let current: RecoveryKey = read_secret(key, "recovery key")?;
         let replace = async |session: &Session| {
-            // Only the devices and groups that this one knows of carry over.
+            // The new key gets a seat only in the groups that this device knows of.
             session.prepare_everything().await?;
             let new = next_recovery_key(&current)?;
             // Before it is asked for, since the key cannot be had afterwards.
