@@ -154,6 +154,11 @@ impl Proposer {
         }
     }
 
+    /// Whether [`Step::Choose`] has been reported, and still holds.
+    pub fn is_free_to_choose(&self) -> bool {
+        self.turn.as_ref().is_some_and(|turn| turn.free_by.is_some())
+    }
+
     /// Proposes the device's own value. `None` unless [`Step::Choose`] was reported for `slot` and still holds.
     pub fn propose(&mut self, now: Time, slot: u64, value: Hash) -> Option<Accept> {
         let promises = self.turn.as_mut().filter(|turn| turn.slot == slot)?.free_by.take()?;

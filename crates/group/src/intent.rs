@@ -12,6 +12,8 @@ use crate::error::require;
 use crate::mls::{Handover, InitKey};
 use crate::{Error, Identity, KeyLink, KeyPackage, Revocation, Roster, Standby};
 
+const CARRIERS_REQUEST: StreamId = StreamId([0; 8]);
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Role {
     Viewer,
@@ -106,6 +108,7 @@ pub struct Intent {
     record: Bytes,
     /// Checked once, since relays and committers ask many times whom a waiting intent would remove.
     pub(crate) has_signed_revocation: bool,
+    is_carried: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -178,9 +181,17 @@ impl Intent {
     /// A revocation as a relay brings it to a group. It speaks for itself, so the author is a key that means
     /// nothing. Every relay derives the same one, and so makes the same intent.
     pub fn carrying(revocation: Revocation, roster: &Roster) -> Intent {
-        let seed = Seed(Hash::of("tessellate carrier", &(roster.fingerprint(), &revocation)).0);
-        let (author, action) = (Identity::of_user(seed.into()), Action::Revoke(revocation));
-        Intent::sign_as(&author, roster.group(), roster.epoch(), action, StreamId([0; 8]))
+        let (group, epoch) = (roster.group(), roster.epoch());
+        let author = carrier(group, epoch, &revocation);
+        Intent::sign_as(&author, group, epoch, Action::Revoke(revocation), CARRIERS_REQUEST)
+    }
+
+    /// The revocation, if this intent was made by [`Intent::carrying`].
+    pub fn carried(&self) -> Option<&Revocation> {
+        match &self.action {
+            Action::Revoke(revocation) if self.is_carried => Some(revocation),
+            _ => None,
+        }
     }
 
     /// Decodes a record and checks its signature.
@@ -208,7 +219,10 @@ impl Intent {
 
     fn new(id: IntentId, group: GroupId, header: Header, action: Action, record: Bytes) -> Intent {
         let has_signed_revocation = matches!(&action, Action::Revoke(revocation) if revocation.is_signed());
-        Intent { id, group, header, action, record, has_signed_revocation }
+        let is_carried = header.stream == CARRIERS_REQUEST
+            && matches!(&action, Action::Revoke(revocation)
+                if carrier(group, header.epoch, revocation).device() == header.author);
+        Intent { id, group, header, action, record, has_signed_revocation, is_carried }
     }
 
     pub fn id(&self) -> IntentId {
@@ -239,6 +253,10 @@ impl Intent {
     pub fn record(&self) -> &Bytes {
         &self.record
     }
+}
+
+fn carrier(group: GroupId, epoch: u64, revocation: &Revocation) -> Identity {
+    Identity::of_user(Seed(Hash::of("tessellate carrier", &(group, epoch, revocation)).0).into())
 }
 
 impl IntentId {

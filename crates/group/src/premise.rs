@@ -67,6 +67,6 @@ impl Roster {
     /// Whether the intent brings a revocation, and its author is no seated device of that user.
     pub(crate) fn is_hearsay(&self, intent: &Intent) -> bool {
         matches!(intent.action(), Action::Revoke(revocation)
-            if self.authorise(intent.author(), Role::Viewer) != Ok(revocation.user()))
+            if intent.carried().is_some() || self.authorise(intent.author(), Role::Viewer) != Ok(revocation.user()))
     }
 }

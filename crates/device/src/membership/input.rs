@@ -30,8 +30,12 @@ impl Membership {
         }
         let Some((groups, directory)) = self.shared.lookups.handle_listing(host, &listing) else { return };
         for group in groups {
-            if let (Some(group), Some(directory)) = (self.groups.touch(group), &directory) {
-                group.handle_directory(&mut self.shared.with(host), user, directory.clone());
+            let (Some(group), context) = (self.groups.touch(group), &mut self.shared.with(host)) else {
+                continue;
+            };
+            match &directory {
+                Some(directory) => group.handle_directory(context, user, directory.clone()),
+                None => group.vet(context, user, &Directory::new(user)),
             }
         }
         // The device's own relay may have kept some of it back.

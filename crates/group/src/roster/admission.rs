@@ -41,7 +41,7 @@ impl Draft<'_> {
                 revocation.user() == user
                     && (is_new
                         || !self.roster.seats_any_disowned_by(revocation)
-                            && self.roster.removal_by_revocation(revocation).is_ok())
+                            && self.roster.removal_by_revocation(revocation, true).is_ok())
                     && self.roster.honours(revocation)
             };
             for revocation in revocations.iter().filter(is_sound).collect::<Vec<_>>() {

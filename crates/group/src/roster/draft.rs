@@ -160,6 +160,11 @@ impl<'a> Draft<'a> {
         // A path would replace keys that every holder of the link must be able to derive.
         let only_seats = matches!(intent.action(), Action::Join { .. } | Action::AddDevice(_));
         require(self.is_committer_a_device || only_seats, "a link or recovery key commits only joins")?;
+        // Its premises are read off the epoch before. Unlisted, a false one could never be turned away.
+        let may_add = |roster: &Roster| roster.authorise(intent.author(), Role::Admin).is_ok();
+        let is_by_new_admin =
+            matches!(intent.action(), Action::Add { .. }) && may_add(&self.roster) && !may_add(self.before);
+        require(self.rules < 3 || !is_by_new_admin, "an admin adds nobody in the epoch that promotes it")?;
         let denied = self.denied_premises(intent);
         let is_turned_away = !denied.is_empty() && !matches!(intent.action(), Action::Add { .. });
         let is_own_removal = !is_turned_away && self.roster.would_unseat(intent, self.committer);
@@ -168,9 +173,12 @@ impl<'a> Draft<'a> {
 
         self.denied = denied.iter().map(|(place, _)| *place).collect();
         self.assumptions.extend(denied.into_iter().map(|(_, premise)| (premise, false)));
-        let applied = match is_turned_away {
-            true => Err(Reason::Revoked),
-            false => (self.check_precedence(intent))
+        let applied = match intent.carried() {
+            _ if is_turned_away => Err(Reason::Revoked),
+            Some(revocation) if !self.roster.is_deleted() => {
+                self.revoke(intent, revocation).map(|()| Vec::new())
+            }
+            _ => (self.check_precedence(intent))
                 .and_then(|()| self.apply(intent.author(), intent.epoch(), intent.action())),
         };
         if applied.is_ok() && self.before.is_hearsay(intent) {

@@ -31,7 +31,7 @@ impl Roster {
                 .and_then(|_| Ok(Removal { ends_links: false, ..self.removal_of_user(*user)? })),
             Action::Leave => self.authorise(author, Role::Viewer).and_then(|user| self.removal_of_user(user)),
             Action::RemoveDevice(device) => self.removal_of_device(author, *device),
-            Action::Revoke(revocation) => self.removal_by_revocation(revocation),
+            Action::Revoke(revocation) => self.removal_by_revocation(revocation, self.honours(revocation)),
             Action::RevokeInvite(link) => self.authorise(author, Role::Admin).and_then(|_| {
                 self.invites.get(link).ok_or(Reason::UnknownTarget)?;
                 Ok(Removal { seats: vec![*link], ..Removal::default() })
@@ -43,33 +43,34 @@ impl Roster {
     /// What committing the intent now would take away, if anything. It checks no signature.
     pub(super) fn intended_removal(&self, intent: &Intent) -> Option<Removal> {
         match intent.action() {
-            Action::Revoke(revocation) => {
-                self.removal_by_signed(revocation).ok().filter(|_| intent.has_signed_revocation)
-            }
+            Action::Revoke(revocation) => self
+                .removal_by_revocation(revocation, intent.has_signed_revocation && self.heeds(intent))
+                .ok(),
             action => self.removal(intent.author(), action)?.ok(),
         }
     }
 
-    pub(super) fn removal_by_revocation(&self, revocation: &Revocation) -> Result<Removal, Reason> {
-        self.role(revocation.user()).ok_or(Reason::UnknownTarget)?;
-        if revocation.is_signed() { self.removal_by_signed(revocation) } else { Err(Reason::BadRevocation) }
+    /// Relays vote for a revocation that they carry only while it is in force in its user's directory. That outranks
+    /// the roster, or a thief could keep its seat by revoking its revoker here first.
+    pub(super) fn heeds(&self, intent: &Intent) -> bool {
+        intent.carried().is_some() && self.oldest_rules() >= 3
+            || matches!(intent.action(), Action::Revoke(revocation) if self.trusts_signer(revocation))
     }
 
-    fn removal_by_signed(&self, revocation: &Revocation) -> Result<Removal, Reason> {
+    pub(super) fn removal_by_revocation(
+        &self,
+        revocation: &Revocation,
+        is_valid: bool,
+    ) -> Result<Removal, Reason> {
         self.role(revocation.user()).ok_or(Reason::UnknownTarget)?;
-        if !self.would_honour(revocation) {
+        if !is_valid || revocation.spared.len() > MAX_SPARED {
             return Err(Reason::BadRevocation);
         }
         self.removal_of_chain(revocation.user(), revocation.device, &revocation.spared)
     }
 
     pub(super) fn honours(&self, revocation: &Revocation) -> bool {
-        self.would_honour(revocation) && revocation.is_signed()
-    }
-
-    /// If it is signed.
-    fn would_honour(&self, revocation: &Revocation) -> bool {
-        revocation.spared.len() <= MAX_SPARED && self.trusts_signer(revocation)
+        revocation.spared.len() <= MAX_SPARED && self.trusts_signer(revocation) && revocation.is_signed()
     }
 
     fn removal_of_user(&self, user: UserId) -> Result<Removal, Reason> {
@@ -109,9 +110,11 @@ impl Roster {
         Ok(Removal { ends_links, seats, user: None, revoked: Some((user, revoked)) })
     }
 
-    /// Whether committing the revocation would take a seat away.
-    pub fn awaits(&self, revocation: &Revocation) -> bool {
-        self.seats_any_disowned_by(revocation) && self.honours(revocation) && !self.is_deleted()
+    /// The intent that brings a revocation which is in force, if committing it would take a seat away.
+    pub fn carry(&self, revocation: &Revocation) -> Option<Intent> {
+        let is_owed = self.seats_any_disowned_by(revocation) && !self.is_deleted();
+        let intent = is_owed.then(|| Intent::carrying(revocation.clone(), self))?;
+        self.intended_removal(&intent).map(|_| intent)
     }
 
     /// Whether any seat is still held that the revocation disowns.
@@ -133,6 +136,12 @@ impl Roster {
 }
 
 impl Draft<'_> {
+    pub(super) fn revoke(&mut self, intent: &Intent, revocation: &Revocation) -> Result<(), Reason> {
+        let is_valid = intent.has_signed_revocation && self.roster.heeds(intent);
+        self.remove(self.roster.removal_by_revocation(revocation, is_valid)?);
+        Ok(())
+    }
+
     pub(super) fn remove(&mut self, mut removal: Removal) {
         if let Some(user) = removal.user {
             self.keep_standbys(&removal.seats);

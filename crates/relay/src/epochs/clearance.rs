@@ -75,7 +75,7 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
-    fn start_check(&mut self, value: Hash) {
+    pub fn start_check(&mut self, value: Hash) {
         let earlier = self.busy.clearance.own.take().filter(|own| own.value == value);
         if earlier.as_ref().is_some_and(|own| !own.is_outdated) {
             return self.clearance.own = earlier;

@@ -233,6 +233,7 @@ impl<H: Host> Group<'_, H> {
         let pool = std::mem::take(&mut self.pool);
         let had_intents = !pool.is_empty();
         for (place, mut entry) in pool.entries {
+            self.renew_if_carried(place, &mut entry);
             if !self.assess(&mut entry) {
                 rows::INTENTS.delete(self.host.store(), self.id, &entry.intent.id());
                 self.time_to_commit.record(self.now - entry.ready_at);
@@ -243,6 +244,18 @@ impl<H: Host> Group<'_, H> {
         }
         if had_intents && self.pool.is_empty() && !self.is_forked {
             rows::ATTENTION.delete(self.host.store(), self.id, &());
+        }
+    }
+
+    /// A carried revocation has no author to sign it again. A thief who is alone in the group could outlast it.
+    fn renew_if_carried(&mut self, place: u64, entry: &mut Entry) {
+        if let Some((revocation, roster)) = entry.intent.carried().zip(self.roster())
+            && roster.progress(&entry.intent) == Progress::Expired
+            && let Some(renewed) = roster.carry(revocation).filter(|new| !self.pool.ids.contains(&new.id()))
+        {
+            rows::INTENTS.delete(self.host.store(), self.id, &entry.intent.id());
+            rows::INTENTS.put(self.host.store(), self.id, &renewed.id(), &(place, renewed.record().clone()));
+            (entry.intent, entry.is_prompted) = (renewed, false);
         }
     }
 

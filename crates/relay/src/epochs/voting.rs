@@ -376,9 +376,14 @@ impl<H: Host> Group<'_, H> {
         if !self.is_recovered() || !self.is_valid(choice.value, value) {
             return false;
         }
-        pending.is_uncleared = is_free_choice(accept) && !self.is_cleared(&choice, pending.from);
-        if pending.is_uncleared {
-            return false;
+        if is_free_choice(accept) {
+            pending.is_uncleared = !self.is_cleared(&choice, pending.from);
+            if pending.is_uncleared {
+                return false;
+            }
+        } else {
+            // The vote cannot wait for this. A directory that now denies a seat has it taken away again.
+            self.start_check(choice.value);
         }
         self.set_acceptor(acceptor);
         self.cast(choice);

@@ -5,18 +5,19 @@ use std::rc::Rc;
 
 use rand::SeedableRng;
 use tessellate_device::membership::{Change, DeviceStanding, Enrolment, Host, Identity, Role, Status};
-use tessellate_group::{Action, Intent, Keyring, Member, Revocation};
-use tessellate_sim::{Dev, Fate, Message, Setup, World, relay};
+use tessellate_group::{Action, INTENT_WINDOW_EPOCHS, Intent, Keyring, Mail, Member, Revocation};
+use tessellate_sim::{Dev, Fate, Message, Setup, World, keys_mail, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, LeafProof};
+use tessellate_wire::listing::{Endorses, Listed};
 use tessellate_wire::log::Records;
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{GroupId, Rng, Topic};
+use tessellate_wire::{GroupId, RelayId, Rng, Topic};
 
 use crate::devices::{make_code, revoke};
 use crate::invites::{accept, invite};
 use crate::revoking::{is_seated, linked, lose};
-use crate::support::{Membership, seconds};
+use crate::support::{Membership, epoch_request, seconds};
 
 /// A user's directory and its groups are mostly at different nodes.
 fn world(seed: u64) -> World {
@@ -42,13 +43,22 @@ fn rng(world: &World) -> Rng {
     Rng::seed_from_u64(world.now().0)
 }
 
-/// The device goes on proposing whatever it likes.
-fn ignore_doubts(world: &mut World, device: Dev) {
-    world.tamper(move |packet| match packet.message {
-        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Doubted(_), .. })
-            if packet.to == device.into() =>
-        {
-            Fate::Drop
+/// The device goes on proposing a seat for the outcast, as changed code would. Its lookups are answered with a
+/// directory in which that is trusted, and it never hears of the relays' doubts.
+fn collude(world: &mut World, device: Dev, outcast: Dev) {
+    let (stolen, rng) = (identity(world, outcast), &mut rng(world));
+    let signers = RelayId::ALL.map(|relay| world.signer(relay).clone());
+    let handover = Revocation::of_code(&stolen).expect("it was linked");
+    let endorsements = signers.iter().map(|signer| signer.sign(Endorses(handover.hash()))).collect();
+    let records = Records::one(&keys_mail(&stolen, &Mail::Confirmed(handover, endorsements), rng).1);
+    world.tamper(move |packet| match &mut packet.message {
+        _ if packet.to != device.into() => Fate::Deliver,
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Doubted(_), .. }) => Fate::Drop,
+        Message::ToDevice(ToDevice::Directory(listing)) if listing.signed.statement.user == stolen.user() => {
+            let listed = Listed { records: Listed::digest_of(&records), ..listing.signed.statement };
+            listing.signed = signers[listing.signed.relay.index()].sign(listed);
+            listing.records = records.clone();
+            Fate::Deliver
         }
         _ => Fate::Deliver,
     });
@@ -98,7 +108,8 @@ fn neither_a_link_nor_a_members_help_seats_an_outcast() {
         world.mark_stolen(thief);
 
         // Eve commits for it, alone.
-        ignore_doubts(&mut world, eve);
+        collude(&mut world, eve, thief);
+        let welcomes = count_welcomes(&mut world);
         let (stolen, helper) = (identity(&world, thief), identity(&world, eve));
         let package = Keyring::new(&stolen, &mut rng(&world)).last_resort().clone();
         submit(&mut world, eve, &helper, group, Action::AddDevice(package.clone()));
@@ -109,6 +120,7 @@ fn neither_a_link_nor_a_members_help_seats_an_outcast() {
         submit(&mut world, eve, &helper, elsewhere, add);
         let before = world.epoch(eve, elsewhere);
         world.run_for(seconds(30));
+        assert!(welcomes.get() > 0, "Eve has tried");
         assert_eq!(world.epoch(eve, elsewhere), before, "{kind}");
 
         // An honest member turns the requests away, and nobody else's waits for them.
@@ -145,7 +157,7 @@ fn a_revoked_device_cannot_commit_its_own_join_through_a_relay_that_missed_the_r
     });
     lose(&mut world, ann, lost);
     world.mark_stolen(lost);
-    ignore_doubts(&mut world, lost);
+    collude(&mut world, lost, lost);
     let (proposals, votes) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
     let (proposed, voted) = (proposals.clone(), votes.clone());
     world.tamper(move |packet| {
@@ -297,4 +309,171 @@ fn relays_finish_a_revocation_whose_device_is_lost_midway() {
         !world.is_member(lost, hidden) && !world.is_member(lost, shared)
     });
     assert!(is_seated(&mut world, bob, shared, ann) && !is_seated(&mut world, bob, hidden, lost));
+}
+
+/// Counts the proposals that relays are sent with a Welcome. One relay that lies could pass that on, votes or not.
+fn count_welcomes(world: &mut World) -> Rc<Cell<usize>> {
+    let count = Rc::new(Cell::new(0));
+    let counted = count.clone();
+    world.tamper(move |packet| {
+        if let Some(EpochRequest::Accept { value: Some(value), .. }) = epoch_request(packet) {
+            counted.set(counted.get() + usize::from(!value.welcome.is_empty()));
+        }
+        Fate::Deliver
+    });
+    count
+}
+
+#[test]
+fn an_honest_committer_shows_no_relay_a_welcome_for_an_outcast() {
+    for kind in ["expired code", "unconfirmed code"] {
+        let mut world = world(8);
+        let (thief, ann) = outcast(&mut world, kind);
+        let [bob] = world.add_users();
+        let group = world.group_of(bob, &[ann]);
+        world.run_for(seconds(5));
+        let (before, welcomes) = (world.epoch(bob, group), count_welcomes(&mut world));
+        let stolen = identity(&world, thief);
+        let package = Keyring::new(&stolen, &mut rng(&world)).last_resort().clone();
+        submit(&mut world, bob, &stolen, group, Action::AddDevice(package));
+        world.run_until("it is decided", |world| world.epoch(bob, group) > before);
+        assert_eq!(welcomes.get(), 0, "{kind}");
+    }
+}
+
+#[test]
+fn nor_for_a_device_that_was_revoked_while_its_own_add_waited() {
+    let mut world = world(9);
+    let [ann, bob] = world.add_users();
+    let lost = linked(&mut world, ann);
+    let group = world.group_of(bob, &[]);
+    world.tamper(move |packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { .. }, .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let adding = world.change(bob, group, world.adding(&[ann]));
+    world.run_for(seconds(3));
+    lose(&mut world, ann, lost);
+    world.run_for(seconds(10));
+    world.stop_tampering();
+    let welcomes = count_welcomes(&mut world);
+    assert!(world.await_outcome(bob, adding).unwrap().left_out[0].1.contains("revoked"));
+    assert_eq!(welcomes.get(), 1, "only the one for Ann's other device");
+}
+
+/// A group of Bob's with both of Ann's devices, of which the second is stolen.
+fn with_a_thief(seed: u64, role: Role) -> (World, [Dev; 3], GroupId) {
+    let mut world = world(seed);
+    let [ann, bob] = world.add_users();
+    let lost = linked(&mut world, ann);
+    let group = world.group_of(bob, &[]);
+    world.commit(bob, group, Change::Add { users: vec![world.user(ann)], role });
+    world.assert_members(group, &[ann, lost, bob]);
+    world.deafen(lost);
+    (world, [ann, lost, bob], group)
+}
+
+#[test]
+fn a_thief_that_first_unseats_its_revoker_in_a_group_loses_its_own_seat_all_the_same() {
+    let (mut world, [ann, lost, bob], group) = with_a_thief(10, Role::Editor);
+    // The directory never hears of this.
+    let stolen = identity(&world, lost);
+    let strike = Revocation::sign(&stolen, world.device_id(ann), vec![stolen.device()]);
+    submit(&mut world, lost, &stolen, group, Action::Revoke(strike));
+    world.run_until("Ann has no seat", |world| !world.is_member(ann, group));
+
+    let change = revoke(&mut world, ann, lost);
+    world.await_outcome(ann, change).unwrap();
+    world.run_for(seconds(30));
+    assert!(!is_seated(&mut world, bob, group, lost));
+}
+
+#[test]
+fn a_thief_that_is_alone_cannot_outlast_its_revocation_by_making_epochs() {
+    let (mut world, [ann, lost, bob], group) = with_a_thief(11, Role::Admin);
+    world.kill(bob);
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(request))
+            if packet.from == ann.into() && request.topic().group().is_some() =>
+        {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    revoke(&mut world, ann, lost);
+    world.run_for(seconds(2));
+    world.destroy(ann);
+    world.run_for(seconds(700));
+
+    let expiry = world.epoch(lost, group) + INTENT_WINDOW_EPOCHS + 2;
+    while world.epoch(lost, group) < expiry {
+        world.commit(lost, group, Change::SetTitle { title: "mine".into() });
+    }
+    world.start(bob);
+    world.run_until("the thief is out", |world| !world.is_member(lost, group));
+}
+
+#[test]
+fn a_seat_that_had_one_vote_before_a_revocation_is_taken_away_however_late_it_is_given() {
+    let mut world = world(12);
+    let [ann, bob] = world.add_users();
+    let lost = linked(&mut world, ann);
+    let group = world.group_of(bob, &[]);
+    let link = invite(&mut world, bob, group, Role::Editor);
+    let before = world.epoch(bob, group);
+    world.kill(bob);
+    // All five clear the value, and only relay 0 hears that they have.
+    let has_voted = Rc::new(Cell::new(false));
+    let voted = has_voted.clone();
+    world.tamper(move |packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Checked { .. }))
+            if packet.to.relay() != Some(relay(0)) =>
+        {
+            Fate::Drop
+        }
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(_))) => {
+            voted.set(true);
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    accept(&mut world, lost, &link);
+    world.run_until("one relay has voted", |_| has_voted.get());
+    world.destroy(lost);
+    world.run_for(seconds(10));
+    world.stop_tampering();
+    let change = revoke(&mut world, ann, lost);
+    world.await_outcome(ann, change).unwrap();
+    world.destroy(ann);
+    world.run_for(seconds(700));
+
+    world.start(bob);
+    world.run_until("the seat is given", |world| world.epoch(bob, group) > before);
+    assert!(is_seated(&mut world, bob, group, lost));
+    world.run_for(seconds(30));
+    assert!(!is_seated(&mut world, bob, group, lost));
+}
+
+#[test]
+fn a_false_add_that_meets_its_authors_promotion_stalls_nobody() {
+    let mut world = world(13);
+    let (thief, _) = outcast(&mut world, "revoked");
+    let [bob, eve] = world.add_users();
+    let group = world.group_of(bob, &[eve]);
+    world.run_for(seconds(5));
+    world.tamper(move |packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { .. }, .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let promotion = world.change(bob, group, Change::SetRole { user: world.user(eve), role: Role::Admin });
+    world.run_for(seconds(1));
+    let (stolen, helper) = (identity(&world, thief), identity(&world, eve));
+    let packages = vec![Keyring::new(&stolen, &mut rng(&world)).last_resort().clone()];
+    let add = Action::Add { user: stolen.user(), role: Role::Admin, packages, revocations: Vec::new() };
+    submit(&mut world, eve, &helper, group, add);
+    world.run_for(seconds(1));
+    world.stop_tampering();
+    world.await_outcome(bob, promotion).unwrap();
+    world.run_for(seconds(10));
+    assert!(!is_seated(&mut world, bob, group, thief));
 }

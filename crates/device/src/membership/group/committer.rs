@@ -108,7 +108,7 @@ impl Committer {
     /// Relays hold back their votes for the value. Another one takes a new ballot, as at the start of a turn.
     pub fn handle_doubt(&mut self, host: &dyn Host, value: Hash) {
         if self.has_offered(value) {
-            self.vetting.handle_doubt(host.clock().now);
+            self.vetting.handle_doubt();
             (self.offered, self.unsent) = (None, None);
             let proposer = self.proposer.as_mut().filter(|proposer| proposer.is_active());
             proposer.into_iter().for_each(|proposer| proposer.begin(host.federation(), Claim::ZERO));
@@ -197,33 +197,34 @@ impl Committer {
         turn.intents.extend(own.into_iter().filter(|intent| turn.known.insert(intent.id())).cloned());
     }
 
-    /// Takes the proposer as far as it can go.
-    fn advance(&mut self, host: &mut dyn Host, member: &mut Member, style: Style) {
+    /// Takes the proposer as far as it can go. Phase 1 need not wait for lookups, but a value does.
+    fn advance(&mut self, host: &mut dyn Host, member: &mut Member, style: Style, awaits_lookups: bool) {
         let (now, slot) = (host.clock().now, member.epoch() + 1);
         self.offered.take_if(|(offered_slot, _)| *offered_slot != slot);
-        while let (Some(proposer), Some(turn)) = (&mut self.proposer, &mut self.turn) {
-            match proposer.poll(now, slot, |device| member.roster().seat(*device).is_some()) {
-                None => break,
-                Some(Step::Prepare(prepare)) => {
+        let (Some(proposer), Some(turn)) = (&mut self.proposer, &mut self.turn) else { return };
+        while let Some(step) = proposer.poll(now, slot, |device| member.roster().seat(*device).is_some()) {
+            match step {
+                Step::Prepare(prepare) => {
                     turn.prepares += 1;
                     ask(host, self.group, EpochRequest::Prepare(prepare));
                 }
-                Some(Step::Accept(accept)) => self.unsent = Some(accept),
-                Some(Step::Choose) => {
-                    let may_refuse = !matches!(style, Style::Reset(_));
-                    let intents = self.vetting.select(host, member, &turn.intents, may_refuse);
-                    // The checkpoint can wait for another epoch. The intents that are turned away may be all there is.
-                    let refuses =
-                        intents.first().is_some_and(|first| matches!(first.action(), Action::TurnAway(_)));
-                    let style = if may_refuse && refuses { Style::Plain } else { style };
-                    self.may_offer_checkpoint = matches!(style, Style::Checkpoint(_));
-                    self.offered = build(host, member, &intents, style).map(|value| (slot, value));
-                    match self.offered.as_ref().map(|(_, value)| proposer.propose(now, slot, value.hash())) {
-                        Some(accept) => self.unsent = accept,
-                        None => self.decline(host),
-                    }
-                }
+                Step::Accept(accept) => self.unsent = Some(accept),
+                Step::Choose => {}
             }
+        }
+        if awaits_lookups || !proposer.is_free_to_choose() {
+            return;
+        }
+        let may_refuse = !matches!(style, Style::Reset(_));
+        let intents = self.vetting.select(host, member, &turn.intents, may_refuse);
+        // The checkpoint can wait for another epoch. The intents that are turned away may be all there is.
+        let refuses = intents.first().is_some_and(|first| matches!(first.action(), Action::TurnAway(_)));
+        let style = if may_refuse && refuses { Style::Plain } else { style };
+        self.may_offer_checkpoint = matches!(style, Style::Checkpoint(_));
+        self.offered = build(host, member, &intents, style).map(|value| (slot, value));
+        match self.offered.as_ref().map(|(_, value)| proposer.propose(now, slot, value.hash())) {
+            Some(accept) => self.unsent = accept,
+            None => self.decline(host),
         }
     }
 
@@ -295,6 +296,7 @@ impl Replica {
             context.lookups.want(user, roster.group());
         }
         let mut waiting = turn.intents.iter().filter(|intent| intent.epoch() <= roster.epoch()).peekable();
+        let mut awaits_lookups = false;
         if !matches!(style, Style::Reset(_)) {
             if waiting.peek().is_none() && !turn.has_skipped {
                 return None;
@@ -315,11 +317,9 @@ impl Replica {
                 self.committer.decline(host);
                 return None;
             }
-            if verdicts.iter().all(|verdict| *verdict == Verdict::Wait) {
-                return None;
-            }
+            awaits_lookups = verdicts.iter().all(|verdict| *verdict == Verdict::Wait);
         }
-        self.committer.advance(host, &mut self.member, style);
+        self.committer.advance(host, &mut self.member, style, awaits_lookups);
         let rehearse_at = self.committer.use_the_wait(host, &mut self.member);
         self.committer.proposer.as_ref()?.deadline().into_iter().chain(rehearse_at).min()
     }

@@ -76,7 +76,7 @@ impl Group {
                 return None;
             }
             lockout.packages =
-                Some(self.directories.values().flat_map(|found| found.last_resort_packages()).collect());
+                Some(self.directories.values().flat_map(|(found, _)| found.last_resort_packages()).collect());
         }
         if lockout.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) && !replica.committer.has_turn() {
             ask(context.host, group, EpochRequest::Volunteer { has_own_commit: true, leaf: None });

@@ -57,8 +57,8 @@ pub(super) struct Group {
     /// Relays hold the user's request to leave, and the device can do no more for it.
     is_leave_lodged: bool,
     nudge: Option<Nudge>,
-    /// Answers to lookups, kept only until the adds or the reset that wanted them have been made.
-    directories: BTreeMap<UserId, Directory>,
+    /// Answers to lookups and when they came, kept only until the adds or the reset that wanted them have been made.
+    directories: BTreeMap<UserId, (Directory, Time)>,
     upkeep: Upkeep,
     lockout: Option<Box<Lockout>>,
     checkpoint: Option<Box<Checkpoint>>,
@@ -304,11 +304,16 @@ impl Group {
         if self.info().status == Status::Creating {
             return self.review_creation(context, user, &directory);
         }
-        if let Some(replica) = self.acting_replica() {
-            replica.committer.vetting.handle_directory(user, &directory);
-        }
+        self.vet(context, user, &directory);
         self.checkpoint.iter_mut().for_each(|checkpoint| checkpoint.handle_directory(user, &directory));
-        self.directories.insert(user, directory);
+        self.directories.insert(user, (directory, context.host.clock().now));
+    }
+
+    /// For the committer alone. It need not know whether the user exists, since any majority has every revocation.
+    pub fn vet(&mut self, context: &Context, user: UserId, directory: &Directory) {
+        if let Some(replica) = self.acting_replica() {
+            replica.committer.vetting.handle_directory(user, directory, context.host.clock().now);
+        }
     }
 
     pub fn handle_posted(&mut self, context: &mut Context, digest: Hash, result: Result<(), Refusal>) {

@@ -113,8 +113,9 @@ impl Group {
             }
             Wish { goal: Goal::Add { user, role }, change, .. } => {
                 let Some(unix_s) = context.host.date() else { return Ok(None) };
-                let Some(directory) = self.directories.remove(user) else { return Ok(None) };
+                let Some((directory, _)) = self.directories.get(user) else { return Ok(None) };
                 if directory.records().is_empty() {
+                    self.directories.remove(user);
                     return Err(Refused(format!("no user {user} has published keys")));
                 }
                 context.invite(*user, directory.revoked_devices(), group, *change);
@@ -145,11 +146,20 @@ impl Group {
         let (group, epoch) = (self.id(), self.info().epoch);
         let Some(wish) = self.wishes.get_mut(&id) else { return };
         let intent = Intent::sign_as(context.account.identity(), group, epoch, action, wish.request());
+        let looked_up = match &wish.goal {
+            Goal::Add { user, .. } => self.directories.remove(user).map(|(_, at)| (intent.id(), at)),
+            _ => None,
+        };
         (wish.record, wish.intent) = (Some(intent.record().clone()), Some(intent));
         wish.note_digest(group);
         context.host.rows_mut().put(Table::Wishes.of(&(group, id)), wish);
         wish.post(context.host, group);
         self.nudge.get_or_insert_with(|| Nudge::for_wish(context.host));
+        if let Some((intent, at)) = looked_up
+            && let Some(replica) = self.load(context.host, context.account)
+        {
+            replica.committer.vetting.note_looked_up(intent, at);
+        }
     }
 }
 

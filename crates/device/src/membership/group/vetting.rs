@@ -1,27 +1,35 @@
 //! Finding out which intents rest on something that a user's directory denies, such as a revoked device's credential.
 //!
-//! Relays vote for no commit that a directory speaks against. That is rare, so a committer takes every premise for
-//! true until relays doubt one of its commits. For a while it then asks a majority about each one first.
+//! A committer asks a majority before it builds on any premise. That relays would not vote for a false one is not
+//! enough: a proposal holds its Welcome, which one relay that lies could hand to the thief.
 
+use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use tessellate_group::{Action, Directory, Intent, IntentId, Member, Premise, Roster, SeatKind};
-use tessellate_wire::{DeviceId, Map, Time, UserId};
+use tessellate_wire::{DeviceId, Map, Set, Time, UserId};
 
 use crate::membership::Host;
 
 const MAX_TURNED_AWAY: usize = 1024;
-/// One commit in this time is all that a stream of false requests can spoil.
-const WARY_FOR: Duration = Duration::from_secs(600);
+/// An older answer is asked for again, since a device may have been revoked meanwhile.
+const FRESH_FOR: Duration = Duration::from_secs(10);
 
 /// Outlives a turn, which may be shorter than a lookup.
 #[derive(Default)]
 pub(super) struct Vetting {
-    wary_until: Time,
-    /// Each intent's premises, and whether they are true once that has been looked up.
-    cases: Map<IntentId, Vec<(Premise, Option<bool>)>>,
+    cases: Map<IntentId, Case>,
     /// The device that commits from a seat which is not its own.
     pub guest: Option<DeviceId>,
+}
+
+/// What an intent rests on.
+struct Case {
+    /// Each with its place among the intent's premises.
+    unanswered: Vec<(usize, Premise)>,
+    /// The places of those that are false.
+    denied: Vec<usize>,
+    answered_at: Option<Time>,
 }
 
 #[derive(PartialEq, Eq)]
@@ -37,40 +45,52 @@ pub(super) enum Verdict {
 
 impl Vetting {
     /// What earlier lookups said may be the cause.
-    pub fn handle_doubt(&mut self, now: Time) {
-        self.wary_until = now + WARY_FOR;
+    pub fn handle_doubt(&mut self) {
         self.cases.clear();
+    }
+
+    /// The device's own add takes its packages from a lookup that was answered `at` this time.
+    pub fn note_looked_up(&mut self, intent: IntentId, at: Time) {
+        self.cases.insert(intent, Case { unanswered: Vec::new(), denied: Vec::new(), answered_at: Some(at) });
     }
 
     /// The users to look up for these intents.
     pub fn open_cases(&mut self, roster: &Roster, intents: &[Intent], now: Time) -> Vec<UserId> {
-        let (mut earlier, mut users) = (std::mem::take(&mut self.cases), Vec::new());
-        for intent in intents.iter().filter(|_| now < self.wary_until) {
-            let case = earlier.remove(&intent.id()).unwrap_or_else(|| {
-                let premises = roster.premises(intent);
-                users.extend(premises.iter().map(Premise::user));
-                premises.into_iter().map(|premise| (premise, None)).collect()
-            });
-            self.cases.insert(intent.id(), case);
+        let wanted: Set<_> = intents.iter().map(Intent::id).collect();
+        self.cases.retain(|intent, case| match case.answered_at {
+            None => wanted.contains(intent),
+            Some(at) => now - at < FRESH_FOR,
+        });
+        let mut users = Vec::new();
+        for intent in intents {
+            if let Entry::Vacant(case) = self.cases.entry(intent.id()) {
+                let unanswered: Vec<_> = roster.premises(intent).into_iter().enumerate().collect();
+                if !unanswered.is_empty() {
+                    users.extend(unanswered.iter().map(|(_, premise)| premise.user()));
+                    case.insert(Case { unanswered, denied: Vec::new(), answered_at: None });
+                }
+            }
         }
         users
     }
 
-    pub fn handle_directory(&mut self, user: UserId, directory: &Directory) {
-        for (premise, is_true) in
-            self.cases.values_mut().flatten().filter(|(premise, _)| premise.user() == user)
-        {
-            *is_true = Some(directory.bears_out(premise));
+    pub fn handle_directory(&mut self, user: UserId, directory: &Directory, now: Time) {
+        for case in self.cases.values_mut() {
+            for (place, premise) in case.unanswered.extract_if(.., |(_, premise)| premise.user() == user) {
+                case.denied.extend((!directory.bears_out(&premise)).then_some(place));
+                case.answered_at.get_or_insert(now);
+            }
         }
     }
 
     pub fn verdict(&self, roster: &Roster, intent: &Intent, committer: DeviceId) -> Verdict {
         let is_by_code = roster.seat(committer).is_some_and(|seat| seat.kind == SeatKind::Code);
-        let has = |wanted| self.case(intent).iter().any(|(_, is_true)| *is_true == wanted);
         match self.guest {
             Some(guest) if is_by_code && intent.author() != guest => Verdict::Skip,
-            _ if has(None) => Verdict::Wait,
-            _ if !has(Some(false)) => Verdict::Commit,
+            _ if self.cases.get(&intent.id()).is_some_and(|case| !case.unanswered.is_empty()) => {
+                Verdict::Wait
+            }
+            _ if self.denied(intent).is_empty() => Verdict::Commit,
             Some(_) => Verdict::Skip,
             None => Verdict::TurnAway,
         }
@@ -91,9 +111,7 @@ impl Vetting {
         let mut denied = Vec::new();
         let fits = |intent: &&Intent| {
             let has_room = denied.len() < MAX_TURNED_AWAY;
-            let places =
-                self.case(intent).iter().enumerate().filter(|(_, (_, is_true))| *is_true == Some(false));
-            denied.extend(places.map(|(place, _)| (intent.id(), place)).filter(|_| has_room));
+            denied.extend(self.denied(intent).iter().map(|place| (intent.id(), *place)).filter(|_| has_room));
             has_room
         };
         let unwanted: Vec<_> = with(Verdict::TurnAway).take_while(fits).collect();
@@ -109,7 +127,7 @@ impl Vetting {
         selected
     }
 
-    fn case(&self, intent: &Intent) -> &[(Premise, Option<bool>)] {
-        self.cases.get(&intent.id()).map_or(&[], Vec::as_slice)
+    fn denied(&self, intent: &Intent) -> &[usize] {
+        self.cases.get(&intent.id()).map_or(&[], |case| &case.denied)
     }
 }

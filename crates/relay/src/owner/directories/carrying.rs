@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tessellate_group::{Directory, Intent, Mail, Revocation};
+use tessellate_group::{Directory, Mail, Revocation};
 use tessellate_storage::Store;
 use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::peer::DirectoryMessage;
@@ -107,8 +107,7 @@ impl<S: Store> Owner<S> {
     pub(super) fn bring_to_group(&mut self, group: GroupId, revocations: Vec<Revocation>) {
         let roster = self.shared.with_epochs(|epochs, host| epochs.roster(host, group));
         let Some(roster) = roster.filter(|_| self.shared.cx.owns(group.shard())) else { return };
-        for revocation in revocations.into_iter().filter(|revocation| roster.awaits(revocation)) {
-            let intent = Intent::carrying(revocation, &roster);
+        for intent in revocations.iter().filter_map(|revocation| roster.carry(revocation)) {
             if !self.shared.with_epochs(|epochs, host| epochs.is_pooled(host, &intent)) {
                 self.take(Topic::Intents(group), Records::one(intent.record()), None);
             }
