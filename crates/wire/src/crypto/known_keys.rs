@@ -29,10 +29,12 @@ struct Multiples(Vec<EdwardsPoint>);
 impl KnownKeys {
     #[must_use]
     pub fn verifies(&mut self, key: PublicKey, statement: &impl Signable, signature: &Signature) -> bool {
-        key.verifies_by(statement, signature, |hash| self.holds(key, &hash.0, *signature))
+        key.verifies_by(statement, signature, |hash| self.verifies_bytes(key, &hash.0, *signature))
     }
 
-    fn holds(&mut self, key: PublicKey, message: &[u8], signature: Signature) -> bool {
+    /// Like [`PublicKey::verifies_bytes`].
+    #[must_use]
+    pub fn verifies_bytes(&mut self, key: PublicKey, message: &[u8], signature: Signature) -> bool {
         let negated = self.0.entry(key).or_insert_with(|| point_of(key).map(|point| Multiples::of(-point)));
         let (Some(negated), Some(Equation { r, h, s })) = (negated, Equation::new(key, message, signature))
         else {
@@ -95,11 +97,11 @@ mod tests {
     fn any_flipped_bit_fails() {
         let (secret, mut known) = (SigningKey::from_bytes(&[7; 32]), KnownKeys::default());
         let (key, signature) = (PublicKey(secret.verifying_key().to_bytes()), secret.sign(b"ab").to_bytes());
-        assert!(known.holds(key, b"ab", Signature(signature)));
+        assert!(known.verifies_bytes(key, b"ab", Signature(signature)));
         for bit in 0..8 * (2 + 64) {
             let (mut message, mut signature) = (*b"ab", signature);
             *message.iter_mut().chain(&mut signature).nth(bit / 8).unwrap() ^= 1 << (bit % 8);
-            assert!(!known.holds(key, &message, Signature(signature)), "bit {bit}");
+            assert!(!known.verifies_bytes(key, &message, Signature(signature)), "bit {bit}");
         }
     }
 
@@ -114,7 +116,7 @@ mod tests {
                 let r = (EdwardsPoint::mul_base(&nonce) + in_point).compress().0;
                 let h = Scalar::from_bytes_mod_order_wide(&Sha512::digest([r, key.0].concat()).into());
                 let signature = Signature([r, (nonce + h * secret).to_bytes()].concat().try_into().unwrap());
-                let verdicts = [known.holds(key, b"", signature), rule::holds(key, b"", signature)];
+                let verdicts = [known.verifies_bytes(key, b"", signature), rule::holds(key, b"", signature)];
                 assert_eq!(verdicts, [secret != Scalar::ZERO; 2]);
             }
         }
