@@ -1,8 +1,8 @@
-//! Keeping old key links out of Welcomes, whose size would otherwise grow with every epoch.
+//! Keeping old key links and past members out of Welcomes, whose size would otherwise grow with the group's age.
 //!
-//! Every 64th epoch closes a *chapter*: the history since the last one. Relays check it and keep it for good. A
-//! Welcome holds only what has come since. The roster names the newest chapter by its hash, and each names the one
-//! before, so a newcomer can take them from any one relay.
+//! Every 64th epoch closes a *chapter*: the history since the last one. Its committer supplies the key links, and
+//! everyone adds the roster's [`Past`]. Relays keep it for good. A Welcome holds only what has come since. The roster
+//! names the newest chapter by its hash, and each names the one before, so a newcomer can take them from any one relay.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,13 +12,17 @@ use tessellate_wire::{Hash, Map, decode, encode};
 
 use crate::error::require;
 use crate::history::{History, HistoryDigest};
+use crate::roster::Past;
 use crate::value::part_hash;
 use crate::{Error, Roster};
 
 pub const CHAPTER_EPOCHS: u64 = 64;
 /// Only the first chapter of a group that is older than rules version 3 can be larger.
 const MAX_CHAPTER_BYTES: usize = MAX_FRAME_BYTES / 2;
+/// A past that is larger is spread over the chapters that follow.
+const MAX_PAST_BYTES: usize = MAX_FRAME_BYTES / 4;
 
+/// The committer's part.
 #[derive(Serialize, Deserialize)]
 struct Contents {
     previous: Option<Hash>,
@@ -36,6 +40,8 @@ pub(crate) struct Bookmark {
     epochs: u64,
     links: u64,
     digest: HistoryDigest,
+    /// The epochs whose [`Past`] the chapters hold.
+    pub filed_epochs: u64,
 }
 
 /// Those that someone has gathered, in order to start from a Welcome.
@@ -51,7 +57,7 @@ impl Chapter {
         decode_first(&self.0).ok().and_then(|(previous, _)| previous)
     }
 
-    /// What the epoch after `roster`'s should close, given the whole history.
+    /// The committer's part of what the epoch after `roster`'s should close, given the whole history.
     pub(crate) fn due(roster: &Roster, history: &History) -> Option<Chapter> {
         let bookmark =
             Some(roster.bookmark()).filter(|mark| mark.epochs + CHAPTER_EPOCHS <= roster.next_epoch())?;
@@ -61,22 +67,39 @@ impl Chapter {
 }
 
 impl Bookmark {
-    /// After an epoch that follows `before`, and closes `chapter` if it has one.
-    pub fn after(before: &Roster, chapter: Option<&Chapter>) -> Result<Bookmark, Error> {
+    /// After an epoch that follows `before`. If its committer has supplied a chapter, that is returned complete.
+    pub fn after(before: &Roster, supplied: Option<&Chapter>) -> Result<(Bookmark, Option<Chapter>), Error> {
         let bookmark = before.bookmark();
         let open_epochs = before.next_epoch() - bookmark.epochs;
-        let Some(chapter) = chapter else {
-            return require(open_epochs != CHAPTER_EPOCHS, "the epoch closes no chapter").map(|()| bookmark);
+        let Some(supplied) = supplied else {
+            require(open_epochs != CHAPTER_EPOCHS, "the epoch closes no chapter")?;
+            return Ok((bookmark, None));
         };
-        let Contents { previous, history } = decode(&chapter.0)?;
+        let Contents { previous, history } = decode(&supplied.0)?;
         let is_true = previous == bookmark.chapter && bookmark.digest_with(&history) == before.history;
         require(is_true && open_epochs >= CHAPTER_EPOCHS, "the chapter is not the group's history")?;
-        Ok(Bookmark {
+        let (filed_epochs, past) = bookmark.next_past(before);
+        let chapter = Chapter([&supplied.0[..], &past].concat().into());
+        let bookmark = Bookmark {
             chapter: Some(chapter.hash()),
             epochs: before.next_epoch(),
             links: bookmark.links + history.links.len() as u64,
             digest: before.history,
-        })
+            filed_epochs,
+        };
+        Ok((bookmark, Some(chapter)))
+    }
+
+    /// As much of the past that no chapter holds as fits one, encoded, and the epoch where that ends.
+    fn next_past(&self, roster: &Roster) -> (u64, Vec<u8>) {
+        let mut epochs = roster.next_epoch() - self.filed_epochs;
+        loop {
+            let past = encode(&roster.past(self.filed_epochs..self.filed_epochs + epochs));
+            if past.len() <= MAX_PAST_BYTES {
+                return (self.filed_epochs + epochs, past);
+            }
+            epochs /= 2;
+        }
     }
 
     /// What no chapter holds yet.
@@ -108,16 +131,18 @@ impl Chapters {
         self.0.values()
     }
 
-    /// The closed chapters and `rest` as one history.
-    pub(crate) fn whole(&self, bookmark: Bookmark, rest: History) -> Result<History, Error> {
-        let mut whole = History::default();
+    /// The closed chapters and `rest` as one history, and the past that they hold.
+    pub(crate) fn whole(&self, bookmark: Bookmark, rest: History) -> Result<(History, Past), Error> {
+        let (mut whole, mut filed) = (History::default(), Past::default());
         for chapter in self.back_from(bookmark.chapter).map_err(Error::ChapterMissing)?.into_iter().rev() {
-            whole.append(decode::<Contents>(&chapter.0)?.history);
+            let (Contents { history, .. }, past) = decode(&chapter.0)?;
+            whole.append(history);
+            filed.append(past);
         }
         whole.append(rest);
         let is_as_marked =
             whole.hashes.len() as u64 >= bookmark.epochs && whole.links.len() as u64 >= bookmark.links;
-        require(is_as_marked, "the chapters are shorter than the roster says").map(|()| whole)
+        require(is_as_marked, "the chapters are shorter than the roster says").map(|()| (whole, filed))
     }
 
     fn back_from(&self, mut next: Option<Hash>) -> Result<Vec<&Chapter>, Hash> {

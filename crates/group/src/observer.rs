@@ -94,14 +94,15 @@ fn advance(
     let mls = basis.after(&commit, &decision.changes)?;
     let complete = |sent: &Bytes| {
         let (mut welcome, tree): (Welcome, Bytes) = (decode(sent)?, mls.tree()?.into());
+        let roster = decision.roster.for_welcome(&encoded_roster)?;
         let is_outline = welcome.is_outline();
         if is_outline {
-            (welcome.tree, welcome.roster) = (tree.clone(), encoded_roster.clone());
+            (welcome.tree, welcome.roster) = (tree.clone(), roster.clone());
         }
         let whole = if is_outline { encode(&welcome).into() } else { sent.clone() };
         value.check_welcome(&whole)?;
         let is_true = welcome.tree == tree
-            && welcome.roster == encoded_roster
+            && welcome.roster == roster
             && decision.roster.bookmark().digest_with(&welcome.history) == decision.roster.history
             && mls.is_described_by(
                 &welcome.group_info,

@@ -14,6 +14,7 @@ use crate::{EpochHeader, EpochValue, Error, Intent, KeyLink, Roster};
 /// A value that keeps the roster's rules. Its commit has yet to pass MLS's.
 pub struct Step {
     pub decision: Decision,
+    /// With its chapter completed.
     pub body: Body,
     pub commit: ParsedCommit,
     /// The MLS group that the commit is made in, unless that is the previous epoch's.
@@ -37,7 +38,7 @@ impl Step {
         value.check()?;
         let follows = header.group == before.group() && header.previous == before.fingerprint();
         require(follows, "the value follows another epoch")?;
-        let body = Body::from_bytes(&value.body)?;
+        let mut body = Body::from_bytes(&value.body)?;
         require(header.is_reset == matches!(body.basis, Basis::Reset { .. }), "the header misnames a reset")?;
 
         let user = match &body.basis {
@@ -70,7 +71,9 @@ impl Step {
         if header.rules < 3 {
             require(body.chapter.is_none(), "the rules have no chapters")?;
         } else {
-            decision.roster.set_bookmark(Bookmark::after(before, body.chapter.as_ref())?);
+            let (bookmark, chapter) = Bookmark::after(before, body.chapter.as_ref())?;
+            decision.roster.set_bookmark(bookmark);
+            body.chapter = chapter;
         }
         let encoded_roster = decision.record_key(header.key, header.link);
         require(part_hash(&encoded_roster) == header.roster, "the committer reached another roster")?;

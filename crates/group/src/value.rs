@@ -100,6 +100,7 @@ pub(crate) struct Welcome {
     pub tree: Bytes,
     /// Lets a newcomer follow the group even if `secrets` is of no use to it.
     pub group_info: Bytes,
+    /// Without the past that chapters hold.
     pub roster: Bytes,
     /// Since the last closed chapter.
     pub history: History,
@@ -170,14 +171,19 @@ impl EpochValue {
         Body::from_bytes(&self.body).is_ok_and(|body| matches!(body.basis, Basis::Checkpoint { .. }))
     }
 
-    /// The Welcome and the roster in it, both checked against the header. Its history is made whole.
+    /// The Welcome and the roster in it, both checked against the header. Both are made whole from the chapters.
     pub(crate) fn open_welcome(&self) -> Result<(Welcome, Roster), Error> {
         self.check_but_for_body()?;
         let mut welcome: Welcome = decode(self.welcome.as_ref().ok_or(Error::WelcomeMissing)?)?;
-        require(part_hash(&welcome.roster) == self.header.roster, "the Welcome holds another roster")?;
         let mut roster: Roster = decode(&welcome.roster)?;
+        let (history, filed) = self.chapters.whole(roster.bookmark(), welcome.history)?;
+        welcome.history = history;
+        if roster.bookmark().filed_epochs > 0 {
+            roster.restore(filed);
+            welcome.roster = encode(&roster).into();
+        }
+        require(part_hash(&welcome.roster) == self.header.roster, "the Welcome holds another roster")?;
         require(roster.epoch() == self.header.epoch, "the Welcome is for another epoch")?;
-        welcome.history = self.chapters.whole(roster.bookmark(), welcome.history)?;
         require(
             roster.history == Bookmark::default().digest_with(&welcome.history),
             "the Welcome holds other keys",

@@ -177,7 +177,7 @@ impl Member {
         let key = commit.next.content_key()?;
         let link = self.keys.link_from(&key);
         let chapter = Chapter::due(&self.roster, self.keys.history());
-        let bookmark = Bookmark::after(&self.roster, chapter.as_ref())?;
+        let (bookmark, _) = Bookmark::after(&self.roster, chapter.as_ref())?;
         decision.roster.set_bookmark(bookmark);
         let roster = decision.record_key(key.hash(), link);
         let welcome = match &commit.secrets {
@@ -185,8 +185,8 @@ impl Member {
                 let mut history = bookmark.rest_of(self.keys.history());
                 history.push(key.hash(), &decision.links);
                 let (tree, group_info) = (commit.next.tree()?.into(), commit.next.group_info(false)?);
-                let welcome =
-                    Welcome { secrets: secrets.clone(), tree, group_info, roster: roster.clone(), history };
+                let roster = decision.roster.for_welcome(&roster)?;
+                let welcome = Welcome { secrets: secrets.clone(), tree, group_info, roster, history };
                 Some(Bytes::from(encode(&welcome)))
             }
             _ => None,

@@ -45,7 +45,7 @@ impl Draft<'_> {
                     && self.roster.honours(revocation)
             };
             for revocation in revocations.iter().filter(is_sound).collect::<Vec<_>>() {
-                self.roster.revoked.entry(user).or_default().insert(revocation.device, &revocation.spared);
+                self.revoked_mut(user).insert(revocation.device, &revocation.spared);
             }
         }
         let (mut has_seated, mut left_out) = (false, Vec::new());
@@ -238,7 +238,7 @@ impl Draft<'_> {
         }
         let (device, leaf) = package.leaf(self.unix_s)?;
         let former =
-            (kind == SeatKind::Device).then(|| self.take_former_standby(package.credential.user, device));
+            (kind == SeatKind::Device).then(|| self.claim_former_standby(package.credential.user, device));
         let (spare, leaf) = former.flatten().unwrap_or_else(|| match kind {
             SeatKind::Device => (Spare::Published, leaf),
             // A link or recovery key cannot come online to rejoin.

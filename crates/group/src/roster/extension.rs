@@ -31,8 +31,11 @@ pub(crate) struct Extension {
     pub spent_until: BTreeMap<UserId, u64>,
     /// Each sealed with the content key of this epoch.
     pub names: BTreeMap<UserId, (u64, Bytes)>,
-    /// The standbys of devices whose user was removed. They return from these, and so keep their key rotations.
-    pub former_standbys: BTreeMap<DeviceId, Spare>,
+    /// The standbys of devices whose user was removed, each with the epoch of that. They return from these, and so
+    /// keep their key rotations.
+    pub former_standbys: BTreeMap<DeviceId, (u64, Spare)>,
+    /// The epoch in which each user's list of revoked devices last changed, until a chapter holds the list.
+    pub revoked_in: BTreeMap<UserId, u64>,
 }
 
 #[derive(Serialize, Deserialize)]

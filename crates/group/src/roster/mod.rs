@@ -5,6 +5,7 @@ mod allowance;
 mod checkpoint;
 mod draft;
 mod extension;
+mod past;
 mod precedence;
 mod rekeying;
 mod removal;
@@ -16,6 +17,7 @@ pub use allowance::Payer;
 use bytes::Bytes;
 pub(crate) use draft::{Decision, Draft};
 use extension::{Extension, Standing};
+pub(crate) use past::Past;
 pub use precedence::Subject;
 pub(crate) use rekeying::Spare;
 use serde::{Deserialize, Serialize};
@@ -333,7 +335,10 @@ impl Roster {
 
     /// Only under rules version 3 or later.
     pub(crate) fn set_bookmark(&mut self, bookmark: Bookmark) {
-        self.standing.extension.iter_mut().for_each(|extension| extension.bookmark = bookmark);
+        if let Some(extension) = &mut self.standing.extension {
+            extension.bookmark = bookmark;
+            extension.revoked_in.retain(|_, epoch| *epoch >= bookmark.filed_epochs);
+        }
     }
 
     pub(crate) fn sealed_name(&self, user: UserId) -> Option<&(u64, Bytes)> {

@@ -173,18 +173,21 @@ impl Draft<'_> {
             devices.iter().filter_map(|device| Some((device, self.roster.seats.get(device)?)))
         {
             if seat.kind == SeatKind::Device && seat.spare.init_key().is_some() {
-                extension.former_standbys.insert(*device, seat.spare.clone());
+                extension.former_standbys.insert(*device, (self.before.epochs, seat.spare.clone()));
             }
         }
     }
 
     /// The standby of a device that had a seat before, with the leaf that it gives, which is claimed.
     /// Only a faulty member can spoil a standby, and it could as well hand over the keys.
-    pub(super) fn take_former_standby(&mut self, user: UserId, device: DeviceId) -> Option<(Spare, NewLeaf)> {
-        let spare = self.roster.extension()?.former_standbys.get(&device)?.clone();
+    pub(super) fn claim_former_standby(
+        &mut self,
+        user: UserId,
+        device: DeviceId,
+    ) -> Option<(Spare, NewLeaf)> {
+        let spare = self.roster.extension()?.former_standbys.get(&device)?.1.clone();
         let leaf = spare.leaf(user, device, self.unix_s).ok()?;
         self.claim_key(device, &leaf).ok()?;
-        self.roster.standing.extension.as_mut()?.former_standbys.remove(&device);
         Some((spare, leaf))
     }
 

@@ -150,7 +150,9 @@ impl Draft<'_> {
             self.roster.removed_in.insert(user, self.before.epochs);
             self.note_change(Subject::Removal(user));
         }
-        self.roster.revoked.extend(removal.revoked);
+        if let Some((user, revoked)) = removal.revoked {
+            *self.revoked_mut(user) = revoked;
+        }
         if removal.ends_links {
             self.note_change(Subject::EndOfLinks);
             let links = self.roster.invites().map(|(link, _)| link);

@@ -9,6 +9,7 @@ mod faulty;
 mod invites;
 mod limits;
 mod mailbox;
+mod past;
 mod platforms;
 mod random;
 mod rotations;
