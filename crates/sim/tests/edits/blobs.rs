@@ -345,14 +345,15 @@ fn a_board_is_not_synced_while_its_relay_hides_the_snapshot_that_freed_a_removed
     // The liar keeps the records that the others trim.
     let (board, liar) = (Topic::Board(group), world.federation().owner(relay(1), group.shard()));
     let mut kept: Vec<Run> = Vec::new();
-    for _ in 0..100 {
+    for round in 0..100 {
         let store = world.store(liar);
         for span in store.logs(&board) {
             let of_log = kept.iter().filter(|run| run.log == span.log);
             let end = of_log.map(|run| run.records.iter().count() as u64).sum();
             kept.extend(store.read(&board, span.log, end, 1 << 20));
         }
-        if kept.len() < 12 {
+        // Enough for a snapshot, whatever rank the group's id gives the writers' relays.
+        if round < 5 {
             world.set(ann, group, "ann", &kept.len().to_string());
             world.set(cy, group, "cy", &kept.len().to_string());
         }
