@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use tessellate_wire::Time;
 
-/// How long a sync that nobody waits for may be put off, in the hope of sharing one.
-pub const UNHURRIED_SYNC: Duration = Duration::from_millis(24);
+use crate::timers::UNHURRIED_SYNC;
 
 /// Enough for the steps of one request.
 const SAVED_UP_BEATS: u32 = 8;

@@ -1,14 +1,11 @@
 //! The date at this node: the median of the relays' clocks, as their heartbeats give them.
 
-use std::time::Duration;
-
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::Pong;
 use tessellate_wire::time::{CLOCKS_AGREE_S, median_date};
 use tessellate_wire::{Clock, RelayId, Time};
 
-/// A relay that has been silent for longer has no say.
-const READING_LASTS: Duration = Duration::from_secs(3);
+use crate::timers::READING_LASTS;
 
 pub struct Calendar {
     own: Clock,

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use tessellate_wire::{NodeId, Time};
 
-/// Batches that have waited this long are dropped. One pull fetches the records of hundreds.
-pub const LATE: Duration = Duration::from_millis(500);
+use crate::timers::LATE;
+
 /// More than honest peers' windows and pulls can put here. The rest is dropped.
 const MAX_BYTES: usize = 128 << 20;
 

@@ -21,6 +21,7 @@ mod peers;
 mod rows;
 mod scheduler;
 mod status;
+mod timers;
 
 pub use config::{Boot, Limits, NodeConfig};
 pub use histogram::Histogram;

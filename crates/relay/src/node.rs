@@ -20,18 +20,13 @@ use crate::job::Outcome;
 use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
 use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES, Scheduler};
+use crate::timers::{SWEEP, TICK, WIDEST_SPACING};
 use crate::{Job, JobDone, NodeConfig, Status};
 
-/// Heartbeats, resends and repair.
-const TICK: Duration = Duration::from_millis(200);
 /// Of messages between the gateway and the owner: few enough that they, and what they need, stay in the processor's cache.
 const LOCAL_AT_ONCE: usize = 128;
-/// Freeing what has gone idle.
-const SWEEP: Duration = Duration::from_secs(5);
 /// For witnesses. Devices ask again for any that are dropped.
 const MAX_QUESTIONS: usize = 65_536;
-/// Of batches, however long the wait.
-const WIDEST_SPACING: Duration = Duration::from_millis(32);
 
 pub struct Node<S> {
     gateway: Gateway,

@@ -9,20 +9,10 @@ use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::peer::{BatchNews, Health, Pong};
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
 
-const SILENCE: Duration = Duration::from_millis(1200);
-const LONGEST_TICK: Duration = Duration::from_millis(500);
-/// Time to dial the furthest peer and hear back.
-const FIRST_CONTACT: Duration = Duration::from_millis(2500);
-/// Links that are mended together come back up to this far apart, since each end redials on its own timer.
-const RETURN_SPREAD: Duration = Duration::from_millis(1500);
-/// A round trip beyond this is not distance.
-const FURTHEST_ROUND_TRIP: Duration = Duration::from_millis(500);
-/// A starved node answers in bursts, whose last answers are prompt.
-const LAG_REMEMBERED_FOR: Duration = Duration::from_secs(5);
-/// An overloaded node answers pings first, so they do not show how late it is with the rest.
-const LAG_WHEN_BUSY: Duration = Duration::from_secs(2);
-/// A liar can feign any.
-const LONGEST_LAG: Duration = Duration::from_secs(4);
+use crate::timers::{
+    FIRST_CONTACT, FURTHEST_ROUND_TRIP, LAG_REMEMBERED_FOR, LONGEST_LAG, LONGEST_TICK, PAUSE, RETURN_SPREAD,
+    SILENCE,
+};
 
 #[derive(Default)]
 pub struct Peers(BTreeMap<NodeId, Peer>);
@@ -68,7 +58,7 @@ impl Peer {
 
     /// How far behind it seems to be in handling what it is sent.
     pub fn lag(&self, now: Time) -> Duration {
-        self.lateness(now).max(if self.is_busy() { LAG_WHEN_BUSY } else { Duration::ZERO })
+        self.lateness(now).max(if self.is_busy() { PAUSE } else { Duration::ZERO })
     }
 
     fn lateness(&self, now: Time) -> Duration {

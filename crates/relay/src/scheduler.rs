@@ -6,6 +6,8 @@
 
 use std::time::Duration;
 
+use crate::timers::LATE_TURN;
+
 /// Finding a topic on the disk.
 pub const LOOKUP_BYTES: usize = 4 << 10;
 /// A write to a socket, or the signature that most messages between relays need.
@@ -14,8 +16,6 @@ pub const MESSAGE_BYTES: usize = 8 << 10;
 const UNQUEUED_WEIGHT: usize = 16;
 /// Of the quantum, so that a burst of that work does not make the next turn as long again.
 const MOST_STRETCH: usize = 4;
-/// The quantum shrinks until turns begin no later than this, so that a slow processor still answers heartbeats promptly.
-const LATE_TURN: Duration = Duration::from_millis(20);
 const MOST_SHRINKING: usize = 128;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tessellate_consensus::Acceptor;
 use tessellate_group::Roster;
@@ -20,13 +19,11 @@ use super::pages::{PageBudgets, Pages};
 use super::pool::Pool;
 use super::rows::{self, AcceptorRow};
 use super::serving::Audience;
+use super::timers::LINGER;
 use super::turns::Turns;
 use super::voting::Voter;
 use super::{Host, Learned};
 use crate::Histogram;
-
-/// How long a group stays in memory after the last message about it.
-const LINGER: Duration = Duration::from_secs(4);
 
 pub struct Busy {
     pub row: AcceptorRow,

@@ -11,7 +11,7 @@ use tessellate_wire::{GroupId, Hash, NodeId, Time};
 
 use super::busy::Group;
 use super::job::Work;
-use super::learning::FETCH_TIMEOUT;
+use super::timers::FETCH_TIMEOUT;
 use super::{Host, rows};
 
 /// A checkpoint that waits for chapters.

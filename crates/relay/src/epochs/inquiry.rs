@@ -3,20 +3,16 @@
 //! Three promises are enough only if each names the other two relays as silent. So an acceptor that sees no
 //! proposal asks its peers itself. It passes their promises on, and names those that keep not answering.
 
-use std::time::Duration;
-
 use tessellate_wire::epoch::{EpochPeerMessage, Prepare, Promise, Proposal};
 use tessellate_wire::ids::RELAYS;
 use tessellate_wire::{NodeId, RelaySet, Time};
 
 use super::Host;
 use super::busy::Group;
+use super::timers::{ASK_AGAIN_AFTER, LONG_SILENCE};
 
-/// A lone liar can fork a group only if two honest relays leave the other two without an answer this long.
-pub const LONG_SILENCE: Duration = Duration::from_secs(4);
-const ASK_INTERVAL: Duration = Duration::from_millis(500);
 /// Silence is counted in questions, so that a pause or a clock jump here is not blamed on a peer.
-const SILENT_AFTER_ASKS: u8 = (LONG_SILENCE.as_millis() / ASK_INTERVAL.as_millis()) as u8;
+const SILENT_AFTER_ASKS: u8 = (LONG_SILENCE.as_millis() / ASK_AGAIN_AFTER.as_millis()) as u8;
 
 /// Lasts for one slot, across its ballots.
 #[derive(Default)]
@@ -61,7 +57,7 @@ impl<H: Host> Group<'_, H> {
         let inquiry = &mut self.busy.inquiry;
         inquiry.open =
             Some(Open { proposers_relay, prepare, settled, named, asks_left: 2 * SILENT_AFTER_ASKS });
-        inquiry.next_at.get_or_insert(self.now + ASK_INTERVAL);
+        inquiry.next_at.get_or_insert(self.now + ASK_AGAIN_AFTER);
     }
 
     /// Takes a promise that came straight from its signer. Returns the node to pass it on to, if any.
@@ -97,7 +93,7 @@ impl<H: Host> Group<'_, H> {
             }
         }
         open.asks_left -= 1;
-        (self.inquiry.open, self.inquiry.next_at) = (Some(open), Some(self.now + ASK_INTERVAL));
-        self.wake_by(self.now + ASK_INTERVAL);
+        (self.inquiry.open, self.inquiry.next_at) = (Some(open), Some(self.now + ASK_AGAIN_AFTER));
+        self.wake_by(self.now + ASK_AGAIN_AFTER);
     }
 }

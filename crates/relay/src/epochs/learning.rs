@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use tessellate_consensus::{Acceptor, Offers, Tally, is_certified, is_fork};
 use tessellate_group::{Access, Assumption, Chapters, Error, Observer};
@@ -14,12 +13,8 @@ use super::busy::Group;
 use super::chapters::{self, Gathering};
 use super::job::{self, Advance, Base, Job, JobDone, State, Step, Work};
 use super::rows::{self, SeatRow};
+use super::timers::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, VOTES_GRACE};
 use super::{Host, Learned};
-
-/// A peer that is one epoch ahead has usually just counted the same votes sooner.
-const VOTES_GRACE: Duration = Duration::from_millis(250);
-pub const FETCH_TIMEOUT: Duration = Duration::from_millis(1000);
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Learner {
@@ -142,7 +137,7 @@ impl<H: Host> Group<'_, H> {
 
     /// Asks every peer what it holds.
     pub fn probe(&mut self) {
-        if self.learner.probed_at.is_none_or(|at| self.now >= at + PROBE_INTERVAL) {
+        if self.learner.probed_at.is_none_or(|at| self.now >= at + ASK_AGAIN_AFTER) {
             self.learner.probed_at = Some(self.now);
             self.tell_peers(&EpochPeerMessage::Fetch { group: self.id, from: u64::MAX });
         }

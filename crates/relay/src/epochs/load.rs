@@ -4,10 +4,10 @@
 
 use std::time::Duration;
 
+use crate::timers::PAUSE;
+
 /// With this many jobs unfinished, the node starts no new group and prompts no new committer.
 const MAX_JOBS: usize = 128;
-/// A longer time means a pause, which says nothing about the next job.
-const LONGEST_SAMPLE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Load {
@@ -23,7 +23,7 @@ impl Load {
 
     pub fn note_finished(&mut self, took: Duration) {
         self.jobs -= 1;
-        self.job_time = (self.job_time * 7 + took.min(LONGEST_SAMPLE)) / 8;
+        self.job_time = (self.job_time * 7 + took.min(PAUSE)) / 8;
     }
 
     pub fn is_full(&self) -> bool {

@@ -1,7 +1,6 @@
 //! Recovering one group: merging the promises and votes of three peers.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tessellate_consensus::Acceptor;
 use tessellate_wire::epoch::{AcceptorState, Subject, Value};
@@ -9,11 +8,9 @@ use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{NodeId, RelayId, RelaySet, Time};
 
 use super::busy::Group;
+use super::timers::ASK_AGAIN_AFTER;
 use super::{Host, job, rows};
-
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(600);
-/// A node that has just started cannot tell a peer that is down from one that it has yet to hear.
-const FIRST_HEARTBEAT: Duration = Duration::from_millis(1200);
+use crate::timers::SILENCE;
 
 #[derive(Default)]
 pub struct Merging {
@@ -39,7 +36,7 @@ impl<H: Host> Group<'_, H> {
         let mut remembering = self.peers();
         remembering.retain(|peer| !self.memory.forgetful.contains(peer));
         let is_awaited =
-            |peer: &&NodeId| in_touch.contains(peer.relay) || self.host.silence(**peer) < FIRST_HEARTBEAT;
+            |peer: &&NodeId| in_touch.contains(peer.relay) || self.host.silence(**peer) < SILENCE;
         // Unless this disk is known to be at fault, the faulty relay may be a peer, and never answer.
         let excused = usize::from(self.memory.is_intact(self.id));
         let needed = remembering.iter().filter(is_awaited).count().saturating_sub(excused).max(1);

@@ -19,6 +19,7 @@ mod pool;
 mod rows;
 mod serving;
 mod sweep;
+pub(crate) mod timers;
 mod turns;
 mod voting;
 
@@ -26,7 +27,6 @@ use std::collections::{BTreeSet, VecDeque};
 
 use busy::{Busy, Group};
 pub use host::{Caller, Host};
-pub use inquiry::LONG_SILENCE;
 pub use job::{Job, JobDone};
 use load::Load;
 use memory::Memory;
@@ -38,11 +38,11 @@ use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, Finding
 use tessellate_wire::peer::DirectoryCheck;
 use tessellate_wire::record::Authored;
 use tessellate_wire::{DeviceId, GroupId, Map, NodeId, Refusal, Time};
+pub use timers::LONG_SILENCE;
 use voting::Via;
 
-use crate::Histogram;
-
 use crate::Boot;
+use crate::Histogram;
 
 /// Beyond this many busy groups, a question about one more is not passed on to the peers.
 const MAX_PROBED_GROUPS: usize = 50_000;

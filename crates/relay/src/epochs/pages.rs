@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tessellate_wire::budget::Budget;
@@ -13,13 +12,11 @@ use tessellate_wire::{GroupId, Hash, NodeId, Time};
 use super::busy::Group;
 use super::learning::tell_holds;
 use super::rows::{self, Welcomes};
+use super::timers::{LONGEST_PAUSE, PAGES_BURST};
 use super::{Host, chapters};
 
-const BURST: Duration = Duration::from_secs(1);
 /// A page this small is charged but holds nothing up, so routine changes never wait for a budget.
 const SMALL_PAGE_BYTES: u64 = 16 << 10;
-/// However busy the node is, each group gets a page this often.
-const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// About what a certificate adds to a value.
 const CERTIFICATE_BYTES: usize = 400;
 
@@ -64,7 +61,7 @@ impl PageBudgets {
     /// A peer that is over its budget hears nothing, and asks again.
     pub fn send_chapters(&mut self, host: &mut impl Host, to: NodeId, group: GroupId, newest: Hash) {
         let (now, budget) = (host.clock().now, &mut self.peers[to.relay.index()]);
-        if budget.wait(now, BURST).is_zero() {
+        if budget.wait(now, PAGES_BURST).is_zero() {
             let page = chapters::page(host.store(), group, newest);
             budget.spend(now, chapters_size(&page), host.limits().repair_bytes_per_s);
             host.send(to, EpochPeerMessage::Chapters { group, page });
@@ -76,7 +73,7 @@ impl PageBudgets {
     pub fn answer_peer(&mut self, host: &mut impl Host, to: NodeId, group: GroupId, from: u64) {
         let Some(standing) = rows::STANDING.get(host.store(), group, &()) else { return };
         let (newest, now, budget) = (standing.epoch, host.clock().now, &mut self.peers[to.relay.index()]);
-        if from > newest || !budget.wait(now, BURST).is_zero() {
+        if from > newest || !budget.wait(now, PAGES_BURST).is_zero() {
             return tell_holds(host, to, group, newest);
         }
         let first = rows::horizon(host.store(), group).first;
@@ -107,7 +104,7 @@ impl<H: Host> Group<'_, H> {
             let budget = &mut self.budgets.devices;
             budget.spend(self.now, bytes, self.host.limits().backfill_bytes_per_s);
             if bytes > SMALL_PAGE_BYTES {
-                self.busy.pages.resume_at = self.now + budget.wait(self.now, BURST).min(LONGEST_PAUSE);
+                self.busy.pages.resume_at = self.now + budget.wait(self.now, PAGES_BURST).min(LONGEST_PAUSE);
             }
         }
     }

@@ -12,6 +12,7 @@ use tessellate_wire::record::{Authored, Record};
 use tessellate_wire::{GroupId, Refusal, Set, Time};
 
 use super::busy::Group;
+use super::timers::OVERDUE_AFTER;
 use super::{Caller, Host, rows};
 
 /// What devices may fill. Peers may add as much again, since each admits on its own.
@@ -26,8 +27,6 @@ const DATE_MARGIN_S: u64 = 2;
 /// Intents that name an epoch unknown here may never become valid, so they get only a little room.
 const MAX_EARLY_BYTES: usize = 1 << 20;
 const PROMPT_BYTES: usize = 512 * 1024;
-/// An intent this old, that so many epochs have passed over, is being censored.
-const OVERDUE_AFTER: Duration = Duration::from_secs(2);
 const OVERDUE_EPOCHS: u32 = 4;
 const RETRY_MS: u32 = 250;
 

@@ -12,14 +12,12 @@ use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{GroupId, NodeId, RelayId, Time};
 
 use super::memory::Memory;
+use super::timers::{ASK_AGAIN_AFTER, LINGER};
 use super::{Host, rows};
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Groups that are being merged at once, and how many of them start in one turn of the node.
 const WINDOW_GROUPS: usize = 1024;
 const TURN_GROUPS: usize = 64;
-/// A group that is still not recovered is woken again, before it would be dropped from memory.
-const REMIND_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Sweep {
@@ -101,7 +99,8 @@ impl Sweep {
         self.wake_at = Some(now + if has_more { Duration::from_millis(1) } else { ASK_AGAIN_AFTER });
         let due = self.merging.iter_mut().filter(|(_, at)| **at <= now);
         due.map(|(group, at)| {
-            *at = now + REMIND_AFTER;
+            // Before it would be dropped from memory.
+            *at = now + LINGER / 2;
             *group
         })
         .collect()

@@ -1,7 +1,6 @@
 //! Promises and votes. Each leaves only once it is durable, and only for a group that has been recovered.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tessellate_consensus::{
     Acceptor, Rejection, Verifier, is_free_choice, is_justified, is_signed_prepare, is_valid_claim,
@@ -17,6 +16,7 @@ use tessellate_wire::{DeviceId, Hash, NodeId, RelayId, Time};
 
 use super::busy::Group;
 use super::job::{self, Work};
+use super::timers::FIRST_BALLOT_GAP;
 use super::turns::Phase;
 use super::{Caller, Host, rows};
 
@@ -25,7 +25,6 @@ pub const MAX_VALUE_BYTES: usize = MAX_FRAME_BYTES - 64 * 1024;
 /// A reset re-keys every member, so each device may make only so many.
 const RESET_INTERVAL_S: u64 = 10;
 const FREE_BALLOTS: u32 = 3;
-const FIRST_BALLOT_GAP: Duration = Duration::from_secs(1);
 
 /// Requests that wait for a validation, an earlier epoch or recovery. Each relay has room for one of each
 /// kind, so that a liar displaces only its own.

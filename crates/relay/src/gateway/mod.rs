@@ -13,6 +13,7 @@ mod routes;
 mod sessions;
 mod slab;
 mod standbys;
+mod timers;
 mod uplinks;
 
 use std::time::Duration;
@@ -35,12 +36,11 @@ use tessellate_wire::parts::{LEAST_PART_BYTES, Then};
 use tessellate_wire::{DeviceId, Map, NodeId, Refusal, Time, Topic, codec};
 use uplinks::Uplinks;
 
+use self::timers::{GREETING_TIMEOUT, IDLE_TIMEOUT};
 use crate::context::Context;
 use crate::job::Work;
 use crate::{Job, Output, SessionId};
 
-const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
 /// A ping is one byte, so a single frame could otherwise ask for millions of answers.
 const MAX_PINGS_PER_S: u64 = 1000;
 /// Asking for dates costs five signatures, and counts as this many pings.

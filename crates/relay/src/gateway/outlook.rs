@@ -1,18 +1,13 @@
 //! What a gateway tells devices about the other relays, so that they fail over on evidence and not by the clock.
 
-use std::time::Duration;
-
 use tessellate_wire::device::{Pong, ToDevice};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::link::Pace;
 use tessellate_wire::{RelayId, RelaySet, encode};
 
 use super::sessions::Sessions;
-
+use super::timers::ACTIVE_WITHIN;
 use crate::context::Context;
-
-/// A session that has been quiet for longer learns of a change from its next pong.
-const ACTIVE_WITHIN: Duration = Duration::from_secs(10);
 
 pub struct Outlook {
     told: RelaySet,

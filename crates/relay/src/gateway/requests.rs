@@ -1,19 +1,16 @@
 //! Holding a device to its limits, and passing its requests to the right owner.
 
-use std::time::Duration;
-
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::link::Up;
 use tessellate_wire::{DeviceId, Refusal, UserId};
 
 use super::Gateway;
 use super::sessions::Session;
+use super::timers::REQUEST_BURST;
 use crate::SessionId;
 use crate::context::Context;
+use crate::timers::RATE_BURST;
 
-/// Enough for a device that reconnects to subscribe to all its groups at once.
-const REQUEST_BURST: Duration = Duration::from_secs(10);
-const BYTES_BURST: Duration = Duration::from_secs(2);
 /// A device with this much still to read gets no further pages.
 const FETCH_BACKLOG_BYTES: usize = 4 << 20;
 
@@ -71,7 +68,7 @@ fn admit(cx: &Context, session: &mut Session, request: &Request, bytes: usize) -
         cx.now(),
         bytes as u64 + recalled,
         limits.device_bytes_per_s.into(),
-        BYTES_BURST,
+        RATE_BURST,
     )?;
     match request {
         Request::Fetch { .. } if session.backlog() + session.unsent_bulk() > FETCH_BACKLOG_BYTES => {

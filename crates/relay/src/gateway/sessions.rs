@@ -19,15 +19,14 @@ use tessellate_wire::{DeviceId, NodeId, RelaySet, Set, Time, Topic, UserId, enco
 
 use super::parts::{Parts, output};
 use super::slab::Slab;
+use super::timers::{LAZY_WAIT, READING_MEMORY};
 use crate::SessionId;
 use crate::blocked::Blocked;
 use crate::context::Context;
 
-const LAZY_WAIT: Duration = Duration::from_secs(1);
 const FULL_FRAME_BYTES: usize = 64 * 1024;
 /// A session with this many messages for one write gets the rest copied as they come, which is cheaper than sharing.
 const SHARED_MESSAGES: usize = 32;
-const READING_MEMORY: Duration = Duration::from_millis(250);
 const RESTART_BITS: u32 = 8;
 
 #[derive(Default)]

@@ -2,8 +2,6 @@
 //!
 //! A node hears from its peers many times a second, so it notices a silence long before a device could afford to.
 
-use std::time::Duration;
-
 use indexmap::IndexMap;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::hashing::MapHasher;
@@ -11,12 +9,10 @@ use tessellate_wire::link::Pace;
 use tessellate_wire::{NodeId, RelayId, RelaySet, encode};
 
 use super::sessions::Sessions;
+use super::timers::UNHEARD_AFTER;
 use crate::SessionId;
 use crate::context::Context;
 use crate::peers::Peer;
-
-/// Two heartbeats. A false alarm costs each device a ping.
-const UNHEARD_AFTER: Duration = Duration::from_millis(400);
 
 #[derive(Default)]
 pub struct Standbys {

@@ -9,10 +9,10 @@ use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{Federation, NodeId, Shard};
 
 use super::routes::{Routes, choose};
+use super::timers::OWNER_SILENCE;
 use crate::context::Context;
 use crate::link_end::LinkEnd;
 
-const SILENCE: Duration = Duration::from_millis(1500);
 /// Every change of owner restarts sessions, which is more work for an owner that is overloaded. So one that keeps
 /// failing must serve for a while without a lapse before it is used again.
 const IF_RELAPSED: Penalty =
@@ -151,7 +151,7 @@ impl Uplinks {
         self.has_news |= self.is_put_off || self.links.is_local_lagging;
         for (owner, link) in &mut self.links.remote {
             link.end.owes_frame = true;
-            if cx.now() - link.end.heard_at > SILENCE {
+            if cx.now() - link.end.heard_at > OWNER_SILENCE {
                 self.has_news |= !std::mem::replace(&mut link.is_silent, true);
                 link.end = open(cx);
                 self.broken.push(*owner);

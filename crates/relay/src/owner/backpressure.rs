@@ -4,10 +4,7 @@ use std::time::Duration;
 
 use tessellate_wire::Time;
 
-/// Of batches, here or at a live peer.
-const TOLERATED_QUEUE: Duration = Duration::from_millis(30);
-/// One report of a late viewer holds the brake for this long. Reports are repeated while it stays late.
-const VIEWER_HOLD: Duration = Duration::from_millis(60);
+use super::timers::{TOLERATED_QUEUE, VIEWER_HOLD};
 
 #[derive(Default)]
 pub struct Backpressure {

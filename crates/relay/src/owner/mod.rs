@@ -13,6 +13,7 @@ mod revocations;
 mod serving;
 mod shared;
 mod space;
+mod timers;
 mod topics;
 mod vitals;
 
@@ -51,8 +52,8 @@ use vitals::{Signs, Vitals};
 
 use crate::beats::{Beat, Haste, Work};
 use crate::context::Context;
-use crate::intake::LATE;
 use crate::rows::{self, Table};
+use crate::timers::LATE;
 use crate::{Boot, PeerStatus, Status};
 
 pub struct Owner<S> {

@@ -5,17 +5,12 @@ use std::time::Duration;
 use tessellate_wire::Time;
 use tessellate_wire::peer::Health;
 
+use super::timers::{LONGEST_REPAIR, SHORT_RETURN};
 use crate::Boot;
-use crate::intake::LATE;
+use crate::timers::{LATE, PAUSE};
 
 /// The wait that is reported halves in about two seconds, so that a node is not ready between two fits.
 const EASING_TICKS: u32 = 16;
-/// Beyond this a wait is a pause, in which the node has missed records.
-const LONGEST_WAIT: Duration = Duration::from_secs(2);
-/// A node that has not fetched everything by then makes do with the boards in use.
-const SHORT_RETURN: Duration = Duration::from_secs(2);
-/// A lying peer could make a repair last for ever.
-const LONGEST_RETURN: Duration = Duration::from_secs(60);
 
 pub struct Vitals {
     stage: Stage,
@@ -104,13 +99,13 @@ impl Vitals {
     /// Returns whether to ask the peers what they hold now.
     pub fn tick(&mut self, now: Time, signs: Signs) -> bool {
         let standing_wait = std::mem::replace(&mut self.least_wait, self.last_wait);
-        self.wait = standing_wait.min(LONGEST_WAIT).max(self.wait - self.wait / EASING_TICKS);
+        self.wait = standing_wait.min(PAUSE).max(self.wait - self.wait / EASING_TICKS);
         let has_pulled = |since| signs.pulled_until >= Some(since);
-        let (was_paused, was_behind) = (self.last_wait > LONGEST_WAIT, !self.takes_batches());
+        let (was_paused, was_behind) = (self.last_wait > PAUSE, !self.takes_batches());
         self.stage = match self.stage {
             _ if signs.is_disk_stuck => Stage::Behind(now),
             Stage::Behind(since) => {
-                let is_done = has_pulled(since) && signs.knows_its_groups || now - since > LONGEST_RETURN;
+                let is_done = has_pulled(since) && signs.knows_its_groups || now - since > LONGEST_REPAIR;
                 if is_done && self.wait < Health::LONG_WAIT || signs.is_needed && !self.has_gaps {
                     Stage::Returning(now)
                 } else {
@@ -120,7 +115,7 @@ impl Vitals {
             _ if was_paused || !signs.hears_majority => Stage::Returning(now),
             Stage::Returning(since) => {
                 let is_level = has_pulled(since) || signs.do_batches_fit && now - since > SHORT_RETURN;
-                let is_done = is_level && signs.knows_its_groups || now - since > LONGEST_RETURN;
+                let is_done = is_level && signs.knows_its_groups || now - since > LONGEST_REPAIR;
                 if is_done { Stage::CaughtUp } else { self.stage }
             }
             Stage::CaughtUp => Stage::CaughtUp,
@@ -136,7 +131,7 @@ impl Vitals {
 mod tests {
     use super::*;
 
-    const TICK: Duration = Duration::from_millis(200);
+    use crate::timers::TICK;
 
     fn signs(pulled_until: Option<Time>) -> Signs {
         Signs {

@@ -15,11 +15,10 @@ use super::horizon::is_unseated;
 use super::job::is_complete;
 use super::rows::{self, SeatRow};
 use super::{Caller, Host};
+use crate::epochs::timers::NOTICE_INTERVAL;
 
 /// A large group's Welcome is megabytes, and thousands may be owed it at once.
 const WELCOME_BYTES_PER_MS: usize = 256 * 1024;
-/// Any stranger can ask to be told that it has no seat, which takes a signature at each relay.
-const NOTICE_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Audience {
     /// Devices may be told of the epochs below this one.

@@ -3,8 +3,6 @@
 //! An epoch that takes rights away is withheld until every relay holds it that is in touch with this one, or
 //! with another holder. Whatever a device sends afterwards then meets only relays that enforce it.
 
-use std::time::Duration;
-
 use tessellate_group::{Access, Transition};
 use tessellate_wire::device::Interest;
 use tessellate_wire::epoch::EpochReply;
@@ -12,15 +10,8 @@ use tessellate_wire::{DeviceId, RelayId, Set};
 
 use super::{Group, Host, Unreleased};
 use crate::epochs::rows::{self, SeatRow, Welcomes};
+use crate::epochs::timers::{ASK_AGAIN_AFTER, POLL, WITHHOLDING, WRITERS_WAIT};
 
-/// A relay that answers heartbeats but never takes the epoch delays it this long, and twice its lag more:
-/// once to hear of the epoch, and once to fetch it.
-const WITHHOLDING: Duration = Duration::from_millis(2000);
-/// Writers stop when a receipt shows that their epoch is over. They go on if the next is withheld for longer.
-const WRITERS_WAIT: Duration = Duration::from_millis(1000);
-const WITHHOLDING_POLL: Duration = Duration::from_millis(100);
-/// After this long, a peer's word that it holds the epoch may have been lost.
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// An epoch takes a while to reach this many listeners, so those who wait for it get a copy first: the
 /// committer, and the authors of its intents.
 const CROWD: usize = 32;
@@ -139,7 +130,7 @@ impl<H: Host> Group<'_, H> {
             || self.audience.in_use >= epoch
             || peers().all(|relay| holds(&relay) || !is_awaited(relay) || has_had_time(relay));
         if !may_release {
-            self.wake_by(self.now + WITHHOLDING_POLL);
+            self.wake_by(self.now + POLL);
             if waited >= ASK_AGAIN_AFTER {
                 self.probe();
             }

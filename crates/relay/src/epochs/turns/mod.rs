@@ -8,16 +8,14 @@
 mod prompting;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tessellate_wire::epoch::{Ballot, Claim};
 use tessellate_wire::{DeviceId, NodeId, Set, Time};
 
 use super::busy::Group;
 use super::{Caller, Host};
+use crate::epochs::timers::IN_USE;
 
-/// After its last step, a ballot is in use this long: new intents are left to its holder.
-const IN_USE: Duration = Duration::from_millis(1000);
 const MAX_CANDIDATES: usize = 1024;
 
 pub struct Turns {

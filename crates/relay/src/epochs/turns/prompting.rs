@@ -10,16 +10,9 @@ use tessellate_wire::ids::{MAJORITY, RELAYS};
 use tessellate_wire::{DeviceId, Time};
 
 use super::{Group, Host, Opening, Turn};
+use crate::epochs::timers::{KEEP_IDLE_TURN, MOST_PATIENCE, PATIENCE, PATIENCE_PER_INTENT, POLL};
 
-/// The holder's relay keeps the turn a little longer, for intents that are on their way to it.
-const KEEP_IDLE_TURN: Duration = Duration::from_millis(1800);
-/// The least that a committer has for each step. It doubles with each committer that fails in a row.
-const PATIENCE: Duration = Duration::from_millis(1200);
-const PATIENCE_PER_INTENT: Duration = Duration::from_millis(1);
 const MOST_DOUBLINGS: u32 = 3;
-const MOST_PATIENCE: Duration = Duration::from_secs(15);
-/// How often to look for a committer that has left, or a majority that is back.
-const POLL: Duration = Duration::from_millis(100);
 
 impl<H: Host> Group<'_, H> {
     pub fn tend_turns(&mut self) {

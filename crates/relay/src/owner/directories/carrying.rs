@@ -4,7 +4,6 @@
 //! and leaves an intent in each that still has a seat to take away. The next member online commits it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::time::Duration;
 
 use bytes::Bytes;
 use tessellate_group::{Directory, Mail, Revocation};
@@ -15,11 +14,9 @@ use tessellate_wire::{GroupId, Time, Topic, UserId, encode};
 
 use crate::owner::Owner;
 use crate::owner::serving::lookup::Purpose;
+use crate::owner::timers::CARRYING_WAITS;
 use crate::rows::{Table, parse};
 
-/// The wait before each round. The first leaves the revoker time to do the work, and the second makes up for lost
-/// messages and nodes that were down.
-const WAITS: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(600)];
 const GROUPS_PER_TICK: usize = 64;
 const MAX_ROUNDS_AT_ONCE: usize = 64;
 
@@ -39,7 +36,7 @@ struct Round {
 
 impl Carrying {
     pub fn open(store: &impl Store, now: Time) -> Carrying {
-        let due = Table::Carrying.values(store).into_iter().map(|user| (user, (now + WAITS[0], 0)));
+        let due = Table::Carrying.values(store).into_iter().map(|user| (user, (now + CARRYING_WAITS[0], 0)));
         Carrying { due: due.collect(), ..Carrying::default() }
     }
 }
@@ -56,7 +53,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn plan_carrying(&mut self, user: UserId) {
-        let first = self.shared.cx.now() + WAITS[0];
+        let first = self.shared.cx.now() + CARRYING_WAITS[0];
         let (at, number) = self.carrying.due.entry(user).or_insert((first, 0));
         (*at, *number) = (first.min(*at), 0);
         Table::Carrying.put(&mut self.shared.store, &user.0, &user);
@@ -77,7 +74,7 @@ impl<S: Store> Owner<S> {
                 continue;
             }
             let next = self.carrying.due.remove(&user).map_or(0, |(_, number)| number + 1);
-            match WAITS.get(next) {
+            match CARRYING_WAITS.get(next) {
                 Some(wait) if is_owned => _ = self.carrying.due.insert(user, (now + *wait, next)),
                 _ => Table::Carrying.delete(&mut self.shared.store, &user.0),
             }

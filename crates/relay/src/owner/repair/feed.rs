@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
@@ -16,16 +15,14 @@ use tessellate_wire::{NodeId, Set, Time, Topic};
 
 use crate::owner::Shared;
 use crate::owner::rows::Table;
+use crate::owner::timers::{ERA, PAGE_TIME};
 use crate::peers::Peers;
 use crate::scheduler::LOOKUP_BYTES;
 
-const ERA: Duration = Duration::from_secs(10);
 const ROW_TOPICS: usize = 512;
 /// A page ends at this many bytes, or when making it has cost as much as reading [`PAGE_COST`].
 const PAGE_BYTES: usize = 512 * 1024;
 const PAGE_COST: usize = 4096 * LOOKUP_BYTES;
-/// Or after this long, since on a busy node the peer would give up and ask again.
-const PAGE_TIME: Duration = Duration::from_millis(500);
 /// Of a topic in a row, even if it is not listed.
 const TOPIC_COST: usize = 64;
 const MAX_TOLD: usize = 200_000;

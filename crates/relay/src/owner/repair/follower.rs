@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::time::Duration;
 
 use tessellate_storage::Store;
 use tessellate_wire::ids::MAJORITY;
@@ -15,15 +14,11 @@ use crate::Boot;
 use crate::owner::Shared;
 use crate::owner::replication::copies::patience;
 use crate::owner::rows::Table;
+use crate::owner::timers::{LONGEST_REPAIR, POLL_EVERY, REPAIR_TIMEOUT};
 use crate::peers::Peers;
 
-const POLL_EVERY: Duration = Duration::from_secs(2);
-/// Doubles a few times, since each question costs the peer a listing.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const MOST_DOUBLINGS: u32 = 2;
 const MOST_OPEN_QUESTIONS: usize = 8;
-/// A claim that can never be met must not stop the listing for good.
-const LONGEST_FINISH: Duration = Duration::from_secs(60);
 /// No further page is asked for while this many topics wait to be copied.
 const MAX_BACKLOG: usize = 8192;
 
@@ -201,8 +196,8 @@ impl Follower {
                 .repairing_since
                 .is_some_and(|since| source.caught_up_at < Some(since) && Some(since) <= source.listed_at);
             let is_finishing = (source.listed_at > source.caught_up_at && backlog > MAX_BACKLOG / 4)
-                || (is_last_page && now < source.next_question + LONGEST_FINISH);
-            let timeout = ANSWER_TIMEOUT * (1 << source.timeouts.min(MOST_DOUBLINGS));
+                || (is_last_page && now < source.next_question + LONGEST_REPAIR);
+            let timeout = REPAIR_TIMEOUT * (1 << source.timeouts.min(MOST_DOUBLINGS));
             let is_awaited = source.question.is_some_and(|(_, asked_at)| now - asked_at < timeout);
             let has_room = backlog < MAX_BACKLOG && !is_finishing;
             if has_room && !is_awaited && now >= source.next_question && cx.peers.round_trip(*node).is_some()

@@ -5,13 +5,10 @@
 use std::time::Duration;
 
 use super::peer_reads::PULL_BYTES;
+use crate::owner::timers::{PROMPT, REPAIR_TIMEOUT};
 
 const FIRST_BYTES: usize = 2 * PULL_BYTES;
 const MOST_BYTES: usize = 8 * PULL_BYTES;
-/// On top of the round trip. A later answer has waited in a queue.
-const PROMPT: Duration = Duration::from_millis(400);
-const SHORTEST_TIMEOUT: Duration = Duration::from_secs(4);
-pub const LONGEST_PULL: Duration = Duration::from_secs(20);
 
 pub struct PullWindow {
     pub bytes: usize,
@@ -27,7 +24,7 @@ impl Default for PullWindow {
 impl PullWindow {
     /// Asking a slow peer again would only lengthen its queue.
     pub fn timeout(&self) -> Duration {
-        SHORTEST_TIMEOUT.max(2 * self.last_took)
+        REPAIR_TIMEOUT.max(2 * self.last_took)
     }
 
     /// Doubles with a window's worth of prompt answers, and halves with late ones.

@@ -12,16 +12,17 @@ use tessellate_wire::{Map, NodeId, Time, Topic};
 
 use super::claims::{cursor_for, lacks, likely_bytes, raise};
 use super::peer_reads::PULL_BYTES;
-use super::pull_window::{LONGEST_PULL, PullWindow};
+use super::pull_window::PullWindow;
 use crate::context::Context;
+use crate::epochs::timers::FETCH_TIMEOUT;
 use crate::owner::Shared;
+use crate::owner::timers::LONGEST_PULL;
 use crate::owner::topics::TopicState;
 use crate::peers::Peers;
 use crate::scheduler::Class;
 
 /// For urgent and other pulls apart, like each peer's window.
 const PULLS_PER_PEER: usize = 28;
-const ASK_EPOCHS_EVERY: Duration = Duration::from_secs(1);
 const MAX_URGENT: usize = 65_536;
 
 #[derive(Default)]
@@ -200,7 +201,7 @@ impl Pulls {
                 // Learning an epoch puts the board in the cache, so most looks need no disk.
                 let has_come =
                     shared.topics.get(&holding.topic).is_some_and(|state| state.epoch() >= holding.epoch);
-                has_come || now - *asked_at >= ASK_EPOCHS_EVERY
+                has_come || now - *asked_at >= FETCH_TIMEOUT
             };
             ready.extend(awaiting_epochs.extract_if(.., is_due).map(|(holding, _)| holding));
         }

@@ -23,12 +23,8 @@ use super::pledges::Pledges;
 use crate::beats::Haste;
 use crate::context::Context;
 use crate::owner::Shared;
+use crate::owner::timers::{BATCH_LIFE, LEAST_PATIENCE, MOST_PATIENCE, WINDOW};
 
-const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
-/// Long enough for mere reordering to sort itself out.
-const LEAST_PATIENCE: Duration = Duration::from_millis(40);
-/// Well within the time that a device gives its relay to deliver what a witness named, and more than a pull takes.
-const MOST_PATIENCE: Duration = Duration::from_millis(700);
 const MAX_WITNESSED: usize = 16_384;
 const MAX_PENDING_BYTES: usize = 128 << 20;
 
@@ -215,7 +211,7 @@ impl Copies {
 
     pub fn expire(&mut self, shared: &mut Shared<impl Store>) {
         let now = shared.cx.now();
-        while let Some((_, batch)) = self.to_drop.pop_front_if(|(at, _)| *at + GIVE_UP_AFTER <= now) {
+        while let Some((_, batch)) = self.to_drop.pop_front_if(|(at, _)| *at + (BATCH_LIFE - WINDOW) <= now) {
             self.forget(shared, &batch);
         }
         assert!(self.pending.len() <= self.to_drop.len(), "every batch that is kept has a time to go");

@@ -2,19 +2,15 @@
 //!
 //! These are waits and not bans, since a liar can make an honest relay's story look like a second one.
 
-use std::time::Duration;
-
 use tessellate_wire::{Map, RelayId, Time, Topic};
+
+use crate::owner::timers::{FORGET_AFTER, OWN_STORY_WAITS, PAUSE_PER_LOG};
 
 /// A topic gains a log whenever a node that takes records for it has crashed, so few have this many.
 const FREE_LOGS: usize = 64;
-const PAUSE_PER_LOG: Duration = Duration::from_secs(1);
 /// So that an old board bears a node that crashes several times in a row. The rate in the long run is the same.
 const PAUSES_OWED: u32 = 8;
-/// It doubles with each branch that the topic has of that origin.
-const OWN_STORY_WAITS: Duration = Duration::from_secs(120);
 const MOST_DOUBLINGS: usize = 10;
-const FORGET_AFTER: Duration = Duration::from_secs(3600);
 
 /// When each peer's pauses end.
 #[derive(Default)]

@@ -19,14 +19,13 @@ use tessellate_wire::{Hash, Map, NodeId, RelayId, RelaySet, Time, Topic, encode}
 use super::open_batch::{Leaf, OpenBatch, Size};
 use super::pledges::Pledges;
 use super::progress::Progress;
-use crate::beats::{Haste, UNHURRIED_SYNC};
+use crate::beats::Haste;
 use crate::context::Context;
-use crate::intake::LATE;
 use crate::owner::Shared;
 use crate::owner::serving::downlinks::Downlinks;
+use crate::owner::timers::BATCH_LIFE;
+use crate::timers::{LATE, UNHURRIED_SYNC};
 
-/// After this a batch is left to repair, and its authors resend.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 const MAX_SENT_BYTES: usize = 256 << 20;
 
 pub struct Origin {
@@ -99,7 +98,7 @@ impl Origin {
     /// Gives up on old batches. Sends again those that were lost, and those that a peer missed and an author needs.
     pub fn tick(&mut self, cx: &mut Context) {
         let now = cx.now();
-        while let Some((sent, root)) = self.sent_order.pop_front_if(|(sent, _)| now - *sent > GIVE_UP_AFTER) {
+        while let Some((sent, root)) = self.sent_order.pop_front_if(|(sent, _)| now - *sent > BATCH_LIFE) {
             let Some(batch) = self.sent.get(&root).filter(|batch| batch.sent_at == sent) else { continue };
             (0..batch.unsaved_authors()).for_each(|_| cx.counters.time_to_save.record(now - sent));
             for (peer, _) in batch.unanswered.iter().filter(|(_, sent_at)| sent_at.is_some()) {

@@ -9,14 +9,11 @@ use std::time::Duration;
 
 use tessellate_wire::{Hash, Time};
 
-use crate::beats::UNHURRIED_SYNC;
-use crate::intake::LATE;
+use crate::owner::timers::WINDOW;
+use crate::timers::{LATE, TICK, UNHURRIED_SYNC};
 
-/// Long enough for a peer that is short of time to notice first, and say so.
-const WINDOW: Duration = LATE.saturating_mul(2);
 /// Less than a trunk holds.
 const WINDOW_BYTES: usize = 24 << 20;
-const PROBE_EVERY: Duration = Duration::from_millis(200);
 /// Of a peer that answers pings and no batch.
 const MAX_IN_FLIGHT: usize = 4096;
 
@@ -45,7 +42,7 @@ impl Progress {
 
     /// Whether the peer may be sent this batch, which then counts as on its way.
     pub fn admit(&mut self, now: Time, round_trip: Duration, root: Hash, bytes: usize) -> bool {
-        let is_probe_due = self.in_flight.back().is_none_or(|last| now - last.sent_at >= PROBE_EVERY);
+        let is_probe_due = self.in_flight.back().is_none_or(|last| now - last.sent_at >= TICK);
         let is_admitted = self.lateness(now, round_trip).is_some() || is_probe_due;
         if is_admitted {
             self.bytes += bytes;

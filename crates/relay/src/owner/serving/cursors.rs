@@ -13,20 +13,15 @@ use tessellate_wire::log::Records;
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{DeviceId, RelayId, RelaySet, Time};
 
-/// The longest that a move waits, at its device and here together. See `journal/cursors.md`.
-const TICK: Duration = Duration::from_millis(90);
-/// Between two ticks. A drag's records are further apart, so each of them can take the cursors along.
-const LEAST_GAP: Duration = Duration::from_millis(40);
+use crate::owner::timers::{CURSOR_BURST, CURSOR_GAP, CURSOR_TICK, PROBE_EVERY};
+
 /// More than this does not leave early with an edit. Sending it more often would cost more than a write of its own.
 const EARLY_BYTES: usize = 2 << 10;
 /// What a viewer is sent of one board's presence. Past this devices take turns, so edits find room on its link.
 const BYTES_PER_S: u64 = 128 << 10;
-const BURST: Duration = Duration::from_millis(500);
 const TICK_BYTES: usize = 12 << 10;
 /// From each relay, so that one which lies can delay the others' states but not displace them.
 const HELD_BYTES: usize = 256 << 10;
-/// A relay that has said it has no viewers still gets a state this often, in case its news of one was lost.
-const PROBE_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Cursors {
@@ -88,8 +83,8 @@ impl Cursors {
         if (grows && *bytes > HELD_BYTES) || held.is_some_and(|held| state.is_older_than(held)) {
             return;
         }
-        let is_quiet = now - self.released_at > 2 * TICK;
-        let wanted_by = if is_quiet { now } else { now + TICK.saturating_sub(state.waited) };
+        let is_quiet = now - self.released_at > 2 * CURSOR_TICK;
+        let wanted_by = if is_quiet { now } else { now + CURSOR_TICK.saturating_sub(state.waited) };
         self.wanted_by = if self.held.is_empty() { wanted_by } else { self.wanted_by.min(wanted_by) };
         if is_whole && self.held.get(&change).is_some_and(|change| !state.is_older_than(change)) {
             *bytes -= self.held.shift_remove(&change).map_or(0, |change| change.record.len());
@@ -114,7 +109,8 @@ impl Cursors {
         }
         self.held = self.held.split_off(count);
         self.bytes.spend(now, records.len() as u64, BYTES_PER_S);
-        (self.released_at, self.rests_until) = (now, now + self.bytes.wait(now, BURST).max(LEAST_GAP));
+        (self.released_at, self.rests_until) =
+            (now, now + self.bytes.wait(now, CURSOR_BURST).max(CURSOR_GAP));
         Some(Shown { records: Records(records.into()), only_author, wait_ms })
     }
 

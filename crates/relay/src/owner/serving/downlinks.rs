@@ -1,7 +1,6 @@
 //! An owner's links to gateways, through which it reaches sessions.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tessellate_wire::device::ToDevice;
@@ -11,8 +10,8 @@ use tessellate_wire::{NodeId, Refusal, Time, encode};
 
 use crate::context::Context;
 use crate::link_end::LinkEnd;
+use crate::owner::timers::GATEWAY_SILENCE;
 
-const SILENCE: Duration = Duration::from_secs(5);
 const NAME_BITS: u32 = 44;
 
 /// A link's number at this owner. The gateway in this process has number zero.
@@ -127,7 +126,7 @@ impl Downlinks {
 
     pub fn keep_alive(&mut self, now: Time) {
         self.links.values_mut().for_each(|(_, end)| end.owes_frame = true);
-        let silent = self.links.values().filter(|(_, end)| now - end.heard_at > SILENCE);
+        let silent = self.links.values().filter(|(_, end)| now - end.heard_at > GATEWAY_SILENCE);
         let gateways: Vec<NodeId> = silent.map(|(gateway, _)| *gateway).collect();
         gateways.into_iter().for_each(|gateway| self.end(gateway));
     }

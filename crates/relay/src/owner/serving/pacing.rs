@@ -11,12 +11,12 @@ use tessellate_wire::device::ToDevice;
 use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::{Time, Topic};
 
+use crate::owner::timers::DELIVERY_BURST;
+
 /// One topic's share of a relay's socket writes: about a fifth of a core.
 const WRITES_PER_S: u64 = 16_000;
 /// However large the audience.
 const LEAST_DELIVERIES_PER_S: u64 = 50;
-/// So that a board with a few edits a second is never held.
-const BURST: Duration = Duration::from_millis(100);
 const FULL_BYTES: usize = 128 << 10;
 /// Room for a run's message without its records.
 pub const RUN_FIELD_BYTES: usize = 128;
@@ -37,7 +37,7 @@ struct HeldRun {
 impl Pacing {
     /// How long until the next delivery may leave.
     pub fn wait(&self, now: Time) -> Duration {
-        self.writes.wait(now, BURST)
+        self.writes.wait(now, DELIVERY_BURST)
     }
 
     pub fn spend(&mut self, now: Time, listeners: u64) {

@@ -1,7 +1,5 @@
 //! Devices' requests: who may ask what.
 
-use std::time::Duration;
-
 use tessellate_storage::Store;
 use tessellate_wire::device::{Interest, Operation, Request, Stub, ToDevice};
 use tessellate_wire::epoch::EpochRequest;
@@ -18,8 +16,8 @@ use super::downlinks::LinkNumber;
 use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
 use crate::owner::space::allowances::charge_group;
+use crate::timers::RATE_BURST;
 
-const GROUP_BURST: Duration = Duration::from_secs(2);
 /// Past this many refused topics, the owner forgets a session and all its subscriptions.
 const MAX_BLOCKED_TOPICS: usize = 100_000;
 /// Few enough that they are still in the processor's cache when they have been hashed.
@@ -223,7 +221,7 @@ impl<S: Store> Owner<S> {
             return Err(Refusal::Gone);
         }
         // Only what is taken counts against a group, or a stranger could use up its budget.
-        state.records.try_spend(now, 0, per_s, GROUP_BURST)?;
+        state.records.try_spend(now, 0, per_s, RATE_BURST)?;
         let mut count = 0;
         for bytes in records.iter() {
             self.check_record(caller, topic, bytes)?;

@@ -3,19 +3,15 @@
 //! Groups outlive their members and snapshots merge everyone's edits, so what is stored cannot be put down to
 //! users. What is added can. An allowance refills steadily, so nobody is shut out for good.
 
-use std::time::Duration;
-
 use tessellate_storage::Store;
 use tessellate_wire::budget::Budget;
 use tessellate_wire::{Map, Refusal, Time, Topic, UserId};
 
 use super::usage::{COUNTING_STEP_BYTES, NEGLIGIBLE_BYTES};
 use crate::owner::Shared;
+use crate::owner::timers::{LONGEST_DEBT, MONTH};
 use crate::rows::Table;
 
-const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
-/// Nobody can overdraw this far, so such a debt was counted by a wrong date.
-const LONGEST_DEBT: Duration = MONTH.saturating_mul(6);
 /// In an inbox with fewer records, senders are not told apart.
 const SMALL_INBOX_RECORDS: u64 = 1_000;
 /// An inbox with more is being flooded, and each record counts this many times.

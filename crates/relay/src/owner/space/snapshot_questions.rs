@@ -18,16 +18,13 @@ use super::snapshots::{Snapshot, Snapshots};
 use crate::epochs::Access;
 use crate::owner::Shared;
 use crate::owner::serving::audiences::Seat;
+use crate::owner::timers::{CONFIRMED_WITHIN, SNAPSHOT_WITHIN};
 
 /// A new snapshot must replace at least about its own size in records.
 const TYPICAL_RECORD_BYTES: u64 = 256;
 /// Between two snapshots, however large the records are.
 const FEWEST_RECORDS: u64 = 64;
-/// On a board that stays quiet it doubles with each repeat, a few times.
-const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 const MOST_DOUBLINGS: u32 = 4;
-/// Time for a writer that has the board open, at any relay, to confirm a small snapshot.
-const CONFIRMED_WITHIN: Duration = Duration::from_secs(4);
 /// With records enough for this many more snapshots, that time is cut short.
 const BURST: u64 = 4;
 /// A proposal and its confirmation.
@@ -104,7 +101,7 @@ impl SnapshotQuestions {
             _ if !is_due => {}
             Some(Question { stage: Stage::Proposed, .. }) if is_outrun => self.repeat(shared, group),
             Some(Question { stage, asked_at, .. })
-                if now - asked_at < ASK_AGAIN_AFTER && (stage != Stage::Answered || is_quiet) => {}
+                if now - asked_at < SNAPSHOT_WITHIN && (stage != Stage::Answered || is_quiet) => {}
             _ => {
                 let unconfirmed = unconfirmed.filter(|_| left > 0);
                 self.ask_open_boards(shared, group, unconfirmed.as_ref().map(|(snapshot, _)| snapshot));
@@ -135,13 +132,13 @@ impl SnapshotQuestions {
         if self.open.get(&group).is_none_or(|question| question.stage != Stage::Proposed)
             && !shared.audiences.listeners(&Topic::Board(group)).is_empty()
         {
-            self.open(group, Stage::Asked(0), shared.cx.now(), ASK_AGAIN_AFTER);
+            self.open(group, Stage::Asked(0), shared.cx.now(), SNAPSHOT_WITHIN);
         }
     }
 
     /// Records may have piled up while it was made, and no more may come to prompt a look.
     pub fn handle_confirmed(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
-        self.open(group, Stage::Answered, shared.cx.now(), ASK_AGAIN_AFTER);
+        self.open(group, Stage::Answered, shared.cx.now(), SNAPSHOT_WITHIN);
         self.consider(shared, group);
     }
 
@@ -155,11 +152,11 @@ impl SnapshotQuestions {
         let has_asked = ask_a_writer(shared, group, unconfirmed, |seat| seat == Seat::Live);
         if let Some(snapshot) = unconfirmed {
             // A writer at another relay may be checking it, at about a megabyte a second.
-            let extra_s = rank(shared, group) + (snapshot.notice.bytes >> 20).min(ASK_AGAIN_AFTER.as_secs());
+            let extra_s = rank(shared, group) + (snapshot.notice.bytes >> 20).min(SNAPSHOT_WITHIN.as_secs());
             let wait = CONFIRMED_WITHIN + Duration::from_secs(extra_s);
             self.open(group, Stage::Proposed, shared.cx.now(), wait);
         } else if has_asked {
-            self.open(group, Stage::Asked(1), shared.cx.now(), ASK_AGAIN_AFTER);
+            self.open(group, Stage::Asked(1), shared.cx.now(), SNAPSHOT_WITHIN);
         }
     }
 
@@ -185,7 +182,7 @@ impl SnapshotQuestions {
         if has_asked {
             let doublings = if let Some(Stage::Asked(doublings)) = stage { doublings } else { 0 };
             let next = Stage::Asked(MOST_DOUBLINGS.min(doublings + 1));
-            self.open(group, next, shared.cx.now(), ASK_AGAIN_AFTER * (1 << doublings));
+            self.open(group, next, shared.cx.now(), SNAPSHOT_WITHIN * (1 << doublings));
         }
     }
 }

@@ -28,11 +28,9 @@ use crate::owner::Shared;
 use crate::owner::durable::WhenSynced;
 use crate::owner::repair::follower::Follower;
 use crate::owner::rows::Table;
+use crate::owner::timers::{BATCH_LIFE, TELL_EVERY, WINDOW};
 
-/// Longer than any relay gives or passes on receipts for a batch.
-const OPEN_FOR: Duration = Duration::from_secs(6);
 const MAX_HEARD: usize = 32_768;
-const TELL_EVERY: Duration = Duration::from_millis(40);
 /// With this relay they make a majority, and one of them is sure to keep what it has.
 const OTHER_HOLDERS: usize = SETTLED_RELAYS - 1;
 
@@ -162,10 +160,12 @@ impl Pledges {
 
     /// Leaves for a review the batches that too few relays have covered in time.
     fn expire(&mut self, store: &mut impl Store, now: Time) {
-        while let Some((_, root)) = self.heard_order.pop_front_if(|(at, _)| now - *at > OPEN_FOR) {
+        while let Some((_, root)) = self.heard_order.pop_front_if(|(at, _)| now - *at > BATCH_LIFE + WINDOW) {
             self.heard.remove(&root);
         }
-        while let Some((_, root, number)) = self.opened.pop_front_if(|(at, ..)| now - *at > OPEN_FOR) {
+        while let Some((_, root, number)) =
+            self.opened.pop_front_if(|(at, ..)| now - *at > BATCH_LIFE + WINDOW)
+        {
             self.close_if_covered(store, &root);
             let is_open = self.open.get(&root).is_some_and(|open| open.number == number);
             if (is_open && self.open.remove(&root).is_some()) || self.replaced.remove(&number) {

@@ -1,0 +1,39 @@
+//! Every wait of an open board, and what happens when it ends.
+
+use std::time::Duration;
+
+/// Witnesses are called for records that wait for evidence, and a snapshot that waits for the document is looked at
+/// again.
+pub const SOON: Duration = Duration::from_millis(500);
+/// A record still waits for an earlier one: the relay may be missing something.
+pub const GAP_WITHIN: Duration = Duration::from_secs(2);
+/// Another relay is visited for what an edit builds on. Any author that is still there has published it by then.
+pub const DEPENDENCY_WITHIN: Duration = Duration::from_secs(30);
+/// From having a snapshot: it is called unsound. A right one matches as soon as the records after it are read.
+pub const MATCH_WITHIN: Duration = Duration::from_secs(30);
+/// The device itself publishes what its edit builds on, whatever kept witnesses from showing it.
+pub const SHOWN_WITHIN: Duration = Duration::from_secs(2);
+/// Relays may be asked about that again. Each answer costs one a signature.
+pub const LEAST_SPACING: Duration = Duration::from_millis(20);
+/// Their answer is due, until one has been timed.
+pub const FIRST_ANSWER_WITHIN: Duration = Duration::from_millis(150);
+/// After it was due: the question is repeated. It doubles each time.
+pub const ANSWER_SLACK: Duration = Duration::from_millis(50);
+/// The first race for the quickest relay is repeated. It is seldom wrong, and each costs three more relays a
+/// signature.
+pub const FIRST_TERM: Duration = Duration::from_secs(16);
+/// A race that had a new winner is repeated.
+pub const SHORTEST_TERM: Duration = Duration::from_secs(1);
+/// One is repeated, however often the same relay has won.
+pub const LONGEST_TERM: Duration = Duration::from_secs(256);
+/// A merged record that is in doubt is judged. The fences of the relays that are up have arrived.
+pub const FENCES_WITHIN: Duration = Duration::from_secs(3);
+/// A merged record that the relay lacks is lost. It would have been copied or handed in by then.
+pub const COPY_WITHIN: Duration = Duration::from_secs(20);
+/// The next state may be sent. It is a third of a relay's tick: the less a state waits here, the longer the relay can
+/// gather others with it.
+pub const SEND_EVERY: Duration = Duration::from_millis(30);
+/// In a drag, a state stops waiting to share the next edit's frame.
+pub const EDIT_WITHIN: Duration = Duration::from_millis(60);
+/// A base may be asked for again, or sent again.
+pub const REPEAT_AFTER: Duration = Duration::from_millis(500);

@@ -1,0 +1,50 @@
+//! Every wait of membership, and what happens when it ends.
+
+use std::time::Duration;
+
+/// What other relays or members must do first may be done: the relay is asked again. It grows each time.
+pub const FIRST_POLL: Duration = Duration::from_millis(500);
+/// The relay has answered without the epoch or Welcome that is about to reach it: it is asked again. It doubles up to
+/// the wait for an answer.
+pub const AFTER_EMPTY_ANSWER: Duration = Duration::from_millis(250);
+/// A user that relays do not know is taken not to exist. A new one's keys take a moment to be saved.
+pub const EMPTY_WAIT: Duration = Duration::from_millis(1200);
+/// The same while two relays are silent, which may be the only ones that have them.
+pub const EMPTY_WAIT_IN_DOUBT: Duration = Duration::from_secs(16);
+/// A Welcome is asked for again. It comes unasked and can be megabytes, so asking sooner would only repeat it.
+pub const WELCOME_WITHIN: Duration = Duration::from_secs(2);
+/// That doubles up to this, for an invitation that is never honoured.
+pub const LONGEST_WELCOME_WAIT: Duration = Duration::from_secs(600);
+/// An invitation, which anyone can send, may move the device to another relay again.
+pub const MOVE_INTERVAL: Duration = Duration::from_secs(30);
+/// A request for a seat is made anew, since an epoch may have refused it where its author cannot see.
+pub const KNOCK_INTERVAL: Duration = Duration::from_secs(10);
+/// After joining: new key packages are published, in one list for all the groups joined meanwhile.
+pub const REFILL_DELAY: Duration = Duration::from_secs(10);
+/// After a rumour of an epoch has come to nothing: rumours stop the device from sealing again.
+pub const SCEPTICISM: Duration = Duration::from_secs(600);
+/// The device stops sealing in an epoch whose successor is withheld. No honest relay withholds one for longer.
+pub const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
+/// After a false request has spoiled a commit: the device stops being wary. So one commit in this time is all that a stream of them can spoil.
+pub const WARY_FOR: Duration = Duration::from_secs(600);
+/// A device that is locked out and has been given no new leaf resets the group.
+pub const REJOIN_WAIT: Duration = Duration::from_millis(1500);
+/// That is put off at random by up to this for each seat, since a reset looks up every user.
+pub const STAGGER_PER_SEAT: Duration = Duration::from_millis(250);
+/// A committer rehearses, which keeps it busy. What it has just sent has left by then.
+pub const REHEARSAL_DELAY: Duration = Duration::from_millis(30);
+/// For each byte of a value: it may be uploaded again.
+pub const TIME_PER_BYTE: Duration = Duration::from_micros(2);
+/// Checkpoints resume. Their rotation leaves the device's copies behind, and mending that takes several epochs.
+pub const PAUSE_AFTER_MENDING: Duration = Duration::from_secs(600);
+/// Members may rotate to fill a tree's gaps. Newcomers have joined by then.
+pub const FILL_DELAY: Duration = Duration::from_secs(10);
+/// Each puts that off at random by up to this for every seat, which makes about one rotation in this time.
+pub const FILL_INTERVAL: Duration = Duration::from_secs(3);
+/// A large group has had no epoch for one to two times this: its state is written.
+pub const LULL: Duration = Duration::from_secs(3);
+/// A group that is still at work gives up its place, so that stuck ones hold up no others.
+pub const PLACE_KEPT: Duration = Duration::from_secs(5);
+/// The recovery key is forgotten. A group in which the user is no admin can keep a recovery waiting, and the key is
+/// no help there.
+pub const LONGEST_RECOVERY: Duration = Duration::from_secs(3600);

@@ -1,0 +1,16 @@
+//! Every wait of the outbox, and what happens when it ends.
+
+use std::time::Duration;
+
+/// A record is unsaved: the link is told that the relay is slow.
+pub const PROBE_AFTER: Duration = Duration::from_millis(800);
+/// It is sent again. It doubles each time.
+pub const RESEND_AFTER: Duration = Duration::from_secs(2);
+/// A saved record is sent again for its third receipt, which is lazy.
+pub const SETTLE_WITHIN: Duration = Duration::from_secs(8);
+/// Resending stops waiting for a move to another relay.
+pub const MOVE_WITHIN: Duration = Duration::from_secs(1);
+/// Resending stops waiting for enough relays to have room on their disks.
+pub const SWAMPED_WAIT: Duration = Duration::from_secs(15);
+/// A chunk is saved this much later than it can be: the upload window shrinks, since edits wait as long.
+pub const TOLERATED: Duration = Duration::from_millis(25);

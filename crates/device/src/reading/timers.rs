@@ -1,0 +1,20 @@
+//! Every wait of reading, and what happens when it ends.
+
+use std::time::Duration;
+
+/// A subscription or a fetch has had no answer: it is repeated. It grows with strain and repeats.
+pub const TIMEOUT: Duration = Duration::from_secs(3);
+/// It is repeated at the latest.
+pub const LONGEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// A page has taken this long: the next is no larger.
+pub const PAGE_TIME: Duration = Duration::from_secs(4);
+/// Witnesses are asked about a board that is in use. Each answer costs a relay a signature.
+pub const ASK_EVERY: Duration = Duration::from_secs(16);
+/// After a majority has answered: a sync stops waiting for the rest. A saved edit may be at only two relays.
+pub const STRAGGLERS_WITHIN: Duration = Duration::from_millis(700);
+/// Witnesses have not answered, or the own relay has not delivered what they name: the round fails. It starts again
+/// while pages arrive. A closed board waits twice as long.
+pub const DELIVERY_WITHIN: Duration = Duration::from_millis(2500);
+/// The own relay is checked again, after time to learn an epoch that the device has told it of or to pass on its
+/// records.
+pub const IN_STEP_WITHIN: Duration = Duration::from_secs(5);

@@ -1,0 +1,33 @@
+//! Every wait of the device as a whole, and what happens when it ends. The link, membership, boards, reading and the
+//! outbox list their own.
+
+use std::time::Duration;
+
+/// A request for keys, epochs or dates has had no answer: it is repeated. It doubles each time.
+pub const FIRST_RETRY: Duration = Duration::from_secs(1);
+/// A refused request is repeated, unless the relay has said when. It doubles each time.
+pub const AFTER_REFUSAL: Duration = Duration::from_millis(100);
+/// A request is repeated, however often it has failed and whatever the relay has said.
+pub const LONGEST_RETRY: Duration = Duration::from_secs(8);
+/// After relays have agreed on the date: one that contradicts them may cause another poll.
+pub const VERDICT_STANDS: Duration = Duration::from_secs(2);
+/// No further part has come: the link no longer excuses a late answer.
+pub const NEXT_PART_WITHIN: Duration = Duration::from_secs(2);
+/// Parts that lead to nothing stop excusing it, since a relay can feign a slow link.
+pub const LONGEST_EXCUSE: Duration = Duration::from_secs(60);
+/// A blob that no relay would supply may be asked for again.
+pub const ABSENT_FOR: Duration = Duration::from_secs(30);
+/// A turn is this late: the rest is a stall, in which the device's timers stand still.
+pub const USUAL_LATENESS: Duration = Duration::from_millis(20);
+/// An app that has not answered is asked for a token again.
+pub const TOKEN_WITHIN: Duration = Duration::from_secs(20);
+/// After its answer: it may be asked again. It doubles, so that no relay can make devices flood the app's server.
+pub const TOKEN_PAUSE: Duration = Duration::from_secs(1);
+/// A board that the device opened by itself is closed. What was read is stored, so the next attempt goes on from
+/// there.
+pub const LONGEST_BACKSTAGE: Duration = Duration::from_secs(300);
+/// After its last snapshot: the same. In another writer's burst the next question comes sooner, and starting again
+/// for each would leave the device ever further behind.
+pub const LINGER: Duration = Duration::from_secs(3);
+/// The device tries again to open a board whose edits are held back.
+pub const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);

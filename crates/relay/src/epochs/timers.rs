@@ -1,0 +1,43 @@
+//! Every wait of the acceptor, and what happens when it ends.
+
+use std::time::Duration;
+
+/// A peer may be asked the same short question again, since that or its answer may be lost.
+pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// Epochs that were asked for have not come: they are asked for again.
+pub const FETCH_TIMEOUT: Duration = Duration::from_millis(1000);
+/// The next epoch is fetched from a peer that has it, which has usually just counted the same votes sooner.
+pub const VOTES_GRACE: Duration = Duration::from_millis(250);
+/// A relay that has not answered is left out. A lone liar can fork a group only if two honest relays leave the other
+/// two without an answer this long.
+pub const LONG_SILENCE: Duration = Duration::from_secs(4);
+/// A group looks for what it is not told of: a committer that has left, or peers that have come or gone.
+pub const POLL: Duration = Duration::from_millis(100);
+/// After the last message about a group: it leaves memory. One that is still not recovered is woken after half of
+/// this.
+pub const LINGER: Duration = Duration::from_secs(4);
+/// A relay that answers heartbeats but never takes the epoch delays it this long, and twice its lag more:
+/// once to hear of the epoch, and once to fetch it.
+pub const WITHHOLDING: Duration = Duration::from_millis(2000);
+/// Writers that a receipt has stopped are told to go on, since the next epoch is still withheld.
+pub const WRITERS_WAIT: Duration = Duration::from_millis(1000);
+/// A group may tell another stranger that it has no seat, which takes a signature at each relay.
+pub const NOTICE_INTERVAL: Duration = Duration::from_millis(20);
+/// An intent that several epochs have passed over is being censored.
+pub const OVERDUE_AFTER: Duration = Duration::from_secs(2);
+/// A sender that has used up its free ballots may start another. It doubles a few times.
+pub const FIRST_BALLOT_GAP: Duration = Duration::from_secs(1);
+/// After a ballot's last step: new intents are no longer left to its holder.
+pub const IN_USE: Duration = Duration::from_millis(1000);
+/// The holder's own relay ends an idle turn. It waits longer, for intents that are on their way to it.
+pub const KEEP_IDLE_TURN: Duration = Duration::from_millis(1800);
+/// A committer loses its turn over one step, at the earliest. It doubles with each that fails in a row.
+pub const PATIENCE: Duration = Duration::from_millis(1200);
+/// That comes so much later for each waiting intent.
+pub const PATIENCE_PER_INTENT: Duration = Duration::from_millis(1);
+/// It comes at the latest.
+pub const MOST_PATIENCE: Duration = Duration::from_secs(15);
+/// Pages of epochs are this far ahead of their rate: the next must wait.
+pub const PAGES_BURST: Duration = Duration::from_secs(1);
+/// A group gets its next page, however busy the node is.
+pub const LONGEST_PAUSE: Duration = Duration::from_secs(1);

@@ -1,0 +1,23 @@
+//! Every wait of the gateway, and what happens when it ends.
+
+use std::time::Duration;
+
+use crate::timers::TICK;
+
+/// A silent session that has not been admitted is closed.
+pub const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
+/// Any other silent session is closed.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(180);
+/// A message that nobody waits for is written, if it has found no frame to share.
+pub const LAZY_WAIT: Duration = Duration::from_secs(1);
+/// What a device has read counts half as much.
+pub const READING_MEMORY: Duration = Duration::from_millis(250);
+/// A quiet session is no longer told when relays come and go. It learns that from its next pong.
+pub const ACTIVE_WITHIN: Duration = Duration::from_secs(10);
+/// A device's requests are this far ahead of their rate: they are refused. It can subscribe to all its groups at
+/// once.
+pub const REQUEST_BURST: Duration = Duration::from_secs(10);
+/// An owner has sent nothing: the link to it is opened anew.
+pub const OWNER_SILENCE: Duration = Duration::from_millis(1500);
+/// A peer has missed two heartbeats: its devices that stand by here are warned. A false alarm costs each a ping.
+pub const UNHEARD_AFTER: Duration = TICK.saturating_mul(2);

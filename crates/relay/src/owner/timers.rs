@@ -1,0 +1,66 @@
+//! Every wait of the owner, and what happens when it ends.
+
+use std::time::Duration;
+
+use crate::timers::LATE;
+
+/// A peer has left a batch unanswered: it is behind. One that is short of time notices first, and says so.
+pub const WINDOW: Duration = LATE.saturating_mul(2);
+/// An origin leaves a batch to repair, and its authors resend. Peers give up their copies a `WINDOW` sooner. Pledges
+/// stay open a `WINDOW` longer, so that no receipt outlasts them.
+pub const BATCH_LIFE: Duration = Duration::from_secs(5);
+/// Missing records are pulled, at the earliest. Mere reordering has sorted itself out by then.
+pub const LEAST_PATIENCE: Duration = Duration::from_millis(40);
+/// They are pulled at the latest, well within the time that a device gives its relay to deliver what a witness named.
+pub const MOST_PATIENCE: Duration = Duration::from_millis(700);
+/// Peers are told which batches this node covers.
+pub const TELL_EVERY: Duration = Duration::from_millis(40);
+/// Batches queue this long, here or at a live peer: the brake goes on.
+pub const TOLERATED_QUEUE: Duration = Duration::from_millis(30);
+/// After the last report of a late viewer: the brake comes off.
+pub const VIEWER_HOLD: Duration = Duration::from_millis(60);
+/// For each log that a topic has too many: a peer may add another.
+pub const PAUSE_PER_LOG: Duration = Duration::from_secs(1);
+/// An origin may change its story. It doubles with each branch that the topic has of that origin.
+pub const OWN_STORY_WAITS: Duration = Duration::from_secs(120);
+/// After either of those has ended: it may be forgotten.
+pub const FORGET_AFTER: Duration = Duration::from_secs(3600);
+/// The feed's era ends, and peers may read it.
+pub const ERA: Duration = Duration::from_secs(10);
+/// A peer is asked for its feed.
+pub const POLL_EVERY: Duration = Duration::from_secs(2);
+/// A pull or a question about the feed is asked again, at the earliest. It grows for a slow peer.
+pub const REPAIR_TIMEOUT: Duration = Duration::from_secs(4);
+/// A pull is given up, whatever else the peer has answered.
+pub const LONGEST_PULL: Duration = Duration::from_secs(20);
+/// A page of the feed is sent as it is, since the peer would give up on a busy node.
+pub const PAGE_TIME: Duration = Duration::from_millis(500);
+/// On top of the round trip: a pull has waited in a queue, and the peer's window shrinks.
+pub const PROMPT: Duration = Duration::from_millis(400);
+/// A returning node that has not fetched everything makes do with the boards in use.
+pub const SHORT_RETURN: Duration = Duration::from_secs(2);
+/// Nothing waits any longer for a repair to end, since a lying peer could make it last for ever.
+pub const LONGEST_REPAIR: Duration = Duration::from_secs(60);
+/// A gateway has sent nothing: its sessions are forgotten.
+pub const GATEWAY_SILENCE: Duration = Duration::from_secs(5);
+/// A board's deliveries are this far ahead of their rate: the next is held. A few edits a second never are.
+pub const DELIVERY_BURST: Duration = Duration::from_millis(100);
+/// A cursor's move is delivered, counting its wait at its device. See `journal/cursors.md`.
+pub const CURSOR_TICK: Duration = Duration::from_millis(90);
+/// A board's cursors may be delivered again. A drag's records are further apart, so each can take them along.
+pub const CURSOR_GAP: Duration = Duration::from_millis(40);
+/// A board's cursors are this far ahead of their bytes' rate: the gap widens.
+pub const CURSOR_BURST: Duration = Duration::from_millis(500);
+/// A relay that has said it has no viewers gets a state, in case its news of one was lost.
+pub const PROBE_EVERY: Duration = Duration::from_secs(1);
+/// A writer is asked again for a snapshot. On a board that stays quiet it doubles a few times.
+pub const SNAPSHOT_WITHIN: Duration = Duration::from_secs(30);
+/// No writer with the board open has confirmed a small snapshot: one with it closed is asked.
+pub const CONFIRMED_WITHIN: Duration = Duration::from_secs(4);
+/// Before each round: a revocation is carried to its user's groups. The first leaves the revoker time to do that, and
+/// the second makes up for lost messages and nodes that were down.
+pub const CARRYING_WAITS: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(600)];
+/// A spent allowance is full again.
+pub const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
+/// A debt that lasts longer is dropped. Nobody can overdraw this far, so it was counted by a wrong date.
+pub const LONGEST_DEBT: Duration = MONTH.saturating_mul(6);

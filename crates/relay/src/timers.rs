@@ -1,0 +1,38 @@
+//! Every wait of the node as a whole, and what happens when it ends. The gateway, the owner and the epochs list their
+//! own.
+
+use std::time::Duration;
+
+/// Heartbeats, resends and repair run, and a peer that is behind is sent one batch as a probe.
+pub const TICK: Duration = Duration::from_millis(200);
+/// What has gone idle is freed.
+pub const SWEEP: Duration = Duration::from_secs(5);
+/// A sync that nobody waits for starts, if it has found none to share.
+pub const UNHURRIED_SYNC: Duration = Duration::from_millis(24);
+/// A batch is sealed, however long the node's work waits.
+pub const WIDEST_SPACING: Duration = Duration::from_millis(32);
+/// A turn begins this late: the quantum shrinks, so that a slow processor still answers heartbeats promptly.
+pub const LATE_TURN: Duration = Duration::from_millis(20);
+/// A batch has waited this long: it is dropped. One pull fetches the records of hundreds.
+pub const LATE: Duration = Duration::from_millis(500);
+/// Work has waited this long: the node was paused and not busy, and has missed records. So it is also the most that a
+/// busy peer is taken to lag.
+pub const PAUSE: Duration = Duration::from_secs(2);
+/// A gap between two ticks stops counting towards a peer's silence.
+pub const LONGEST_TICK: Duration = Duration::from_millis(500);
+/// A peer has answered no heartbeat: it is down.
+pub const SILENCE: Duration = Duration::from_millis(1200);
+/// After a start: a peer that has not been heard is out of reach. It is time to dial the furthest.
+pub const FIRST_CONTACT: Duration = Duration::from_millis(2500);
+/// After one peer's return: the others are no longer taken to be about to. Each end redials on its own timer.
+pub const RETURN_SPREAD: Duration = Duration::from_millis(1500);
+/// The rest of a round trip is lag and not distance.
+pub const FURTHEST_ROUND_TRIP: Duration = Duration::from_millis(500);
+/// A peer's late answer is forgotten. A starved node answers in bursts, whose last answers are prompt.
+pub const LAG_REMEMBERED_FOR: Duration = Duration::from_secs(5);
+/// No more of a peer's lag is allowed for, since a liar can feign any.
+pub const LONGEST_LAG: Duration = Duration::from_secs(4);
+/// A silent relay has no more say in the date.
+pub const READING_LASTS: Duration = Duration::from_secs(3);
+/// A device's bytes or a group's records are this far ahead of their rate: they are refused.
+pub const RATE_BURST: Duration = Duration::from_secs(2);
