@@ -62,15 +62,15 @@ pub struct Beats {
     unhurried: Time,
     /// A sync has ended in this turn, and devices at other nodes wait for what it has released.
     pub has_synced: bool,
-    /// When the records that the node has taken were last counted, and how many there were.
-    counted: (Time, u64),
+    counted_at: Time,
     records_per_s: f32,
 }
 
 impl Beats {
-    pub fn count(&mut self, now: Time, records_taken: u64) {
-        let (then, taken) = std::mem::replace(&mut self.counted, (now, records_taken));
-        self.records_per_s = (records_taken - taken) as f32 / (now - then).as_secs_f32().max(0.001);
+    /// The node has put this many records in batches since the last call.
+    pub fn count(&mut self, now: Time, records: usize) {
+        let then = std::mem::replace(&mut self.counted_at, now);
+        self.records_per_s = records as f32 / (now - then).as_secs_f32().max(0.001);
     }
 
     pub fn take(&mut self, now: Time, work: Work, spacing: Spacing) -> Beat {
@@ -123,7 +123,7 @@ mod tests {
     const ALL: Work = Work { batches: true, links: true, sync: Some(Haste::Hurried) };
 
     /// How many batches, frames on links, syncs and unhurried steps come in a second with a turn each millisecond.
-    fn counts(records_per_s: u64, work: Work) -> [u32; 4] {
+    fn counts(records_per_s: usize, work: Work) -> [u32; 4] {
         let (mut beats, mut counts) = (Beats::default(), [0; 4]);
         beats.count(Time(1_000_000), records_per_s);
         for ms in 1000..3000 {

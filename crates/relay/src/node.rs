@@ -258,7 +258,7 @@ impl<S: Store> Node<S> {
         self.exchange_locally();
         if now >= self.next_tick {
             self.next_tick = now + TICK;
-            self.beats.count(now, self.owner.shared.cx.counters.records_taken);
+            self.beats.count(now, self.owner.take_batched_count());
             self.owner.tick(self.bulk.wait(now));
             self.exchange_locally();
             self.gateway.tick(&mut self.owner.shared.cx);

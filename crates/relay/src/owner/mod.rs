@@ -247,6 +247,10 @@ impl<S: Store> Owner<S> {
         self.shared.announce_viewers();
     }
 
+    pub fn take_batched_count(&mut self) -> usize {
+        self.origin.take_batched_count()
+    }
+
     pub fn work_for_beat(&self) -> Work {
         Work {
             batches: self.origin.has_open_batch(),

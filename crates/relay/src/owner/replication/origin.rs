@@ -34,6 +34,7 @@ pub struct Origin {
     open: Vec<OpenBatch>,
     /// Of the batch that was sealed last.
     last_size: Size,
+    batched: usize,
     sent: Map<Hash, SentBatch>,
     sent_order: VecDeque<(Time, Hash)>,
     sent_bytes: usize,
@@ -69,11 +70,17 @@ impl Origin {
             log,
             open: Vec::new(),
             last_size: Size::default(),
+            batched: 0,
             sent: Map::default(),
             sent_order: VecDeque::new(),
             sent_bytes: 0,
             progress: BTreeMap::new(),
         }
+    }
+
+    /// How many records have been put in batches since the last call.
+    pub fn take_batched_count(&mut self) -> usize {
+        std::mem::take(&mut self.batched)
     }
 
     pub fn has_open_batch(&self) -> bool {
@@ -166,6 +173,7 @@ impl Origin {
         let logs = shared.topic(&topic).logs.iter();
         let builds_on = logs.filter(is_built_on).map(|span| (span.log, span.head.position)).collect();
         let head = run.after.followed_by(digests);
+        self.batched += digests.len();
         let (except, stale) = shared.doubts(&topic, &run.records, 0);
         let leaves = (0..).zip(digests).map(|(leaf, digest)| Leaf {
             digest: *digest,
