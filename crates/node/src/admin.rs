@@ -1,7 +1,5 @@
 //! The HTTP listeners for `/status`, `/ready` and `/metrics`.
 
-use std::time::Duration;
-
 use anyhow::Context;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -11,10 +9,10 @@ use tokio::task::JoinSet;
 use crate::devices::listener::accept;
 use crate::mailbox::{Input, Mailbox};
 use crate::metrics;
+use crate::timers::ADMIN_TIMEOUT;
 
 const REQUESTS_AT_ONCE: usize = 32;
 const REQUEST_BYTES: u64 = 16 << 10;
-const TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reach {
@@ -29,8 +27,10 @@ pub async fn serve(listener: TcpListener, reach: Reach, mailbox: Mailbox) {
         if requests.len() == REQUESTS_AT_ONCE {
             requests.join_next().await;
         }
-        requests
-            .spawn(tokio::time::timeout(TIMEOUT, answer(accept(&listener).await, reach, mailbox.clone())));
+        requests.spawn(tokio::time::timeout(
+            ADMIN_TIMEOUT,
+            answer(accept(&listener).await, reach, mailbox.clone()),
+        ));
     }
 }
 

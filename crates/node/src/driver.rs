@@ -17,6 +17,7 @@ use crate::devices::Devices;
 use crate::jobs::Jobs;
 use crate::mailbox::{DiskSpace, Input};
 use crate::report::Effort;
+use crate::timers::{ANNOUNCEMENT, LONGEST_DRAIN};
 use crate::trunk::{Arrival, Trunks};
 use crate::watcher::CLOCK_AHEAD_S;
 use crate::{Home, Report, files};
@@ -27,9 +28,6 @@ pub const TRUNKS: Token = Token(usize::MAX - 2);
 
 const EVENTS_PER_TURN: usize = 2_048;
 const INPUTS_PER_TURN: usize = 1_024;
-const LONGEST_DRAIN: Duration = Duration::from_secs(5);
-/// Peers must fetch a node's new key over trunks made with the old one.
-const ANNOUNCEMENT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Exit {

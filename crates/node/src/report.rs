@@ -11,7 +11,7 @@ use tessellate_relay::Status;
 use tessellate_wire::NodeId;
 use tessellate_wire::charter::Edition;
 
-const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+use crate::timers::ADMIN_TIMEOUT;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Report {
@@ -90,8 +90,8 @@ impl Report {
     /// Asks the node whose admin listener is at this address.
     pub fn fetch(admin: SocketAddr) -> anyhow::Result<Report> {
         let fetch = || {
-            let mut stream = TcpStream::connect_timeout(&admin, FETCH_TIMEOUT)?;
-            stream.set_read_timeout(Some(FETCH_TIMEOUT))?;
+            let mut stream = TcpStream::connect_timeout(&admin, ADMIN_TIMEOUT)?;
+            stream.set_read_timeout(Some(ADMIN_TIMEOUT))?;
             stream.write_all(b"GET /status HTTP/1.0\r\n\r\n")?;
             let mut response = String::new();
             stream.read_to_string(&mut response)?;

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use anyhow::Context;
 use rustls::ServerConfig;
@@ -17,8 +17,7 @@ use crate::Home;
 use crate::config::DiskFaults;
 use crate::devices::listener::Tls;
 use crate::mailbox::{DiskSpace, Input, Mailbox};
-
-const INTERVAL: Duration = Duration::from_millis(200);
+use crate::timers::WATCH_EVERY;
 
 /// Zero outside drills. Like the clock that it shifts, it is the whole process's.
 pub static CLOCK_AHEAD_S: AtomicI64 = AtomicI64::new(0);
@@ -81,7 +80,7 @@ impl Watcher {
         self.look(&mailbox);
         let watch = move || {
             loop {
-                std::thread::sleep(INTERVAL);
+                std::thread::sleep(WATCH_EVERY);
                 self.look(&mailbox);
             }
         };

@@ -13,12 +13,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use super::{handshake, tls};
 use crate::mailbox::{Input, Mailbox};
+use crate::timers::{ACCEPT_RETRY, HANDSHAKE_TIMEOUT};
 
 const BACKLOG: u32 = 8_192;
 /// Most wait for their device. A crowd that waited in the backlog would hear nothing, and dial other relays too.
 const HANDSHAKES_AT_ONCE: usize = 16_384;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 /// Descriptors that devices cannot take, since the store needs them.
 const RESERVED_DESCRIPTORS: u64 = 512;
 /// Finds a device that vanished while its connection was idle.

@@ -32,19 +32,16 @@ use helpers::Helpers;
 pub use listener::Accepted;
 
 use crate::report::SocketCalls;
+use crate::timers::{COLLECT_AFTER, LINGER};
 
 /// Keeps a turn short however many devices speak at once.
 const READS_PER_TURN: usize = 2_048;
-/// How long a closing connection may take to send its last frames.
-const LINGER: Duration = Duration::from_secs(2);
 /// Several for each thread, so that one which starts late leaves its share to the others.
 const BANKS_PER_THREAD: usize = 4;
 /// What one thread does in about a millisecond and a half. A call is a read, a write, or [`BYTES_PER_CALL`] more of one.
 const CALLS_PER_THREAD: usize = 192;
 const CALLS_PER_WAKE_UP: usize = 16;
 const BYTES_PER_CALL: usize = 8 << 10;
-/// Helpers wake nobody, so the main thread looks this often while they work.
-const COLLECT_AFTER: Duration = Duration::from_millis(1);
 /// A buffer of messages that has grown beyond this is given back.
 const KEPT_FRAME_BYTES: usize = 1 << 20;
 

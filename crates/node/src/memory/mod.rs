@@ -3,11 +3,11 @@
 mod huge_pages;
 
 use std::io;
-use std::time::Duration;
 
 use tessellate_storage::{WriteGauge, WriteLoad};
 
-const INTERVAL: Duration = Duration::from_secs(1);
+use crate::timers::GAUGE_EVERY;
+
 /// In intervals. A lull frees memory in steps: the tail after 10 s, and idle topics after 25 s.
 const COLLECTED_AFTER: [u32; 6] = [1, 5, 10, 15, 30, 60];
 
@@ -18,7 +18,7 @@ pub fn follow_load(gauge: WriteGauge) -> io::Result<()> {
 fn follow(gauge: &WriteGauge) -> ! {
     let (mut has_huge_pages, mut lulled) = (false, 0u32);
     loop {
-        std::thread::sleep(INTERVAL);
+        std::thread::sleep(GAUGE_EVERY);
         let load = gauge.load();
         // Waiting for a flood would leave both tails to be copied into them.
         if has_huge_pages != (load >= WriteLoad::Surge) {

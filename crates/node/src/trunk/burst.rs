@@ -5,9 +5,10 @@
 
 use std::time::{Duration, Instant};
 
+use super::timers::LONGEST_SAVING;
+
 /// quinn does not pace a window above 4 GiB.
 const UNPACED_WINDOW: u64 = 1 << 33;
-const LONGEST_SAVING: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct Burst {

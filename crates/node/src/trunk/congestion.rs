@@ -16,6 +16,9 @@ use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::{Connection, RttEstimator};
 
 use super::burst::Burst;
+use super::timers::{
+    CAUTIOUS_STEP, CLEAR_QUEUE, LOCAL, LONG_QUEUE, MIN_ROUND, OVERLOAD_MEMORY, STANDING_QUEUE, WARY,
+};
 
 /// Assumed of a path until it shows otherwise.
 const INITIAL_BYTES_PER_S: f64 = 6e6;
@@ -24,24 +27,13 @@ const MIN_BYTES_PER_S: f64 = 4e5;
 const HEADROOM: f64 = 3.0;
 const MIN_WINDOW_BYTES: f64 = 128e3;
 const MAX_WINDOW_BYTES: f64 = 128e6;
-/// Below this round trip, delay comes from the peer's turns and not from a queue.
-const LOCAL: Duration = Duration::from_millis(3);
 const LOCAL_PATH_BYTES: f64 = 1e6;
-const CLEAR_QUEUE: Duration = Duration::from_millis(4);
-const STANDING_QUEUE: Duration = Duration::from_millis(10);
-const LONG_QUEUE: Duration = Duration::from_millis(60);
-const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 const HEAVY_LOSS: f64 = 0.1;
-/// For this long after heavy loss the window grows gently, since news of an overshoot comes late.
-const WARY: Duration = Duration::from_secs(4);
 const WARY_GROWTH: f64 = 0.05;
-const MIN_ROUND: Duration = Duration::from_millis(20);
 /// With less than this in a round, delayed acknowledgements and single losses would pass for congestion.
 const TELLING_BYTES: u64 = 24_000;
 /// Nor do a few lost packets mean anything, however large they are.
 const TELLING_LOSSES: u64 = 8;
-/// Near its last cut, the estimate gains in a round trip only as much as the path carries in this time.
-const CAUTIOUS_STEP: Duration = Duration::from_millis(3);
 /// Otherwise it gains this share.
 const BOLD_GROWTH: f64 = 0.4;
 /// The best delivery rate fades by this factor each round.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use tessellate_trust::addresses::in_turn;
@@ -12,13 +12,9 @@ use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::Lane;
 
 use super::TrunkConfig;
+use super::timers::{HOLD, LOOKUP_POLL, REDIAL};
 use crate::cluster::node_name;
 
-/// Attempts overlap, so a healed link is found this soon and not after QUIC's doubling waits.
-const REDIAL: Duration = Duration::from_millis(500);
-const LOOKUP_POLL: Duration = Duration::from_millis(5);
-/// Long enough for a handshake across the world that loses a packet.
-const HOLD: Duration = Duration::from_millis(2_500);
 const HELD_BYTES: usize = 2 * MAX_FRAME_BYTES;
 
 pub struct Dial {

@@ -1,6 +1,6 @@
 //! One QUIC connection to another node.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use quinn_proto::{
@@ -19,13 +19,9 @@ use super::live::Live;
 use super::ration::BulkRation;
 use super::socket::Socket;
 use super::streams::{Channel, MAX_STREAMS, Reader, Writer};
+use super::timers::{BULK_MEMORY, UNUSED};
 use crate::report::TrunkReport;
-
-/// A link that carries no frame for this long is closed, as is one left over from a failover.
-const UNUSED: Duration = Duration::from_secs(120);
-
-const BULK_MEMORY: Duration = Duration::from_secs(1);
-const FAREWELL: Duration = Duration::from_secs(2);
+use crate::timers::ANNOUNCEMENT;
 
 /// What the two ends say about the link itself, in order.
 #[derive(Debug, Serialize, Deserialize)]
@@ -125,7 +121,7 @@ impl Link {
     /// Tells the holder of a retired key what replaced it, since no node will tell it anything else.
     pub fn retire(&mut self, now: Instant, charter: &Charter) {
         self.say(&LinkMessage::Charter(Box::new(charter.clone())));
-        (self.peer, self.farewell_ends) = (None, Some(now + FAREWELL));
+        (self.peer, self.farewell_ends) = (None, Some(now + ANNOUNCEMENT));
     }
 
     /// Whether the link has ended, or is only seeing off a retired key.

@@ -7,7 +7,7 @@
 //! A large consensus frame shares that parity. One of its many packets is often lost, and a removal waits for
 //! every relay.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use quinn_proto::Connection;
@@ -17,10 +17,9 @@ use tessellate_wire::{decode, encode};
 use super::congestion::Path;
 use super::parity::{Datagram, LossMeter, MAX_PARCEL_BYTES, Receiver, Sender};
 use super::streams::{Channel, Writer, length_prefix, split_frames};
+use super::timers::SHORT_ROUND_TRIP;
 
 pub const DATAGRAM_BUFFER_BYTES: usize = 32 << 20;
-/// Below this round trip, sending again is as quick as parity.
-const SHORT_ROUND_TRIP: Duration = Duration::from_millis(8);
 const MIN_DATAGRAM_BYTES: usize = 1_000;
 const CHANNEL: Channel = Channel::Lane(Lane::Live);
 const LARGE_CONTROL_BYTES: usize = 4_000;

@@ -13,13 +13,14 @@ mod ration;
 mod settings;
 mod socket;
 mod streams;
+mod timers;
 mod turn_length;
 
 use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use mio::{Registry, Token};
@@ -29,6 +30,7 @@ use tessellate_wire::ids::RELAYS;
 use tessellate_wire::peer::Lane;
 use tessellate_wire::{Charter, NodeId, SecretKey};
 
+use self::timers::LONGEST_READING;
 use crate::cluster::node_name;
 use crate::report::TrunkReport;
 use dial::Dial;
@@ -41,8 +43,6 @@ const LINKS_PER_RELAY: usize = MAX_NODES + 64;
 const MAX_LINKS: usize = (RELAYS + 1) * LINKS_PER_RELAY;
 /// With more handshakes than this under way, a caller first has to prove its address.
 const UNPROVEN_HANDSHAKES: usize = 64;
-/// In one turn, so that a flood of packets cannot keep the node from answering any.
-const LONGEST_READING: Duration = Duration::from_millis(80);
 /// More than this in a turn may come faster than the socket's buffer could hold for a whole beat.
 const FLOOD_BYTES: usize = 128 << 10;
 

@@ -8,9 +8,8 @@ use std::time::{Duration, Instant};
 use quinn_proto::Connection;
 
 use super::congestion::{Path, Sending};
+use super::timers::STEP;
 
-/// Bulk is handed over in bursts this far apart, and may save up for two, or for two long turns.
-const STEP: Duration = Duration::from_millis(2);
 /// Bulk gets this share even of a full link, so that repair ends.
 const FLOOR: f64 = 0.1;
 /// A link that carries the other lanes without a long queue has some room, whatever jitter does to the estimate.

@@ -15,9 +15,9 @@ use tessellate_wire::{Hash, RelayId};
 use super::TrunkConfig;
 use super::congestion;
 use super::live::DATAGRAM_BUFFER_BYTES;
+use super::timers::KEEP_ALIVE;
 
 const IDLE_TIMEOUT_MS: u32 = 3_000;
-const KEEP_ALIVE: Duration = Duration::from_secs(1);
 const MIN_PACKET_BYTES: u16 = 1_200;
 /// Far above the lanes' own limits, so that flow control never lets one lane block another.
 const CONNECTION_WINDOW_BYTES: u32 = 256 << 20;

@@ -2,7 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-const MEMORY: Duration = Duration::from_millis(200);
+use super::timers::TURN_MEMORY;
+
 /// Shorter turns are no more than the usual jitter.
 const SHORTEST_MS: u8 = 4;
 
@@ -18,7 +19,7 @@ impl TurnLength {
         let ms = u8::try_from(took.as_millis()).unwrap_or(u8::MAX);
         let ms = if ms < SHORTEST_MS { 0 } else { 1 << ms.ilog2() };
         if ms >= self.ms || Some(now) >= self.holds_until {
-            *self = TurnLength { ms: ms.max(self.ms / 2), holds_until: Some(now + MEMORY) };
+            *self = TurnLength { ms: ms.max(self.ms / 2), holds_until: Some(now + TURN_MEMORY) };
         }
     }
 }

@@ -1,13 +1,13 @@
 //! Rebuilds lost pieces from parity, and parcels from pieces.
 
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tessellate_wire::codec::decode_first;
 
 use super::{Datagram, Have, MAX_BLOCK_PARITY, MAX_BLOCK_PIECES, MAX_PARCEL_BYTES, Piece, padded};
+use crate::trunk::timers::REPORT_DELAY;
 
-pub const REPORT_DELAY: Duration = Duration::from_millis(30);
 /// A quarter of what a report holds.
 const REPORT_PARCELS: u32 = 32;
 /// Whatever is older than these is left for the sender to send again.

@@ -8,16 +8,8 @@ use reed_solomon_simd::ReedSolomonEncoder;
 use tessellate_wire::codec::encode_into;
 
 use super::loss::LossMeter;
-use super::receiver::REPORT_DELAY;
 use super::{Datagram, HEADER_BYTES, Have, MAX_BLOCK_PIECES, Piece, padded};
-
-/// The longest that a lost piece waits for its parity. Longer blocks need less of it.
-const BLOCK_AGE: Duration = Duration::from_millis(12);
-/// A parcel is lost once one sent this much later has been reported, since its parity was due by then.
-const OVERTAKEN: Duration = Duration::from_millis(30);
-/// With no later parcel to tell, it is lost after two round trips and this. A mere queue must not
-/// cause resends, which would lengthen it.
-const PATIENCE: Duration = REPORT_DELAY.saturating_mul(4);
+use crate::trunk::timers::{BLOCK_AGE, OVERTAKEN, PATIENCE};
 
 #[derive(Default)]
 pub struct Sender {

@@ -1,0 +1,22 @@
+//! Every wait of the process and its devices' sockets, and what happens when it ends. Trunks list their own.
+
+use std::time::Duration;
+
+/// A node that is leaving exits, whatever sessions it still has.
+pub const LONGEST_DRAIN: Duration = Duration::from_secs(5);
+/// A trunk with an outdated key is closed. Its peer has had the new charter over it by then.
+pub const ANNOUNCEMENT: Duration = Duration::from_secs(2);
+/// The node's files and disk are looked at.
+pub const WATCH_EVERY: Duration = Duration::from_millis(200);
+/// The load is read, and memory is fitted to it.
+pub const GAUGE_EVERY: Duration = Duration::from_secs(1);
+/// Either end gives up a request to the admin port.
+pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// A device that has not finished its handshakes is dropped.
+pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// After a failure to accept a connection: the listener tries again.
+pub const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+/// A closing connection is dropped, with any frames that it has yet to send.
+pub const LINGER: Duration = Duration::from_secs(2);
+/// The main thread looks for its helpers' results, since they wake nobody.
+pub const COLLECT_AFTER: Duration = Duration::from_millis(1);
