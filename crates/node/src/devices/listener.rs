@@ -3,11 +3,10 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
-use socket2::{SockRef, TcpKeepalive};
+use socket2::SockRef;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
@@ -20,8 +19,6 @@ const BACKLOG: u32 = 8_192;
 const HANDSHAKES_AT_ONCE: usize = 16_384;
 /// Descriptors that devices cannot take, since the store needs them.
 const RESERVED_DESCRIPTORS: u64 = 512;
-/// Finds a device that vanished while its connection was idle.
-const KEEP_ALIVE: Duration = Duration::from_secs(120);
 
 /// A connection that has finished its handshakes.
 pub struct Accepted {
@@ -89,7 +86,6 @@ async fn set_up(
     descriptor: OwnedSemaphorePermit,
 ) -> anyhow::Result<Accepted> {
     socket.set_nodelay(true)?;
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE))?;
     // Backfill that waits in the kernel would stand in front of live edits. The core orders it better.
     #[cfg(target_os = "linux")]
     SockRef::from(&socket).set_tcp_notsent_lowat(64 << 10)?;
