@@ -1,7 +1,6 @@
 //! Attachments, oversized edits and snapshots: sealed chunks in a topic of their own, read on demand.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use bytes::Bytes;
 use rand::RngExt;
@@ -22,6 +21,7 @@ use crate::reading::cursor::Cursor;
 use crate::reading::feed::Feed;
 use crate::rows::{Rows, Table, parse_numbered};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
+use crate::timers::ABSENT_FOR;
 
 /// The largest attachment, edit or snapshot.
 pub const MAX_BLOB_BYTES: usize = 1 << 30;
@@ -31,7 +31,6 @@ const WANTED_CHUNKS: usize = 16;
 const LEAST_CHUNK_BYTES: usize = 8 << 10;
 /// Useless answers in a row after which a blob is taken not to exist. An attachment is waited for instead.
 const PATIENCE: u32 = 12;
-pub(crate) const ABSENT_FOR: Duration = Duration::from_secs(30);
 
 /// Derived from the author, so that no other writer can supply a chunk.
 pub(crate) fn id(author: DeviceId, stream: StreamId) -> BlobId {

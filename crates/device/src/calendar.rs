@@ -4,23 +4,20 @@
 //! If not, the device has every relay sign its date, and takes the median of the first three.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use rand::RngExt;
 use tessellate_wire::device::ToRelay;
 use tessellate_wire::time::{CLOCKS_AGREE_S, Dated, EPOCH_DATE_TOLERANCE_S, median_date};
 use tessellate_wire::{Clock, Federation, RelayId, RelaySigned, Rng, Time};
 
+use crate::agenda::doubled;
 use crate::link::{Link, Trouble};
+use crate::timers::{FIRST_RETRY, LONGEST_RETRY, VERDICT_STANDS};
 
 /// As far as one relay can move the date. Well within what the others accept in an epoch.
 const TOLERANCE_S: u64 = EPOCH_DATE_TOLERANCE_S / 4;
-/// Each poll has a new nonce, so this is also about as long as a relay can hold back the answers that count.
-const FIRST_RETRY: Duration = Duration::from_secs(1);
-const MOST_DOUBLINGS: u32 = 3;
+
 const POLLS_PER_RELAY: u32 = 4;
-/// A relay that goes on contradicting the others must not keep the device without a date.
-const VERDICT_STANDS: Duration = Duration::from_secs(2);
 
 pub(crate) struct Calendar {
     /// As the driver last gave it.
@@ -102,7 +99,8 @@ impl Calendar {
         let State::Polling(poll) = &mut self.state else { return None };
         link.relay()?;
         if poll.retry_at <= now {
-            let retry_at = now + FIRST_RETRY * (1 << poll.attempts.min(MOST_DOUBLINGS));
+            // Each poll has a new nonce, so this is also about as long as a relay can hold back the answers that count.
+            let retry_at = now + doubled(FIRST_RETRY, poll.attempts).min(LONGEST_RETRY);
             let attempts = poll.attempts + 1;
             *poll = Poll { nonce: rng.random(), dates: BTreeMap::new(), attempts, retry_at };
             link.send_message(&ToRelay::AskDates { nonce: poll.nonce });

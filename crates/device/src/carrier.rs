@@ -3,20 +3,14 @@
 //!
 //! An answer is not late while the link is visibly working on it, or on what is ahead of it.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::parts::{Assembler, Part, Sender, Took, WHOLE_BYTES};
 use tessellate_wire::{Malformed, Time, Topic, codec, encode};
 
 use crate::link::Link;
+use crate::timers::{LONGEST_EXCUSE, NEXT_PART_WITHIN};
 use crate::{ConnectionId, Output};
-
-/// On any link that works, the next part arrives within this.
-const NEXT_PART_WITHIN: Duration = Duration::from_secs(2);
-/// A relay can feign a slow link, so parts that lead to nothing excuse it only for this long.
-const LONGEST_EXCUSE: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(crate) struct Carrier {

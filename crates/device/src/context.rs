@@ -21,11 +21,8 @@ use crate::carrier::Carrier;
 use crate::link::{Link, Trouble};
 use crate::membership::{Authority, ContentKey, Host, Membership, Role, Status};
 use crate::rows::{Rows, Table, Ticket};
+use crate::timers::{AFTER_REFUSAL, LONGEST_RETRY};
 use crate::{Config, Event, Store};
-
-const FIRST_RETRY: Duration = Duration::from_millis(100);
-/// No relay is obeyed for longer.
-const LONGEST_RETRY: Duration = Duration::from_secs(10);
 
 /// The device, as the [`Host`] of its [`Membership`].
 pub struct Context<S> {
@@ -135,7 +132,7 @@ impl<S: Store> Context<S> {
                 Duration::from_millis((*retry_ms).max(5).into()).min(LONGEST_RETRY)
             }
             Some(Refusal::Quota(_) | Refusal::TooLarge { .. } | Refusal::Malformed(_)) => LONGEST_RETRY,
-            _ => doubled(FIRST_RETRY, failures),
+            _ => doubled(AFTER_REFUSAL, failures),
         };
         self.clock.now + jittered(wait, &mut self.rng)
     }

@@ -24,6 +24,7 @@ mod reading;
 mod rows;
 mod sealing;
 mod store;
+mod timers;
 
 pub use blob::is_chunk_key;
 pub use config::Config;

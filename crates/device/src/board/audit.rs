@@ -3,8 +3,6 @@
 //! The device plays the newcomer: it starts from the snapshot, reads the records after it, and confirms
 //! only if that leads to the board that it holds itself.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use tessellate_wire::log::Run;
 use tessellate_wire::record::SnapshotNotice;
@@ -13,15 +11,13 @@ use tessellate_wire::{StreamId, Time, Topic};
 use super::content::Content;
 use super::replica::{Replica, stream_of};
 use super::snapshot::{Fetched, Purpose, Snapshot};
+use super::timers::MATCH_WITHIN;
 use crate::context::Core;
 use crate::document::Comparison;
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
 use crate::{BoardState, Document, Showing, Store};
-
-/// From having the snapshot. A right one matches as soon as the records after it are read.
-const MATCH_WITHIN: Duration = Duration::from_secs(30);
 
 pub(super) struct Audit {
     pub notice: SnapshotNotice,

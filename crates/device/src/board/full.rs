@@ -1,13 +1,12 @@
 //! All that an open board does beyond reading its logs: the document and snapshots.
 
-use std::time::Duration;
-
 use tessellate_wire::record::SnapshotNotice;
 use tessellate_wire::{Time, Topic};
 
 use super::audit::{Audit, Finding};
 use super::content::Content;
 use super::snapshot::{BYTES_PER_RECORD, Offers, Snapshot, Stance, parse_notice, post_notice};
+use super::timers::{DEPENDENCY_WITHIN, GAP_WITHIN, SOON};
 use crate::agenda::doubled;
 use crate::context::{Core, Standing};
 use crate::link::Trouble;
@@ -23,11 +22,6 @@ const KEPT_BYTES: usize = 1 << 20;
 /// Records from epochs that never come. Beyond this, the board is read afresh from another relay.
 const MAX_EARLY_BYTES: usize = 32 << 20;
 const STALE_AFTER_RECORDS: u64 = 5_000;
-const SOON: Duration = Duration::from_millis(500);
-/// A record that waits this long suggests that the relay is missing something.
-const GAP_WITHIN: Duration = Duration::from_secs(2);
-/// By then any author that is still there has published what it built on.
-const DEPENDENCY_WITHIN: Duration = Duration::from_secs(30);
 
 pub(super) struct Full<D> {
     pub content: Content<D>,

@@ -14,17 +14,13 @@ use tessellate_wire::receipt::Witness;
 use tessellate_wire::{RelayId, Time, Topic};
 
 use super::quickest::Quickest;
+use super::timers::{ANSWER_SLACK, FIRST_ANSWER_WITHIN, LEAST_SPACING};
 use crate::Store;
 use crate::agenda::doubled;
 use crate::context::Context;
 use crate::membership::Host;
 use crate::reading::cursor::Cursor;
 
-/// Each answer costs a relay a signature.
-const LEAST_SPACING: Duration = Duration::from_millis(20);
-/// On top of the time that the last answer took.
-const REPEAT_AFTER: Duration = Duration::from_millis(50);
-const FIRST_ANSWER_WITHIN: Duration = Duration::from_millis(150);
 /// An answer is of use only once the device has read as far, and by then newer ones may have come.
 const MAX_ANSWERS: usize = 32;
 
@@ -61,7 +57,7 @@ impl Inquiry {
 
     /// How long to wait for answers to a question that has been repeated this often.
     pub fn wait(&self, repeats: u32) -> Duration {
-        self.answer_time + doubled(REPEAT_AFTER, repeats)
+        self.answer_time + doubled(ANSWER_SLACK, repeats)
     }
 
     /// Returns whether the witness answers a question from here.

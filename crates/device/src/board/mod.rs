@@ -15,6 +15,7 @@ mod quickest;
 mod replica;
 mod signatures;
 mod snapshot;
+mod timers;
 
 use bytes::Bytes;
 use tessellate_wire::log::{Heads, Records, Run};
@@ -29,13 +30,13 @@ pub use self::presence::MAX_PRESENCE_STATE_BYTES;
 use self::presence::Presence;
 use self::snapshot::Offers;
 pub(crate) use self::snapshot::is_only_being_checked;
-use crate::blob::ABSENT_FOR;
 use crate::context::{Context, Core, Standing};
 use crate::outbox::Outbox;
 use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
 use crate::reading::witnesses::Witnesses;
 use crate::rows::Rows;
+use crate::timers::ABSENT_FOR;
 use crate::{BoardState, Document, Edits, Event, Store};
 
 pub(crate) struct Board<D> {

@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 use std::ops::Range;
-use std::time::Duration;
 
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::receipt::Witness;
@@ -13,6 +12,7 @@ use tessellate_wire::{GroupId, Map, Time, Topic};
 
 use super::inquiry::Inquiry;
 use super::kept::Kept;
+use super::timers::SHOWN_WITHIN;
 use crate::context::Context;
 use crate::document::outline::{Ids, Part, outline};
 use crate::outbox::Outbox;
@@ -20,8 +20,6 @@ use crate::reading::cursor::{Cursor, Place};
 use crate::reading::feed::Feed;
 use crate::{EditId, Store};
 
-/// After this the device publishes the records' updates itself, whatever kept witnesses from showing them.
-const SHOWN_WITHIN: Duration = Duration::from_secs(2);
 /// Of an update that still waits for a dependency.
 const NO_MARK_YET: u64 = u64::MAX;
 

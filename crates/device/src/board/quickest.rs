@@ -7,10 +7,8 @@ use std::time::Duration;
 
 use tessellate_wire::{RelayId, RelaySet, Time};
 
-/// A first race is seldom wrong, and each costs three more relays a signature.
-const FIRST_TERM: Duration = Duration::from_secs(16);
-const SHORTEST_TERM: Duration = Duration::from_secs(1);
-const LONGEST_TERM: Duration = Duration::from_secs(256);
+use super::timers::{FIRST_TERM, LONGEST_TERM, SHORTEST_TERM};
+
 const TERM_GROWTH: u32 = 4;
 
 #[derive(Default)]

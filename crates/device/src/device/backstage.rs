@@ -3,8 +3,6 @@
 //! Relays trim nothing on one writer's word. Without this, a board that the other writers seldom open would
 //! grow with its age.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::{GroupId, Time, Topic};
@@ -12,14 +10,8 @@ use tessellate_wire::{GroupId, Time, Topic};
 use super::Device;
 use crate::board::Board;
 use crate::context::{Backstage, Standing};
+use crate::timers::{LINGER, LONGEST_BACKSTAGE, TRY_AGAIN_AFTER};
 use crate::{Document, Event, Store};
-
-/// What was read by then is stored, so the next attempt goes on from there.
-const LONGEST: Duration = Duration::from_secs(300);
-/// While another writer is in a burst, the next question comes sooner than this. Starting again for each would
-/// leave the device ever further behind.
-const LINGER: Duration = Duration::from_secs(3);
-const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 impl<S: Store, D: Document> Device<S, D> {
     pub(super) fn handle_snapshot_wanted(&mut self, group: GroupId, confirm: Option<Bytes>) {
@@ -29,7 +21,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         context.agenda.touch(Topic::Board(group));
         if let Some(backstage) = context.backstage.as_mut().filter(|backstage| backstage.group == group) {
-            backstage.until = context.clock.now + LONGEST;
+            backstage.until = context.clock.now + LONGEST_BACKSTAGE;
             if confirm.is_some() {
                 return backstage.notice = confirm;
             }
@@ -56,7 +48,7 @@ impl<S: Store, D: Document> Device<S, D> {
         if can_open {
             let context = &mut self.core.context;
             context.backstage =
-                Some(Backstage { group, notice, until: context.now() + LONGEST, busy_at: Time(0) });
+                Some(Backstage { group, notice, until: context.now() + LONGEST_BACKSTAGE, busy_at: Time(0) });
             let document = D::empty(context.rng.random());
             let board = Board::open(&mut self.core, &self.outbox, group, document);
             self.follow_live(group, board);

@@ -10,12 +10,9 @@ use tessellate_wire::identity::AdmissionToken;
 
 use super::Device;
 use crate::agenda::{doubled, jittered};
+use crate::timers::{TOKEN_PAUSE, TOKEN_WITHIN};
 use crate::{Connectivity, Document, Store};
 
-/// An app that has not answered by then is asked again.
-const ANSWER_WITHIN: Duration = Duration::from_secs(20);
-/// The least time from an answer to the next request, so that no relay can make devices flood the app's server.
-const FIRST_RETRY: Duration = Duration::from_secs(1);
 /// A token that lasts longer is renewed as if it did not, which bounds the timer.
 const LONGEST_LIFE_S: u64 = 7 * 24 * 3600;
 
@@ -53,7 +50,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let (renewal, now) = (&mut self.renewal, self.core.context.now());
         let is_due = renewal.ask_at.is_some_and(|at| at <= now);
         if is_due {
-            (renewal.ask_at, renewal.is_asking) = (Some(now + ANSWER_WITHIN), true);
+            (renewal.ask_at, renewal.is_asking) = (Some(now + TOKEN_WITHIN), true);
         }
         is_due
     }
@@ -72,10 +69,10 @@ impl<S: Store, D: Document> Device<S, D> {
         let (context, renewal) = (&mut self.core.context, &mut self.renewal);
         let left_s = expiry.saturating_sub(context.calendar.best_guess()).min(LONGEST_LIFE_S);
         let (now, retries) = (context.now(), if is_offline || left_s == 0 { renewal.retries } else { 0 });
-        let not_before = now + jittered(doubled(FIRST_RETRY, retries), &mut context.rng);
+        let not_before = now + jittered(doubled(TOKEN_PAUSE, retries), &mut context.rng);
         // Dates are whole seconds, so the last one may have all but passed.
         let renew_at =
-            left_s.checked_sub(1).map(|left_s| now + FIRST_RETRY.max(Duration::from_secs(left_s) * 2 / 3));
+            left_s.checked_sub(1).map(|left_s| now + TOKEN_PAUSE.max(Duration::from_secs(left_s) * 2 / 3));
         *renewal = Renewal {
             ask_at: renew_at.or(Some(not_before)),
             not_before,

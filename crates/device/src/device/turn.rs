@@ -11,9 +11,8 @@ use crate::context::{Errand, Standing};
 use crate::membership::{self, Host};
 use crate::outbox::{Cargo, Permit};
 use crate::reading::mailbox::Mailbox;
+use crate::timers::USUAL_LATENESS;
 use crate::{Document, Event, Output, Store};
-
-const USUAL_LATENESS: Duration = Duration::from_millis(20);
 
 impl<S: Store, D: Document> Device<S, D> {
     /// Time by which a turn is late does not count towards any timeout: the device was not listening.

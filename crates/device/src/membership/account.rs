@@ -1,7 +1,5 @@
 //! The device's identity and key packages, and its copy of its user's directory.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tessellate_group::{Directory, Identity, Keyring, Mail, Revocation};
@@ -12,11 +10,9 @@ use tessellate_wire::{DeviceId, Hash, SecretKey, StreamId, Time, Topic, encode};
 use super::changes::Changes;
 use super::confirming::Confirming;
 use super::labels::Labels;
+use super::timers::REFILL_DELAY;
 use super::{ChangeId, Enrolment, Error, Host};
 use crate::rows::Table;
-
-/// Joining many groups at once publishes one new list of key packages.
-const REFILL_DELAY: Duration = Duration::from_secs(10);
 
 pub(super) struct Account {
     stored: Stored,

@@ -1,7 +1,6 @@
 //! Having this device's revocations confirmed: it gathers a majority's endorsements, and publishes them.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use tessellate_group::{Directory, Mail, Revocation};
 use tessellate_wire::device::Request;
@@ -10,12 +9,11 @@ use tessellate_wire::listing::{Breadth, Endorsement};
 use tessellate_wire::{Hash, Time, UserId};
 
 use super::retry::Retry;
+use super::timers::FIRST_POLL;
 use super::{ChangeId, Host};
 use crate::rows::Table;
+use crate::timers::LONGEST_RETRY;
 
-/// Most rounds that fail do so because a relay has yet to get the revocation.
-const FIRST_RETRY: Duration = Duration::from_millis(500);
-const LONGEST_RETRY: Duration = Duration::from_secs(8);
 const ATTEMPTS_PER_RELAY: u32 = 5;
 
 #[derive(Default)]
@@ -98,7 +96,7 @@ impl Confirming {
 
     /// Asks for endorsements if that is due, and returns when it next is.
     pub fn ask(&mut self, host: &mut dyn Host, user: UserId) -> Option<Time> {
-        if !self.is_idle() && self.retry.fire(host, FIRST_RETRY, LONGEST_RETRY) {
+        if !self.is_idle() && self.retry.fire(host, FIRST_POLL, LONGEST_RETRY) {
             if self.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
                 host.report_stuck();
             }

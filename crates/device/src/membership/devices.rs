@@ -1,7 +1,5 @@
 //! Linking and naming the user's devices, and recovering with its recovery key.
 
-use std::time::Duration;
-
 use tessellate_group::{Action, Identity, MAX_SPARED};
 use tessellate_wire::listing::Endorsement;
 use tessellate_wire::{DeviceId, Time, Topic};
@@ -9,12 +7,11 @@ use tessellate_wire::{DeviceId, Time, Topic};
 use super::changes::Part;
 use super::confirming::Ending;
 use super::group::{Goal, Group};
+use super::timers::LONGEST_RECOVERY;
 use super::{ChangeId, DeviceStanding, Error, Event, Host, LinkCode, Membership, RecoveryKey, Refused};
 use super::{Role, Status};
 
 const CODE_LIFE_S: u64 = 3600;
-/// A group in which the user is no admin can keep a recovery waiting, and the key is no help there.
-const LONGEST_RECOVERY: Duration = Duration::from_secs(3600);
 
 impl Membership {
     /// The code works once it has reached the relays, which is part of [`Self::is_account_settled`]. It then gets

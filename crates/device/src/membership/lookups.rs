@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock, Weak};
-use std::time::Duration;
 
 use rand::RngExt;
 use tessellate_group::Directory;
@@ -15,16 +14,11 @@ use tessellate_wire::{GroupId, Hash, Map, RelayId, Time, UserId};
 
 use super::Host;
 use super::retry::Retry;
+use super::timers::{EMPTY_WAIT, EMPTY_WAIT_IN_DOUBT, FIRST_POLL};
+use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
 
 const MAX_IN_FLIGHT: usize = 512;
-const FIRST_RETRY: Duration = Duration::from_secs(1);
-const LONGEST_RETRY: Duration = Duration::from_secs(8);
 const ATTEMPTS_PER_RELAY: u32 = 4;
-/// A new user's keys take a moment to be saved, so the first empty answers prove nothing.
-const EMPTY_WAIT: Duration = Duration::from_millis(1200);
-/// Saved keys may be at only two relays. Only after this long are two that are silent left out of account.
-const EMPTY_WAIT_IN_DOUBT: Duration = Duration::from_secs(16);
-const EMPTY_ANSWER_RETRY: Duration = Duration::from_millis(400);
 
 /// A user's keys, on their way from the relay. Use it soon: it does not follow later revocations.
 #[derive(Clone)]
@@ -193,7 +187,7 @@ impl InFlight {
             if *rounds > ATTEMPTS_PER_RELAY && rounds.is_power_of_two() {
                 host.report_stuck();
             }
-            self.retry = Retry::after(host, EMPTY_ANSWER_RETRY * rounds.div_ceil(ATTEMPTS_PER_RELAY));
+            self.retry = Retry::after(host, FIRST_POLL * rounds.div_ceil(ATTEMPTS_PER_RELAY));
         }
         false
     }

@@ -25,6 +25,7 @@ mod replacing;
 mod retry;
 mod revoking;
 mod text;
+mod timers;
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -4,13 +4,12 @@
 //! each late one is asked for again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use tessellate_wire::{GroupId, Time};
 
+use super::timers::PLACE_KEPT;
+
 const GROUPS_AT_ONCE: usize = 256;
-/// A group that takes longer goes on without its place, so that stuck ones hold up no others.
-const PLACE_KEPT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Pacing {

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
 use tessellate_wire::Time;
 
 use super::Host;
+use super::timers::AFTER_EMPTY_ANSWER;
+use crate::timers::FIRST_RETRY;
 
 /// Due at once, then after waits that double up to a limit. Nothing is due without a session.
 #[derive(Debug, Clone, Copy, Default)]
@@ -43,8 +44,8 @@ impl Retry {
 
     /// The latest attempt got an answer that did not help. Unlike silence, that rules out a large answer
     /// still on its way, so the next attempt can follow a quicker schedule.
-    pub fn answered(&mut self, host: &dyn Host, first: Duration, longest: Duration) {
-        self.at = self.at.min(host.clock().now + self.wait(first, longest));
+    pub fn answered(&mut self, host: &dyn Host) {
+        self.at = self.at.min(host.clock().now + self.wait(AFTER_EMPTY_ANSWER, FIRST_RETRY));
         self.excused_until = self.at;
     }
 
@@ -69,9 +70,4 @@ impl Retry {
     fn wait(&self, first: Duration, longest: Duration) -> Duration {
         longest.min(first * (1 << self.attempts.saturating_sub(1).min(16)))
     }
-}
-
-/// A wait drawn evenly from zero to `longest`.
-pub(super) fn up_to(host: &mut dyn Host, longest: Duration) -> Duration {
-    longest.mul_f64(host.rng().random())
 }

@@ -25,8 +25,8 @@ pub const REFILL_DELAY: Duration = Duration::from_secs(10);
 pub const SCEPTICISM: Duration = Duration::from_secs(600);
 /// The device stops sealing in an epoch whose successor is withheld. No honest relay withholds one for longer.
 pub const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
-/// After a false request has spoiled a commit: the device stops being wary. So one commit in this time is all that a stream of them can spoil.
-pub const WARY_FOR: Duration = Duration::from_secs(600);
+/// A directory that a committer has vetted with is asked for again, since a device may have been revoked meanwhile.
+pub const FRESH_FOR: Duration = Duration::from_secs(10);
 /// A device that is locked out and has been given no new leaf resets the group.
 pub const REJOIN_WAIT: Duration = Duration::from_millis(1500);
 /// That is put off at random by up to this for each seat, since a reset looks up every user.

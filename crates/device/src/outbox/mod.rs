@@ -7,6 +7,7 @@ mod queue;
 mod recall;
 mod receipts;
 mod refusals;
+mod timers;
 mod upload_window;
 
 use std::collections::BTreeMap;

@@ -1,7 +1,6 @@
 //! One topic's unsettled records, sent in order and sent again until relays have signed for them.
 
 use std::collections::VecDeque;
-use std::time::Duration;
 
 use bytes::Bytes;
 use tessellate_wire::device::Request;
@@ -11,6 +10,7 @@ use tessellate_wire::{Hash, Map, RelaySet, StreamId, Time, Topic};
 
 use super::entry::{Cargo, Entry};
 use super::recall::Recall;
+use super::timers::{MOVE_WITHIN, PROBE_AFTER, RESEND_AFTER, SETTLE_WITHIN, SWAMPED_WAIT};
 use crate::agenda::{doubled, jittered};
 use crate::carrier::Carrier;
 use crate::context::{Context, Core};
@@ -20,14 +20,6 @@ use crate::rows::{Table, Ticket};
 use crate::sealing::PLAINTEXT_BYTES;
 use crate::{EditId, EditState, Edits, Event, Store, merge_updates};
 
-const PROBE_AFTER: Duration = Duration::from_millis(800);
-const RESEND_AFTER: Duration = Duration::from_secs(2);
-/// Third receipts are lazy.
-const SETTLE_WITHIN: Duration = Duration::from_secs(8);
-/// Resending waits this long for a move to another relay.
-const MOVE_WITHIN: Duration = Duration::from_secs(1);
-/// While too few relays have time or room to sign. Each copy is stored and delivered anew, and keeps them swamped.
-const SWAMPED_WAIT: Duration = Duration::from_secs(15);
 /// Nothing in a submission is saved before all of it has arrived.
 const SUBMIT_BYTES: usize = 16 * 1024;
 /// A store that has to load an attachment's chunks is asked for this many at once.

@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
+use super::timers::TOLERATED;
+
 const LEAST_BYTES: usize = 256 * 1024;
 const MOST_BYTES: usize = 4 << 20;
-/// The wait that an upload may add to an edit.
-const TOLERATED: Duration = Duration::from_millis(25);
 
 pub(super) struct UploadWindow {
     pub bytes: usize,

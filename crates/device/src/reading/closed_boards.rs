@@ -2,20 +2,17 @@
 //!
 //! Nothing else would show that the own relay hides their epochs, the device's removal among them.
 
-use std::time::Duration;
-
 use rand::RngExt;
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{GroupId, Time, Topic};
 
+use super::timers::DELIVERY_WITHIN;
 use crate::Store;
 use crate::context::Core;
 use crate::membership::Host;
 use crate::reading::subscriptions::Subscriptions;
-
-const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(crate) struct ClosedBoards {
@@ -66,7 +63,7 @@ impl ClosedBoards {
             (self.last, self.nonce, self.is_awaited) = (next, context.rng.random(), true);
             let (topic, relays) = (Topic::Board(group), own.others().collect());
             context.send(Request::AskWitnesses { topic, nonce: self.nonce, relays, is_routine: true });
-            self.due = Some(now + context.patience(ANSWER_WITHIN));
+            self.due = Some(now + context.patience(2 * DELIVERY_WITHIN));
         } else {
             self.rest(core);
         }

@@ -1,18 +1,14 @@
 //! A request that is repeated until it is answered.
 
-use std::time::Duration;
-
 use tessellate_wire::{Refusal, Time, Topic};
 
+use super::timers::{LONGEST_TIMEOUT, TIMEOUT};
 use crate::Store;
 use crate::agenda::doubled;
 use crate::context::Context;
 use crate::link::Trouble;
 use crate::membership::Host;
 
-const TIMEOUT: Duration = Duration::from_secs(3);
-/// Strain and repeats would otherwise multiply to minutes at a relay that never answers.
-const LONGEST_TIMEOUT: Duration = Duration::from_secs(15);
 /// Failures in a row after which another relay is tried.
 const PATIENCE: u32 = 8;
 /// A timeout counts as this many refusals.

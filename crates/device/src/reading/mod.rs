@@ -8,4 +8,5 @@ pub mod mailbox;
 mod page_size;
 pub mod renaming;
 pub mod subscriptions;
+mod timers;
 pub mod witnesses;

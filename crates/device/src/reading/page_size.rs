@@ -3,12 +3,11 @@
 //! The link is idle for a round trip between pages, so they should be large. But a page is of use only once it is
 //! whole, and a session that ends takes the unfinished one with it. So pages grow until one takes a few seconds.
 
-use std::time::Duration;
-
 use tessellate_wire::Time;
 use tessellate_wire::limits::MAX_PAGE_BYTES;
 
-const PAGE_TIME: Duration = Duration::from_secs(4);
+use super::timers::PAGE_TIME;
+
 const MOST_GROWTH: f64 = 4.0;
 
 #[derive(Default)]

@@ -1,7 +1,5 @@
 //! Asking other relays what they hold, so that the own relay cannot withhold records unnoticed.
 
-use std::time::Duration;
-
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use tessellate_wire::device::Request;
@@ -10,6 +8,7 @@ use tessellate_wire::log::{Head, Heads, LogId};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{Hash, RelayId, RelaySet, Time, Topic};
 
+use super::timers::{ASK_EVERY, DELIVERY_WITHIN, IN_STEP_WITHIN, STRAGGLERS_WITHIN};
 use crate::Store;
 use crate::agenda::{doubled, jittered};
 use crate::context::{Context, Core};
@@ -18,14 +17,6 @@ use crate::membership::Host;
 use crate::reading::cursor::Place;
 use crate::reading::feed::Feed;
 
-/// On a board that is in use. Each answer costs a relay a signature.
-const ASK_EVERY: Duration = Duration::from_secs(16);
-/// A saved edit may be at only two relays, so a sync waits this much longer for all that are reachable.
-const STRAGGLERS_WITHIN: Duration = Duration::from_millis(700);
-/// For answers, and for the own relay to deliver what they name. It starts again while pages arrive.
-const DELIVERY_WITHIN: Duration = Duration::from_millis(2500);
-/// For the own relay to learn an epoch that the device has told it of, or to pass on its records.
-const IN_STEP_WITHIN: Duration = Duration::from_secs(5);
 /// Rounds that may fail while too few relays are ready, before the own relay is doubted for saying so.
 const FAILURES_AMONG_BUSY: u32 = 3;
 

@@ -9,15 +9,11 @@ use super::{Kept, Merged};
 use crate::Store;
 use crate::board::evidence::Verdict;
 use crate::board::replica::Replica;
+use crate::board::timers::{COPY_WITHIN, FENCES_WITHIN};
 use crate::context::Core;
 use crate::membership::Authority;
 use crate::reading::cursor::{Cursor, Place};
 use crate::sealing::parse_authored;
-
-/// Long enough for the fences of the relays that are up to arrive.
-const FENCES_WITHIN: Duration = Duration::from_secs(3);
-/// Long enough for a record that the relay lacks to be copied or handed in.
-const COPY_WITHIN: Duration = Duration::from_secs(20);
 
 /// A merged record that other members may never merge.
 pub(in crate::board) struct Lost {

@@ -16,6 +16,7 @@ use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{DeviceId, GroupId, Map, StreamId, Time, Topic, encode};
 
 use self::patch::Patch;
+use crate::board::timers::{EDIT_WITHIN, REPEAT_AFTER, SEND_EVERY};
 use crate::context::Core;
 use crate::membership::Host;
 use crate::sealing::{parse_authored, unseal};
@@ -26,14 +27,8 @@ pub const MAX_PRESENCE_STATE_BYTES: usize = MAX_RECORD_BYTES - 1024;
 /// Up to this a state is always sent whole, and is no base.
 const SMALL_STATE_BYTES: usize = 512;
 const MOST_LACKED: usize = 32;
-/// A third of a relay's tick. The less a state waits here, the longer the relay can gather others with it.
-const SEND_EVERY: Duration = Duration::from_millis(30);
 /// Large records are spaced further, since edits share the link.
 const BYTES_PER_MS: usize = 256;
-/// In a drag the next edit is at most this far off, and a state waits to share its frame.
-const EDIT_WITHIN: Duration = Duration::from_millis(60);
-/// Between two requests for bases, and between two answers.
-const REPEAT_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct Presence {

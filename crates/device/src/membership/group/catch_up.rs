@@ -3,8 +3,6 @@
 //! A device seals nothing while it has word of a newer epoch. Such word carries no proof, so no one
 //! source may stop it for long: a relay that does not deliver is left, and a rumour is given up.
 
-use std::time::Duration;
-
 use tessellate_consensus::Offers;
 use tessellate_wire::Time;
 use tessellate_wire::epoch::{EpochRequest, Seating};
@@ -12,18 +10,12 @@ use tessellate_wire::epoch::{EpochRequest, Seating};
 use super::replica::kept_epoch;
 use super::{Context, Group, ask};
 use crate::membership::retry::Retry;
+use crate::membership::timers::{LONGEST_WITHHOLDING, SCEPTICISM};
 use crate::membership::{Host, Status};
+use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
 
-const FIRST_RETRY: Duration = Duration::from_secs(1);
-const LONGEST_RETRY: Duration = Duration::from_secs(30);
-const FIRST_RETRY_IF_EMPTY: Duration = Duration::from_millis(250);
-const LONGEST_RETRY_IF_EMPTY: Duration = Duration::from_secs(1);
 const FETCHES_PER_RELAY: u32 = 4;
 const FETCHES_PER_RUMOUR: u32 = 3 * FETCHES_PER_RELAY;
-/// After a rumour has come to nothing, others are followed up for this long without stopping anything.
-const SCEPTICISM: Duration = Duration::from_secs(600);
-/// No honest relay withholds an epoch for longer.
-const LONGEST_WITHHOLDING: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct CatchUp {
@@ -69,7 +61,7 @@ impl CatchUp {
     }
 
     pub fn handle_answer(&mut self, host: &dyn Host) {
-        self.retry.answered(host, FIRST_RETRY_IF_EMPTY, LONGEST_RETRY_IF_EMPTY);
+        self.retry.answered(host);
     }
 
     pub fn handle_entered(&mut self, epoch: u64) {

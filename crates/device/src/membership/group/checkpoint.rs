@@ -4,19 +4,17 @@
 //! other seat. A committer that lacks either gets them and tries once more. Failing that, the group waits.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use tessellate_group::{Directory, KeyPackage, Outcome, Reason, Roster, Transition};
 use tessellate_wire::{DeviceId, Set, Time, UserId};
 
 use super::{Context, Goal, Group};
 use crate::membership::Settings;
+use crate::membership::timers::PAUSE_AFTER_MENDING;
 
 /// A checkpoint's cost grows with the seats and with the epochs behind it. Beyond these, so does the interval.
 const SMALL_GROUP_SEATS: u64 = 64;
 const YOUNG_GROUP_EPOCHS: u64 = 16_384;
-/// A rotation leaves the device's copies behind. Mending that takes several epochs, and one may be due again.
-const PAUSE_AFTER_MENDING: Duration = Duration::from_secs(600);
 
 pub(super) struct Checkpoint {
     /// Seats that have no standby package, and their users that have yet to be looked up.

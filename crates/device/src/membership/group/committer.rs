@@ -3,8 +3,6 @@
 //! A relay gives the turn to one member at a time. That only keeps proposers from duelling: what is
 //! chosen is safe under Paxos whoever proposes.
 
-use std::time::Duration;
-
 use tessellate_consensus::{Proposer, Step};
 use tessellate_group::{
     Action, Intent, IntentId, KeyPackage, MAX_INTENTS_PER_EPOCH, Member, Progress, Transition,
@@ -21,6 +19,7 @@ use super::replica::Replica;
 use super::upkeep::WIDE_GAP_KEYS;
 use super::vetting::{Verdict, Vetting};
 use super::{Context, Group, ask};
+use crate::membership::timers::{REHEARSAL_DELAY, TIME_PER_BYTE};
 use crate::membership::{Host, Status};
 
 /// The relay prompts again with any that are dropped here.
@@ -30,12 +29,6 @@ const MAX_PROMPTED_INTENTS: usize = 4 * MAX_INTENTS_PER_EPOCH;
 const FAILED_TURNS_PER_RELAY: u32 = 3;
 /// A turn that asks this often for promises has not lost a race, and fails twice over.
 const STALLED_PREPARES: u32 = 3;
-
-/// A large value takes longer to build, send and validate than the proposer waits before repeating it.
-const TIME_PER_BYTE: Duration = Duration::from_micros(2);
-
-/// A rehearsal keeps the device busy, so what it has just sent gets this long to leave.
-const REHEARSAL_DELAY: Duration = Duration::from_millis(30);
 
 /// A checkpoint that is larger would leave its Welcome no room in a frame.
 const MAX_CHECKPOINT_BYTES: usize = MAX_FRAME_BYTES / 8 * 7;

@@ -1,7 +1,5 @@
 //! Making a group's first epoch, and having it certified.
 
-use std::time::Duration;
-
 use tessellate_consensus::is_certified;
 use tessellate_group::{Action, Directory, MAX_INTENT_BYTES_PER_EPOCH, Member, Revocation, Role, Roster};
 use tessellate_wire::device::Request;
@@ -13,9 +11,8 @@ use super::{Context, Goal, Group};
 use crate::membership::changes::Part;
 use crate::membership::{ChangeId, Error, Lookup, Refused, Status};
 use crate::rows::Table;
+use crate::timers::{FIRST_RETRY, LONGEST_RETRY};
 
-const FIRST_RETRY: Duration = Duration::from_secs(1);
-const LONGEST_RETRY: Duration = Duration::from_secs(4);
 const ATTEMPTS_PER_RELAY: u32 = 4;
 
 impl Group {

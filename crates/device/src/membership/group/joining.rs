@@ -1,7 +1,6 @@
 //! Getting a seat: from a Welcome that is waiting, or by asking for one.
 
 use std::ops::RangeInclusive;
-use std::time::Duration;
 
 use tessellate_consensus::is_certified;
 use tessellate_group::{Action, EpochValue, Error, Intent, InviteLink, KeyPackage, Member, Reason};
@@ -16,14 +15,9 @@ use super::replica::{Replica, keep_epoch};
 use super::{Context, Goal, Group, ask};
 use crate::membership::changes::Part;
 use crate::membership::retry::Retry;
+use crate::membership::timers::{KNOCK_INTERVAL, LONGEST_WELCOME_WAIT, MOVE_INTERVAL, WELCOME_WITHIN};
 use crate::membership::{Host, Status};
 
-/// The relay sends a Welcome unasked, and it can be megabytes, so asking again soon would only repeat it.
-const FIRST_RETRY: Duration = Duration::from_secs(2);
-const LONGEST_RETRY: Duration = Duration::from_secs(600);
-/// After a denial, while the app is waiting for the answer.
-const FIRST_URGENT_RETRY: Duration = Duration::from_millis(200);
-const LONGEST_URGENT_RETRY: Duration = Duration::from_secs(2);
 /// After this long, an invitation is dropped if the relay still has no seat for the device.
 const INVITATION_KEPT_S: u64 = 30 * 24 * 3600;
 /// An invitation can overtake the removal before it, so a removed device keeps listening for a while.
@@ -34,10 +28,6 @@ const ATTEMPTS_BEFORE_KNOCKING: u32 = 3;
 /// From a quarter of a minute to eight minutes. An invitation that no relay has honoured by then is probably idle.
 const ATTEMPTS_THAT_MOVE: RangeInclusive<u32> = 4..=9;
 const UNANSWERED_ATTEMPTS: u32 = 2;
-/// Anyone can send invitations, so they move the device to another relay at most this often.
-const MOVE_INTERVAL: Duration = Duration::from_secs(30);
-/// An epoch may refuse a request for a seat where its author cannot see, so it is made anew this often.
-const KNOCK_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Seeking {
@@ -247,7 +237,7 @@ impl Group {
         let is_time =
             seeking.is_urgent || is_invited && (!is_only_device || attempts >= ATTEMPTS_BEFORE_KNOCKING);
         if seeking.is_urgent || has_link || seeking.guest.as_ref().is_some_and(Guest::is_seated) {
-            seeking.retry.answered(context.host, FIRST_URGENT_RETRY, LONGEST_URGENT_RETRY);
+            seeking.retry.answered(context.host);
         }
         let is_trusted = context.account.is_trusted();
         if let Some(epoch) = epoch.filter(|_| is_first_answer && is_time && is_trusted && !has_link) {
@@ -289,7 +279,7 @@ impl Group {
             self.stop_seeking(context.host);
             return None;
         }
-        if seeking.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) {
+        if seeking.retry.fire(context.host, WELCOME_WITHIN, LONGEST_WELCOME_WAIT) {
             seeking.consider_moving(context);
             ask(context.host, group, EpochRequest::FetchWelcome { leaf: None });
             seeking.guest.iter_mut().for_each(|guest| guest.ask_again(context.host));

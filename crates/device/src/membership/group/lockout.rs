@@ -4,23 +4,19 @@
 //! locked out too, it resets the group: the same members, keyed afresh from their standby packages, or
 //! from the last-resort ones of those that have none.
 
-use std::time::Duration;
-
 use tessellate_group::KeyPackage;
 use tessellate_wire::Time;
 use tessellate_wire::epoch::EpochRequest;
 
 use super::wishes::Wish;
 use super::{Context, Goal, Group, ask};
+use crate::agenda::up_to;
 use crate::membership::changes::Part;
-use crate::membership::retry::{Retry, up_to};
+use crate::membership::retry::Retry;
+use crate::membership::timers::{FIRST_POLL, REJOIN_WAIT, STAGGER_PER_SEAT};
+use crate::timers::LONGEST_RETRY;
 
-const REJOIN_WAIT: Duration = Duration::from_millis(1500);
-/// Spreads the members' resets, each of which looks up every user. The first one ends the wait for all.
-const STAGGER_PER_SEAT: Duration = Duration::from_millis(250);
 const MAX_STAGGERED_SEATS: usize = 8;
-const FIRST_RETRY: Duration = Duration::from_millis(500);
-const LONGEST_RETRY: Duration = Duration::from_secs(30);
 
 pub(super) struct Lockout {
     reset_at: Time,
@@ -60,7 +56,7 @@ impl Group {
     fn begin_lockout(&mut self, context: &mut Context) -> Option<Lockout> {
         let seats =
             self.member(context.host, context.account)?.roster().seats().take(MAX_STAGGERED_SEATS).count();
-        let wait = REJOIN_WAIT + up_to(context.host, STAGGER_PER_SEAT * seats as u32);
+        let wait = REJOIN_WAIT + up_to(STAGGER_PER_SEAT * seats as u32, context.host.rng());
         Some(Lockout { reset_at: context.host.clock().now + wait, retry: Retry::default(), packages: None })
     }
 
@@ -78,7 +74,7 @@ impl Group {
             lockout.packages =
                 Some(self.directories.values().flat_map(|(found, _)| found.last_resort_packages()).collect());
         }
-        if lockout.retry.fire(context.host, FIRST_RETRY, LONGEST_RETRY) && !replica.committer.has_turn() {
+        if lockout.retry.fire(context.host, FIRST_POLL, LONGEST_RETRY) && !replica.committer.has_turn() {
             ask(context.host, group, EpochRequest::Volunteer { has_own_commit: true, leaf: None });
         }
         Some(lockout.retry.at())

@@ -1,16 +1,14 @@
 //! Asking the relay for news and for the turn. A sync does so at once, and a wish when its outcome is late.
 
-use std::time::Duration;
-
 use tessellate_wire::Time;
 use tessellate_wire::epoch::EpochRequest;
 
 use super::{Context, Group, ask};
 use crate::membership::Host;
 use crate::membership::retry::Retry;
+use crate::membership::timers::FIRST_POLL;
+use crate::timers::LONGEST_RETRY;
 
-const FIRST_NUDGE: Duration = Duration::from_millis(500);
-const LONGEST_NUDGE: Duration = Duration::from_secs(8);
 /// Nudges without a new epoch after which the device tries another relay.
 const NUDGES_PER_RELAY: u32 = 5;
 /// A sync waits this many answers for another member to commit the intents of others.
@@ -41,7 +39,7 @@ impl Nudge {
     /// The group is moving, so no wish is late yet. A sync asks at once whether that has emptied the pool.
     pub fn handle_progress(&mut self, host: &dyn Host) {
         self.retry =
-            if self.pool_answers_left > 0 { Retry::default() } else { Retry::after(host, 2 * FIRST_NUDGE) };
+            if self.pool_answers_left > 0 { Retry::default() } else { Retry::after(host, 2 * FIRST_POLL) };
     }
 
     pub fn handle_connected(&mut self) {
@@ -67,7 +65,7 @@ impl Group {
             self.nudge.get_or_insert_default();
         }
         let nudge = self.nudge.as_mut()?;
-        if nudge.retry.fire(context.host, FIRST_NUDGE, LONGEST_NUDGE) {
+        if nudge.retry.fire(context.host, FIRST_POLL, LONGEST_RETRY) {
             let is_back_in_vain =
                 nudge.retry.attempts() > NUDGES_PER_RELAY && context.host.relay_has_strikes();
             if is_back_in_vain || nudge.retry.calls_for_another_relay(NUDGES_PER_RELAY) {

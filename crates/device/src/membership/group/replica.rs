@@ -1,15 +1,14 @@
 //! A group's MLS state in memory, and the rows that it is rebuilt from.
 
-use std::time::Duration;
-
 use tessellate_consensus::is_certified;
 use tessellate_group::{EpochValue, Identity, Keyring, Member, Transition};
 use tessellate_wire::epoch::Epoch;
 use tessellate_wire::{DeviceId, Federation, GroupId, Time};
 
 use super::committer::Committer;
+use crate::agenda::up_to;
 use crate::membership::account::Account;
-use crate::membership::retry::up_to;
+use crate::membership::timers::LULL;
 use crate::membership::{Error, Host};
 use crate::rows::Table;
 
@@ -20,7 +19,6 @@ const KEPT_EPOCHS: u64 = 2 * EPOCHS_PER_WRITE;
 /// From this many seats on, writing the state takes longer than following an epoch. So it waits until no epoch has
 /// come for one to two lulls, or until an epoch that it needs would be dropped.
 const SLOW_TO_WRITE_SEATS: usize = 256;
-const LULL: Duration = Duration::from_secs(3);
 
 pub(super) struct Replica {
     pub member: Member,
@@ -131,7 +129,8 @@ impl Replica {
         }
         if unwritten < KEPT_EPOCHS && self.seats >= SLOW_TO_WRITE_SEATS {
             self.planned_write.take_if(|(newest, _)| *newest != epoch);
-            let (_, at) = *self.planned_write.get_or_insert_with(|| (epoch, now + LULL + up_to(host, LULL)));
+            let (_, at) =
+                *self.planned_write.get_or_insert_with(|| (epoch, now + LULL + up_to(LULL, host.rng())));
             if now < at {
                 return Some(at);
             }

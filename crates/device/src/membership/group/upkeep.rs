@@ -9,17 +9,14 @@ use tessellate_wire::time::EPOCH_DATE_TOLERANCE_S;
 
 use super::own_devices::user_chores;
 use super::{Context, Goal, Group};
+use crate::agenda::up_to;
 use crate::membership::Status;
-use crate::membership::retry::up_to;
+use crate::membership::timers::{FILL_DELAY, FILL_INTERVAL};
 
 /// A tree with many blank nodes makes commits large, and only a device that commits its own key update
 /// fills the nodes above it. So once seats have come or gone, devices take turns to rotate early if that would
 /// replace this many keys by one.
 pub const WIDE_GAP_KEYS: usize = 32;
-/// Newcomers get this long to join first.
-const FILL_DELAY: Duration = Duration::from_secs(10);
-/// Each then waits at random up to this long for every seat, which makes about one rotation in this time.
-const FILL_INTERVAL: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(super) struct Upkeep {
@@ -56,7 +53,7 @@ impl Group {
             && let Some(member) =
                 self.member(context.host, context.account).filter(|member| has_wide_gap(member))
         {
-            let wait = up_to(context.host, FILL_INTERVAL * member.roster().seats().count() as u32);
+            let wait = up_to(FILL_INTERVAL * member.roster().seats().count() as u32, context.host.rng());
             self.upkeep.fill_at = Some(context.host.clock().now + FILL_DELAY + wait);
         }
     }

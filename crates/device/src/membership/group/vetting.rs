@@ -4,16 +4,14 @@
 //! enough: a proposal holds its Welcome, which one relay that lies could hand to the thief.
 
 use std::collections::hash_map::Entry;
-use std::time::Duration;
 
 use tessellate_group::{Action, Directory, Intent, IntentId, Member, Premise, Roster, SeatKind};
 use tessellate_wire::{DeviceId, Map, Set, Time, UserId};
 
 use crate::membership::Host;
+use crate::membership::timers::FRESH_FOR;
 
 const MAX_TURNED_AWAY: usize = 1024;
-/// An older answer is asked for again, since a device may have been revoked meanwhile.
-const FRESH_FOR: Duration = Duration::from_secs(10);
 
 /// Outlives a turn, which may be shorter than a lookup.
 #[derive(Default)]
