@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use tessellate_device::{EditId, EditState, YrsDocument};
+use bytes::Bytes;
+use tessellate_device::{BoardState, EditId, EditState, YrsDocument};
 use tessellate_wire::codec::decode_first;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::log::Records;
@@ -20,6 +21,8 @@ pub const TEXT: &str = "text";
 #[derive(Default)]
 pub struct Edits {
     pub made: Vec<Made>,
+    /// The update of each of those.
+    updates: Vec<Bytes>,
     /// The digests of records as devices sent them. A spoiled copy names an edit, and is not one.
     submitted: Set<Hash>,
     /// The relays that have ever synced each record.
@@ -49,8 +52,9 @@ impl Edits {
         format!("{PLAINTEXT}{:06} ", self.made.len())
     }
 
-    pub fn see_made(&mut self, device: Dev, group: GroupId, id: EditId, enforced_epoch: u64) {
+    pub fn see_made(&mut self, device: Dev, group: GroupId, id: EditId, update: Bytes, enforced_epoch: u64) {
         let mark = self.next_mark();
+        self.updates.push(update);
         self.made.push(Made {
             device,
             group,
@@ -66,6 +70,28 @@ impl Edits {
         for made in self.made.iter_mut().filter(|made| made.group == group && is_merged(made)) {
             made.was_merged_unknowingly |= mergers_epoch < made.enforced_epoch;
         }
+    }
+
+    /// Whether the board lacks only unsaved edits that nobody but a liar can supply.
+    pub fn has_gap_behind_liar(
+        &self,
+        group: GroupId,
+        board: &BoardState,
+        liars: RelaySet,
+        can_resend: impl Fn(&Made) -> bool,
+    ) -> bool {
+        let mut filled = BoardState::default();
+        filled.add(board.encode().into()).expect("it is a board");
+        let is_lost = |made: &Made| {
+            let holders = self.edit_holders.get(&(group, made.id)).copied().unwrap_or_default();
+            made.group == group
+                && made.state != Some(EditState::Saved)
+                && holders.iter().all(|holder| liars.contains(holder))
+                && !can_resend(made)
+        };
+        let mut lost = self.made.iter().zip(&self.updates).filter(|(made, _)| is_lost(made));
+        filled.is_missing_dependencies()
+            && lost.any(|(_, update)| filled.add(update.clone()).is_ok() && !filled.is_missing_dependencies())
     }
 
     pub fn see_submitted(&mut self, topic: &Topic, records: &Records) {

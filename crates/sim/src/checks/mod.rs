@@ -20,7 +20,7 @@ use tessellate_wire::{Federation, NodeId, RelaySet, Topic};
 
 use self::dials::Dials;
 use self::edits::Edits;
-pub use self::edits::{MAP, TEXT, read_map, read_text};
+pub use self::edits::{MAP, Made, TEXT, read_map, read_text};
 use self::epochs::Epochs;
 use self::logs::Logs;
 use self::removal::Removals;
@@ -34,6 +34,8 @@ use crate::{Dev, Message, Packet, Place, SimDevice};
 
 pub struct Checks {
     pub liars: RelaySet,
+    /// They go on lying after the faults end, so nothing may depend on what they alone hold.
+    pub do_lies_last: bool,
     pub epochs: Epochs,
     pub edits: Edits,
     pub secrecy: Secrecy,
@@ -49,6 +51,7 @@ impl Checks {
         let (epochs, liars) = (Epochs::new(federation), RelaySet::default());
         Checks {
             liars,
+            do_lies_last: false,
             epochs,
             edits: Edits::default(),
             secrecy: Secrecy::default(),

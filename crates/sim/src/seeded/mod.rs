@@ -82,6 +82,7 @@ fn build_world(plan: &Plan, seed: u64, is_tracing: bool, rng: &mut Rng) -> World
     setup.limits.keep_epochs_s = plan.keep_epochs_s.unwrap_or(setup.limits.keep_epochs_s);
     let mut world = World::with(setup);
     world.device_config.membership.checkpoint_every = plan.checkpoint_every;
+    world.checks.do_lies_last = plan.liar.as_ref().is_some_and(|liar| liar.never_stops);
     world.checks.trims.may_trim = plan.keep_epochs_s.is_some();
     world.checks.trims.may_lock_out = plan.faults.contains(&Fault::CopyDevice) || plan.liar.is_some();
     world.device_config.page_bytes = pick(rng, &[300, 2_000, 256 << 10]);

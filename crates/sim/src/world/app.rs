@@ -105,18 +105,25 @@ impl World {
     pub fn try_set(&mut self, device: Dev, group: GroupId, key: &str, value: &str) -> Result<EditId, Error> {
         self.device(device).check_writable(group)?;
         let (mark, place) = (self.checks.edits.next_mark(), self.rng.random::<u32>());
-        let edit = self.act(device, |core| {
+        let (edit, update) = self.act(device, |core| {
             let ((), update) = core.document(group).expect("the board is open").edit(|transaction| {
                 transaction.get_or_insert_map(MAP).insert(transaction, key, value);
                 let text = transaction.get_or_insert_text(TEXT);
                 let marks = text.len(transaction) / mark.len() as u32;
                 text.insert(transaction, place % (marks + 1) * mark.len() as u32, &mark);
             });
-            core.submit_edit(group, update.expect("the board changed"))
+            let update = update.expect("the board changed");
+            core.submit_edit(group, update.clone()).map(|edit| (edit, update))
         })?;
         self.note(format_args!("{:?} EDITS {group:?} {mark} {edit:?}", device));
         let honest = RelayId::ALL.into_iter().filter(|relay| !self.checks.liars.contains(*relay));
-        self.checks.edits.see_made(device, group, edit, self.checks.epochs.enforced(group, honest));
+        self.checks.edits.see_made(
+            device,
+            group,
+            edit,
+            update.into(),
+            self.checks.epochs.enforced(group, honest),
+        );
         Ok(edit)
     }
 

@@ -6,7 +6,7 @@ use tessellate_wire::log::LogId;
 use tessellate_wire::{GroupId, RelayId, Topic};
 
 use super::{Dev, PATIENCE, Place, World, ms};
-use crate::checks::{Skips, read_map, read_text};
+use crate::checks::{Made, Skips, read_map, read_text};
 
 type Unmet = Result<(), String>;
 
@@ -124,7 +124,10 @@ impl World {
                 let is_owed = made.state == Some(EditState::Saved);
                 require(is_held || !is_owed, || format!("{place:?} lacks the saved edit {made:?}"))?;
             }
-            require(!document.is_missing_dependencies(), || format!("{place:?} has a gap in {group:?}"))?;
+            let is_whole = !document.is_missing_dependencies();
+            require(is_whole || self.has_gap_behind_liar(*member, group, members), || {
+                format!("{place:?} has a gap in {group:?}")
+            })?;
             let board = (text, read_map(document));
             let (other, theirs) = first.get_or_insert((place, board.clone()));
             require(board == *theirs, || {
@@ -140,6 +143,14 @@ impl World {
             }
         }
         Ok(())
+    }
+
+    /// An unsaved edit may build on one that only a liar holds, whose author may no longer write.
+    fn has_gap_behind_liar(&self, member: Dev, group: GroupId, members: &[Dev]) -> bool {
+        let can_resend = |made: &Made| made.state == Some(EditState::Local) && members.contains(&made.device);
+        let board = self.device(member).board_state(group).expect("it was opened");
+        self.checks.do_lies_last
+            && self.checks.edits.has_gap_behind_liar(group, board, self.checks.liars, can_resend)
     }
 
     /// An edit made after every honest relay knew that its author may not write gets into no board,
