@@ -57,6 +57,8 @@ struct Turn {
     /// The quorum that leaves the slot free, once `Choose` has been reported.
     free_by: Option<Vec<Promise>>,
     retry_at: Option<Time>,
+    /// Nothing is repeated before then either.
+    excused_until: Time,
     retries: u32,
 }
 
@@ -128,7 +130,7 @@ impl Proposer {
             let has_prepared = self.promises.len() > MAJORITY;
             *turn = Turn { slot, has_prepared, ..Turn::default() };
         }
-        let is_late = turn.retry_at.is_some_and(|at| now >= at);
+        let is_late = turn.retry_at.is_some_and(|at| now >= at.max(turn.excused_until));
         // Losing a race is no reason to start another: that waits for a retry, by when a relay that
         // has seen the winner has dismissed this device.
         let may_outbid = is_late || turn.is_probe || turn.retry_at.is_none() && turn.free_by.is_none();
@@ -163,6 +165,11 @@ impl Proposer {
     pub fn propose(&mut self, now: Time, slot: u64, value: Hash) -> Option<Accept> {
         let promises = self.turn.as_mut().filter(|turn| turn.slot == slot)?.free_by.take()?;
         self.accept(now, value, promises)
+    }
+
+    /// The answer that is due at the deadline may be on its way until then, over a slow link.
+    pub fn excuse_until(&mut self, until: Time) {
+        self.turn.iter_mut().for_each(|turn| turn.excused_until = until);
     }
 
     pub fn deadline(&self) -> Option<Time> {

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use rand::RngExt;
 use tessellate_wire::device::ToRelay;
 use tessellate_wire::time::{CLOCKS_AGREE_S, Dated, EPOCH_DATE_TOLERANCE_S, median_date};
-use tessellate_wire::{Clock, Federation, RelayId, RelaySigned, Rng, Time};
+use tessellate_wire::{Clock, Federation, RelayId, RelaySigned, Rng, Shard, Time};
 
 use crate::agenda::doubled;
 use crate::link::{Link, Trouble};
@@ -25,6 +25,9 @@ pub(crate) struct Calendar {
     /// Its first reading since it last jumped.
     steady_since: Clock,
     state: State,
+    /// Of the last group whose prompt named another date. Its owners judge the date of a commit, and where clocks
+    /// differ within relays, other nodes have another median.
+    shard: Option<Shard>,
 }
 
 enum State {
@@ -47,7 +50,7 @@ struct Poll {
 
 impl Calendar {
     pub fn new(own: Clock) -> Calendar {
-        Calendar { own, steady_since: own, state: State::Unknown }
+        Calendar { own, steady_since: own, state: State::Unknown, shard: None }
     }
 
     /// Returns whether the clock has jumped, so that the relay should be asked for the date again.
@@ -70,9 +73,10 @@ impl Calendar {
         self.date().unwrap_or(self.own.unix_s)
     }
 
-    /// The word of one relay.
-    pub fn hear(&mut self, unix_s: u64, now: Time) {
+    /// The word of one relay, from its owner of `shard` or from the gateway.
+    pub fn hear(&mut self, unix_s: u64, shard: Option<Shard>, now: Time) {
         let agrees = unix_s.abs_diff(self.best_guess()) <= TOLERANCE_S;
+        self.shard = shard.filter(|_| !agrees).or(self.shard);
         match self.state {
             State::Unknown if agrees => self.settle(unix_s, now),
             State::Known { stands_until, .. } if agrees || now < stands_until => {}
@@ -103,7 +107,9 @@ impl Calendar {
             let retry_at = now + doubled(FIRST_RETRY, poll.attempts).min(LONGEST_RETRY);
             let attempts = poll.attempts + 1;
             *poll = Poll { nonce: rng.random(), dates: BTreeMap::new(), attempts, retry_at };
-            link.send_message(&ToRelay::AskDates { nonce: poll.nonce });
+            // That shard's owners may be down.
+            let shard = self.shard.filter(|_| !attempts.is_multiple_of(2));
+            link.send_message(&ToRelay::AskDates { nonce: poll.nonce, shard });
             if attempts.is_multiple_of(POLLS_PER_RELAY) {
                 link.report(Trouble::Stuck, now);
             }

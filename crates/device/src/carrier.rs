@@ -3,13 +3,15 @@
 //!
 //! An answer is not late while the link is visibly working on it, or on what is ahead of it.
 
+use std::cell::Cell;
+
 use bytes::Bytes;
 use tessellate_wire::device::{Request, ToRelay};
 use tessellate_wire::parts::{Assembler, Part, Sender, Took, WHOLE_BYTES};
 use tessellate_wire::{Malformed, Time, Topic, codec, encode};
 
 use crate::link::Link;
-use crate::timers::{LONGEST_EXCUSE, NEXT_PART_WITHIN};
+use crate::timers::{LONGEST_EXCUSE, LOOK_FOR_PONG_EVERY, NARROW_TIME_PER_BYTE, NEXT_PART_WITHIN};
 use crate::{ConnectionId, Output};
 
 #[derive(Default)]
@@ -25,6 +27,10 @@ pub(crate) struct Carrier {
     /// Until then, answers may be waiting behind a large frame.
     clear_at: Time,
     bulk_at: Time,
+    /// When a very narrow line would have carried the session's latest frames.
+    carried_at: Time,
+    /// Something is overdue, unless its answer is queued on the line.
+    wants_pong: Cell<bool>,
     /// When a page or run last brought something new.
     pub helped_at: Time,
 }
@@ -42,7 +48,7 @@ impl Carrier {
         if std::mem::replace(&mut self.connection, link.session_id()) == link.session_id() {
             self.sender.withdraw(|_| true);
         } else {
-            (self.sender, self.clear_at, self.bulk_at) = Default::default();
+            (self.sender, self.clear_at, self.bulk_at, self.carried_at) = Default::default();
         }
     }
 
@@ -84,6 +90,13 @@ impl Carrier {
 
     pub fn has_waiting(&self, topic: Topic) -> bool {
         self.sender.has_waiting(topic)
+    }
+
+    pub fn note_frame(&mut self, connection: ConnectionId, bytes: usize, now: Time) {
+        if Some(connection) == self.connection {
+            let carried_at = self.carried_at.max(now) + NARROW_TIME_PER_BYTE * bytes as u32;
+            self.carried_at = carried_at.min(now + NEXT_PART_WITHIN);
+        }
     }
 
     /// Returns the encoded messages that the part completes.
@@ -128,14 +141,24 @@ impl Carrier {
     }
 
     /// When an answer is overdue that would be so at `due` on a clear link.
-    pub fn allowing_for_link(&self, due: Time) -> Time {
-        due.max(self.clear_at.min(due + LONGEST_EXCUSE))
+    ///
+    /// Repeats on a line that is full of answers would keep it so. Only the pong to a later ping shows that this
+    /// answer was not among them.
+    pub fn allowing_for_link(&self, link: &Link, due: Time, now: Time) -> Time {
+        let may_be_queued = due <= now && self.may_be_full(now) && !link.has_answered_ping_since(due);
+        self.wants_pong.set(self.wants_pong.get() || may_be_queued);
+        let clear_at =
+            if may_be_queued { self.clear_at.max(now + LOOK_FOR_PONG_EVERY) } else { self.clear_at };
+        due.max(clear_at.min(due + LONGEST_EXCUSE))
     }
 
     /// The same for records, which take their turn among the other bulk.
-    pub fn allowing_for_bulk(&self, due: Time) -> Time {
-        let excused = (self.bulk_at + NEXT_PART_WITHIN).min(due.max(self.helped_at) + LONGEST_EXCUSE);
-        self.allowing_for_link(due.max(excused))
+    pub fn allowing_for_bulk(&self, link: &Link, due: Time, now: Time) -> Time {
+        // A message that has begun may give way to other frames for long, but it will end.
+        let has_begun = self.arriving.iter().any(|from| Some(from.connection) == self.connection);
+        let bulk_at = if has_begun { now } else { self.bulk_at };
+        let excused = (bulk_at + NEXT_PART_WITHIN).min(due.max(self.helped_at) + LONGEST_EXCUSE);
+        self.allowing_for_link(link, due.max(excused), now)
     }
 
     /// On the device's clock.
@@ -145,6 +168,9 @@ impl Carrier {
 
     /// Acknowledges what has arrived, and puts as much bulk as fits behind the turn's small messages.
     pub fn end_turn(&mut self, link: &mut Link, now: Time) {
+        if self.wants_pong.take() {
+            link.probe();
+        }
         self.arriving.retain_mut(|from| {
             let is_open = link.node_of(from.connection).is_some();
             if is_open && from.unacknowledged > 0 {
@@ -159,5 +185,9 @@ impl Carrier {
             link.expect_answer(now);
             link.note_bulk(now);
         }
+    }
+
+    fn may_be_full(&self, now: Time) -> bool {
+        self.carried_at - now > NARROW_TIME_PER_BYTE * WHOLE_BYTES as u32
     }
 }

@@ -100,7 +100,12 @@ impl<S: Store> Context<S> {
 
     /// The same for an answer, which may be waiting behind something large on a slow link.
     pub(crate) fn is_overdue(&mut self, topic: Topic, due: Time) -> bool {
-        self.is_due(topic, self.carrier.allowing_for_link(due))
+        self.is_due(topic, self.allowing_for_link(due))
+    }
+
+    /// When records are overdue that would be so at `due` on a clear link.
+    pub(crate) fn allowing_for_bulk(&self, due: Time) -> Time {
+        self.carrier.allowing_for_bulk(&self.link, due, self.clock.now)
     }
 
     /// Takes from a relay's charter whatever it proves to be newer.
@@ -184,7 +189,7 @@ impl<S: Store> Host for Context<S> {
     }
 
     fn allowing_for_link(&self, due: Time) -> Time {
-        self.carrier.allowing_for_link(due)
+        self.carrier.allowing_for_link(&self.link, due, self.clock.now)
     }
 
     fn send(&mut self, request: Request) {

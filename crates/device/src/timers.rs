@@ -15,6 +15,10 @@ pub const VERDICT_STANDS: Duration = Duration::from_secs(2);
 pub const NEXT_PART_WITHIN: Duration = Duration::from_secs(2);
 /// Parts that lead to nothing stop excusing it, since a relay can feign a slow link.
 pub const LONGEST_EXCUSE: Duration = Duration::from_secs(60);
+/// What a byte takes at half of 64 kbit/s. A session that delivers less has no queue on any line that works.
+pub const NARROW_TIME_PER_BYTE: Duration = Duration::from_micros(250);
+/// While an overdue answer may be queued ahead of a pong: the device looks whether that has come.
+pub const LOOK_FOR_PONG_EVERY: Duration = Duration::from_millis(100);
 /// A blob that no relay would supply may be asked for again.
 pub const ABSENT_FOR: Duration = Duration::from_secs(30);
 /// A turn is this late: the rest is a stall, in which the device's timers stand still.

@@ -15,7 +15,7 @@ use crate::parts::{Part, Took};
 use crate::receipt::{Receipt, SavedProof, Witness};
 use crate::shorthand::Short;
 use crate::time::Dated;
-use crate::{GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Signature, Topic, UserId};
+use crate::{GroupId, Hash, Refusal, RelayId, RelaySet, RelaySigned, Shard, Signature, Topic, UserId};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ToRelay {
@@ -31,6 +31,8 @@ pub enum ToRelay {
     /// Each relay in reach answers with a [`ToDevice::Date`].
     AskDates {
         nonce: u64,
+        /// Whose owners are to answer. Otherwise any node of each relay does.
+        shard: Option<Shard>,
     },
     /// Of a large request.
     Part(Part),

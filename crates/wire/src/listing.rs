@@ -3,15 +3,15 @@
 use serde::{Deserialize, Serialize};
 
 use crate::log::Records;
-use crate::{Hash, RelaySigned, Signable, UserId};
+use crate::{Hash, RelaySet, RelaySigned, Signable, UserId};
 
 /// Which relays a lookup asks.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Breadth {
     /// The device's own relay, which sends its records, and the two nearest to it, which only sign for theirs.
     Nearest,
-    /// Every relay, and each sends its records.
-    All,
+    /// Every relay. Those named send their records, and the others only sign for theirs.
+    All { records_from: RelaySet },
 }
 
 /// "After you chose this nonce, these were all the records that count in the user's directory."

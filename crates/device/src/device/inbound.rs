@@ -25,7 +25,8 @@ const HANDOVER_S: u64 = 2;
 
 impl<S: Store, D: Document> Device<S, D> {
     pub fn handle_frame(&mut self, connection: ConnectionId, frame: &[u8]) {
-        self.core.context.link.handle_progress(connection, self.core.context.clock.now);
+        self.handle_progress(connection);
+        self.core.context.carrier.note_frame(connection, frame.len(), self.core.context.clock.now);
         self.handle_messages(connection, frame, false);
     }
 
@@ -61,7 +62,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 ToDevice::Challenge { challenge, .. } => self.handle_challenge(connection, node, challenge),
                 ToDevice::Pong(pong) => {
                     let (link, now) = (&mut context.link, context.clock.now);
-                    context.calendar.hear(pong.unix_s, now);
+                    context.calendar.hear(pong.unix_s, None, now);
                     let was_short = link.is_short_of_signers(SAVED_RELAYS, now);
                     if link.handle_pong(connection, pong, now, &mut context.rng) {
                         context.rows.put(Table::Distances.key(), &link.latencies());
@@ -197,7 +198,7 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             ToDevice::Epoch { group, reply } => {
                 if let EpochReply::Prompt { unix_s, .. } = reply {
-                    core.context.calendar.hear(unix_s, core.context.clock.now);
+                    core.context.calendar.hear(unix_s, Some(group.shard()), core.context.clock.now);
                 }
                 core.membership.handle_reply(&mut core.context, group, reply);
                 core.context.agenda.touch(Topic::Board(group));

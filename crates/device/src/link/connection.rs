@@ -34,6 +34,8 @@ pub(super) struct Connection {
     pub heard_at: Time,
     pub pinged_at: Time,
     pub awaits_pong: bool,
+    /// When the last ping that has its pong was sent.
+    pub answered_ping: Time,
     pub round_trip: Duration,
     pub least_round_trip: Duration,
     frame: Vec<u8>,
@@ -49,6 +51,7 @@ impl Connection {
             heard_at: now,
             pinged_at: now,
             awaits_pong: false,
+            answered_ping: Time::default(),
             round_trip: Duration::ZERO,
             least_round_trip: Duration::ZERO,
             frame: Vec::new(),
@@ -84,6 +87,7 @@ impl Connection {
     pub fn handle_pong(&mut self, pong: Pong, now: Time) {
         if std::mem::take(&mut self.awaits_pong) {
             self.round_trip = (now - self.pinged_at).min(GIVE_UP_AFTER);
+            self.answered_ping = self.pinged_at;
         }
         if self.word.replace(pong).is_none() || self.round_trip < self.least_round_trip {
             self.least_round_trip = self.round_trip;

@@ -134,6 +134,11 @@ impl Link {
         self.session.as_ref().is_some_and(|session| session.is_stuck(now) || session.is_wrong(now))
     }
 
+    /// If so, all that the relay had sent by then has arrived.
+    pub fn has_answered_ping_since(&self, at: Time) -> bool {
+        self.in_use().is_some_and(|connection| connection.answered_ping >= at)
+    }
+
     pub fn saved_at(&self) -> Option<Time> {
         self.saved_at
     }

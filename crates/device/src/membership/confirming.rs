@@ -100,7 +100,8 @@ impl Confirming {
             if self.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
                 host.report_stuck();
             }
-            host.send(Request::Lookup { user, nonce: 0, breadth: Breadth::All });
+            let breadth = Breadth::All { records_from: Default::default() };
+            host.send(Request::Lookup { user, nonce: 0, breadth });
         }
         (!self.is_idle()).then(|| self.retry.at())
     }

@@ -97,8 +97,12 @@ impl Lookups {
         lookup.note(host, listing)?;
         let vouchers = lookup.vouchers();
         if vouchers < MAJORITY {
-            if lookup.breadth == Breadth::Nearest && lookup.listed.len() >= MAJORITY {
-                lookup.retry.hasten();
+            match lookup.breadth {
+                _ if lookup.listed.len() < MAJORITY => {}
+                Breadth::Nearest => lookup.retry.hasten(),
+                Breadth::All { records_from }
+                    if lookup.unmatched().any(|relay| records_from.contains(relay)) => {}
+                Breadth::All { .. } => lookup.retry.repeat(),
             }
             return None;
         }
@@ -126,12 +130,14 @@ impl Lookups {
                 if lookup.retry.calls_for_another_relay(ATTEMPTS_PER_RELAY) {
                     host.report_stuck();
                 }
-                if lookup.retry.attempts() > 1 {
-                    lookup.breadth = Breadth::All;
-                }
                 // A relay that knew no such user may by now.
                 if lookup.vouchers() >= MAJORITY {
                     (lookup.nonce, lookup.listed) = (host.rng().random(), BTreeMap::new());
+                }
+                if lookup.retry.attempts() > 1 || lookup.breadth != Breadth::Nearest {
+                    // Five copies of a list would take a narrow line longer than the wait for them.
+                    let own = host.relay().filter(|own| !lookup.listed.contains_key(own));
+                    lookup.breadth = Breadth::All { records_from: lookup.unmatched().chain(own).collect() };
                 }
                 host.send(Request::Lookup { user: *user, nonce: lookup.nonce, breadth: lookup.breadth });
             }
@@ -168,6 +174,11 @@ impl InFlight {
             self.directory.insert(records.iter(), |by: &Endorsement| by.is_valid(federation));
         }
         Some(())
+    }
+
+    /// The relays that have signed for a list which has not come.
+    fn unmatched(&self) -> impl Iterator<Item = RelayId> {
+        self.listed.iter().filter(|(_, digest)| !self.received.contains(digest)).map(|(relay, _)| *relay)
     }
 
     fn vouchers(&self) -> usize {

@@ -39,9 +39,7 @@ impl Exchange {
     /// Whether to send the request now. If so, it counts as sent.
     pub fn should_ask<S: Store>(&mut self, context: &mut Context<S>, topic: Topic) -> bool {
         let due = match self.is_asked {
-            true if self.is_for_page => {
-                context.carrier.allowing_for_bulk(context.link.allowing_for_crowd(self.due))
-            }
+            true if self.is_for_page => context.allowing_for_bulk(context.link.allowing_for_crowd(self.due)),
             true => context.allowing_for_link(context.link.allowing_for_crowd(self.due)),
             false => self.due,
         };

@@ -210,7 +210,7 @@ impl Witnesses {
         }
         // What the witnesses name may be on its way.
         let expiry = if uncovered > 0 {
-            context.carrier.allowing_for_bulk(round.expiry)
+            context.allowing_for_bulk(round.expiry)
         } else {
             context.allowing_for_link(round.expiry)
         };

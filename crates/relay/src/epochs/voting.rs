@@ -38,6 +38,8 @@ pub struct Voter {
     last_promise: Option<(Promise, RoundMark)>,
     /// Values that promises reported, for the local committer to finish.
     reported: BTreeMap<RelayId, Vec<(Hash, Value)>>,
+    /// Each relay's last promise that the local committer was sent since it asked. Inquiries bring many copies.
+    passed_on: BTreeMap<RelayId, (u64, Promise, RoundMark)>,
     /// How many ballots each relay has started in this slot, and when the last.
     ballots: BTreeMap<(RelayId, Via), (u32, Time)>,
 }
@@ -122,6 +124,7 @@ impl<H: Host> Group<'_, H> {
 
     pub fn forward_prepare(&mut self, caller: Caller, prepare: Prepare) {
         if self.has_turn(caller, prepare.claim.ballot) {
+            self.voter.passed_on.clear();
             self.follow(caller.session, prepare.slot, u64::MAX);
             self.tell_peers(&EpochPeerMessage::Prepare { group: self.id, prepare: prepare.clone() });
             self.handle_prepare(self.host.id(), prepare, Via::Proposer);
@@ -130,9 +133,10 @@ impl<H: Host> Group<'_, H> {
 
     pub fn forward_accept(&mut self, caller: Caller, accept: Accept, value: Option<Value>) {
         let choice = accept.proposal.choice;
-        if !self.has_turn(caller, choice.ballot) {
+        if !(self.takes_late_proposal(caller, choice.ballot) || self.has_turn(caller, choice.ballot)) {
             return;
         }
+        self.voter.passed_on.clear();
         self.follow(caller.session, choice.slot, u64::MAX);
         if choice.slot < self.slot() {
             return;
@@ -175,7 +179,10 @@ impl<H: Host> Group<'_, H> {
             if !values.is_empty() {
                 self.voter.reported.insert(promise.relay, values);
             }
-            self.reply(session, EpochReply::Promise { promise, mark });
+            let passed = (session, promise.clone(), mark.clone());
+            if self.voter.passed_on.insert(promise.relay, passed.clone()) != Some(passed) {
+                self.reply(session, EpochReply::Promise { promise, mark });
+            }
         }
     }
 

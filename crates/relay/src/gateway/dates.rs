@@ -11,18 +11,22 @@ use crate::SessionId;
 use crate::context::Context;
 
 impl Gateway {
-    pub(super) fn ask_dates(&mut self, cx: &mut Context, id: SessionId, nonce: u64) {
+    pub(super) fn ask_dates(&mut self, cx: &mut Context, id: SessionId, nonce: u64, shard: Option<Shard>) {
         self.sessions
             .get_mut(id)
             .into_iter()
             .for_each(|session| session.awaited_dates = RelayId::ALL.into_iter().collect());
-        for relay in cx.id.relay.others() {
-            let shard = Shard(cx.random() as u16 % SHARDS);
-            let answering = cx.peers.iter().find(|(node, peer)| node.relay == relay && peer.is_up);
-            let node = answering.map_or_else(|| cx.federation.owner(relay, shard), |(node, _)| node);
-            cx.send(node, Lane::Control, &PeerMessage::AskDate { session: id.0, nonce });
+        for relay in RelayId::ALL {
+            let node = match shard {
+                Some(shard) => cx.federation.owner(relay, Shard(shard.0 % SHARDS)),
+                None => any_node_of(cx, relay),
+            };
+            if node == cx.id {
+                self.pass_on_date(cx, id.0, sign_date(cx, nonce));
+            } else {
+                cx.send(node, Lane::Control, &PeerMessage::AskDate { session: id.0, nonce });
+            }
         }
-        self.pass_on_date(cx, id.0, sign_date(cx, nonce));
     }
 
     pub fn pass_on_date(&mut self, cx: &mut Context, session: u64, dated: RelaySigned<Dated>) {
@@ -42,4 +46,13 @@ impl Gateway {
 
 fn sign_date(cx: &Context, nonce: u64) -> RelaySigned<Dated> {
     cx.signer.sign(Dated { nonce, unix_s: cx.clock.unix_s })
+}
+
+fn any_node_of(cx: &mut Context, relay: RelayId) -> NodeId {
+    if relay == cx.id.relay {
+        return cx.id;
+    }
+    let shard = Shard(cx.random() as u16 % SHARDS);
+    let answering = cx.peers.iter().find(|(node, peer)| node.relay == relay && peer.is_up);
+    answering.map_or_else(|| cx.federation.owner(relay, shard), |(node, _)| node)
 }

@@ -258,9 +258,9 @@ impl Gateway {
                 session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
                 self.answer(cx, id, &outlook::pong(cx));
             }
-            (Stage::Ready { .. }, ToRelay::AskDates { nonce }) => {
+            (Stage::Ready { .. }, ToRelay::AskDates { nonce, shard }) => {
                 session.pings.try_spend(cx.now(), PINGS_PER_POLL, MAX_PINGS_PER_S, Duration::from_secs(1))?;
-                self.ask_dates(cx, id, nonce);
+                self.ask_dates(cx, id, nonce, shard);
             }
             (Stage::Ready { .. }, ToRelay::Part(part)) => {
                 // Each is answered, so a tiny one that completes no request is as good as a ping.

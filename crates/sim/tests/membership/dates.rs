@@ -208,3 +208,25 @@ fn a_relay_whose_clock_has_just_jumped_back_loses_no_invitation_to_a_quota() {
         assert!(world.run_within(seconds(10), |world| world.is_member(bob, group)));
     }
 }
+
+/// The devices use the first node of a relay, and all those have the right date.
+#[test]
+fn a_commit_takes_the_date_of_the_nodes_that_vote_on_it() {
+    let mut world = World::with(Setup { owners: [2; 5], ..Setup::new(1) });
+    let [ann, bob] = world.add_users();
+    let groups: Vec<_> = (0..6).map(|_| world.group_of(ann, &[bob])).collect();
+    let voter = |world: &World, seat, group: &GroupId| world.federation().owner(relay(seat), group.shard());
+    let late = groups.iter().find(|group| voter(&world, 0, group).number == 1).expect("a group is there");
+    let other = groups.iter().find(|group| voter(&world, 0, group).number == 0).expect("a group is there");
+    (0..3).for_each(|seat| world.jump_clock(voter(&world, seat, late), -DAY_S, ms(0)));
+    for seat in 0..5 {
+        [ann, bob].into_iter().for_each(|device| world.cut(device, voter(&world, seat, late)));
+    }
+    world.run_for(seconds(20));
+    for group in [late, other, late] {
+        let change = world.change(ann, *group, Change::Rotate);
+        assert!(world.run_within(seconds(10), |world| world.outcome(ann, change).is_some()));
+        world.await_outcome(ann, change).unwrap();
+    }
+    world.settle();
+}

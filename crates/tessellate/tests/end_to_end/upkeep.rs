@@ -22,7 +22,11 @@ fn published(puppet: &Puppet) -> (u64, Vec<KeyPackage>) {
     let (user, mut directory) = (puppet.user(), None::<Directory>);
     puppet.lock().heard.clear();
     eventually(|| {
-        puppet.send(Request::Lookup { user, nonce: 0, breadth: Breadth::All });
+        puppet.send(Request::Lookup {
+            user,
+            nonce: 0,
+            breadth: Breadth::All { records_from: tessellate_wire::RelayId::ALL.into_iter().collect() },
+        });
         for message in &puppet.lock().heard {
             if let ToDevice::Directory(listing) = message {
                 let directory = directory.get_or_insert_with(|| Directory::new(user));

@@ -221,6 +221,14 @@ impl Committer {
         }
     }
 
+    /// Returns when the proposer's answer is overdue.
+    fn excuse_the_link(&mut self, host: &dyn Host) -> Option<Time> {
+        let proposer = self.proposer.as_mut()?;
+        let overdue_at = host.allowing_for_link(proposer.deadline()?);
+        proposer.excuse_until(overdue_at);
+        Some(overdue_at)
+    }
+
     /// Starts on the next commit while relays answer. Returns when to be called again.
     fn use_the_wait(&mut self, host: &mut dyn Host, member: &mut Member) -> Option<Time> {
         let (turn, now) = (self.turn.as_mut()?, host.clock().now);
@@ -272,6 +280,7 @@ impl Replica {
 
     /// Commits the prompted intents.
     pub fn commit(&mut self, context: &mut Context, style: Style) -> Option<Time> {
+        self.committer.excuse_the_link(context.host);
         let (host, roster, seat) = (&mut *context.host, self.member.roster(), self.committer.seat());
         let turn = self.committer.turn.as_mut().filter(|turn| turn.epoch <= roster.epoch())?;
         let unix_s = host.date()?;
@@ -314,7 +323,7 @@ impl Replica {
         }
         self.committer.advance(host, &mut self.member, style, awaits_lookups);
         let rehearse_at = self.committer.use_the_wait(host, &mut self.member);
-        self.committer.proposer.as_ref()?.deadline().into_iter().chain(rehearse_at).min()
+        self.committer.excuse_the_link(host).into_iter().chain(rehearse_at).min()
     }
 }
 

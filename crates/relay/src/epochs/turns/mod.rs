@@ -26,6 +26,8 @@ pub struct Turns {
     /// The steps taken in this slot. Each counts as activity once, so that repeating one holds nothing up.
     steps: Set<(DeviceId, Phase)>,
     turn: Option<Turn>,
+    /// The last turn, if it ran out of time in this slot. Its proposal may be crossing a narrow line.
+    overrun: Option<Turn>,
     opening: Option<Opening>,
     failures: u32,
     failed_at: Option<Time>,
@@ -69,6 +71,7 @@ impl Turns {
             active_at: None,
             steps: Set::default(),
             turn: None,
+            overrun: None,
             opening: has_intents.then_some(Opening::Shared),
             failures: 0,
             failed_at: None,
@@ -139,7 +142,7 @@ impl<H: Host> Group<'_, H> {
         let Group { busy, now, .. } = self;
         let turns = &mut busy.turns;
         turns.active_at = turns.active_at.map(|_| *now);
-        (turns.failures, turns.failed_at) = (0, None);
+        (turns.failures, turns.failed_at, turns.overrun) = (0, None, None);
         turns.steps.clear();
         turns.declined.clear();
         if let Some(turn) = &mut turns.turn {
@@ -215,6 +218,12 @@ impl<H: Host> Group<'_, H> {
             self.tell_dismissed(caller.session);
         }
         has_turn
+    }
+
+    /// Whether the caller's proposal has come after its turn, but before any other has begun.
+    pub fn takes_late_proposal(&mut self, caller: Caller, ballot: Ballot) -> bool {
+        let is_its = |turn: &mut Turn| (turn.session, turn.seat) == (caller.session, ballot.device);
+        self.turns.overrun.take_if(is_its).is_some() && ballot == self.turns.seen.ballot
     }
 
     pub fn fail_turn(&mut self) {

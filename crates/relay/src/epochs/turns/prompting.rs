@@ -78,6 +78,7 @@ impl<H: Host> Group<'_, H> {
             turns.failures += 1;
         }
         (turns.failed_at, turns.opening) = (Some(self.now), Some(Opening::Shared));
+        turns.overrun = turns.turn.or(turns.overrun);
         self.dismiss();
         self.probe();
     }
@@ -142,7 +143,10 @@ impl<H: Host> Group<'_, H> {
         round_trips.sort_unstable();
         let round_trip = round_trips.into_iter().take(MAJORITY).next_back().unwrap_or_default();
         let step = PATIENCE.max(3 * (round_trip + self.load.job_time())) + PATIENCE_PER_INTENT * waiting;
-        (step * (1 << self.turns.failures.saturating_sub(1).min(MOST_DOUBLINGS))).min(MOST_PATIENCE)
+        // A device that has failed before has the turn only for want of a better one, and may be on a narrow line.
+        let strikes = self.turns.turn.and_then(|turn| self.turns.strikes.get(&turn.seat)).copied();
+        let doublings = self.turns.failures.saturating_sub(1).max(strikes.unwrap_or(0));
+        (step * (1 << doublings.min(MOST_DOUBLINGS))).min(MOST_PATIENCE)
     }
 
     pub(super) fn has_waiting(&self) -> bool {
@@ -160,7 +164,7 @@ impl<H: Host> Group<'_, H> {
             turns.steps.retain(|(device, _)| *device != seat);
         }
         turns.turn = Some(Turn { session, seat, since, began_after: claim.ballot, has_own_commit });
-        turns.opening = None;
+        (turns.opening, turns.overrun) = (None, None);
         self.pool.forget_prompts();
         self.prompt(session, Some(claim));
     }

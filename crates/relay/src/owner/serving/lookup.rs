@@ -170,7 +170,10 @@ impl<S: Store> Owner<S> {
         question: ListingQuestion,
     ) -> Result<(), Refusal> {
         let (signer, unix_s) = (Box::new(self.shared.cx.signer.clone()), self.shared.cx.clock.unix_s);
-        let sends_records = asker == self.shared.cx.id || question.breadth == Breadth::All;
+        let sends_records = match question.breadth {
+            Breadth::Nearest => asker == self.shared.cx.id,
+            Breadth::All { records_from } => records_from.contains(self.shared.cx.id.relay),
+        };
         self.start_lookup(question.user, Purpose::Listing { asker, question, signer, sends_records, unix_s })
     }
 
