@@ -32,6 +32,10 @@ pub trait Store {
     fn scan(&self, keys: Range<&[u8]>, limit: usize) -> Vec<(Bytes, Bytes)>;
     fn put(&mut self, key: &[u8], value: Bytes);
     fn delete(&mut self, key: &[u8]);
+    /// Deletes a row whose key has been put only once. If that was lately, neither reaches the table.
+    fn take_back(&mut self, key: &[u8]) {
+        self.delete(key);
+    }
 
     fn logs(&self, topic: &Topic) -> Vec<LogSpan>;
     /// The first `limit` topics that have a log and whose [`Topic::key`] is at least `from`, in key order.

@@ -53,6 +53,36 @@ fn a_crash_keeps_a_prefix_of_the_commits_with_every_synced_one() {
 }
 
 #[test]
+fn a_row_that_is_taken_back_stays_gone_wherever_it_had_got_to() {
+    for seed in 0..200 {
+        let rng = &mut Rng::seed_from_u64(seed);
+        let tail_bytes = rng.random_range(500..5_000);
+        let mut store = SimStore::recover(SimDisk::new(rng), tail_bytes).unwrap();
+        let mut kept: Vec<[u8; 2]> = Vec::new();
+        for step in 0..300u16 {
+            match rng.random_range(0..100) {
+                0..35 => {
+                    kept.push(step.to_be_bytes());
+                    store.put(&step.to_be_bytes(), "row".into());
+                }
+                35..65 if !kept.is_empty() => store.take_back(&kept.remove(rng.random_range(0..kept.len()))),
+                65..85 => _ = (store.commit(), store.step_log()),
+                85..97 => store.step_flush(),
+                _ => {
+                    store.commit();
+                    while store.has_log_work() {
+                        store.step_log();
+                    }
+                    store = SimStore::recover(store.disk(), tail_bytes).unwrap();
+                }
+            }
+            let rows = store.scan(&[][..]..&[u8::MAX][..], usize::MAX);
+            assert!(rows.iter().map(|(key, _)| &key[..]).eq(&kept), "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn a_flipped_bit_in_the_log_is_harmless_or_reported_or_lowers_the_counter() {
     let mut reported = 0;
     for seed in 0..300 {

@@ -73,6 +73,10 @@ impl Store for WatchedStore {
         self.inner.delete(key);
     }
 
+    fn take_back(&mut self, key: &[u8]) {
+        self.inner.take_back(key);
+    }
+
     fn logs(&self, topic: &Topic) -> Vec<LogSpan> {
         self.inner.logs(topic)
     }

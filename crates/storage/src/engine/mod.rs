@@ -73,6 +73,10 @@ impl<B: Backend> Store for Engine<B> {
         self.active.record(Change::Delete(key));
     }
 
+    fn take_back(&mut self, key: &[u8]) {
+        self.active.take_back(key);
+    }
+
     fn logs(&self, topic: &Topic) -> Vec<LogSpan> {
         self.view(|view| view.logs(topic))
     }

@@ -105,6 +105,16 @@ impl Tail {
         self.set_row(key, Some(value));
     }
 
+    /// Like recording a [`Change::Delete`], for a key that nothing older holds if this tail has its value.
+    pub fn take_back(&mut self, key: &[u8]) {
+        codec::encode_into(&Change::Delete(key), &mut self.uncommitted);
+        let earlier = self.rows.remove(key);
+        self.bytes -= earlier.as_ref().map_or(0, row_bytes);
+        if earlier.flatten().is_none() {
+            self.set_row(key, None);
+        }
+    }
+
     /// The changes since the last call, if there are any.
     pub fn commit(&mut self) -> Option<Bytes> {
         let commit = (!self.uncommitted.is_empty()).then(|| self.uncommitted.split().freeze())?;
@@ -216,9 +226,8 @@ impl Tail {
     }
 
     fn set_row(&mut self, key: &[u8], value: Option<Bytes>) {
-        let size = |value: &Option<Bytes>| ENTRY_BYTES + value.as_ref().map_or(0, Bytes::len);
-        self.bytes += size(&value);
-        self.bytes -= self.rows.insert(Bytes::copy_from_slice(key), value).as_ref().map_or(0, size);
+        self.bytes += row_bytes(&value);
+        self.bytes -= self.rows.insert(Bytes::copy_from_slice(key), value).as_ref().map_or(0, row_bytes);
     }
 
     /// Chains the marks since the last call to those with the same prefix.
@@ -264,6 +273,10 @@ impl Tail {
     fn index(&self) -> MutexGuard<'_, Index> {
         self.index.lock().expect(UNPOISONED)
     }
+}
+
+fn row_bytes(value: &Option<Bytes>) -> usize {
+    ENTRY_BYTES + value.as_ref().map_or(0, Bytes::len)
 }
 
 #[inline]

@@ -139,7 +139,8 @@ impl Pledges {
 
     fn close_if_covered(&mut self, store: &mut impl Store, root: &Hash) {
         if let Some(open) = self.open.get(root).filter(|open| open.covered_by.len() >= OTHER_HOLDERS) {
-            (0..=open.receipts).for_each(|row| Table::Pledges.delete(store, &row_id(open.number, row)));
+            (0..=open.receipts)
+                .for_each(|row| store.take_back(&Table::Pledges.key(&row_id(open.number, row))));
             self.open.remove(root);
         }
     }
