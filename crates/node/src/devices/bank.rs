@@ -23,10 +23,12 @@ pub struct Bank {
     unfinished_bytes: Arc<AtomicUsize>,
 }
 
+pub type Orders = Vec<(SessionId, Order)>;
+
 /// What the main thread wants done with a connection.
 pub enum Order {
     Insert(Box<Connection>),
-    /// Once, so that no connection can crowd out the rest.
+    /// Once, so that no connection can crowd out the rest. It includes [`Order::Resume`].
     Read {
         has_hung_up: bool,
     },
@@ -65,18 +67,19 @@ impl Bank {
         Bank { connections: IndexMap::default(), unfinished_bytes }
     }
 
-    /// Call it for several orders before carrying out any, so that their misses of the cache overlap.
-    pub fn prefetch(&self, session: SessionId) {
-        prefetch_entry(&self.connections, guess_index(&self.connections, &session));
+    /// Leaves `orders` empty.
+    pub fn carry_out_all(&mut self, orders: &mut Orders, scratch: &mut Scratch, outcome: &mut Outcome) {
+        // No connection is in the processor's cache. Each is fetched during the system call of the one before.
+        let places: Vec<usize> = orders.iter().map(|(id, _)| guess_index(&self.connections, id)).collect();
+        let mut places = places.into_iter();
+        places.next().inspect(|place| prefetch_entry(&self.connections, *place));
+        for (session, order) in orders.drain(..) {
+            places.next().inspect(|place| prefetch_entry(&self.connections, *place));
+            self.carry_out(session, order, scratch, outcome);
+        }
     }
 
-    pub fn carry_out(
-        &mut self,
-        session: SessionId,
-        order: Order,
-        scratch: &mut Scratch,
-        outcome: &mut Outcome,
-    ) {
+    fn carry_out(&mut self, session: SessionId, order: Order, scratch: &mut Scratch, outcome: &mut Outcome) {
         if let Order::Insert(connection) = order {
             return drop(self.connections.insert(session, *connection));
         }
@@ -88,6 +91,7 @@ impl Bank {
             Order::Read { has_hung_up } => {
                 connection.has_hung_up |= has_hung_up;
                 ending = read(session, connection, scratch, outcome).err();
+                connection.is_blocked = false;
                 if connection.unfinished_bytes() > SMALL_MESSAGE_BYTES
                     && self.unfinished_bytes.load(Relaxed) > UNFINISHED_BYTES
                 {

@@ -107,7 +107,7 @@ impl Cursors {
             only_author = only_author.filter(|session| state.session == Some(*session));
             count += 1;
         }
-        self.held = self.held.split_off(count);
+        self.held.drain(..count);
         self.bytes.spend(now, records.len() as u64, BYTES_PER_S);
         (self.released_at, self.rests_until) =
             (now, now + self.bytes.wait(now, CURSOR_BURST).max(CURSOR_GAP));
