@@ -23,7 +23,7 @@ use crate::{Engine, Ticket};
 
 /// Reading back the spans of so few is cheap.
 const FEW_TOPICS: usize = 256;
-/// The memory of a tail that filled this share of its size is used again.
+/// The memory of a tail that filled this share of its size is used again, unless it once held twice as much.
 const KEPT_SHARE: usize = 8;
 
 /// Fields drop in order: closing the channels ends the threads, and the lock goes last.
@@ -240,7 +240,8 @@ impl Shared {
                         recent = RecentSpans::default();
                     }
                     let least_bytes = self.options.tail_bytes / KEPT_SHARE;
-                    let tail = Arc::into_inner(tail).filter(|tail| tail.bytes() >= least_bytes);
+                    let is_worth_keeping = |tail: &Tail| tail.bytes() >= least_bytes.max(tail.most_bytes / 2);
+                    let tail = Arc::into_inner(tail).filter(is_worth_keeping);
                     let spare = tail.map(|tail| tail.emptied(self.options.backlog_bytes()));
                     *self.spare.lock().expect("nothing panics under this lock") = spare;
                 }
