@@ -164,7 +164,8 @@ fn a_snapshot_that_is_freed_while_it_is_checked_is_not_asked_for_again() {
         (is_gone(ann) || is_gone(bob)).into()
     });
     let notices = [ann, bob].map(|device| meter(&mut world, notices_from(device)));
-    write(&mut world, ann, group, 25);
+    // Enough for a snapshot, whatever rank the group's id gives the relay.
+    write(&mut world, ann, group, 31);
     world.run_until("a check has begun", |_| refusals.get() > 0);
     world.run_for(ms(3_000));
     assert_eq!((refusals.get(), notices[0].get() + notices[1].get()), (1, 1));
