@@ -100,6 +100,7 @@ impl Client {
     pub fn set_online(&self, is_online: bool) -> Result<()> {
         self.shared.act(|state| {
             state.is_online = is_online;
+            state.was_offline |= !is_online;
             state.device.reconnect_now();
             Ok(())
         })

@@ -138,7 +138,7 @@ impl Driver {
         if !std::mem::take(&mut state.is_turn_due) && self.inputs.is_empty() {
             return Ok(false);
         }
-        if !state.is_online {
+        if std::mem::take(&mut state.was_offline) {
             self.inputs.extend(self.links.drain(..).map(|(connection, _)| Input::Closed(connection)));
         }
         state.device.set_clock(clock());

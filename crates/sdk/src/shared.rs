@@ -10,7 +10,7 @@ use std::time::{Instant, SystemTime};
 
 use futures_util::task::AtomicWaker;
 use tessellate_device::membership::{ChangeId, Committed};
-use tessellate_device::{Device, Event};
+use tessellate_device::{Connectivity, Device, Event};
 use tessellate_wire::{BlobId, Clock, GroupId, Time};
 use tokio::sync::{Notify, broadcast, oneshot};
 
@@ -32,6 +32,8 @@ pub(crate) struct State {
     /// The app has called since the last turn.
     pub is_turn_due: bool,
     pub is_online: bool,
+    /// The app has gone offline since the last turn, even if it is back already.
+    pub was_offline: bool,
     pub is_closing: bool,
     /// How many handles each open board has.
     pub open_boards: HashMap<GroupId, usize>,
@@ -50,6 +52,7 @@ impl Shared {
             device,
             is_turn_due: true,
             is_online: true,
+            was_offline: false,
             is_closing: false,
             open_boards: HashMap::new(),
             outcomes: HashMap::new(),
@@ -81,6 +84,13 @@ impl Shared {
 
     /// Asks `condition` now and after each turn, until it answers or fails.
     pub async fn wait_for<T>(&self, mut condition: impl FnMut(&mut State) -> Result<Option<T>>) -> Result<T> {
+        if self.read(|state| Ok(state.device.connectivity() == Connectivity::Offline))? {
+            // A client that is closing may still have the answer.
+            let _ = self.act(|state| {
+                state.device.hurry();
+                Ok(())
+            });
+        }
         loop {
             let turn_ended = self.turn_ended.notified();
             if let Some(answer) = self.read(&mut condition)? {

@@ -145,6 +145,11 @@ impl<S: Store, D: Document> Device<S, D> {
         self.core.context.link.prefer(relay, self.core.context.clock.now);
     }
 
+    /// Somebody is waiting for an answer, so a relay that is slow to take the device in is soon passed over.
+    pub fn hurry(&mut self) {
+        self.core.context.link.hurry();
+    }
+
     /// The network has changed: checks the session, dials now instead of backing off, and measures relays anew.
     pub fn reconnect_now(&mut self) {
         self.core.context.link.handle_new_network(self.core.context.clock.now);

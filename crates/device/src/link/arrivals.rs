@@ -53,7 +53,7 @@ impl Link {
             let is_late = is_in_use && session.connection.was_ping_late();
             let suffers = std::mem::take(&mut session.was_slow) || is_late || is_blind;
             session.busy_until = match session.connection.says_it_is_busy() {
-                true if suffers && is_in_use && !session.is_among_refugees(now) => now + GIVE_UP_AFTER,
+                true if suffers && is_in_use => now + GIVE_UP_AFTER,
                 true => session.busy_until,
                 false => now,
             };
@@ -117,8 +117,10 @@ impl Link {
         let is_ready = |word: Pong, relay| word.reachable.contains(relay) && !word.busy.contains(relay);
         let is_back =
             |relay| is_ready(word, relay) && earlier.is_some_and(|earlier| !is_ready(earlier, relay));
+        let standing = |relay| self.relays.standing(relay, Condition::Ready, now);
+        let is_better = |relay| standing(relay).is_clear_gain_over(&standing(own));
         if self.session.as_ref().is_some_and(|session| session.crowded_at.is_some())
-            && own.others().any(|relay| is_back(relay) && self.is_worth_dialling(relay, now))
+            && own.others().any(|relay| is_back(relay) && is_better(relay))
         {
             self.calm_at = self.calm_at.max(now + up_to(CROWD_SPREAD, rng));
         }

@@ -187,7 +187,7 @@ impl Link {
                     .candidates
                     .iter()
                     .map(|one| one.heard_at.max(one.pinged_at) + self.stagger(one, now));
-                let longest = if self.was_in_use(now) { STEP_WITHIN } else { IDLE_PATIENCE * STEP_WITHIN };
+                let longest = if self.is_hurried(now) { STEP_WITHIN } else { IDLE_PATIENCE * STEP_WITHIN };
                 (
                     overdue.fold(self.token_at(TOKENS, now), Time::max),
                     (self.session.is_none() || self.is_overdue(now)).then_some(longest),
@@ -220,7 +220,7 @@ impl Link {
         let relay = candidate.node.relay;
         let (latency, is_preferred) = (self.relays.latency(relay), self.relays.preferred == Some(relay));
         match (&self.session, candidate.stage) {
-            (None, Stage::Reached) if !self.was_in_use(now) => IDLE_PATIENCE * STEP_WITHIN,
+            (None, Stage::Reached) if !self.is_hurried(now) => IDLE_PATIENCE * STEP_WITHIN,
             (None, stage) if stage == Stage::Reached || is_preferred => STEP_WITHIN,
             // A device that knows nothing races them all.
             (None, _) if latency.is_none() => Duration::ZERO,
@@ -236,6 +236,10 @@ impl Link {
                     / (self.candidates.len() as u32).pow(2)
             }
         }
+    }
+
+    fn is_hurried(&self, now: Time) -> bool {
+        self.is_awaited || self.was_in_use(now)
     }
 
     fn is_overdue(&self, now: Time) -> bool {
@@ -314,7 +318,7 @@ impl Link {
         if is_failover && !self.relays.strikes(relay).are_recent(now) {
             session.settles_at = now + SETTLE_IN;
         }
-        self.session = Some(session);
+        (self.session, self.is_awaited) = (Some(session), false);
         self.close_candidates(|_| true);
         self.drop_standby();
         self.relays.unpause(relay);

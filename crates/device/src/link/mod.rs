@@ -63,6 +63,8 @@ pub(crate) struct Link {
     reviews: u32,
     /// The network has changed, and no pong has come since.
     is_network_new: bool,
+    /// There is no session, and a caller is waiting.
+    is_awaited: bool,
     is_cut_off: bool,
 }
 
@@ -223,6 +225,10 @@ impl Link {
         self.session.iter_mut().for_each(|session| session.wants_ping = true);
     }
 
+    pub fn hurry(&mut self) {
+        self.is_awaited = self.session.is_none();
+    }
+
     pub fn note_edit(&mut self, now: Time) {
         self.edited_at = Some(now);
     }
@@ -254,7 +260,6 @@ impl Link {
         let Some(session) = self.session.as_mut().filter(has_had_time) else { return };
         match trouble {
             Trouble::Late if has_strikes => session.note_stuck(now),
-            Trouble::Slow | Trouble::Late if session.is_among_refugees(now) => {}
             Trouble::Slow | Trouble::Late => (session.was_slow, session.wants_ping) = (true, true),
             Trouble::Stuck => session.note_stuck(now),
             // Each relay is left once, so that the device comes to rest if all are full.

@@ -145,12 +145,12 @@ impl Relays {
             if far.is_zero() {
                 continue;
             }
-            known.latency = Some(known.at_most(near + far));
+            let most = known.at_most(near + far);
             if !known.is_measured {
                 (known.least_latency, known.is_measured) = (far.saturating_sub(near), near <= CLEAR_GAIN);
             }
             // The relays' own round trips meet queues too.
-            known.least_latency = known.least_latency.min(near + far);
+            (known.latency, known.least_latency) = (Some(most), known.least_latency.min(most));
         }
     }
 

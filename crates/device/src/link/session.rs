@@ -96,11 +96,6 @@ impl Session {
         self.crowded_at.is_some_and(|at| now - at < WORD_HOLDS_FOR)
     }
 
-    /// The relay is taking in a crowd that has failed over. If that fled in turn, the next relay would have the same work.
-    pub fn is_among_refugees(&self, now: Time) -> bool {
-        now < self.settles_at && self.is_crowded(now)
-    }
-
     /// Silence aside.
     pub fn condition(&self, now: Time) -> Condition {
         self.connection.reach().max(if self.is_wrong(now) {

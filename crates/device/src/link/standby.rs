@@ -6,7 +6,7 @@ use tessellate_wire::{RelayId, Rng, Time};
 
 use super::Link;
 use super::connection::Connection;
-use super::timers::{CALM_AFTER, CROWD_SPREAD, PING_WHEN_IDLE, STEP_WITHIN};
+use super::timers::{CALM_AFTER, CROWD_SPREAD, IN_USE_FOR, PING_WHEN_IDLE, STEP_WITHIN};
 use crate::agenda::up_to;
 use crate::{ConnectionId, Output};
 
@@ -23,8 +23,7 @@ impl Link {
 
     /// Where a standby should be, if one is wanted and there is none.
     pub(super) fn standby_relay(&self, now: Time) -> Option<RelayId> {
-        let is_wanted =
-            self.standby.is_none() && self.was_in_use(now) && self.standby_at.is_some_and(|at| at <= now);
+        let is_wanted = self.standby.is_none() && self.standby_at.is_some_and(|at| at <= now);
         self.next_best(now).filter(|_| is_wanted)
     }
 
@@ -41,8 +40,10 @@ impl Link {
         if !is_used {
             self.drop_standby();
         }
-        // Devices that need one at the same moment must not all dial then.
-        if is_used && self.standby_at.is_none() {
+        // Devices that need one at the same moment must not all dial then. One that is in a lull when its moment comes
+        // draws another, so a board that is only touched now and then rarely costs a handshake.
+        let is_lull = self.used_at().is_none_or(|at| now - at > IN_USE_FOR / 3);
+        if is_used && self.standby.is_none() && self.standby_at.is_none_or(|at| is_lull && at <= now) {
             self.standby_at = Some(now + CALM_AFTER + up_to(CROWD_SPREAD, rng));
         }
         let may_be_gain = |standby: &Connection| {
@@ -89,7 +90,8 @@ impl Link {
                 && !self.relays.strikes(*relay).is_avoided(now)
         };
         let standing = |relay| {
-            let condition = if self.relays.has_missed(relay) { Condition::Silent } else { Condition::Ready };
+            let is_barred = self.relays.has_missed(relay) && word.reachable.contains(relay);
+            let condition = if is_barred { Condition::Silent } else { Condition::Ready };
             (relay, self.relays.standing(relay, condition, now))
         };
         // While that one is away none takes its place, since all its standbys would dial the relay that has its devices.

@@ -41,6 +41,11 @@ impl Lobby {
         self.lines.iter().all(VecDeque::is_empty)
     }
 
+    /// Whether a crowd that has failed over is still being taken in.
+    pub fn has_refugees(&self) -> bool {
+        self.lines[0].len() > CROWD
+    }
+
     pub fn holds(&self, id: SessionId) -> bool {
         self.held.contains_key(&id)
     }

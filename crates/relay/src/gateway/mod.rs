@@ -256,7 +256,7 @@ impl Gateway {
             }
             (Stage::Ready { .. }, ToRelay::Ping) => {
                 session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
-                self.answer(cx, id, &outlook::pong(cx));
+                self.answer(cx, id, &outlook::pong(cx, self.lobby.has_refugees()));
             }
             (Stage::Ready { .. }, ToRelay::AskDates { nonce, shard }) => {
                 session.pings.try_spend(cx.now(), PINGS_PER_POLL, MAX_PINGS_PER_S, Duration::from_secs(1))?;

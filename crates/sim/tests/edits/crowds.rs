@@ -77,6 +77,14 @@ fn a_handshake_that_stalls_costs_one_other() {
 }
 
 #[test]
+fn a_caller_ends_the_wait_for_a_handshake() {
+    let (mut world, ann, _) = sleeper(2);
+    come_back(&mut world, ann, delaying(ann, ms(30_000), is_challenge));
+    world.act(ann, |device| device.hurry());
+    assert!(world.run_within(ms(1500), |world| relay_of(world, ann).is_some()));
+}
+
+#[test]
 fn an_edit_ends_the_wait_for_a_handshake() {
     let (mut world, ann, group) = sleeper(3);
     world.open(ann, group);

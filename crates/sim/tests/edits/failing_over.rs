@@ -8,7 +8,7 @@ use tessellate_sim::{Dev, Fate, Message, Packet, Place, World, ms, relay};
 use tessellate_wire::device::{ToDevice, ToRelay};
 use tessellate_wire::{GroupId, RelayId};
 
-use crate::{meter, relay_of};
+use crate::{message_to, meter, relay_of};
 
 /// Editors with no preferred relay, each at its nearest, who have been at work for a while. Devices take the
 /// regions in turn.
@@ -125,6 +125,33 @@ fn a_standby_is_dialled_once_and_closed_when_the_board_falls_quiet() {
 }
 
 #[test]
+fn a_board_that_is_touched_only_now_and_then_costs_few_standbys() {
+    let (mut world, [_, bob], group) = editors(7);
+    let dials = meter(&mut world, move |packet| {
+        usize::from(matches!(message_to(packet, bob), Some(ToDevice::Challenge { .. })))
+    });
+    for _ in 0..60 {
+        world.run_for(Duration::from_secs(60));
+        world.set(bob, group, "typing", "1");
+    }
+    assert!(dials.get() < 12, "{} dials", dials.get());
+}
+
+#[test]
+fn no_standby_takes_the_place_of_one_whose_relay_is_down() {
+    let (mut world, [_, bob], group) = editors(6);
+    let dials = meter(&mut world, move |packet| {
+        usize::from(matches!(message_to(packet, bob), Some(ToDevice::Challenge { .. })))
+    });
+    world.kill(relay(0));
+    keep_typing(&mut world, &[(bob, group)], 100);
+    assert_eq!(dials.get(), 0);
+    world.start(relay(0));
+    keep_typing(&mut world, &[(bob, group)], 60);
+    assert_eq!(dials.get(), 1);
+}
+
+#[test]
 fn a_standby_that_cries_wolf_moves_nobody() {
     let (mut world, [ann, bob], group) = editors(2);
     let moves = meter(&mut world, |packet| usize::from(packet.message == Message::ToRelay(ToRelay::Hurry)));
@@ -188,32 +215,6 @@ fn a_device_whose_first_round_trips_met_a_queue_that_drains_is_soon_at_the_neare
     }
 }
 
-/// Twelve editors lose the first relay. The second says that it has a queue, and for a while that it is busy.
-fn crowd_of_refugees() -> (World, Vec<(Dev, GroupId)>) {
-    let mut world = World::new(5);
-    let devices: [Dev; 60] = world.add_users();
-    let mut crowd = Vec::new();
-    for device in devices.into_iter().step_by(5) {
-        crowd.push((device, world.group_of(device, &[])));
-    }
-    keep_typing(&mut world, &crowd, 30);
-    world.tamper(|packet| match &mut packet.message {
-        Message::ToDevice(ToDevice::Pong(pong)) if packet.from.relay() == Some(relay(1)) => {
-            pong.busy.insert(relay(1));
-            let crowded = Packet { message: Message::ToDevice(ToDevice::Crowded), ..packet.clone() };
-            Fate::Replace(vec![crowded, packet.clone()])
-        }
-        Message::ToDevice(ToDevice::Saved(_)) if packet.from.relay() == Some(relay(1)) => {
-            Fate::Delay(ms(900))
-        }
-        _ => Fate::Deliver,
-    });
-    world.kill(relay(0));
-    keep_typing(&mut world, &crowd, 4);
-    world.stop_tampering();
-    (world, crowd)
-}
-
 fn keep_typing(world: &mut World, crowd: &[(Dev, GroupId)], seconds: u32) {
     for _ in 0..2 * seconds {
         crowd.iter().for_each(|(device, group)| _ = world.set(*device, *group, "typing", "1"));
@@ -225,16 +226,26 @@ fn count_at(world: &World, crowd: &[(Dev, GroupId)], seat: usize) -> usize {
     crowd.iter().filter(|(device, _)| relay_of(world, *device) == Some(relay(seat))).count()
 }
 
-#[test]
-fn a_crowd_that_has_failed_over_does_not_flee_from_the_queue_that_it_makes() {
-    let (world, crowd) = crowd_of_refugees();
-    assert_eq!(count_at(&world, &crowd, 1), crowd.len());
-}
-
+/// The second relay tells twelve editors that it has a queue. Its trunk to their home is slow when that returns.
 #[test]
 fn a_crowd_goes_home_a_few_at_a_time() {
-    let (mut world, crowd) = crowd_of_refugees();
-    keep_typing(&mut world, &crowd, 10);
+    let mut world = World::new(5);
+    let devices: [Dev; 60] = world.add_users();
+    let crowd: Vec<_> = devices.into_iter().step_by(5).map(|one| (one, world.group_of(one, &[]))).collect();
+    keep_typing(&mut world, &crowd, 30);
+    world.tamper(|packet| match &mut packet.message {
+        Message::ToDevice(ToDevice::Pong(pong)) if packet.from.relay() == Some(relay(1)) => {
+            pong.round_trips_ms[0] *= 3;
+            Fate::Deliver
+        }
+        Message::ToDevice(ToDevice::Heads { .. }) if packet.from.relay() == Some(relay(1)) => {
+            let crowded = Packet { message: Message::ToDevice(ToDevice::Crowded), ..packet.clone() };
+            Fate::Replace(vec![crowded, packet.clone()])
+        }
+        _ => Fate::Deliver,
+    });
+    world.kill(relay(0));
+    keep_typing(&mut world, &crowd, 30);
     world.start(relay(0));
     keep_typing(&mut world, &crowd, 8);
     assert!((1..=crowd.len() / 2).contains(&count_at(&world, &crowd, 0)));

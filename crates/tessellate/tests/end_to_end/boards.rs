@@ -30,6 +30,18 @@ async fn an_app_follows_remote_edits_presence_and_its_own_edits_states() {
     {}
 }
 
+/// On one thread, so that the client takes no turn between the two calls.
+#[tokio::test]
+async fn a_client_that_is_offline_for_no_time_at_all_syncs_anew() {
+    let relays = Relays::start();
+    let [(alice, alices)] = team([relays.options(0)]).await;
+    soon(alices.sync()).await.unwrap();
+    let mut events = alice.events();
+    alice.set_online(false).unwrap();
+    alice.set_online(true).unwrap();
+    soon(async { while !matches!(events.recv().await.unwrap(), Event::Synced { .. }) {} }).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn closing_or_a_panic_in_an_edit_ends_every_wait() {
     let relays = Relays::start();
