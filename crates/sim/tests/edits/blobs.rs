@@ -13,7 +13,9 @@ use tessellate_wire::receipt::Holds;
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::{BlobId, GroupId, Refusal, RelayId, Topic};
 
-use crate::{await_key, count_events, message_to, meter, pin, relay_of, request_from, snapshots, team};
+use crate::{
+    await_key, count_events, cut_from_peers, message_to, meter, pin, relay_of, request_from, snapshots, team,
+};
 
 fn blob_bytes_to(device: Dev) -> impl Fn(&Packet) -> usize {
     move |packet| match message_to(packet, device) {
@@ -264,6 +266,35 @@ fn a_chunk_that_the_last_relay_spoiled_is_fetched_again_at_once() {
     world.kill(relay(0));
     world.run_for(ms(1_500));
     assert_eq!(fetch(&mut world).as_deref(), Some(&b"content"[..]));
+}
+
+#[test]
+fn a_blob_that_lies_in_two_logs_is_downloaded_once() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.close(bob, group);
+    world.isolate(ann);
+    world.set(ann, group, "large", &"x".repeat(100_000));
+    world.run_for(ms(100));
+    let copy = world.copy_device(ann);
+    world.heal();
+    cut_from_peers(&mut world, relay(2));
+    pin(&mut world, copy, relay(2));
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Reachable(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let blob = watch_uploads(&mut world, ann);
+    world.run_for(Duration::from_secs(10));
+    world.heal();
+    world.run_for(Duration::from_secs(10));
+    let owner = world.federation().owner(relay(1), group.shard());
+    assert_eq!(world.store(owner).logs(&Topic::Blob(group, blob.get().unwrap())).len(), 2);
+
+    let bytes = meter(&mut world, blob_bytes_to(bob));
+    world.open(bob, group);
+    await_key(&mut world, bob, group, "large");
+    assert!(bytes.get() < 110_000, "{bytes:?}");
 }
 
 /// Eve saves an oversized edit and is removed. Bob, whose board is closed, has read none of it.

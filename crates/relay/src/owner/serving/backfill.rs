@@ -151,8 +151,10 @@ impl Backfill {
         let Due { fetch: Fetch { topic, cursor, max_bytes }, callers, link, is_overdrawn } = due;
         let (mut work, mut sent) = (LOOKUP_BYTES, 0);
         if !callers.is_empty() {
-            let page =
-                shared.peek(&topic, |state, store| read_page(store, &topic, &state.logs, &cursor, max_bytes));
+            let page = shared.peek(&topic, |state, store| match topic {
+                Topic::Blob(..) => read_chunks(store, &topic, &state.logs, &cursor, max_bytes),
+                _ => read_page(store, &topic, &state.logs, &cursor, max_bytes),
+            });
             shared.cx.counters.backfill_bytes += (page.bytes * callers.len()) as u64;
             let message = Bytes::from(encode(&ToDevice::Page { topic, runs: page.runs, more: page.more }));
             (work, sent) = (work + page.bytes, message.len() * callers.len());
@@ -180,6 +182,21 @@ pub struct Page {
     pub runs: Vec<Run>,
     pub bytes: usize,
     pub more: bool,
+}
+
+/// From one log, the longest first. An author that changed relay may have left the same chunks in several, and
+/// a reader stops once it has each.
+fn read_chunks(
+    store: &impl Store,
+    topic: &Topic,
+    logs: &[LogSpan],
+    cursor: &Heads,
+    max_bytes: usize,
+) -> Page {
+    let unread = || logs.iter().filter(|span| span.head.position > head_of(cursor, span.log).position);
+    let longest = unread().max_by_key(|span| span.head.position);
+    let page = read_page(store, topic, longest.copied().as_slice(), cursor, max_bytes);
+    Page { more: page.more || unread().count() > 1, ..page }
 }
 
 /// Shares the page among the logs, so that a reader sees them advance together.
