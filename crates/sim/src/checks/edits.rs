@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use tessellate_device::{BoardState, EditId, EditState, YrsDocument};
 use tessellate_wire::codec::decode_first;
-use tessellate_wire::limits::SAVED_RELAYS;
+use tessellate_wire::limits::{MAX_RECORD_BYTES, SAVED_RELAYS};
 use tessellate_wire::log::Records;
 use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Authored, Kind, Record};
@@ -92,6 +92,12 @@ impl Edits {
         let mut lost = self.made.iter().zip(&self.updates).filter(|(made, _)| is_lost(made));
         filled.is_missing_dependencies()
             && lost.any(|(_, update)| filled.add(update.clone()).is_ok() && !filled.is_missing_dependencies())
+    }
+
+    /// The edits that are too large for a record, with their sizes.
+    pub fn oversized(&self) -> impl Iterator<Item = (&Made, usize)> {
+        let sizes = self.updates.iter().map(Bytes::len);
+        self.made.iter().zip(sizes).filter(|(_, bytes)| *bytes > MAX_RECORD_BYTES)
     }
 
     pub fn see_submitted(&mut self, topic: &Topic, records: &Records) {

@@ -31,6 +31,11 @@ pub struct Traffic {
 }
 
 impl Line {
+    /// What so many bytes need on it, with nothing added to them.
+    pub fn time_for(&self, direction: Direction, bytes: usize) -> Duration {
+        self.kbit_s.map_or(Duration::ZERO, |kbit_s| time_for(bytes, kbit_s[direction as usize]))
+    }
+
     /// When the last of these bytes has passed. The socket's earlier ones have by `after`.
     pub fn carry(&mut self, direction: Direction, bytes: usize, after: Time, now: Time) -> Time {
         let bytes = bytes + bytes.div_ceil(PACKET_BYTES) * HEADER_BYTES;

@@ -1,14 +1,28 @@
 //! What must come true once faults stop.
 
+use std::time::Duration;
+
 use tessellate_device::EditState;
 use tessellate_device::membership::{Authority, Status};
 use tessellate_wire::log::LogId;
 use tessellate_wire::{GroupId, RelayId, Topic};
 
+use super::sockets::Direction;
 use super::{Dev, PATIENCE, Place, World, ms};
 use crate::checks::{Made, Skips, read_map, read_text};
 
+/// Seven oversized edits take a line of 64 kbit/s more than the whole minute. So a run whose narrow lines need
+/// more than a quarter of it for such edits has their time, and this.
+const PATIENCE_BESIDE_BULK: Duration = Duration::from_secs(45);
+
 type Unmet = Result<(), String>;
+
+struct Owed {
+    device: Dev,
+    group: GroupId,
+    direction: Direction,
+    bytes: usize,
+}
 
 impl World {
     /// Ends every fault but tampering, and runs until the system is at rest: every relay votes and holds the
@@ -17,7 +31,7 @@ impl World {
     #[track_caller]
     pub fn settle(&mut self) {
         self.end_faults();
-        let (began, end, frames) = (self.now, self.now + PATIENCE, self.network.frames);
+        let (began, bulk, frames) = (self.now, self.owed_bulk(), self.network.frames);
         self.checks.dials.begin_counting();
         loop {
             self.run_for(ms(250));
@@ -31,7 +45,11 @@ impl World {
                     panic!("no progress: a storm of traffic after the last fault, and {unmet}")
                 }
                 Err(unmet) => {
-                    assert!(self.now < end, "no progress: {PATIENCE:?} after the last fault, {unmet}");
+                    let patience = self.patience(&bulk);
+                    assert!(
+                        self.now < began + patience,
+                        "no progress: {patience:?} after the last fault, {unmet}"
+                    );
                     self.note(format_args!("UNMET {unmet}"));
                 }
             }
@@ -66,6 +84,42 @@ impl World {
         let is_revoked =
             |other: &Dev| self.is_running(*other) && self.device(*other).membership().is_revoked();
         self.group(device, group).is_none() && !destroyed.is_empty() && left.iter().all(is_revoked)
+    }
+
+    /// What has yet to cross each device's line of the edits that are too large for a record.
+    fn owed_bulk(&self) -> Vec<Owed> {
+        let mut owed = Vec::new();
+        for (made, bytes) in self.checks.edits.oversized() {
+            let (group, state) = (made.group, made.state);
+            for device in self.devices() {
+                let has_it = || {
+                    self.device(device)
+                        .document(group)
+                        .is_some_and(|open| read_text(open).contains(&made.mark))
+                };
+                let direction = match state {
+                    Some(EditState::Local) if device == made.device => Direction::Up,
+                    Some(EditState::Local | EditState::Saved) if self.is_running(device) && !has_it() => {
+                        Direction::Down
+                    }
+                    _ => continue,
+                };
+                owed.push(Owed { device, group, direction, bytes });
+            }
+        }
+        owed
+    }
+
+    /// Bulk goes up the slowest author's line, and then down the slowest member's.
+    fn patience(&self, bulk: &[Owed]) -> Duration {
+        let time_at = |device: Dev, direction| {
+            let own = bulk.iter().filter(|owed| (owed.device, owed.direction) == (device, direction));
+            let bytes = own.filter(|owed| self.is_member(device, owed.group)).map(|owed| owed.bytes).sum();
+            self.handsets[device.0].line.time_for(direction, bytes)
+        };
+        let slowest =
+            |direction| bulk.iter().map(|owed| time_at(owed.device, direction)).max().unwrap_or_default();
+        PATIENCE.max(PATIENCE_BESIDE_BULK + slowest(Direction::Up) + slowest(Direction::Down))
     }
 
     /// Far more than coming to rest takes. It ends a livelock early.
