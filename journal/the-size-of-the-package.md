@@ -49,5 +49,15 @@ With the ordering, all of them would be needed to reach the target.
 
 A new member's sync of 10,000 shapes took the worker's thread 430 ms of CPU before (358 to 478) and 433 after (343 to 510), in five runs each, in turn, at a load of 77 on 32 cores.
 
-The wait itself was 0.72 s both times, against 1.43 in 0.3.0, since the worker no longer has a Yjs document. Of the worker's time, signatures take about 130 ms,
+On a machine that ran nothing else, `web/scripts/bench` ran three times on each of 1eb3fc7 and db87ed3, in turn. These are medians of 15, with ranges, in ms.
+
+| | 0.3.0, on another day | Before the flags | With them |
+|---|---|---|---|
+| A new member syncs 10,000 shapes | 1,430 | 864 (681 to 1,124) | 762 (671 to 976) |
+| They are opened from disk | 530 | 352 (305 to 443) | 327 (284 to 392) |
+| Joining 2,000 members, having been added | 380 | 443 (394 to 574) | 386 (356 to 503) |
+| Joining them by link | 700 | 701 (521 to 2,059) | 620 (562 to 1,895) |
+
+The ranges overlap, so all that this shows of the flags is that they cost nothing. The sync met its target before them, probably because the worker no longer has a Yjs document.
+Of the worker's time, signatures take about 130 ms,
 decrypting 80, checking the updates 80 and hashing 40. None of those is cheap to cut, so we left them.
