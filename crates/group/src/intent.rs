@@ -159,20 +159,22 @@ impl Intent {
     /// `epoch` is the newest that the author knows. Resend the same record until it has an outcome or
     /// has expired: signing again makes another intent.
     pub fn sign(author: &Identity, group: GroupId, epoch: u64, action: Action, rng: &mut Rng) -> Intent {
-        Intent::sign_as(author, group, epoch, action, StreamId(random_bytes(rng)))
+        Intent::sign_as(author, group, epoch, action, StreamId(random_bytes(rng)), None)
     }
 
     /// `request` is a random name for what was asked. Every copy of the author's store signs it under that name,
-    /// and so can tell when another's intent has been decided.
+    /// and so can tell when another's intent has been decided. See [`Intent::looked_up_unix_s`] for the date.
     pub fn sign_as(
         author: &Identity,
         group: GroupId,
         epoch: u64,
         action: Action,
         request: StreamId,
+        looked_up_unix_s: Option<u64>,
     ) -> Intent {
-        let header =
-            Header { kind: Kind::Intent, epoch, author: author.device(), stream: request, sequence: 0 };
+        // An intent is alone in its stream, so its number is free to hold the date.
+        let sequence = looked_up_unix_s.unwrap_or(0);
+        let header = Header { kind: Kind::Intent, epoch, author: author.device(), stream: request, sequence };
         let body = encode(&action);
         let record = Record::author(&Topic::Intents(group), header, &body, &author.key).into();
         Intent::new(IntentId::of(&header, &body), group, header, action, record)
@@ -183,7 +185,7 @@ impl Intent {
     pub fn carrying(revocation: Revocation, roster: &Roster) -> Intent {
         let (group, epoch) = (roster.group(), roster.epoch());
         let author = carrier(group, epoch, &revocation);
-        Intent::sign_as(&author, group, epoch, Action::Revoke(revocation), CARRIERS_REQUEST)
+        Intent::sign_as(&author, group, epoch, Action::Revoke(revocation), CARRIERS_REQUEST, None)
     }
 
     /// The revocation, if this intent was made by [`Intent::carrying`].
@@ -243,6 +245,11 @@ impl Intent {
 
     pub fn request(&self) -> StreamId {
         self.header.stream
+    }
+
+    /// When the author of an add had a majority's word for its packages, by its own account. No rule reads it.
+    pub fn looked_up_unix_s(&self) -> Option<u64> {
+        Some(self.header.sequence).filter(|date| *date > 0 && matches!(self.action, Action::Add { .. }))
     }
 
     pub fn action(&self) -> &Action {

@@ -294,7 +294,7 @@ impl Replica {
             }
             is_open
         });
-        for user in self.committer.vetting.open_cases(roster, &turn.intents, host.clock().now) {
+        for user in self.committer.vetting.open_cases(roster, &turn.intents, host.clock()) {
             context.lookups.want(user, roster.group());
         }
         let mut waiting = turn.intents.iter().filter(|intent| intent.epoch() <= roster.epoch()).peekable();

@@ -145,21 +145,20 @@ impl Group {
     fn sign(&mut self, context: &mut Context, id: u64, action: Action) {
         let (group, epoch) = (self.id(), self.info().epoch);
         let Some(wish) = self.wishes.get_mut(&id) else { return };
-        let intent = Intent::sign_as(context.account.identity(), group, epoch, action, wish.request());
+        let clock = context.host.clock();
         let looked_up = match &wish.goal {
-            Goal::Add { user, .. } => self.directories.remove(user).map(|(_, at)| (intent.id(), at)),
+            Goal::Add { user, .. } => self.directories.remove(user),
             _ => None,
         };
+        let looked_up_unix_s =
+            looked_up.map(|(_, at)| clock.unix_s.saturating_sub((clock.now - at).as_secs()));
+        let identity = context.account.identity();
+        let intent = Intent::sign_as(identity, group, epoch, action, wish.request(), looked_up_unix_s);
         (wish.record, wish.intent) = (Some(intent.record().clone()), Some(intent));
         wish.note_digest(group);
         context.host.rows_mut().put(Table::Wishes.of(&(group, id)), wish);
         wish.post(context.host, group);
         self.nudge.get_or_insert_with(|| Nudge::for_wish(context.host));
-        if let Some((intent, at)) = looked_up
-            && let Some(replica) = self.load(context.host, context.account)
-        {
-            replica.committer.vetting.note_looked_up(intent, at);
-        }
     }
 }
 

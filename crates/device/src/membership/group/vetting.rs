@@ -1,12 +1,13 @@
 //! Finding out which intents rest on something that a user's directory denies, such as a revoked device's credential.
 //!
 //! A committer asks a majority before it builds on any premise. That relays would not vote for a false one is not
-//! enough: a proposal holds its Welcome, which one relay that lies could hand to the thief.
+//! enough: a proposal holds its Welcome, which one relay that lies could hand to the thief. Only an admin
+//! that has just asked a majority itself is taken at its word, since it could hand over the keys anyway.
 
 use std::collections::hash_map::Entry;
 
 use tessellate_group::{Action, Directory, Intent, IntentId, Member, Premise, Roster, SeatKind};
-use tessellate_wire::{DeviceId, Map, Set, Time, UserId};
+use tessellate_wire::{Clock, DeviceId, Map, Set, Time, UserId};
 
 use crate::membership::Host;
 use crate::membership::timers::FRESH_FOR;
@@ -16,6 +17,8 @@ const MAX_TURNED_AWAY: usize = 1024;
 /// Outlives a turn, which may be shorter than a lookup.
 #[derive(Default)]
 pub(super) struct Vetting {
+    /// Relays have doubted a commit, so no admin is taken at its word any more.
+    is_wary: bool,
     cases: Map<IntentId, Case>,
     /// The device that commits from a seat which is not its own.
     pub guest: Option<DeviceId>,
@@ -44,17 +47,21 @@ pub(super) enum Verdict {
 impl Vetting {
     /// What earlier lookups said may be the cause.
     pub fn handle_doubt(&mut self) {
+        self.is_wary = true;
         self.cases.clear();
     }
 
-    /// The device's own add takes its packages from a lookup that was answered `at` this time.
-    pub fn note_looked_up(&mut self, intent: IntentId, at: Time) {
-        self.cases.insert(intent, Case { unanswered: Vec::new(), denied: Vec::new(), answered_at: Some(at) });
-    }
-
     /// The users to look up for these intents.
-    pub fn open_cases(&mut self, roster: &Roster, intents: &[Intent], now: Time) -> Vec<UserId> {
-        let wanted: Set<_> = intents.iter().map(Intent::id).collect();
+    pub fn open_cases(
+        &mut self,
+        roster: &Roster,
+        intents: &[Intent],
+        Clock { now, unix_s }: Clock,
+    ) -> Vec<UserId> {
+        let is_fresh = |date: u64| !self.is_wary && date.abs_diff(unix_s) < FRESH_FOR.as_secs();
+        let intents: Vec<_> =
+            intents.iter().filter(|intent| !intent.looked_up_unix_s().is_some_and(is_fresh)).collect();
+        let wanted: Set<_> = intents.iter().map(|intent| intent.id()).collect();
         self.cases.retain(|intent, case| match case.answered_at {
             None => wanted.contains(intent),
             Some(at) => now - at < FRESH_FOR,
