@@ -16,6 +16,14 @@ use crate::{await_key, count_events, cut_from_peers, message_to, meter, move_to,
 
 #[test]
 fn a_reader_that_keeps_changing_relay_gets_each_saved_edit_once() {
+    // A move to the furthest relay takes longer than four steps, so some are abandoned half-way.
+    let visited = change_relay_while_reading(4);
+    assert!(visited >= 3, "the reader only used {visited} relays");
+    change_relay_while_reading(1);
+}
+
+/// Returns how many relays the reader got as far as using.
+fn change_relay_while_reading(steps_for_each: usize) -> usize {
     let mut world = World::new(1);
     world.device_config.page_bytes = 1;
     let ([reader, writers @ ..], group) = team::<6>(&mut world);
@@ -23,13 +31,11 @@ fn a_reader_that_keeps_changing_relay_gets_each_saved_edit_once() {
     for step in 0..60 {
         made.extend(writers.map(|writer| world.set(writer, group, &format!("{writer:?} {step}"), "1")));
         world.prefer_relay(writers[step % 5], relay(step / 5 % 5));
-        // A move to the furthest relay takes longer than four steps, so some are abandoned half-way.
-        world.prefer_relay(reader, relay(step / 4 % 5));
+        world.prefer_relay(reader, relay(step / steps_for_each % 5));
         world.run_for(ms(100));
         visited.extend(relay_of(&world, reader));
     }
     world.settle();
-    assert!(visited.len() >= 3, "the reader only used {visited:?}");
     let merged = world.events(reader).iter().filter_map(|event| match event {
         Event::Merged { edits, .. } => Some(edits.ids()),
         _ => None,
@@ -39,6 +45,7 @@ fn a_reader_that_keeps_changing_relay_gets_each_saved_edit_once() {
     made.sort();
     assert!(made.iter().all(|edit| world.is_saved(*edit)));
     assert_eq!(merged, made);
+    visited.len()
 }
 
 #[test]

@@ -129,8 +129,10 @@ fn origins_send_fewer_batches_while_two_relays_are_behind_and_for_no_longer() {
     batches_in_a_second(&mut world, &[peer]);
     assert!(batches_in_a_second(&mut world, &[peer]) > 150, "one relay may be lying");
     (0..4).for_each(|_| _ = batches_in_a_second(&mut world, &[peer, other]));
-    let in_twenty_seconds: usize = (0..20).map(|_| batches_in_a_second(&mut world, &[peer, other])).sum();
-    assert!(in_twenty_seconds < 20 * 60, "{in_twenty_seconds}");
+    // Starved peers catch up now and then, and report no wait for a few seconds.
+    let mut seconds: Vec<_> = (0..20).map(|_| batches_in_a_second(&mut world, &[peer, other])).collect();
+    seconds.sort();
+    assert!(seconds[10] < 40 && seconds.iter().sum::<usize>() < 20 * 50, "{seconds:?}");
     [peer, other].into_iter().for_each(|node| world.stop_starving(node));
     world.run_for(Duration::from_secs(15));
     assert!(batches_in_a_second(&mut world, &[]) > 150);

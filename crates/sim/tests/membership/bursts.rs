@@ -94,11 +94,11 @@ fn another_member_takes_over_from_a_committer_that_dies_mid_burst() {
 
 #[test]
 fn a_large_group_fills_its_tree_once_it_is_onboarded_and_then_rests() {
-    // Which devices rotate is left to chance, and moves one removal's size by a factor of three.
+    // Which devices rotate is left to chance.
     let runs = [1, 2, 3, 4].map(|seed| std::thread::spawn(move || first_removal_bytes_once_filled(seed)));
     let bytes = runs.map(|run| run.join().unwrap());
     // What 300 masked secrets took in a blank tree. As plain HPKE they would take 24,600 bytes.
-    assert!(bytes.iter().sum::<usize>() / bytes.len() < 300 * 34, "first removals took {bytes:?} bytes");
+    assert!(bytes.iter().all(|bytes| *bytes < 300 * 34), "first removals took {bytes:?} bytes");
 }
 
 fn first_removal_bytes_once_filled(seed: u64) -> usize {

@@ -1,6 +1,11 @@
 //! Copies of one device's store: backups, twins that run at once, and stolen ones.
 
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
 use tessellate_device::membership::Change;
+use tessellate_group::Intent;
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochReply, EpochRequest};
@@ -44,6 +49,44 @@ fn a_rotation_costs_the_copy_that_it_leaves_behind_at_most_one_rejoin() {
     world.run_for(seconds(60));
     assert!(devices.iter().all(|device| world.epoch(*device, group) <= before + 8));
     world.settle();
+}
+
+/// As above, but each rotation is asked for at once, and so may race a commit by its twin. That replaces the leaf
+/// which it was made for, and it is made again.
+#[test]
+fn a_rotation_that_races_its_twins_commit_costs_one_more_epoch_and_no_more_rejoins() {
+    let mut races = 0;
+    for seed in 1..=10 {
+        let mut world = World::new(seed);
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        let devices = [ann, bob, world.copy_device(ann), world.copy_device(bob)];
+        let (before, asked) = (world.epoch(ann, group), Rc::new(RefCell::new(BTreeMap::new())));
+        let seen = asked.clone();
+        world.tamper(move |packet| {
+            if let Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) = &packet.message {
+                let intents = records.iter().filter_map(|record| Intent::parse(group, record).ok());
+                seen.borrow_mut().extend(intents.map(|intent| (intent.id(), intent.action().is_rejoin())));
+            }
+            Fate::Deliver
+        });
+        for (turn, device) in devices.into_iter().enumerate() {
+            world.commit(device, group, Change::Rotate);
+            world.save(device, group, &format!("key {turn}"));
+            devices.into_iter().for_each(|reader| world.await_key(reader, group, &format!("key {turn}")));
+        }
+        world.run_for(seconds(60));
+        let rejoins = asked.borrow().values().filter(|is_rejoin| **is_rejoin).count();
+        let remade = (asked.borrow().len() - rejoins - devices.len()) as u64;
+        assert!(rejoins <= devices.len() && remade <= 1, "seed {seed}: {rejoins} rejoins, {remade} remade");
+        assert!(
+            devices.iter().all(|device| world.epoch(*device, group) <= before + 8 + remade),
+            "seed {seed}"
+        );
+        races += remade;
+        world.settle();
+    }
+    assert!(races > 0, "the race was never close");
 }
 
 #[test]
@@ -323,7 +366,7 @@ fn a_copy_gets_its_keys_at_once_though_its_twin_has_used_up_their_allowance() {
             longest = longest.max(world.now() - began);
             world.run_for(seconds(1));
         }
-        println!("alone: {is_alone}, {longest:?}");
+        println!("with{} another member online: {longest:?}", if is_alone { "out" } else { "" });
         assert!(longest < seconds(if is_alone { 5 } else { 2 }), "an edit waited {longest:?}");
     }
 }
