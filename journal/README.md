@@ -64,6 +64,7 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 - [How fast a member may change a group](allowances-of-changes.md)
 - [Link codes, revocations and recovery keys on a majority's word](a-majority-for-devices.md)
 - [No seat without a majority's word](checking-new-seats.md)
+- [A second review of removal](reviewing-new-seats.md)
 - [Two devices that revoke each other](disputed-revocations.md)
 - [Revoking in thousands of groups](revoking-in-many-groups.md)
 - [Enforcing a removal at a relay that hears late](enforcing-a-removal.md)

@@ -27,6 +27,7 @@ It costs an epoch that gives a seat one more hop. In the simulator a lone add fr
 
 It also let us delete two things. The maker of a link no longer looks up those who joined by it. A committer no longer looks up each device that asks for a seat: it assumes the best until relays doubt a commit,
 and looks first for ten minutes afterwards. So the usual request saves a lookup, and a stream of false ones spoils one commit in that time.
+That second deletion was [a mistake](reviewing-new-seats.md), since a proposal holds its Welcome.
 
 ## Old seats
 
@@ -57,7 +58,7 @@ It started from a published package, which its old store opens, so a re-add undi
 
 - One relay could stop a revocation by answering "over quota", and a revocation that relays really refused never ended. A device now believes two relays, and ends the change.
 - `device revoke` judged an id by its own list, which lacked a device that was linked while its relay was down. It now waits for a majority.
-- Replacing the recovery key still spares only the devices in the caller's own list, and those that they linked. A device that the old key started unseen is shut out. That errs on the safe side, and was left.
+- Replacing the recovery key still spares only the devices in the caller's own list, and those that they linked. A device that the old key started unseen is shut out. That was left, and has [since been mended](reviewing-new-seats.md).
 - The browser listed a change as waiting before it was on disk. A test that reloads just then failed now and then, and always does with the database held for 2 s.
 - A store stayed locked for a moment after closing, if another thread was starting a process. The child shares the lock's file until it runs its program.
 - The first removal in a filled tree of 302 could take 10.8 KB against the test's 10.2, when both the remover and the removed sat beside unfilled gaps of 32. Such gaps are now filled too.
