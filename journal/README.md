@@ -124,6 +124,7 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 - [Planted bugs](planted-bugs.md)
 - [The last failing seeds](the-last-failing-seeds.md)
 - [Sweeping fresh seeds](sweeping-fresh-seeds.md)
+- [A line full of repeats](a-line-full-of-repeats.md)
 - [A differential test for boards](a-differential-test.md)
 - [The audits](audit.md)
 - [When the lab measured itself](lab-generator-limits.md)

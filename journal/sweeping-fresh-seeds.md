@@ -37,7 +37,10 @@ author was gone too, it called the board synced without it. That rule exists so 
 Not counting refusals would have mended the seed. But twelve empty pages from one liar did the same, as a script showed. Now a blob is absent only if a majority of witnesses
 hold no more of it. That costs a round of witnesses for each useless page, and nothing otherwise.
 
-One sibling is known from reading, and not mended. If the blob was freed by a snapshot, a majority truly lacks it, and the device trusts its own relay to offer that snapshot.
+One sibling was known from reading, and a script then showed it. If the blob was freed by a snapshot, a majority truly lacks it, and the device trusted its own relay to offer that snapshot.
+Now a relay bears no witness to a blob that it has freed. Of any three that answer, one would be an honest relay that had held it, so the device waits and moves on.
+The other way was for such a witness to name its snapshots, and for the device to load them. That helps only where a writer with changed code names a blob that was freed earlier, and
+there honest relays already answer `Gone` and the board waits.
 
 ## The rest
 
@@ -55,9 +58,16 @@ One sibling is known from reading, and not mended. If the blob was freed by a sn
 
 Three scripts passed at first without their fix, each because a second defence hid the fault.
 
-## Not mended
+## Three relays with the wrong date
 
-- **2536786.** Nodes of three relays were a day behind. The device's median was not the acceptors', so its commits were refused. The guarantees ask for a majority with the right date, but the seeds do not keep to that.
+Seeds 2536786 and 5088295. Some nodes of three relays were a day off, so a group's five owners had one median and the nodes that a device polled had another. Every commit was refused for its date.
+That is outside the guarantees, which ask for a majority with the right date, but the seeds do not keep to that.
+
+| Option | Verdict |
+|---|---|
+| Keep the seeds within the bound | It hides a stall that a real federation can have. |
+| Date the commit as the relay's prompt says, since acceptors check the date anyway | Unsafe. They check only a free choice. A liar could get a value with any date signed, vote for it alone, and so have the next ballot finish it. |
+| **Poll the owners of the group whose prompt disagreed** | Chosen. The date is still the median of three signed answers. Every second poll asks any nodes, since those owners may be down. |
 
 ## Where the checks were wrong
 
@@ -67,11 +77,13 @@ Three scripts passed at first without their fix, each because a second defence h
 | 2187090 | Missed that a writer had merged a removed writer's edit before it knew, since a board that is open unseen reports no merges. | Looks at that board too. |
 | 1318, at a commit before f58742e | Excused an edit that raced a removal and had a liar among its signers, but not the next edit of its stream, which must wait for it. | Excuses both. |
 | 2401146, and five from 2,500,000 | Two checks took every entry of a batch for its sender's own. A relay now also signs again for records in another's log. | Only the sender's logs. |
+| 5081816 | Wanted every gap filled. The missing edit was unsaved, its author was removed, and only a liar held it. The writer visited that relay twice and was refused. The guarantees list this as a defect that remains: the board is not trimmed. | If the liar never stops, excuses a gap that is filled exactly by unsaved edits which no honest relay ever held and no member can send. |
+| 5294326, 5238158 | Gave a minute whatever had to cross a line. An oversized edit takes 64 kbit/s nine seconds, once up and once down, and a run can draw any number of them. | Still a minute while those need under 15 s. Otherwise their time and 45 s. That is looser than before for a need of 15 to 60 s, where the old limit asked for up to the line's full rate. |
 | 1200507 | Wanted a flooding viewer's other device to finish within a minute, on a spent allowance. The run removed that user only if the flooding device still had its seat. | Always removes it. |
 
 ## The sweep of 1d3264e
 
-59 of the seeds 5,000,000 to 5,200,000 failed on the first try. None broke a rule of safety, and none has been fixed.
+59 of the seeds 5,000,000 to 5,200,000 failed on the first try. None broke a rule of safety. The twelve that are not uploads were read at 5760462: ten are [a narrow line full of repeats](a-line-full-of-repeats.md), one is the dates above, and one a wrong check.
 
 | Kind | Seeds |
 |---|---|
