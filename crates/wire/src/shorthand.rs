@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::device::ToDevice;
 use crate::log::{Head, LogId, Records, Run};
-use crate::parts::ONE_FLIGHT_BYTES;
 use crate::record::Record;
 use crate::{GroupId, Hash, Map, Topic};
 
@@ -31,7 +30,7 @@ pub enum Short {
     /// In place of `Next`, for the session that submitted the record.
     Own { board: BoardName, thread: u8, digest: Hash },
     /// In place of a large run, likewise. On a slow link that would take as long to come back as to leave.
-    OwnRun { group: GroupId, log: LogId, after: Head, digests: Vec<Hash> },
+    OwnRun { topic: Topic, log: LogId, after: Head, digests: Vec<Hash> },
 }
 
 /// The start of a group's id. That is a hash, so nobody can make a group that is mistaken for another's.
@@ -64,20 +63,24 @@ impl Writer {
         *self = Writer::default();
     }
 
-    /// What listeners get. If `has_author`, perhaps also what the author gets in its place.
-    pub fn shorten(&mut self, topic: Topic, run: &Run, has_author: bool) -> (ToDevice, Option<ToDevice>) {
+    /// What listeners get. If a device here has submitted the run, perhaps also what that gets in its place.
+    /// `is_own` is asked only of a large run's records, which the device may merely have handed in.
+    pub fn shorten(
+        &mut self,
+        topic: Topic,
+        run: &Run,
+        has_author: bool,
+        is_own: impl FnOnce(&Records) -> bool,
+    ) -> (ToDevice, Option<ToDevice>) {
         let mut records = run.records.iter();
         let only = records.next().filter(|record| record.len() <= MAX_BYTES && records.next().is_none());
         let (Topic::Board(group), Some(record), Some((prefix, rest))) =
             (topic, only, only.and_then(<[u8]>::split_first_chunk))
         else {
-            let own = match topic {
-                Topic::Board(group) if has_author && run.records.0.len() > ONE_FLIGHT_BYTES => {
-                    let digests = Record::digests(run.records.iter().map(|record| (&topic, record)));
-                    Some(ToDevice::Short(Short::OwnRun { group, log: run.log, after: run.after, digests }))
-                }
-                _ => None,
-            };
+            let own = (has_author && run.records.0.len() > MAX_BYTES && is_own(&run.records)).then(|| {
+                let digests = Record::digests(run.records.iter().map(|record| (&topic, record)));
+                ToDevice::Short(Short::OwnRun { topic, log: run.log, after: run.after, digests })
+            });
             return (ToDevice::Run { topic, run: run.clone() }, own);
         };
         let (log, after, board) = (run.log, run.after, name(group));
@@ -121,9 +124,9 @@ impl Reader {
                 (name(group), index)
             }
             Short::Next { board, thread, .. } | Short::Own { board, thread, .. } => (board, thread.into()),
-            Short::OwnRun { group, log, after, digests } => {
+            Short::OwnRun { topic, log, after, digests } => {
                 let records = digests.iter().map(own).collect();
-                return Some(run_or_hint(Topic::Board(group), log, after, records));
+                return Some(run_or_hint(topic, log, after, records));
             }
         };
         let (group, threads) = self.0.get_mut(&board)?;
@@ -200,7 +203,7 @@ mod tests {
                 }
                 lengths.truncate(if luck < 4 { 2 } else { 1 });
                 let run = run(&mut heads, log, author, &lengths);
-                let (message, own) = writer.shorten(TOPIC, &run, true);
+                let (message, own) = writer.shorten(TOPIC, &run, true, |_| true);
                 for (nth, reader) in readers.iter_mut().enumerate() {
                     let message = own.clone().filter(|_| nth == usize::from(author)).unwrap_or(message.clone());
                     prop_assert_eq!(read(reader, message, Some(&run)), Some(ToDevice::Run { topic: TOPIC, run: run.clone() }));
@@ -214,7 +217,7 @@ mod tests {
         let (mut heads, mut writer, mut reader) = ([Head::START], Writer::default(), Reader::default());
         let mut next = || {
             let run = run(&mut heads, 0, 1, &[166]);
-            (writer.shorten(TOPIC, &run, true), run)
+            (writer.shorten(TOPIC, &run, true, |_| true), run)
         };
         read(&mut reader, next().0.0, None);
         assert_eq!(read(&mut reader, next().0.1.unwrap(), None), Some(ToDevice::Changed { topic: TOPIC }));

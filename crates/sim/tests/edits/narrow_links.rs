@@ -26,6 +26,7 @@ struct Scene {
     /// What ten seconds of the line carry, or 300 KB if that is more.
     bytes: usize,
     usual_keystroke: Duration,
+    typing_pause: Duration,
 }
 
 impl Scene {
@@ -42,8 +43,17 @@ impl Scene {
         world.run_for(ms(5_000));
         world.narrow(ann, kbit_s, kbit_s);
         let bytes = (kbit_s as usize * 1250).max(300_000);
-        let mut scene =
-            Scene { world, ann, bob, small, large, kbit_s, bytes, usual_keystroke: Duration::ZERO };
+        let mut scene = Scene {
+            world,
+            ann,
+            bob,
+            small,
+            large,
+            kbit_s,
+            bytes,
+            usual_keystroke: Duration::ZERO,
+            typing_pause: ms(2_300),
+        };
         scene.usual_keystroke = scene.keystroke();
         scene
     }
@@ -78,7 +88,7 @@ impl Scene {
         // Below 256 kbit/s a gateway's first flight alone takes longer than a keystroke may wait.
         let mut pause =
             if is_up || self.kbit_s >= 256 { ms(100) } else { 2 * time_for(ONE_FLIGHT_BYTES, self.kbit_s) };
-        while !self.world.run_within(std::mem::replace(&mut pause, ms(2_300)), &mut watch) {
+        while !self.world.run_within(std::mem::replace(&mut pause, self.typing_pause), &mut watch) {
             slowest = slowest.max(self.keystroke_while(|world| _ = watch(world)));
         }
         let share = (done_at.unwrap() - began).div_duration_f64(need);
@@ -237,12 +247,12 @@ fn a_large_welcome_causes_no_dial_and_no_resend() {
     crowd.iter().for_each(|device| scene.world.kill(*device));
     let group = scene.world.group_of(bob, &[]);
     let users = crowd.iter().chain([&ann]).map(|device| scene.world.user(*device)).collect();
-    scene.world.commit(bob, group, Change::Add { users, role: Role::Editor });
     scene.world.take_traffic(ann);
     let welcomes = meter(&mut scene.world, move |packet| match message_to(packet, ann) {
         Some(message @ ToDevice::Epoch { .. }) => (encode(message).len() > 20_000).into(),
         _ => 0,
     });
+    scene.world.commit(bob, group, Change::Add { users, role: Role::Editor });
     scene.world.run_until("the Welcome has left", |_| welcomes.get() > 0);
     let edit = scene.world.set(ann, scene.small, "key", "y");
     scene.world.run_until("it has come", |world| world.is_member(ann, group) && world.is_saved(edit));
@@ -334,4 +344,23 @@ fn on_a_fast_link_a_page_takes_one_round_trip() {
     let (began, round_trip) = (world.now(), ms(103));
     world.run_until("it has come", |world| has_attachment(world, ann));
     assert!(world.now() - began < round_trip * (PAGES + 6), "{:?}", world.now() - began);
+}
+
+/// A backlog's last record is of any size, and must not come back in full.
+#[test]
+fn steady_typing_beside_an_upload_of_any_size_keeps_its_allowance() {
+    for bytes in (100_000..200_000).step_by(8_000) {
+        for is_backlog in [false, true] {
+            let mut scene = Scene::new(64, 0);
+            let Scene { ann, large, .. } = scene;
+            (scene.bytes, scene.typing_pause) = (bytes, ms(500));
+            if is_backlog {
+                scene.fill(ann, 2_000);
+                scene.finish(|world| is_all_saved(world, ann, large));
+            } else {
+                scene.attach(ann);
+                scene.finish(|world| is_attached(world, ann));
+            }
+        }
+    }
 }

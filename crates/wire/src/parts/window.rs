@@ -11,7 +11,7 @@ use super::{LEAST_PART_BYTES, ONE_FLIGHT_BYTES, Took};
 use crate::Time;
 
 /// The wait that bulk may add to a small message.
-const QUEUE: Duration = Duration::from_millis(150);
+const QUEUE: Duration = Duration::from_millis(100);
 /// A fast link stays busy with a much shorter queue.
 const QUEUE_BYTES: f64 = (512 << 10) as f64;
 const MOST_PART_BYTES: usize = 64 << 10;
@@ -45,6 +45,8 @@ pub(super) struct Window {
     arrivals: VecDeque<(u64, Time)>,
     /// In µs. It includes the difference between the two clocks.
     least_delay: Option<i128>,
+    /// What the last acknowledgement gave, in bytes a second.
+    last_rate: Option<f64>,
 }
 
 struct Timed {
@@ -77,6 +79,7 @@ impl Window {
             timed,
             arrivals,
             least_delay,
+            last_rate: None,
         }
     }
 
@@ -101,7 +104,7 @@ impl Window {
     }
 
     pub fn is_backed_up(&self) -> bool {
-        self.queue > 2 * QUEUE
+        self.queue > 3 * QUEUE
     }
 
     pub fn is_stale(&self, now: Time) -> bool {
@@ -167,7 +170,45 @@ impl Window {
         while self.arrivals.pop_front_if(|(end, _)| *end <= part.end - part.in_flight as u64).is_some() {}
         let spread = self.arrivals.front().filter(|(_, at)| *at < arrived_at);
         let train = spread.map(|(end, at)| (part.end - end) as f64 / (arrived_at - *at).as_secs_f64());
+        // One part that was held up makes those behind it seem quick. A short one that shares a packet always is.
+        let train = train.map(|rate| self.last_rate.replace(rate).map_or(rate, |last| last.min(rate)));
         self.arrivals.push_back((part.end, arrived_at));
         train.unwrap_or(0.0).max(part.in_flight as f64 / round_trip.as_secs_f64())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The largest window on a line of 8,000 bytes a second and 20 ms each way, once it has settled. Every tenth
+    /// part is short, and may be held until the next arrives.
+    fn largest_window(holds_parts: bool) -> usize {
+        let (mut window, mut free_at, mut largest) = (Window::default(), Time(0), 0);
+        let (mut on_the_way, mut count) = (VecDeque::<Took>::new(), 0);
+        for now in (1..30_000).map(|ms| Time(ms * 1000)) {
+            let one_way = Duration::from_millis(20);
+            while let Some(took) = on_the_way.pop_front_if(|took| took.at + one_way <= now) {
+                window.handle_took(took, now);
+            }
+            while window.room_at(window.part_bytes()).is_some_and(|at| at <= now) {
+                let bytes = if count % 10 == 9 { count * 3 } else { window.part_bytes() };
+                free_at = free_at.max(now) + Duration::from_micros(bytes as u64 * 125);
+                if let Some(short) = on_the_way.back_mut().filter(|took| holds_parts && took.bytes < 1024) {
+                    short.at = free_at + one_way;
+                }
+                on_the_way.push_back(Took { bytes: bytes as u32, at: free_at + one_way });
+                window.note_sent(bytes, now);
+                count += 1;
+            }
+            largest = if count > 10 { largest.max(window.bytes) } else { 0 };
+        }
+        largest
+    }
+
+    #[test]
+    fn parts_that_arrive_together_do_not_pass_for_a_faster_link() {
+        let (even, bunched) = (largest_window(false), largest_window(true));
+        assert!(even < 2_500 && bunched < 2_500, "{even} and {bunched} bytes");
     }
 }

@@ -9,8 +9,9 @@ use tessellate_wire::codec::encode_into;
 use tessellate_wire::device::{Interest, ToDevice};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::{Down, Pace};
-use tessellate_wire::log::Run;
+use tessellate_wire::log::{Records, Run};
 use tessellate_wire::prefetch::{prefetch_entry, prefetch_room};
+use tessellate_wire::record::Header;
 use tessellate_wire::shorthand;
 use tessellate_wire::{GroupId, Map, Set, Time, Topic, encode};
 
@@ -185,7 +186,13 @@ impl Audiences {
                 encode_into(&message, &mut self.encoded);
                 self.encoded.split().freeze()
             };
-            let (message, for_author) = audience.shorthand.shorten(topic, run, author.is_some());
+            let is_own = |records: &Records| {
+                let mut callers = audience.listeners.iter().map(|(caller, _)| caller);
+                let device =
+                    callers.find(|caller| Some(caller.session) == author).map(|caller| caller.device);
+                records.iter().all(|record| Header::of(record).map(|header| header.author) == device)
+            };
+            let (message, for_author) = audience.shorthand.shorten(topic, run, author.is_some(), is_own);
             let (message, for_author) = (encoded(message), for_author.map(encoded));
             prefetch_room(self.encoded.spare_capacity_mut(), message.len());
             let author = author.map(|session| (session, for_author));
