@@ -370,3 +370,33 @@ fn a_copy_gets_its_keys_at_once_though_its_twin_has_used_up_their_allowance() {
         assert!(longest < seconds(if is_alone { 5 } else { 2 }), "an edit waited {longest:?}");
     }
 }
+
+/// Twins share a seat, and so the strike that one of them has earned.
+#[test]
+fn a_copy_that_offers_a_reset_is_asked_before_a_twin_that_can_only_decline() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.destroy(bob);
+    let copy = world.copy_device(ann);
+    world.kill(copy);
+    for seat in 1..5 {
+        [ann, copy].into_iter().for_each(|device| world.cut(device, relay(seat)));
+    }
+    world.commit(ann, group, Change::Rotate);
+    world.run_for(seconds(10));
+    world.tamper(|packet| match packet.message {
+        Message::ToDevice(ToDevice::Epoch { reply: EpochReply::Prompt { .. }, .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.start(copy);
+    world.open(copy, group);
+    world.run_for(seconds(2));
+    // Of equals, the relay asks the newest session.
+    world.restart(ann);
+    world.open(ann, group);
+    world.run_for(seconds(1));
+    world.stop_tampering();
+    let edit = world.set(copy, group, "key", "yes");
+    assert!(world.run_within(seconds(15), |world| world.is_saved(edit)));
+}

@@ -35,6 +35,9 @@ pub struct Turns {
     strikes: BTreeMap<DeviceId, u32>,
     /// How often each has said at once that it cannot commit. That is no fault, and may be why it asks for a reset.
     declined: BTreeMap<DeviceId, u32>,
+    /// The session that last offered a commit of its own in this slot. Copies of a store share a seat and its
+    /// misses, and this one may be the only one of them that can commit.
+    offering: Option<u64>,
     /// Sessions that submitted or volunteered, with the seat that each can commit as.
     callers: BTreeMap<u64, DeviceId>,
 }
@@ -77,6 +80,7 @@ impl Turns {
             failed_at: None,
             strikes: BTreeMap::new(),
             declined: BTreeMap::new(),
+            offering: None,
             callers: BTreeMap::new(),
         }
     }
@@ -145,6 +149,7 @@ impl<H: Host> Group<'_, H> {
         (turns.failures, turns.failed_at, turns.overrun) = (0, None, None);
         turns.steps.clear();
         turns.declined.clear();
+        turns.offering = None;
         if let Some(turn) = &mut turns.turn {
             turn.has_own_commit = false;
         }
@@ -181,6 +186,7 @@ impl<H: Host> Group<'_, H> {
         self.turns.remember(caller.session, seat);
         if has_own_commit {
             self.turns.declined.remove(&seat);
+            self.turns.offering = Some(caller.session);
         }
         let is_free = match self.turns.turn {
             Some(turn) => (turn.session, turn.seat) == (caller.session, seat),
@@ -203,6 +209,7 @@ impl<H: Host> Group<'_, H> {
 
     pub fn handle_decline(&mut self, caller: Caller) {
         let Some(turn) = self.turns.turn.filter(|turn| turn.session == caller.session) else { return };
+        self.turns.offering.take_if(|session| *session == caller.session);
         if self.turns.steps.contains(&(turn.seat, Phase::One)) {
             return self.fail_turn();
         }

@@ -118,7 +118,8 @@ impl<H: Host> Group<'_, H> {
             .filter_map(|(session, device, is_lazy)| {
                 let doubt = (self.turns.misses(device), roster.seat(device)?.is_suspect);
                 let place = authors.get(&device).copied().unwrap_or(usize::MAX);
-                Some((doubt, place, is_lazy, std::cmp::Reverse(session), device))
+                let has_no_offer = self.turns.offering != Some(session);
+                Some((doubt, place, has_no_offer, is_lazy, std::cmp::Reverse(session), device))
             })
             .collect();
         ranked.sort_unstable();
