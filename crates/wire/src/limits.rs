@@ -1,5 +1,7 @@
 //! Sizes that every implementation agrees on.
 
+use crate::Topic;
+
 pub const PROTOCOL_VERSION: u16 = 4;
 
 /// One encoded record. Larger edits and attachments travel as chunks of a blob.
@@ -12,6 +14,8 @@ pub const MAX_BATCH_RECORDS: usize = 1024;
 pub const MAX_RECALLED_CHUNKS: usize = 64;
 /// One page of backfill, unless a single record is larger.
 pub const MAX_PAGE_BYTES: u32 = 256 * 1024;
+/// One page of a blob. Its few large records cost a reader little time, and each page costs it a round trip.
+pub const MAX_BLOB_PAGE_BYTES: u32 = 1024 * 1024;
 /// Begins the stream id of a snapshot's chunks, which relays take even from a group that is over its quota.
 pub const SNAPSHOT_MARK: &[u8] = b"sn";
 /// Begins the stream id of an oversized edit's chunks, which count towards a board's next snapshot.
@@ -23,3 +27,7 @@ pub const MAX_CREDENTIAL_LINKS: usize = 16;
 pub const SAVED_RELAYS: usize = 2;
 /// Relays that must have synced an edit before its author forgets it.
 pub const SETTLED_RELAYS: usize = 3;
+
+pub fn max_page_bytes(topic: Topic) -> u32 {
+    if matches!(topic, Topic::Blob(..)) { MAX_BLOB_PAGE_BYTES } else { MAX_PAGE_BYTES }
+}

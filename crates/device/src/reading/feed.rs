@@ -191,7 +191,7 @@ impl Feed {
         }
         if self.fetch.should_ask(context, self.topic) {
             let cursor = other.unwrap_or(&self.cursor).heads();
-            let max_bytes = self.page_size.ask(context.config.page_bytes, context.now());
+            let max_bytes = self.page_size.ask(self.topic, context.config.page_bytes, context.now());
             context.send(Request::Fetch { topic: self.topic, cursor, max_bytes });
         }
     }

@@ -3,8 +3,8 @@
 //! The link is idle for a round trip between pages, so they should be large. But a page is of use only once it is
 //! whole, and a session that ends takes the unfinished one with it. So pages grow until one takes a few seconds.
 
-use tessellate_wire::Time;
-use tessellate_wire::limits::MAX_PAGE_BYTES;
+use tessellate_wire::limits::max_page_bytes;
+use tessellate_wire::{Time, Topic};
 
 use super::timers::PAGE_TIME;
 
@@ -18,12 +18,12 @@ pub(super) struct PageSize {
 }
 
 impl PageSize {
-    pub fn ask(&mut self, least_bytes: u32, now: Time) -> u32 {
+    pub fn ask(&mut self, topic: Topic, least_bytes: u32, now: Time) -> u32 {
         // Asking again means that the last page never came, or was of no use.
         if self.asked_at.replace(now).is_some() {
             self.bytes /= 2;
         }
-        self.bytes = self.bytes.max(least_bytes).min(MAX_PAGE_BYTES);
+        self.bytes = self.bytes.max(least_bytes).min(max_page_bytes(topic));
         self.bytes
     }
 

@@ -332,12 +332,12 @@ fn pages_that_start_tiny_grow_so_that_a_far_reader_needs_few_round_trips() {
 
 #[test]
 fn on_a_fast_link_a_page_takes_one_round_trip() {
-    const PAGES: u32 = 40;
+    const PAGES: u32 = 16;
     let mut world = World::new(1);
     let ([ann, bob], group) = team(&mut world);
     move_to(&mut world, ann, relay(1));
     let blob =
-        world.act(bob, |core| core.add_attachment(group, &[7; 240_000].repeat(PAGES as usize))).unwrap();
+        world.act(bob, |core| core.add_attachment(group, &vec![7; 1_000_000 * PAGES as usize])).unwrap();
     world.run_until("it is saved", |world| is_attached(world, bob));
     world.run_for(ms(5_000));
     world.act(ann, |core| core.attachment(group, blob)).unwrap();

@@ -94,7 +94,9 @@ impl Window {
     /// When a part of this size may leave, unless it must wait for an acknowledgement. A whole window at once, after
     /// a pause or a bunch of acknowledgements, would all be queue.
     pub fn room_at(&self, bytes: usize) -> Option<Time> {
-        let paced = Time(self.paced_until.0.saturating_sub(QUEUE.as_micros() as u64));
+        // The pace may be that of one slow round trip, and only another acknowledgement would correct it.
+        let paced_until = if self.in_flight() == 0 { Time(0) } else { self.paced_until };
+        let paced = Time(paced_until.0.saturating_sub(QUEUE.as_micros() as u64));
         (self.in_flight() + bytes / 2 <= self.bytes).then_some(paced)
     }
 
@@ -204,6 +206,17 @@ mod tests {
             largest = if count > 10 { largest.max(window.bytes) } else { 0 };
         }
         largest
+    }
+
+    #[test]
+    fn one_slow_round_trip_does_not_leave_an_empty_line_idle() {
+        let mut window = Window::default();
+        let [late, soon_after] = [6_000_000, 6_200_000].map(Time);
+        for (sent_at, taken_at) in [(Time(0), late), (late, soon_after)] {
+            window.note_sent(LEAST_PART_BYTES, sent_at);
+            window.handle_took(Took { bytes: LEAST_PART_BYTES as u32, at: taken_at }, taken_at);
+        }
+        assert!(window.room_at(LEAST_PART_BYTES).is_some_and(|at| at <= soon_after));
     }
 
     #[test]
