@@ -3,7 +3,7 @@
 use tessellate_device::membership::{Change, ChangeId, InviteLink, Role};
 use tessellate_group::Reason;
 use tessellate_sim::{Dev, World, ms};
-use tessellate_wire::GroupId;
+use tessellate_wire::{GroupId, RelayId};
 
 use crate::support::{DAY_S, Membership, refused, seconds};
 
@@ -118,4 +118,29 @@ fn a_link_does_not_bring_back_a_removed_user() {
         assert_eq!(world.await_outcome(bob, change), refused(Reason::Superseded));
         world.assert_members(group, &[ann]);
     }
+}
+
+/// All holders commit as the link's seat, and each gives up its turn once it is in.
+#[test]
+fn a_holder_does_not_wait_because_the_last_one_gave_up_its_turn() {
+    let [soon, later] = [ms(500), seconds(10)].map(|gap| {
+        let mut world = World::new(1);
+        let [ann, bob, cat] = world.add_users();
+        let group = world.group_of(ann, &[]);
+        let link = invite(&mut world, ann, group, Role::Viewer);
+        world.kill(ann);
+        [bob, cat].into_iter().for_each(|holder| world.prefer_relay(holder, RelayId::ALL[0]));
+        world.run_for(seconds(10));
+
+        let [_, second] = [bob, cat].map(|holder| {
+            let (began, change) = (world.now(), accept(&mut world, holder, &link));
+            world.await_outcome(holder, change).unwrap();
+            let took = world.now() - began;
+            world.kill(holder);
+            world.run_for(gap);
+            took
+        });
+        second
+    });
+    assert!(soon < later + ms(300), "{soon:?} after half a second, and {later:?} after ten");
 }

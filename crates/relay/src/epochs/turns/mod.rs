@@ -213,7 +213,10 @@ impl<H: Host> Group<'_, H> {
         if self.turns.steps.contains(&(turn.seat, Phase::One)) {
             return self.fail_turn();
         }
-        *self.turns.declined.entry(turn.seat).or_default() += 1;
+        // A link's holder gives up its turn once it is in, and the next holder has the same seat.
+        if self.has_waiting() {
+            *self.turns.declined.entry(turn.seat).or_default() += 1;
+        }
         self.vacate();
     }
 
