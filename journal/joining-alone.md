@@ -34,3 +34,11 @@ to each Welcome. The resetter looks them up instead, and anyone left out stays a
 
 We first deleted a withdrawn package's secret after 30 days. A Welcome that arrived two rotations late then failed. History
 has no forward secrecy anyway, so a device now keeps its last 256.
+
+## Joins in a row
+
+A third of the browser benchmark's joins by link took 1.2 s longer than the rest. The cause had been put down as unknown, and more likely under load. It was not load.
+All holders of a link commit as the link's seat, and each declines its turn once it is in. The relay counted that as a miss until the next epoch, and asks a device with a miss only
+after a whole wait. So the next holder waited if it came to the same relay while the group was still in memory. A decline now counts only while intents are waiting.
+
+Of 24 joins in a row from the command line on loopback, 10 took about 1,270 ms and the rest about 90. In the simulator the second join took 2.74 s, against 1.83 after a pause.
