@@ -194,3 +194,21 @@ The filling probably accounts for most of the extra processor time, since every 
 of which [the check on new seats](checking-new-seats.md) explains up to 0.09 for an add.
 
 Still to try: pause the filling while a group is changing, and send each member only its own ciphertext.
+
+## Is it the filling? No
+
+A profile of the members during a burst is mostly mls-rs copying and dropping the tree: allocation 13%, `memmove` 12%, and a long tail of clones and frees. Decoding signatures' points is 5%. Nothing in it was cheap to remove.
+
+So we timed the other suspect. These runs were in turn on one quiet machine of 32 vCPUs, with `burst.toml` cut after its burst. The newer build is c6d484c's membership code, on the main of a few minutes earlier.
+None was void or had a violation. Each figure is for seeds 11, 12 and 13.
+
+| Build | Slowest change, s | Median change, s | KB a device in that phase | Median lone change, s |
+|---|---|---|---|---|
+| 83570da | 2.51, 2.44, 2.06 | 1.61, 1.62, 1.35 | 176, 176, 174 | 0.46 |
+| Now | 2.82, 2.39, 2.31 | 1.91, 1.57, 1.50 | 218, 324, 273 | 0.52 |
+| Now, with no filling | 2.47, 2.57, 2.31 | 1.55, 1.52, 1.51 | 278, 282, 280 | 0.52 |
+
+**All nine miss 2 s.** The medians, 2.44, 2.39 and 2.47, cannot be told apart, and the earlier gap of half a second did not recur. The means differ by 0.17 s, about what the seat check's hop adds to two epochs. Every burst took three epochs.
+Switching the filling off gains nothing, so it stays. A committer's own lookup of each added user would have added a round trip, and is [avoided](reviewing-new-seats.md#who-looks-a-seat-up); that was not timed alone.
+
+What is left is structural: a patched mls-rs that copies the tree once, or sending each member only its own ciphertext.
