@@ -101,7 +101,8 @@ impl Calendar {
     /// Polls the relays if that is due. Returns when to be called again.
     pub fn advance(&mut self, link: &mut Link, rng: &mut Rng, now: Time) -> Option<Time> {
         let State::Polling(poll) = &mut self.state else { return None };
-        link.relay()?;
+        // Behind a queue the answers would come too late to count, and only lengthen it.
+        link.relay().filter(|_| poll.attempts == 0 || !link.has_queue(now))?;
         if poll.retry_at <= now {
             // Each poll has a new nonce, so this is also about as long as a relay can hold back the answers that count.
             let retry_at = now + doubled(FIRST_RETRY, poll.attempts).min(LONGEST_RETRY);

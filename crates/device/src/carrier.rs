@@ -145,7 +145,8 @@ impl Carrier {
     /// Repeats on a line that is full of answers would keep it so. Only the pong to a later ping shows that this
     /// answer was not among them.
     pub fn allowing_for_link(&self, link: &Link, due: Time, now: Time) -> Time {
-        let may_be_queued = due <= now && self.may_be_full(now) && !link.has_answered_ping_since(due);
+        let is_full = self.may_be_full(now) || link.has_queue(now);
+        let may_be_queued = due <= now && is_full && !link.has_answered_ping_since(due);
         self.wants_pong.set(self.wants_pong.get() || may_be_queued);
         let clear_at =
             if may_be_queued { self.clear_at.max(now + LOOK_FOR_PONG_EVERY) } else { self.clear_at };

@@ -126,9 +126,9 @@ impl Premises {
             self.inquiry.iter_mut().for_each(|inquiry| inquiry.forget_answers());
             return None;
         };
-        // Witnesses would name records that the device has yet to read.
+        // Witnesses would name records that the device has yet to read. Earlier questions may have gone with a session.
         if !feed.is_caught_up() {
-            self.delay = None;
+            (self.delay, self.asked) = (None, self.held);
             return None;
         }
         self.ask(context, feed.topic, mark).then_some(self.held..mark)
@@ -148,7 +148,7 @@ impl Premises {
             (context.now(), self.inquiry.get_or_insert_with(|| Inquiry::new(context).into()));
         let delay =
             self.delay.get_or_insert(Delay { since: now, repeats: 0, repeat_at: now + inquiry.wait(0) });
-        let is_late = context.is_due(topic, delay.repeat_at);
+        let is_late = context.is_overdue(topic, delay.repeat_at);
         if (is_late || self.asked < mark) && inquiry.ask(context, topic, is_late) {
             self.asked = mark;
             if is_late {

@@ -5,8 +5,9 @@ use tessellate_wire::device::{Pong, ToDevice, ToRelay};
 use tessellate_wire::{Refusal, RelayId, RelaySet, Rng, Time};
 
 use super::Link;
+use super::backoff::Backoff;
 use super::connection::{Connection, Stage};
-use super::timers::{CROWD_SPREAD, GIVE_UP_AFTER, SETTLE_IN, STEP_WITHIN, Slowest, WORD_HOLDS_FOR};
+use super::timers::{CROWD_SPREAD, GIVE_UP_AFTER, SETTLE_IN, SLACK, STEP_WITHIN, Slowest, WORD_HOLDS_FOR};
 use crate::agenda::up_to;
 use crate::{ConnectionId, Output};
 
@@ -50,7 +51,7 @@ impl Link {
         let is_blind = was_busy && self.lull_begins(now).is_some_and(|at| at <= now);
         let is_in_use = self.was_in_use(now);
         if let Some(session) = self.session.as_mut().filter(|session| session.connection.id == id) {
-            let is_late = is_in_use && session.connection.was_ping_late();
+            let is_late = is_in_use && session.connection.queue() > SLACK;
             let suffers = std::mem::take(&mut session.was_slow) || is_late || is_blind;
             session.busy_until = match session.connection.says_it_is_busy() {
                 true if suffers && is_in_use => now + GIVE_UP_AFTER,
@@ -59,6 +60,9 @@ impl Link {
             };
             self.slowest_pong.note(round_trip.min(2 * STEP_WITHIN), now);
             self.is_network_new = false;
+            if self.relays.latency(relay).is_some_and(|least| round_trip <= least + SLACK) {
+                self.backoff = Backoff::default();
+            }
             self.hear(earlier, now, rng);
         }
         self.relays.nearest_first() != order
@@ -89,6 +93,13 @@ impl Link {
     }
 
     pub fn handle_closed(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
+        if self.candidates.iter().any(|one| one.id == id && one.stage == Stage::Dialled) {
+            self.backoff.note_refusal();
+        }
+        self.forget(id, now, rng);
+    }
+
+    fn forget(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
         let Some(node) = self.node_of(id) else { return };
         self.candidates.retain(|connection| connection.id != id);
         if self.standby.take_if(|standby| standby.id == id).is_some() {
@@ -106,7 +117,7 @@ impl Link {
 
     pub fn close(&mut self, id: ConnectionId, now: Time, rng: &mut Rng) {
         self.outputs.push_back(Output::Close { connection: id });
-        self.handle_closed(id, now, rng);
+        self.forget(id, now, rng);
     }
 
     /// The session's word has been renewed.

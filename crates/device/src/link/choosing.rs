@@ -16,6 +16,8 @@ use crate::{ConnectionId, Output};
 /// A device that is not in use allows this many times as long for each step. If a crowd that waits for one relay
 /// dialled the others, they would be as slow, and so would the edits that they carry.
 const IDLE_PATIENCE: u32 = 3;
+/// A silent session is kept for this many times its last ping's wait in queues, beyond the usual.
+const QUEUES_BORNE: u32 = 16;
 
 impl Link {
     /// Gives up on what is overdue, and takes a better connection if there is one. Returns whether it did.
@@ -84,8 +86,10 @@ impl Link {
             let better = self.gateways.better.filter(|better| better.relay == relay && !self.is_network_new);
             match better.or_else(|| self.gateways.next_to_try(federation, relay)) {
                 Some(node) => {
-                    // The relay in use may only have seemed far, and its answer would spare the rest of the handshake.
-                    if self.standby_relay(now) != Some(relay) && !self.is_in_trouble(now) {
+                    if self.is_in_trouble(now) {
+                        self.backoff.note_dial(now, rng);
+                    } else if self.standby_relay(now) != Some(relay) {
+                        // The relay in use may only have seemed far, and its answer would spare the rest of the handshake.
                         self.probe();
                     }
                     self.connect(node, now);
@@ -188,8 +192,9 @@ impl Link {
                     .iter()
                     .map(|one| one.heard_at.max(one.pinged_at) + self.stagger(one, now));
                 let longest = if self.is_hurried(now) { STEP_WITHIN } else { IDLE_PATIENCE * STEP_WITHIN };
+                let allowed_at = self.token_at(TOKENS, now).max(self.backoff.ends_at(self.is_hurried(now)));
                 (
-                    overdue.fold(self.token_at(TOKENS, now), Time::max),
+                    overdue.fold(allowed_at, Time::max),
                     (self.session.is_none() || self.is_overdue(now)).then_some(longest),
                 )
             }
@@ -262,7 +267,8 @@ impl Link {
     fn expiry(&self, connection: &Connection, now: Time) -> Option<Time> {
         let since = connection.silent_since()?;
         Some(match self.overdue_at(now).filter(|_| self.is_session(connection.id)) {
-            Some(overdue_at) => overdue_at + GIVE_UP_AFTER,
+            // Behind a queue it is more likely slow than dead, and a new one would wait in the same queue.
+            Some(overdue_at) => overdue_at + GIVE_UP_AFTER + QUEUES_BORNE * connection.queue(),
             // A driver may not see the steps of a handshake, and the link may be very slow.
             None => since + GIVE_UP_AFTER * if self.relays.has_missed(connection.node.relay) { 2 } else { 1 },
         })

@@ -10,7 +10,7 @@ use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::{NodeId, Time};
 
-use super::timers::{GIVE_UP_AFTER, SLACK};
+use super::timers::GIVE_UP_AFTER;
 use crate::{ConnectionId, Output};
 
 /// A frame is cut here. The relay answers only whole ones, and on a slow link a large one would pass for silence.
@@ -99,9 +99,9 @@ impl Connection {
         (self.awaits_pong || self.word.is_none()).then_some(self.pinged_at.max(self.heard_at))
     }
 
-    /// Whether the last ping waited in a queue.
-    pub fn was_ping_late(&self) -> bool {
-        self.round_trip > self.least_round_trip + SLACK
+    /// How long the last ping waited.
+    pub fn queue(&self) -> Duration {
+        self.round_trip.saturating_sub(self.least_round_trip)
     }
 
     pub fn says_it_is_busy(&self) -> bool {

@@ -4,6 +4,7 @@
 //! relay would be a clear gain, and the session in use stays until that one has answered.
 
 mod arrivals;
+mod backoff;
 mod choosing;
 mod connection;
 mod gateways;
@@ -20,6 +21,7 @@ use tessellate_wire::device::{Pong, Request, ToRelay};
 use tessellate_wire::{NodeId, RelayId, RelaySet, Time};
 
 pub(crate) use self::arrivals::dismissal;
+use self::backoff::Backoff;
 use self::connection::Connection;
 use self::gateways::Gateways;
 use self::relays::{Latencies, Relays};
@@ -48,6 +50,7 @@ pub(crate) struct Link {
     gateways: Gateways,
     /// Pays for every handshake that a relay completes, and for sending the outbox again.
     bucket: Budget,
+    backoff: Backoff,
     resent_at: Option<Time>,
     slowest_pong: Slowest,
     slowest_save: Slowest,
@@ -127,6 +130,12 @@ impl Link {
         self.in_use().is_some_and(|connection| connection.round_trip > STEP_WITHIN / 2 + SLACK / 2)
     }
 
+    /// Whether the last ping, or the one that is on its way, has had to wait.
+    pub fn has_queue(&self, now: Time) -> bool {
+        let waited = |one: &Connection| if one.awaits_pong { now - one.pinged_at } else { Duration::ZERO };
+        self.in_use().is_some_and(|one| one.round_trip.max(waited(one)) > one.least_round_trip + STEP_WITHIN)
+    }
+
     /// Whether the device has lately left this relay for a fault, and it shows no sign of load now.
     pub fn has_strikes(&self, now: Time) -> bool {
         !self.is_slow() && self.relay().is_some_and(|relay| self.relays.strikes(relay).are_recent(now))
@@ -197,7 +206,7 @@ impl Link {
             self.relays.unpause(relay);
             self.relays.mark_stale(relay);
         }
-        (self.bucket, self.slowest_pong, self.gateways.failures) = Default::default();
+        (self.bucket, self.backoff, self.slowest_pong, self.gateways.failures) = Default::default();
         (self.is_network_new, self.calm_at) = (true, now + CALM_AFTER);
         self.probe();
     }

@@ -1,8 +1,8 @@
-//! A device's own line to the network, which all its sockets share.
+//! A device's own line to the network, which all its sockets share, and a relay's, which all its devices share.
 
 use std::time::Duration;
 
-use tessellate_wire::Time;
+use tessellate_wire::{RelayId, Time};
 
 use super::sockets::Direction;
 use super::{Dev, World, ms};
@@ -38,7 +38,7 @@ impl Line {
 
     /// When the last of these bytes has passed. The socket's earlier ones have by `after`.
     pub fn carry(&mut self, direction: Direction, bytes: usize, after: Time, now: Time) -> Time {
-        let bytes = bytes + bytes.div_ceil(PACKET_BYTES) * HEADER_BYTES;
+        let bytes = with_headers(bytes);
         match direction {
             Direction::Up => self.traffic.up_bytes += bytes,
             Direction::Down => {
@@ -54,7 +54,32 @@ impl Line {
     }
 }
 
+/// One queue each way, without a limit. So bytes take their turn even if their socket has been given up.
+#[derive(Clone, Copy)]
+pub struct SharedLine {
+    kbit_s: u64,
+    free_at: [Time; 2],
+}
+
+impl SharedLine {
+    /// When the last of these bytes has passed, if they get here `at`.
+    pub fn carry(&mut self, direction: Direction, bytes: usize, at: Time) -> Time {
+        let free_at = &mut self.free_at[direction as usize];
+        *free_at = at.max(*free_at) + time_for(with_headers(bytes), self.kbit_s);
+        *free_at
+    }
+}
+
+fn with_headers(bytes: usize) -> usize {
+    bytes + bytes.div_ceil(PACKET_BYTES) * HEADER_BYTES
+}
+
 impl World {
+    /// Puts a line of this rate between the relay and all its devices.
+    pub fn narrow_relay(&mut self, relay: RelayId, kbit_s: u64) {
+        self.shared_lines[relay.index()] = Some(SharedLine { kbit_s, free_at: [self.now; 2] });
+    }
+
     /// Gives the device a lossless line with these rates. It is no fault, and does not end with them.
     pub fn narrow(&mut self, device: Dev, up_kbit_s: u64, down_kbit_s: u64) {
         self.note(format_args!("{device:?} has {up_kbit_s} kbit/s up and {down_kbit_s} down"));

@@ -63,6 +63,7 @@ pub struct World {
     handsets: Vec<Handset>,
     sockets: Vec<Socket>,
     network: Network,
+    shared_lines: [Option<line::SharedLine>; RELAYS],
     is_tracing: bool,
     history: DefaultHasher,
 }
@@ -175,6 +176,7 @@ impl World {
             handsets: Vec::new(),
             sockets: Vec::new(),
             network: Network::default(),
+            shared_lines: [None; RELAYS],
             is_tracing: setup.is_tracing,
             history: DefaultHasher::new(),
         };

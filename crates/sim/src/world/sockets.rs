@@ -235,12 +235,13 @@ impl World {
         self.schedule(arrival, Step::Socket { socket: index, direction });
     }
 
-    /// When these bytes have passed the device's line.
+    /// When these bytes have passed the device's line, and the relay's.
     fn carry_on_line(&mut self, index: usize, direction: Direction, bytes: usize) -> Time {
-        let Socket { device, pipes, .. } = &mut self.sockets[index];
+        let Socket { device, node, pipes, .. } = &mut self.sockets[index];
         let carried_at = &mut pipes[direction as usize].carried_at;
         *carried_at = self.handsets[device.0].line.carry(direction, bytes, *carried_at, self.now);
-        *carried_at
+        let shared = self.shared_lines[node.relay.index()].as_mut();
+        shared.map_or(*carried_at, |line| line.carry(direction, bytes, *carried_at))
     }
 
     /// Closes the end that sends in `direction`, and returns whether it was open.

@@ -6,6 +6,7 @@ mod crowds;
 mod evidence;
 mod failing_over;
 mod full_disks;
+mod full_networks;
 mod gestures;
 mod guests;
 mod late_relays;
