@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rand::RngExt;
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
-use tessellate_wire::log::Run;
+use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Kind;
 use tessellate_wire::{
@@ -17,7 +17,7 @@ use crate::Store;
 use crate::context::{Context, Core, Errand};
 use crate::link::Trouble;
 use crate::membership::{Authority, Host};
-use crate::reading::cursor::Cursor;
+use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
 use crate::rows::{Rows, Table, parse_numbered};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
@@ -118,6 +118,8 @@ pub(crate) fn delete<S: Store>(rows: &mut Rows<S>, topic: Topic) {
 pub(crate) struct Download {
     pub is_attachment: bool,
     feed: Feed,
+    /// It waits for the next turn, so that the relay is at work on the page after it meanwhile.
+    unopened: Option<Page>,
     held: BTreeSet<u64>,
     count: Option<u64>,
     failures: u32,
@@ -128,6 +130,12 @@ pub(crate) struct Download {
     nonce: Option<u64>,
     /// The relays that hold nothing which the device has not read.
     lacking: RelaySet,
+}
+
+struct Page {
+    after: Heads,
+    came_at: Time,
+    arrivals: Vec<Arrival>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -143,6 +151,7 @@ impl Download {
         Download {
             is_attachment: false,
             feed: Feed::new(topic, Cursor::at(heads, false)),
+            unopened: None,
             held,
             count,
             failures: 0,
@@ -155,6 +164,9 @@ impl Download {
 
     pub fn restart(&mut self) {
         self.feed.restart();
+        if let Some(page) = self.unopened.take() {
+            self.feed.cursor = Cursor::at(page.after, false);
+        }
         // The last relay may have led the cursor past chunks that it spoiled.
         if std::mem::take(&mut self.has_seen_forgery) || self.failures > 0 {
             self.feed.cursor = Cursor::default();
@@ -162,36 +174,24 @@ impl Download {
     }
 
     pub fn handle_page<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, runs: &[Run]) {
+        self.unopened.take().into_iter().for_each(|page| _ = self.open(core, group, page));
         if self.is_deleted(&core.context.rows) {
             return;
         }
-        let (before, held_before) = (self.feed.cursor.heads(), self.held.len());
-        let (arrivals, _) = self.feed.handle_page(runs);
-        let opened = arrivals.iter().map(|arrival| self.take_chunk(core, group, &arrival.record));
-        let has_keys = opened.filter(|has_key| !has_key).count() == 0;
-        if !has_keys {
-            self.feed.cursor = Cursor::at(before, false);
+        let (after, came_at) = (self.feed.cursor.heads(), core.context.now());
+        let page = Page { after, came_at, arrivals: self.feed.handle_page(runs).0 };
+        let missing = self.count.map_or(0, |count| count as usize - self.held.len());
+        if self.failures == 0 && (1..missing).contains(&page.arrivals.len()) {
+            self.unopened = Some(page);
+            return self.feed.end_fetch(&mut core.context, true, None);
         }
-        let has_helped = has_keys && !arrivals.is_empty();
-        self.failures =
-            if self.held.len() > held_before { 0 } else { self.failures + u32::from(!has_helped) };
-        if !has_helped && std::mem::take(&mut self.has_seen_forgery) {
-            core.context.report(Trouble::Wrong);
-        }
-        self.is_denied = false;
-        if self.failures == 0 {
-            (self.nonce, self.lacking) = Default::default();
-        } else if !self.is_attachment && self.lacking.len() < MAJORITY {
-            self.ask_witnesses(&mut core.context);
-        }
+        let has_helped = self.open(core, group, page);
         if self.is_awaited() && self.is_overdue() && !has_helped {
             // A second relay has no more of it either, so its author has yet to upload the rest.
             self.feed.postpone_fetch(&mut core.context);
         } else {
             self.feed.end_fetch(&mut core.context, has_helped, None);
         }
-        let progress = (self.feed.cursor.heads(), &self.held, self.count);
-        core.context.rows.put(Table::Cursor.of_topic(self.feed.topic), &progress);
     }
 
     pub fn handle_witness<S: Store>(&mut self, context: &Context<S>, witness: &Witness) {
@@ -210,8 +210,11 @@ impl Download {
         self.feed.end_fetch(context, false, Some(refusal));
     }
 
-    pub fn advance<S: Store>(&mut self, context: &mut Context<S>) -> Progress {
+    pub fn advance<S: Store>(&mut self, core: &mut Core<S>, group: GroupId) -> Progress {
         let topic = self.feed.topic;
+        let is_later_turn = |page: &mut Page| core.context.is_due(topic, Time(page.came_at.0 + 1));
+        self.unopened.take_if(is_later_turn).into_iter().for_each(|page| _ = self.open(core, group, page));
+        let context = &mut core.context;
         if self.is_deleted(&context.rows) {
             Progress::NotFound
         } else if self.count == Some(self.held.len() as u64) {
@@ -226,6 +229,34 @@ impl Download {
             self.feed.fetch(context, None);
             Progress::Fetching
         }
+    }
+
+    /// Stores the page's chunks with the cursor. Returns whether it has helped.
+    fn open<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, page: Page) -> bool {
+        if self.is_deleted(&core.context.rows) {
+            return false;
+        }
+        let held_before = self.held.len();
+        let opened = page.arrivals.iter().map(|arrival| self.take_chunk(core, group, &arrival.record));
+        let has_keys = opened.filter(|has_key| !has_key).count() == 0;
+        if !has_keys {
+            self.feed.cursor = Cursor::at(page.after, false);
+        }
+        let has_helped = has_keys && !page.arrivals.is_empty();
+        self.failures =
+            if self.held.len() > held_before { 0 } else { self.failures + u32::from(!has_helped) };
+        if !has_helped && std::mem::take(&mut self.has_seen_forgery) {
+            core.context.report(Trouble::Wrong);
+        }
+        self.is_denied = false;
+        if self.failures == 0 {
+            (self.nonce, self.lacking) = Default::default();
+        } else if !self.is_attachment && self.lacking.len() < MAJORITY {
+            self.ask_witnesses(&mut core.context);
+        }
+        let progress = (self.feed.cursor.heads(), &self.held, self.count);
+        core.context.rows.put(Table::Cursor.of_topic(self.feed.topic), &progress);
+        has_helped
     }
 
     /// An answer that names more also makes the own relay fetch it.

@@ -26,6 +26,8 @@ impl<S: Store, D: Document> Device<S, D> {
         let board = Board::open(&mut self.core, &self.outbox, group, document);
         self.core.context.rows.check()?;
         self.outbox.light.remove(&group);
+        // Only the relay's answer will show how much there is to load.
+        self.core.context.link.note_bulk(self.core.context.clock.now);
         self.follow_live(group, board);
         self.rebuild_if_tainted(group);
         Ok(())

@@ -104,6 +104,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &mut self.core.context;
         self.downloads.entry(topic).or_insert_with(|| {
             context.agenda.touch(topic);
+            context.link.note_bulk(context.clock.now);
             Download::resume(context, topic)
         })
     }
@@ -205,8 +206,9 @@ impl<S: Store, D: Document> Device<S, D> {
             }
             Topic::Blob(group, blob) => {
                 permit.may_seal = self.subscriptions.knows_epoch(Topic::Board(group));
+                let download = self.downloads.get_mut(&topic);
+                let progress = download.map(|download| download.advance(&mut self.core, group));
                 let context = &mut self.core.context;
-                let progress = self.downloads.get_mut(&topic).map(|download| download.advance(context));
                 if progress.is_some_and(|progress| progress != Progress::Fetching) {
                     context.agenda.touch(Topic::Board(group));
                     let is_attachment =

@@ -7,7 +7,7 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, Message, World, ms, relay, time_for};
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::parts::{ONE_FLIGHT_BYTES, Part, Then};
-use tessellate_wire::{BlobId, GroupId, encode};
+use tessellate_wire::{BlobId, GroupId, Time, encode};
 
 use crate::{count_events, message_to, meter, move_to, relay_of, team};
 
@@ -361,6 +361,42 @@ fn steady_typing_beside_an_upload_of_any_size_keeps_its_allowance() {
                 scene.attach(ann);
                 scene.finish(|world| is_attached(world, ann));
             }
+        }
+    }
+}
+
+/// The first run finds the moment at which the standby is dialled, and the others ask for something just before it.
+#[test]
+fn no_standby_is_dialled_between_asking_for_a_download_and_its_first_bytes() {
+    let type_until = |end: Option<Time>| {
+        let mut scene = Scene::new(256, 0);
+        let Scene { ann, bob, large, small, .. } = scene;
+        scene.world.close(ann, large);
+        scene.fill(bob, 2_000);
+        let blob = scene.attach(bob);
+        scene.world.run_for(ms(2_000));
+        scene.world.take_traffic(ann);
+        for step in 0..6_000 {
+            if end == Some(scene.world.now()) || scene.world.take_traffic(ann).dials > 0 {
+                return (scene, blob);
+            }
+            if step % 100 == 0 {
+                scene.world.set(ann, small, "key", "x");
+            }
+            scene.world.run_for(ms(10));
+        }
+        panic!("no standby was dialled");
+    };
+    let just_before = Time(type_until(None).0.world.now().0 - 10_000);
+    for is_board in [false, true] {
+        let (mut scene, blob) = type_until(Some(just_before));
+        let Scene { ann, large, small, .. } = scene;
+        if is_board {
+            scene.world.open(ann, large);
+            scene.finish(|world| world.device(ann).board_status(large).is_synced);
+        } else {
+            scene.world.act(ann, |core| core.attachment(small, blob)).unwrap();
+            scene.finish(|world| has_attachment(world, ann));
         }
     }
 }
