@@ -31,6 +31,7 @@ use replication::origin::Origin;
 use replication::pledges::Pledges;
 use serving::backfill::Backfill;
 pub use serving::downlinks::LinkNumber;
+use serving::listings::hand_over_listing;
 use serving::lookup::RunningLookups;
 pub use serving::lookup::{Found, Lookup};
 use serving::witness::Unsigned;
@@ -181,7 +182,9 @@ impl<S: Store> Owner<S> {
             PeerMessage::AskWitness { asker, topic, nonce } => self.bear_witness(from, asker, topic, nonce),
             PeerMessage::Witness { asker, witness } => self.handle_witness(from, asker, witness),
             PeerMessage::AskListing(question) => _ = self.start_listing(from, question),
-            PeerMessage::Listing { session, listing } => self.hand_over_listing(session, listing),
+            PeerMessage::Listing { session, listing } => {
+                hand_over_listing(&mut self.shared, session, listing)
+            }
             PeerMessage::Presence(message) => self.shared.handle_presence(from, message),
             PeerMessage::Repair(message) => self.handle_repair(from, message),
             PeerMessage::Down(_)

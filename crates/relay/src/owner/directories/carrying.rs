@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use tessellate_group::{Directory, Mail, Revocation};
 use tessellate_storage::Store;
-use tessellate_wire::log::{Heads, Records};
-use tessellate_wire::peer::DirectoryMessage;
+use tessellate_wire::log::Heads;
 use tessellate_wire::{GroupId, Time, Topic, UserId, encode};
 
-use crate::owner::Owner;
-use crate::owner::serving::lookup::Purpose;
+use crate::owner::Shared;
+use crate::owner::repair::follower::Follower;
+use crate::owner::serving::lookup::invitations;
 use crate::owner::timers::CARRYING_WAITS;
 use crate::rows::{Table, parse};
 
@@ -39,77 +39,74 @@ impl Carrying {
         let due = Table::Carrying.values(store).into_iter().map(|user| (user, (now + CARRYING_WAITS[0], 0)));
         Carrying { due: due.collect(), ..Carrying::default() }
     }
-}
 
-impl<S: Store> Owner<S> {
     /// A record has been added to the user's directory. A node that is being refilled reads old ones.
-    pub(in crate::owner) fn inspect_keys_record(&mut self, user: UserId, record: &[u8]) {
+    pub fn inspect(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        follower: &Follower,
+        user: UserId,
+        record: &[u8],
+    ) {
         if let Some(Mail::Revocation(revocation) | Mail::Confirmed(revocation, _)) = Mail::in_record(record)
             && is_carried(&revocation)
-            && !self.follower.is_repairing()
+            && !follower.is_repairing()
         {
-            self.plan_carrying(user);
+            self.plan(shared, user);
         }
     }
 
-    pub(super) fn plan_carrying(&mut self, user: UserId) {
-        let first = self.shared.cx.now() + CARRYING_WAITS[0];
-        let (at, number) = self.carrying.due.entry(user).or_insert((first, 0));
+    pub fn plan(&mut self, shared: &mut Shared<impl Store>, user: UserId) {
+        let first = shared.cx.now() + CARRYING_WAITS[0];
+        let (at, number) = self.due.entry(user).or_insert((first, 0));
         (*at, *number) = (first.min(*at), 0);
-        Table::Carrying.put(&mut self.shared.store, &user.0, &user);
+        Table::Carrying.put(&mut shared.store, &user.0, &user);
     }
 
-    /// Invitations show a user's groups too, but a thief need not write any.
-    pub(super) fn note_seat(&mut self, user: UserId, group: GroupId) {
-        Table::Seatings.put(&mut self.shared.store, &[user.0, group.0].concat(), &group);
-    }
-
-    pub(in crate::owner) fn tend_carrying(&mut self) {
-        let now = self.shared.cx.now();
-        let due = self.carrying.due.iter().filter(|(_, (at, _))| *at <= now).map(|(user, _)| *user);
-        let room = MAX_ROUNDS_AT_ONCE.saturating_sub(self.carrying.rounds.len());
-        for user in due.take(room).collect::<Vec<_>>() {
-            let is_owned = self.shared.cx.owns(Topic::Keys(user).shard());
-            if is_owned && self.start_lookup(user, Purpose::Carry).is_err() {
-                continue;
-            }
-            let next = self.carrying.due.remove(&user).map_or(0, |(_, number)| number + 1);
-            match CARRYING_WAITS.get(next) {
-                Some(wait) if is_owned => _ = self.carrying.due.insert(user, (now + *wait, next)),
-                _ => Table::Carrying.delete(&mut self.shared.store, &user.0),
-            }
-        }
-        for _ in 0..GROUPS_PER_TICK {
-            let Some(mut round) = self.carrying.rounds.pop_front() else { break };
-            if let Some(group) = round.groups.pop_first() {
-                let message = DirectoryMessage::Carry { group, revocations: round.revocations.clone() };
-                self.tell_own_node(self.own_node_for(group.shard()), message);
-                self.carrying.rounds.push_back(round);
-            }
-        }
-    }
-
-    pub(in crate::owner) fn start_round(&mut self, user: UserId, directory: &Directory) {
+    pub fn start_round(&mut self, shared: &mut Shared<impl Store>, user: UserId, directory: &Directory) {
         let revocations: Vec<_> = directory.in_force().filter(|known| is_carried(known)).collect();
-        self.carrying.rounds.retain(|round| round.user != user);
+        self.rounds.retain(|round| round.user != user);
         if !revocations.is_empty() {
             let (start, end) = (Table::Seatings.key(&user.0), [&user.0[..], &[u8::MAX; 33]].concat());
-            let seatings = self.shared.store.scan(&start[..]..&Table::Seatings.key(&end)[..], usize::MAX);
-            let invitations = self.invitations(user, &Heads::new(), &[]);
+            let seatings = shared.store.scan(&start[..]..&Table::Seatings.key(&end)[..], usize::MAX);
+            let invitations = invitations(shared, user, &Heads::new(), &[]);
             let groups = seatings.iter().map(|(_, row)| parse(row)).chain(invitations).collect();
-            self.carrying.rounds.push_back(Round { user, revocations: encode(&revocations).into(), groups });
+            self.rounds.push_back(Round { user, revocations: encode(&revocations).into(), groups });
         }
     }
 
-    pub(super) fn bring_to_group(&mut self, group: GroupId, revocations: Vec<Revocation>) {
-        let roster = self.shared.with_epochs(|epochs, host| epochs.roster(host, group));
-        let Some(roster) = roster.filter(|_| self.shared.cx.owns(group.shard())) else { return };
-        for intent in revocations.iter().filter_map(|revocation| roster.carry(revocation)) {
-            if !self.shared.with_epochs(|epochs, host| epochs.is_pooled(host, &intent)) {
-                self.take(Topic::Intents(group), Records::one(intent.record()), None);
-            }
+    /// The users whose directories are to be looked up, as far as there is room for their rounds.
+    pub fn due(&self, now: Time) -> Vec<UserId> {
+        let due = self.due.iter().filter(|(_, (at, _))| *at <= now).map(|(user, _)| *user);
+        due.take(MAX_ROUNDS_AT_ONCE.saturating_sub(self.rounds.len())).collect()
+    }
+
+    /// The user's lookup has started, or is now another node's to make.
+    pub fn plan_next(&mut self, Shared { cx, store, .. }: &mut Shared<impl Store>, user: UserId) {
+        let next = self.due.remove(&user).map_or(0, |(_, number)| number + 1);
+        match CARRYING_WAITS.get(next).filter(|_| cx.owns(Topic::Keys(user).shard())) {
+            Some(wait) => _ = self.due.insert(user, (cx.now() + *wait, next)),
+            None => Table::Carrying.delete(store, &user.0),
         }
     }
+
+    /// A tick's worth of groups, each with the revocations to bring it.
+    pub fn take_groups(&mut self) -> Vec<(GroupId, Bytes)> {
+        let mut groups = Vec::new();
+        for _ in 0..GROUPS_PER_TICK {
+            let Some(mut round) = self.rounds.pop_front() else { break };
+            if let Some(group) = round.groups.pop_first() {
+                groups.push((group, round.revocations.clone()));
+                self.rounds.push_back(round);
+            }
+        }
+        groups
+    }
+}
+
+/// Invitations show a user's groups too, but a thief need not write any.
+pub fn note_seat(shared: &mut Shared<impl Store>, user: UserId, group: GroupId) {
+    Table::Seatings.put(&mut shared.store, &[user.0, group.0].concat(), &group);
 }
 
 /// A used code's seat is its device's way in, and expires by itself.

@@ -5,11 +5,14 @@
 pub mod carrying;
 mod checking;
 
+use tessellate_group::Revocation;
 use tessellate_storage::Store;
+use tessellate_wire::log::Records;
 use tessellate_wire::peer::{DirectoryMessage, Lane, PeerMessage};
-use tessellate_wire::{NodeId, Shard, decode};
+use tessellate_wire::{GroupId, NodeId, Shard, Topic, decode};
 
 use super::Owner;
+use super::serving::lookup::Purpose;
 
 impl<S: Store> Owner<S> {
     pub(super) fn handle_directory_message(&mut self, from: NodeId, message: DirectoryMessage) {
@@ -34,6 +37,32 @@ impl<S: Store> Owner<S> {
         match to == self.shared.cx.id {
             true => self.handle_directory_message(to, message),
             false => self.shared.cx.send(to, Lane::Control, &PeerMessage::Directory(message)),
+        }
+    }
+
+    pub(super) fn tend_carrying(&mut self) {
+        for user in self.carrying.due(self.shared.cx.now()) {
+            if !self.shared.cx.owns(Topic::Keys(user).shard())
+                || self.start_lookup(user, Purpose::Carry).is_ok()
+            {
+                self.carrying.plan_next(&mut self.shared, user);
+            }
+        }
+        for (group, revocations) in self.carrying.take_groups() {
+            self.tell_own_node(
+                self.own_node_for(group.shard()),
+                DirectoryMessage::Carry { group, revocations },
+            );
+        }
+    }
+
+    fn bring_to_group(&mut self, group: GroupId, revocations: Vec<Revocation>) {
+        let roster = self.shared.with_epochs(|epochs, host| epochs.roster(host, group));
+        let Some(roster) = roster.filter(|_| self.shared.cx.owns(group.shard())) else { return };
+        for intent in revocations.iter().filter_map(|revocation| roster.carry(revocation)) {
+            if !self.shared.with_epochs(|epochs, host| epochs.is_pooled(host, &intent)) {
+                self.take(Topic::Intents(group), Records::one(intent.record()), None);
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ pub mod backfill;
 mod cursors;
 pub mod downlinks;
 mod fetches;
+pub mod listings;
 pub mod lookup;
 mod pacing;
 mod presence;

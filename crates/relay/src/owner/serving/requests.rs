@@ -13,6 +13,7 @@ use tessellate_wire::{GroupId, Hash, Refusal, Topic};
 
 use super::audiences::Seat;
 use super::downlinks::LinkNumber;
+use super::lookup::{are_needed_to_revoke, check_keys_mail};
 use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
 use crate::owner::space::allowances::charge_group;
@@ -232,7 +233,7 @@ impl<S: Store> Owner<S> {
         });
         // A thief can use up its user's quotas, and must not stay in by that.
         if !(within_quota.is_err()
-            && matches!(topic, Topic::Keys(user) if self.are_needed_to_revoke(user, records)))
+            && matches!(topic, Topic::Keys(user) if are_needed_to_revoke(&mut self.shared, user, records)))
         {
             within_quota?;
         }
@@ -261,7 +262,7 @@ impl<S: Store> Owner<S> {
                 self.run_epochs(|epochs, host| epochs.admit_intent(host, caller, group, &record))
             }
             (Topic::Keys(user), Kind::Mail) if is_own && user == caller.user => {
-                self.check_keys_mail(user, bytes)
+                check_keys_mail(&mut self.shared, user, bytes)
             }
             (Topic::Inbox(_), Kind::Mail) if is_own => Ok(()),
             _ => Err(misplaced()),
