@@ -76,6 +76,7 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 
 - [One chooser, and a standby](one-chooser.md)
 - [Controlling flow at the sender](flow-control.md)
+- [The parts of the owner, and the timers](parts-of-the-owner.md)
 - [Slow links](slow-links.md)
 - [Seeing edits while a relay is down](one-relay-down.md)
 - [A nearly full disk](nearly-full-disks.md)
