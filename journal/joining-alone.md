@@ -41,4 +41,4 @@ A third of the browser benchmark's joins by link took 1.2 s longer than the rest
 All holders of a link commit as the link's seat, and each declines its turn once it is in. The relay counted that as a miss until the next epoch, and asks a device with a miss only
 after a whole wait. So the next holder waited if it came to the same relay while the group was still in memory. A decline now counts only while intents are waiting.
 
-Of 24 joins in a row from the command line on loopback, 10 took about 1,270 ms and the rest about 90. In the simulator the second join took 2.74 s, against 1.83 after a pause.
+Of 24 joins in a row from the command line on loopback, 10 took about 1,270 ms and the rest about 90. Now all take 82 to 116. In the simulator the second join took 2.74 s, against 1.83 after a pause.
