@@ -61,3 +61,6 @@ On a machine that ran nothing else, `web/scripts/bench` ran three times on each 
 The ranges overlap, so all that this shows of the flags is that they cost nothing. The sync met its target before them, probably because the worker no longer has a Yjs document.
 Of the worker's time, signatures take about 130 ms,
 decrypting 80, checking the updates 80 and hashing 40. None of those is cheap to cut, so we left them.
+
+An hour's further work on the device took the download from 721 to 730 KB. One run of that code, at a load of 74 to 110, took 1.32 s for the sync, 0.66 from disk, and 0.74 and 1.26 to join.
+All four are about twice the quiet figures, so that run says more about the machine than about the code.
