@@ -77,12 +77,18 @@ def one_board(_: History, team: TeamHistory) -> Problems:
                 yield f"{name(call)} printed {key}={value}, which nobody had written"
 
 
-def removed_read_nothing(history: History, team: TeamHistory) -> Problems:
+def late_reads(team: TeamHistory) -> Iterator[tuple[Event, Event]]:
+    """Each edit that a device printed though it was made after that device's removal, and the call that did."""
     for call, _board in team.boards():
         for edit in (team.edits[value] for value in call["changed"].values() if value in team.edits):
-            is_late = edit["start"] > team.visit(call).removed and edit["device"] != call["device"]
-            if is_late and not history.is_partitioned(edit):
-                yield f"{name(call)} read {edit['value']}, made after its removal was confirmed"
+            if edit["start"] > team.visit(call).removed and edit["device"] != call["device"]:
+                yield edit, call
+
+
+def removed_read_nothing(history: History, team: TeamHistory) -> Problems:
+    for edit, call in late_reads(team):
+        if not (history.is_partitioned(edit) or history.passed_among_the_unaware(team, edit, call)):
+            yield f"{name(call)} read {edit['value']}, made after its removal was confirmed"
 
 
 def late_edits_that_count(history: History, team: TeamHistory) -> Iterator[tuple[Event, bool]]:
@@ -266,17 +272,17 @@ def describe(history: History) -> None:
         print(f"the lab's violations that a partition excuses: {sum(excused)} of {len(excused)}")
     print(f"slowest recovery: {max((event['seconds'] for event in history.of('recovery')), default=0):.1f} s")
     print_table(history)
-    ages, overheard = [], 0
+    ages = []
     for team in history.teams:
         saved = [edit for edit in team.edits.values() if edit["exit"] == 0]
         for call, board in team.boards():
-            edits = (team.edits[value] for value in call["changed"].values() if value in team.edits)
-            overheard += sum(e["start"] > team.visit(call).removed and e["device"] != call["device"] for e in edits)
             if call["op"] == "show" and call["exit"] == 0:
                 missed = [e["end"] for e in saved if e["end"] < call["start"] and e["key"] not in board]
                 ages += [call["start"] - min(missed)] if missed else []
     print(f"reads that exited with 0 without an edit saved earlier: {len(ages)}, by up to {max(ages, default=0):.1f} s")
-    print(f"edits that a removed device read, partitions included: {overheard}")
+    overheard = [history.passed_among_the_unaware(team, *late) for team in history.teams for late in late_reads(team)]
+    print(f"edits that a removed device read, partitions included: {len(overheard)}")
+    print(f"of those, at two relays that had missed the removal: {sum(overheard)}")
     unheard = sum(is_excused for team in history.teams for _, is_excused in late_edits_that_count(history, team))
     print(f"edits of a removed device that counted, at two relays that had missed the removal: {unheard}")
 

@@ -82,6 +82,62 @@ NEAR_MISSES = [
 ]
 
 
+def overheard(**changes: Event) -> Forgery:
+    """A removed guest reads an edit at two relays that missed its removal. `changes` take away one excuse for it."""
+
+    def late_read_near_the_exception(scene: Scene) -> None:
+        removed_read_nothing(scene)
+        scene.outage([], 0, 0)
+        scene.outage([], 0, 0)
+        # Times are in seconds after the removal was confirmed.
+        parts: dict[str, tuple[Event, Event]] = {
+            "absence": (scene.events[-2], {"relays": [0, 1], "start": -5, "end": 0.1}),
+            "outage": (scene.events[-1], {"relays": [2, 3, 4], "start": 0.2, "end": 8}),
+            "edit": (scene.secret, {"device": "writer", "start": 0.05, "end": 2.7}),
+            "answer": (scene.rival, {"start": 0.4, "end": 2.4}),
+            "fetch": (scene.late_edit, {"start": 1.5, "end": 4.7}),
+            "read": (scene.guest_export, {"start": 4.8, "end": 4.9}),
+            "other": (scene.phone_export, {"device": "writer", "op": "show", "exit": 3, "start": -1, "end": -0.9}),
+        }
+        for part, (event, facts) in parts.items():
+            event |= facts | changes.get(part, {})
+            for moment in ("start", "end"):
+                event[moment] += scene.removal["end"]
+        if scene.phone_export.pop("prints_it", False):
+            print_edit(scene.phone_export, scene.secret)
+        if scene.secret["device"] == "remover":
+            scene.secret["device"] = scene.removal["device"]
+
+    return late_read_near_the_exception
+
+
+EXCUSED_READS = [overheard(), overheard(read={"op": "watch", "start": 2.5, "end": 2.5})]
+NEARLY_EXCUSED_READS = [
+    # A relay that knew of the removal was in reach.
+    overheard(absence={"relays": [0]}, outage={"relays": [1, 2, 3, 4]}),
+    overheard(outage={"relays": [2, 3]}),
+    overheard(outage={"relays": [1, 2, 3]}),
+    overheard(outage={"name": "reboot_decides"}),
+    overheard(absence={"start": -0.05}),
+    overheard(absence={"end": -0.4}),
+    overheard(outage={"end": 1.4}),
+    # The edit can have gone to a relay that knew.
+    overheard(edit={"end": 0.15}),
+    overheard(other={"start": 0.1, "end": 0.15, "prints_it": True}),
+    overheard(absence={"end": 0.5}, outage={"start": 0.6}),
+    # Its author knew.
+    overheard(edit={"device": "remover"}),
+    overheard(other={"start": 0.01, "end": 0.04}),
+    # A member had reached the two relays before the edit was made, or before the guest asked for it.
+    overheard(edit={"start": 2.5}),
+    overheard(fetch={"start": 2.5}),
+    overheard(read={"op": "watch", "start": 3, "end": 3}),
+    overheard(other={"device": "guest", "start": 4.72, "end": 4.75}),
+    # The guest had been refused before the edit was made.
+    overheard(other={"device": "guest", "exit": 1, "start": 0.3, "end": 0.5}, fetch={"start": 0.4}, edit={"start": 1}),
+]
+
+
 def no_commit_without_majority(scene: Scene) -> None:
     scene.outage([0, 1, 2], scene.add["start"] - 0.01, scene.add["end"] + 0.01)
 
@@ -238,7 +294,9 @@ def main() -> None:
     honest = problems(lambda _: None)
     if any(honest[rule] > len(found) for rule, found in check(json.loads(one_team)).items()):
         raise SystemExit("the scene breaks a rule before anything is forged")
-    if problems(EXCUSED)[removed_write_nothing.__name__] > honest[removed_write_nothing.__name__]:
+    excused = [(removed_write_nothing.__name__, EXCUSED)]
+    excused += [(removed_read_nothing.__name__, forge) for forge in EXCUSED_READS]
+    if any(problems(forge)[rule] > honest[rule] for rule, forge in excused):
         raise SystemExit("the near misses are not near the exception")
     # Each rule has a forgery of the same name above.
     forgeries: list[tuple[str, Forgery]] = [(rule, globals()[rule]) for rule in honest]
@@ -246,6 +304,7 @@ def main() -> None:
     forgeries += [(changes_hold.__name__, final_members_are_wrong), (one_board.__name__, value_nobody_wrote)]
     forgeries += [(removed_read_nothing.__name__, revoked_reads), (rights_are_enforced.__name__, intruder_reads)]
     forgeries += [(removed_write_nothing.__name__, forge) for forge in NEAR_MISSES]
+    forgeries += [(removed_read_nothing.__name__, forge) for forge in NEARLY_EXCUSED_READS]
     forgeries += [(answers_are_complete.__name__, forge) for forge in STALE_READS]
     forgeries += [(editors_carry_on.__name__, forge) for forge in SLOW_CUTS]
     missed = [forge.__name__ for rule, forge in forgeries if problems(forge)[rule] <= honest[rule]]

@@ -11,6 +11,8 @@ from scripted import run
 from team import together
 
 KNOWING, UNAWARE = slice(0, 3), slice(3, 5)
+# Epochs that the two relays miss: the removal, then another one too, then also two rotations and the guest's add.
+MISSED = [1, 2, 5]
 # Seconds after the two relays start at which each device connects.
 WRITER_AT, ADMIN_AT, GUEST_AT = 0.2, 0.2, 0.6
 # With no majority, `board set` reads for half its timeout before it sends.
@@ -18,23 +20,28 @@ WRITER_TIMEOUT = 2
 
 
 class Case:
-    def __init__(self, setting: Setting, number: int, is_second: bool, is_watching: bool, relay: str) -> None:
-        self.is_second, self.is_watching, self.relay = is_second, is_watching, relay
+    def __init__(self, setting: Setting, number: int, missed: int, is_watching: bool, relay: str) -> None:
+        self.missed, self.is_watching, self.relay = missed, is_watching, relay
         self.admin, self.writer, self.guest, self.other = (Device(setting, f"{n}{number}", number) for n in "awgo")
         self.group = self.admin.call("create", ["group", "create"])["out"]
         self.change("add", self.writer)
         self.change("add", self.other)
-        self.change("add", self.guest)
+        if missed < MISSED[-1]:
+            self.change("add", self.guest)
 
-    def change(self, op: str, user: Device) -> None:
-        if self.admin.change(op, self.group, user.user)["exit"] != 0:
+    def change(self, op: str, user: Device | None = None) -> None:
+        if self.admin.change(op, self.group, user.user if user else None)["exit"] != 0:
             raise SystemExit("could not set the group up")
 
     def remove_guest(self) -> None:
-        """The two relays may miss another removal first. The writer knows of that one."""
+        """The writer knows of every change but the last."""
         self.admin.relay = self.writer.relay = self.guest.relay = RELAYS[0]
+        if self.missed == MISSED[-1]:
+            self.change("rotate")
+            self.change("rotate")
+            self.change("add", self.guest)
         self.guest.show(self.group)
-        if self.is_second:
+        if self.missed > 1:
             self.change("remove", self.other)
         self.writer.show(self.group)
         self.change("remove", self.guest)
@@ -63,7 +70,7 @@ class Case:
 
 
 def play(setting: Setting, nodes: list[Node]) -> list[str]:
-    kinds = itertools.product([False, True], [False, True], RELAYS[UNAWARE])
+    kinds = itertools.product(MISSED, [False, True], RELAYS[UNAWARE])
     cases = [Case(setting, number, *kind) for number, kind in enumerate(kinds)]
     for node in nodes[UNAWARE]:
         node.stop()
@@ -74,7 +81,7 @@ def play(setting: Setting, nodes: list[Node]) -> list[str]:
         node.start()
     together([step for case in cases for step in (case.write, case.hand_over, case.listen)])
     leaks = (case for case in cases if case.has_leaked())
-    return [f"{case.guest.name} got the edit at {case.relay}: {case.is_second=}, {case.is_watching=}" for case in leaks]
+    return [f"{case.guest.name} got the edit at {case.relay}: {case.missed=}, {case.is_watching=}" for case in leaks]
 
 
 if __name__ == "__main__":

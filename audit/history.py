@@ -68,6 +68,29 @@ class TeamHistory:
     def final_boards(self) -> dict[str, Board]:
         return {call["device"]: dict(board) for call, board in self.boards() if is_final(call)}
 
+    def first_answer(self, reader: str, since: float) -> float:
+        """When a call of a member, or of this reader, next ended. A member may have handed a removal over by then."""
+        calls = (call for call in self.calls if call["device"] in self.roster or call["device"] == reader)
+        return min((call["end"] for call in calls if call["end"] > since), default=math.inf)
+
+    def arrival(self, edit: Event) -> float:
+        """When its command ended, or a device first printed it."""
+        prints = (call for call in self.calls if edit["value"] in call.get("changed", {}).values())
+        return float(min(call["end"] for call in (edit, *prints)))
+
+    def asked_for(self, edit: Event, read: Event) -> float:
+        """The start of the first call that can have fetched the edit which `read` was first to print."""
+        if read["op"] == "watch":
+            return float(read["start"] - CALM_SPREAD)
+        own = [call for call in self.calls if call["device"] == read["device"] and call["end"] <= read["end"]]
+        since = max([edit["start"], *(call["end"] for call in own if "changed" in call and call is not read)])
+        return min((call["start"] for call in own if call["end"] > since), default=math.inf)
+
+    def author_knew(self, edit: Event, visit: Visit) -> bool:
+        """It had the removal confirmed, or made another call between that and the edit."""
+        earlier = (call for call in self.calls if call["device"] == edit["device"] and call["end"] <= edit["start"])
+        return any(call["end"] == visit.removed or call["start"] > visit.removed for call in earlier)
+
     def _confirmation(self, change: Event) -> float:
         if change["exit"] == 0:
             return float(change["end"])
@@ -116,16 +139,30 @@ class History:
         return any(cut["start"] <= call["end"] and call["start"] <= cut["end"] + grace for cut in cuts)
 
     def only_reached_the_unaware(self, edit: Event, visit: Visit) -> bool:
-        """Two relays were down from before a removal until the other three went down, and the edit was made then."""
+        return any(outage["start"] < edit["start"] < outage["end"] for outage in self._left_to_the_unaware(visit))
+
+    def passed_among_the_unaware(self, team: TeamHistory, edit: Event, read: Event) -> bool:
+        """The edit and its removed reader met at relays that had missed the removal, before anyone could tell them."""
+        visit = team.visit(read)
+        for outage in self._left_to_the_unaware(visit):
+            told = min(outage["end"], team.first_answer(read["device"], outage["start"]))
+            was_sent_there = outage["start"] - HANDOVER < edit["start"] < told and outage["start"] < team.arrival(edit)
+            if was_sent_there and team.asked_for(edit, read) < told:
+                return not team.author_knew(edit, visit)
+        return False
+
+    def _left_to_the_unaware(self, visit: Visit) -> Iterator[Event]:
+        """An outage of three relays, if the other two were down from before the removal until it began."""
         outages = sorted((fault for fault in self.faults if fault["kind"] == "down"), key=lambda fault: fault["start"])
-        return any(
-            len(first["relays"]) == 2
+        return (
+            second
+            for first, second in itertools.pairwise(outages)
+            if len(first["relays"]) == 2
             and sorted(first["relays"] + second["relays"]) == list(range(5))
             and second["start"] - first["end"] <= HANDOVER
-            and first["start"] < visit.removal_asked < second["start"] < edit["start"] < second["end"]
+            and first["start"] < visit.removal_asked < second["start"]
             # A rebooted relay counts as down, but it runs and has kept what it knew.
             and second["name"] != "reboot_decides"
-            for first, second in itertools.pairwise(outages)
         )
 
 

@@ -683,3 +683,38 @@ They were read, not run. Those not listed add cases, follow new signatures or ar
 | Two tests of real trunks went with their mechanisms: short turns under a flood, and reports of a lagging peer. | The simulator now checks the outcomes, but no test on real sockets does. |
 | A revoked device that joins by a link is no longer taken out afterwards. | Stricter, since it must now get no seat at all. |
 | Copies that rotate in turn first wait to be in one epoch. | Narrower. It no longer plays that race. |
+
+## A removed reader at two relays that missed the removal
+
+This is model-labelled. The auditor wrote none of the system.
+
+A run on slow processors broke `removed_read_nothing` once, inside `empty_disk_decides`. Times are seconds after the removal was confirmed.
+
+| Time | |
+|---|---|
+| -5.9 | Relays 3 and 4 are killed. They miss five epochs, among them the guest's add and its removal. |
+| 0.04 | A writer starts `board set`. Its last call ended 0.3 s before the removal was confirmed. |
+| 0.07 to 0.24 | Relays 0, 1 and 2 are killed. Relay 0 comes back empty, with 3 and 4. |
+| 1.5 | The guest starts `board show`. |
+| 2.4, 2.7 | The live viewer prints the edit, and it is saved. Nothing else in that group was answered earlier. |
+| 4.8 | The guest is told that it is no member, so a member has handed the removal over. It has that edit, and no later one. |
+
+**The rule was wrong.** Take away the other members, who may always be slow, and the writer, the guest and the three running relays see exactly what they would with no removal.
+There the requirements say that edits continue. So "nothing sent after the removal" and "edits continue without a majority" cannot both hold.
+The checker already knew that for a partition, of which this is one in time, and for the removed device's writes.
+
+What can hold is that the two relays stop once a member has reached them. The record does not show when a member connects, so that was timed by script.
+With five missed epochs, and a member that was a live viewer throughout, six edits sent 1 to 2 s after the relays started were all kept from the guest. `handed.py` now has the five epochs.
+A member carries one epoch for each round trip, and the relay serves readers meanwhile. Showing it the newest certificate first could shorten that window, and could not close it.
+
+| Option | |
+|---|---|
+| Excuse every read in such an outage, as for writes | Rejected. It would hide a relay that goes on serving for 12 s after it was told. |
+| Excuse it only until any member's first answer, and only for an author that cannot be seen to know | Chosen. [The list](../audit/promises.md) has the exact wording. |
+
+The doctor has 17 new forgeries, which each take one condition away, and requires the two excused cases to pass. The lab's devices get no such excuse.
+
+### A relay that reboots alone
+
+It now passes on no edits until one peer has reported. That narrows "edits continue without a majority", and the audit accepts it, since the other choice is a wrong answer.
+The new `alone.py` shows that: before the change the removed guest read the edit, and after it the edit waits and then reaches only members.
