@@ -69,12 +69,11 @@ impl Bank {
 
     /// Leaves `orders` empty.
     pub fn carry_out_all(&mut self, orders: &mut Orders, scratch: &mut Scratch, outcome: &mut Outcome) {
-        // No connection is in the processor's cache. Each is fetched during the system call of the one before.
-        let places: Vec<usize> = orders.iter().map(|(id, _)| guess_index(&self.connections, id)).collect();
-        let mut places = places.into_iter();
-        places.next().inspect(|place| prefetch_entry(&self.connections, *place));
+        // No connection is in the processor's cache. Asked for together, their misses overlap.
+        for (session, _) in orders.iter() {
+            prefetch_entry(&self.connections, guess_index(&self.connections, session));
+        }
         for (session, order) in orders.drain(..) {
-            places.next().inspect(|place| prefetch_entry(&self.connections, *place));
             self.carry_out(session, order, scratch, outcome);
         }
     }
