@@ -28,6 +28,9 @@ pub const TRUNKS: Token = Token(usize::MAX - 2);
 
 const EVENTS_PER_TURN: usize = 2_048;
 const INPUTS_PER_TURN: usize = 1_024;
+/// A node is loaded if its turns take more than this share of such a span.
+const LOADED_SHARE: f32 = 0.4;
+const LOAD_OVER: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Exit {
@@ -55,6 +58,8 @@ pub struct Driver {
     turns: u64,
     syncs: u64,
     busy: Duration,
+    /// When the load was last judged, and `busy` then.
+    judged: (Instant, Duration),
 }
 
 #[derive(Clone, Copy)]
@@ -87,6 +92,7 @@ impl Driver {
             turns: 0,
             syncs: 0,
             busy: Duration::ZERO,
+            judged: (started, Duration::ZERO),
         }
     }
 
@@ -172,6 +178,10 @@ impl Driver {
         self.carry_out(now);
         self.turns += 1;
         self.busy += now.elapsed();
+        if now >= self.judged.0 + LOAD_OVER {
+            let (then, busy) = std::mem::replace(&mut self.judged, (now, self.busy));
+            self.core.set_loaded(self.busy - busy > (now - then).mul_f32(LOADED_SHARE));
+        }
     }
 
     fn read_trunks(&mut self, now: Instant) {

@@ -64,6 +64,8 @@ pub struct Beats {
     pub has_synced: bool,
     counted_at: Time,
     records_per_s: f32,
+    /// Batches leave out every second beat. See [`crate::Node::set_loaded`].
+    pub is_loaded: bool,
 }
 
 impl Beats {
@@ -98,7 +100,9 @@ impl Beats {
 
     /// Batches and syncs may leave beats out. An edit waits for one batch and two syncs, so syncs leave out fewer.
     fn due(&self, work: Work, Spacing { usual, own, peers }: Spacing) -> [Option<Time>; 3] {
-        let own = own.max(usual.mul_f32(MOST_STRETCH.min(self.records_per_s / BULK_RECORDS_PER_S)));
+        let for_bulk = usual.mul_f32(MOST_STRETCH.min(self.records_per_s / BULK_RECORDS_PER_S));
+        let for_load = if self.is_loaded { 2 * usual } else { Duration::ZERO };
+        let own = own.max(for_bulk).max(for_load);
         // To the nearest beat.
         let after =
             |last: Time, spacing: Duration| if spacing > usual { last + (spacing - usual / 2) } else { last };
@@ -124,7 +128,11 @@ mod tests {
 
     /// How many batches, frames on links, syncs and unhurried steps come in a second with a turn each millisecond.
     fn counts(records_per_s: usize, work: Work) -> [u32; 4] {
-        let (mut beats, mut counts) = (Beats::default(), [0; 4]);
+        counts_of(Beats::default(), records_per_s, work)
+    }
+
+    fn counts_of(mut beats: Beats, records_per_s: usize, work: Work) -> [u32; 4] {
+        let mut counts = [0; 4];
         beats.count(Time(1_000_000), records_per_s);
         for ms in 1000..3000 {
             let Beat { batches, links, sync, unhurried } = beats.take(Time(1000 * ms), work, SPACING);
@@ -145,6 +153,13 @@ mod tests {
     fn bulk_spaces_out_batches_and_syncs() {
         assert_eq!(counts(25_000, ALL)[..3], [100, 200, 200]);
         assert_eq!(counts(90_000, ALL)[..3], [50, 200, 100]);
+    }
+
+    #[test]
+    fn a_loaded_node_halves_its_batches_and_nothing_else() {
+        let loaded = || Beats { is_loaded: true, ..Beats::default() };
+        assert_eq!(counts_of(loaded(), 2_000, ALL), [100, 200, 200, 40]);
+        assert_eq!(counts_of(loaded(), 90_000, ALL), counts(90_000, ALL));
     }
 
     #[test]

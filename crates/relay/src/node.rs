@@ -216,6 +216,12 @@ impl<S: Store> Node<S> {
         self.owner.set_disk_behind(is_behind);
     }
 
+    /// Set it while turns take a good part of the time. Half as many batches then leave, which spares all five relays
+    /// signatures, packets and syncs. The shorter turns win back the wait: see `journal/what-an-edit-costs.md`.
+    pub fn set_loaded(&mut self, is_loaded: bool) {
+        self.beats.is_loaded = is_loaded;
+    }
+
     /// Devices at these nodes are told to ask again for pages and directories, so that no trunk overflows.
     pub fn set_backed_up_gateways(&mut self, gateways: Vec<NodeId>) {
         self.owner.shared.audiences.links.backed_up = gateways;
