@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Fits the logs of nodes that ran with trial.patch: what each switch adds, in thousandths of a core a node."""
-import json, sys
+import json, os, sys
 import numpy as np
 
 names, logs = dict(pair.split("=") for pair in sys.argv[1].split(",")), sys.argv[2:]
@@ -8,7 +8,7 @@ rows, used = [], []
 for node, path in enumerate(logs):
     slots = [json.loads(line[6:]) for line in open(path) if line.startswith("TRIAL")]
     for (at, bits, before), (until, _, after) in zip(slots, slots[1:]):
-        if until <= 200:
+        if until <= int(os.environ.get("SECONDS_USED", 200)):
             spent = sum(after[name] - before[name] for name in ("main", "sockets", "store-log"))
             rows.append([bits >> int(bit) & 1 for bit in names] + [node == other for other in range(len(logs))])
             used.append(spent / 500)
