@@ -23,12 +23,10 @@ pub struct Bank {
     unfinished_bytes: Arc<AtomicUsize>,
 }
 
-pub type Orders = Vec<(SessionId, Order)>;
-
 /// What the main thread wants done with a connection.
 pub enum Order {
     Insert(Box<Connection>),
-    /// Once, so that no connection can crowd out the rest. It includes [`Order::Resume`].
+    /// Once, so that no connection can crowd out the rest.
     Read {
         has_hung_up: bool,
     },
@@ -67,18 +65,18 @@ impl Bank {
         Bank { connections: IndexMap::default(), unfinished_bytes }
     }
 
-    /// Leaves `orders` empty.
-    pub fn carry_out_all(&mut self, orders: &mut Orders, scratch: &mut Scratch, outcome: &mut Outcome) {
-        // No connection is in the processor's cache. Asked for together, their misses overlap.
-        for (session, _) in orders.iter() {
-            prefetch_entry(&self.connections, guess_index(&self.connections, session));
-        }
-        for (session, order) in orders.drain(..) {
-            self.carry_out(session, order, scratch, outcome);
-        }
+    /// Call it for several orders before carrying out any, so that their misses of the cache overlap.
+    pub fn prefetch(&self, session: SessionId) {
+        prefetch_entry(&self.connections, guess_index(&self.connections, &session));
     }
 
-    fn carry_out(&mut self, session: SessionId, order: Order, scratch: &mut Scratch, outcome: &mut Outcome) {
+    pub fn carry_out(
+        &mut self,
+        session: SessionId,
+        order: Order,
+        scratch: &mut Scratch,
+        outcome: &mut Outcome,
+    ) {
         if let Order::Insert(connection) = order {
             return drop(self.connections.insert(session, *connection));
         }
@@ -90,7 +88,6 @@ impl Bank {
             Order::Read { has_hung_up } => {
                 connection.has_hung_up |= has_hung_up;
                 ending = read(session, connection, scratch, outcome).err();
-                connection.is_blocked = false;
                 if connection.unfinished_bytes() > SMALL_MESSAGE_BYTES
                     && self.unfinished_bytes.load(Relaxed) > UNFINISHED_BYTES
                 {

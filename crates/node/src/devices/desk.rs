@@ -4,8 +4,12 @@
 
 use std::sync::{Mutex, MutexGuard};
 
-use super::bank::{Bank, Orders, Outcome};
+use tessellate_relay::SessionId;
+
+use super::bank::{Bank, Order, Outcome};
 use super::connection::Scratch;
+
+pub type Orders = Vec<(SessionId, Order)>;
 
 pub struct Desk(Mutex<Contents>);
 
@@ -45,7 +49,10 @@ impl Desk {
         while !contents.orders.is_empty() {
             std::mem::swap(&mut contents.orders, &mut tools.orders);
             drop(contents);
-            bank.carry_out_all(&mut tools.orders, &mut tools.scratch, &mut tools.outcome);
+            tools.orders.iter().for_each(|(session, _)| bank.prefetch(*session));
+            for (session, order) in tools.orders.drain(..) {
+                bank.carry_out(session, order, &mut tools.scratch, &mut tools.outcome);
+            }
             contents = self.lock();
             contents.outcome.append(&mut tools.outcome);
         }

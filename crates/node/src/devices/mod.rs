@@ -25,9 +25,9 @@ use mio::{Interest, Registry, Token};
 use tessellate_relay::{Node, SessionId};
 use tessellate_storage::Store;
 
-use bank::{Bank, Notice, Order, Orders, Outcome};
+use bank::{Bank, Notice, Order, Outcome};
 use connection::Connection;
-use desk::{Desk, Tools};
+use desk::{Desk, Orders, Tools};
 use helpers::Helpers;
 pub use listener::Accepted;
 
@@ -53,8 +53,7 @@ pub struct Devices {
     ordered_calls: usize,
     helpers: Helpers,
     beat: Duration,
-    /// The desks that have been left orders whose outcome has yet to be collected.
-    awaited: Vec<usize>,
+    is_being_helped: bool,
     /// The core has been told something since the end of its turn.
     has_news: bool,
     tools: Tools,
@@ -76,7 +75,7 @@ impl Devices {
             orders: (0..banks).map(|_| Vec::new()).collect(),
             ordered_calls: 0,
             beat,
-            awaited: Vec::new(),
+            is_being_helped: false,
             has_news: false,
             tools: Tools::new(),
             outcome: Outcome::default(),
@@ -107,7 +106,8 @@ impl Devices {
         let has_hung_up = event.is_read_closed() || event.is_error();
         if event.is_readable() || has_hung_up {
             *self.unread.entry(session).or_default() |= has_hung_up;
-        } else if event.is_writable() {
+        }
+        if event.is_writable() {
             self.order(session, Order::Resume);
         }
     }
@@ -127,7 +127,7 @@ impl Devices {
         self.helpers.wake(threads.saturating_sub(1));
         self.go_round(core, now, true);
         // Meanwhile helpers have finished most of the desks that were passed over.
-        if !self.awaited.is_empty() {
+        if self.is_being_helped {
             self.go_round(core, now, false);
         }
         self.has_news = false;
@@ -160,7 +160,7 @@ impl Devices {
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
         let work = [
             (self.has_unread() || self.has_news).then_some(now),
-            (!self.awaited.is_empty()).then(|| now + COLLECT_AFTER),
+            self.is_being_helped.then(|| now + COLLECT_AFTER),
         ];
         work.into_iter().flatten().chain(self.closing.front().map(|(deadline, _)| *deadline)).min()
     }
@@ -172,29 +172,22 @@ impl Devices {
 
     /// Returns how many threads the orders call for.
     fn leave_orders(&mut self) -> usize {
-        for (index, orders) in self.orders.iter_mut().enumerate().filter(|(_, orders)| !orders.is_empty()) {
-            self.desks[index].leave(orders);
-            if let Err(place) = self.awaited.binary_search(&index) {
-                self.awaited.insert(place, index);
-            }
-        }
+        self.desks.iter().zip(&mut self.orders).for_each(|(desk, orders)| desk.leave(orders));
         std::mem::take(&mut self.ordered_calls).div_ceil(CALLS_PER_THREAD)
     }
 
     fn go_round<S: Store>(&mut self, core: &mut Node<S>, now: Instant, serves: bool) {
-        let mut awaited = std::mem::take(&mut self.awaited);
-        awaited.retain(|&index| {
+        self.is_being_helped = false;
+        for desk in self.desks.clone().iter() {
             if serves {
-                self.desks[index].serve(&mut self.tools);
+                desk.serve(&mut self.tools);
             }
-            let has_more = self.desks[index].collect(&mut self.outcome);
-            self.pass_on_outcome(core, now);
-            has_more
-        });
-        self.awaited = awaited;
+            self.collect(desk, core, now);
+        }
     }
 
-    fn pass_on_outcome<S: Store>(&mut self, core: &mut Node<S>, now: Instant) {
+    fn collect<S: Store>(&mut self, desk: &Desk, core: &mut Node<S>, now: Instant) {
+        self.is_being_helped |= desk.collect(&mut self.outcome);
         let Outcome { notices, frames, calls } = &mut self.outcome;
         self.calls += std::mem::take(calls);
         let mut rest = &frames[..];
