@@ -17,7 +17,7 @@ use crate::devices::Devices;
 use crate::jobs::Jobs;
 use crate::mailbox::{DiskSpace, Input};
 use crate::report::Effort;
-use crate::timers::{ANNOUNCEMENT, LONGEST_DRAIN};
+use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN};
 use crate::trunk::{Arrival, Trunks};
 use crate::watcher::CLOCK_AHEAD_S;
 use crate::{Home, Report, files};
@@ -28,9 +28,8 @@ pub const TRUNKS: Token = Token(usize::MAX - 2);
 
 const EVENTS_PER_TURN: usize = 2_048;
 const INPUTS_PER_TURN: usize = 1_024;
-/// A node is loaded if its turns take more than this share of such a span.
+/// A node is loaded if its turns take more than this share of the time.
 const LOADED_SHARE: f32 = 0.4;
-const LOAD_OVER: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Exit {
@@ -178,7 +177,7 @@ impl Driver {
         self.carry_out(now);
         self.turns += 1;
         self.busy += now.elapsed();
-        if now >= self.judged.0 + LOAD_OVER {
+        if now >= self.judged.0 + GAUGE_EVERY {
             let (then, busy) = std::mem::replace(&mut self.judged, (now, self.busy));
             self.core.set_loaded(self.busy - busy > (now - then).mul_f32(LOADED_SHARE));
         }

@@ -8,7 +8,7 @@ pub const LONGEST_DRAIN: Duration = Duration::from_secs(5);
 pub const ANNOUNCEMENT: Duration = Duration::from_secs(2);
 /// The node's files and disk are looked at.
 pub const WATCH_EVERY: Duration = Duration::from_millis(200);
-/// The load is read, and memory is fitted to it.
+/// The load is read, and memory and batches are fitted to it.
 pub const GAUGE_EVERY: Duration = Duration::from_secs(1);
 /// Either end gives up a request to the admin port.
 pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(3);
