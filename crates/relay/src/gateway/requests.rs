@@ -59,18 +59,14 @@ impl Gateway {
 fn admit(cx: &Context, session: &mut Session, request: &Request, bytes: usize) -> Result<(), Refusal> {
     let limits = &cx.limits;
     session.requests.try_spend(cx.now(), 1, limits.device_requests_per_s.into(), REQUEST_BURST)?;
-    // Relays have the same work with a recalled chunk as with one that is sent again.
-    let recalled = match request {
-        Request::Recall { stubs, .. } => stubs.iter().map(|stub| u64::from(stub.bytes)).sum(),
-        _ => 0,
-    };
-    session.bytes.try_spend(
-        cx.now(),
-        bytes as u64 + recalled,
-        limits.device_bytes_per_s.into(),
-        RATE_BURST,
-    )?;
+    session.bytes.try_spend(cx.now(), bytes as u64, limits.device_bytes_per_s.into(), RATE_BURST)?;
     match request {
+        // Relays have the same work with a recalled chunk as with one that is sent again. But a recall follows every
+        // refusal, so in one budget with the chunks it would leave them nothing.
+        Request::Recall { stubs, .. } => {
+            let recalled = stubs.iter().map(|stub| u64::from(stub.bytes)).sum();
+            session.recalled_bytes.try_spend(cx.now(), recalled, limits.device_bytes_per_s.into(), RATE_BURST)
+        }
         Request::Fetch { .. } if session.backlog() + session.unsent_bulk() > FETCH_BACKLOG_BYTES => {
             Err(Refusal::Later { retry_ms: 200 })
         }

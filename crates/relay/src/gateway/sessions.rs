@@ -71,6 +71,7 @@ pub struct Session {
     pub blocked: Blocked,
     pub requests: Budget,
     pub bytes: Budget,
+    pub recalled_bytes: Budget,
     pub pings: Budget,
     /// The relays whose signed dates it has asked for and not had.
     pub awaited_dates: RelaySet,
