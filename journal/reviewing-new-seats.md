@@ -17,7 +17,14 @@ The verdicts are model-labelled. Each finding has a script that failed before it
 
 The signature code had no fault. The tables of known keys were the one way of checking that the published vectors did not reach; now they do, natively and in browsers, with the same verdicts.
 
-Left open: a relay's note of the groups where it has checked a user's seat is not copied. If all five lose or move that shard, a group that the thief joined without telling its user gets no revocation.
+One more finding concerned the note that a relay kept of the groups where it had checked a user's seat. It lay beside the user's directory and was never copied.
+Once all five relays had lost or moved that shard, which years of growth would do, a group that a thief had joined unannounced got no revocation.
+
+| Option | Verdict |
+|---|---|
+| The relay writes the note into the user's inbox, which is replicated. | Not built. Any member can have a seat checked, and could so fill a stranger's inbox past every allowance. |
+| Check the directory whenever a group is opened. | Not built. It costs a lookup for every opening, to catch a rare case. |
+| Index seats by user at the node that owns the group, as epochs are installed. Send a revocation to every owner of the relay. | Chosen. The index follows from replicated state, so a refilled node rebuilds it. It costs the same row for each seat, and one message an owner in place of one a group. |
 
 ## Who looks a seat up
 

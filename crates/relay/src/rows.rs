@@ -14,6 +14,7 @@ pub enum Table {
     Certificates = b'C',
     Standing = b'E',
     Forks = b'F',
+    Seatings = b'G',
     Horizons = b'H',
     Intents = b'I',
     Chapters = b'K',
@@ -38,8 +39,6 @@ pub enum Table {
     Cuts = b'd',
     /// The feed's own state.
     Feed = b'f',
-    /// A user and a group in which it has been proposed for a seat.
-    Seatings = b'g',
     /// A user whose revocations have yet to be brought to its groups.
     Carrying = b'h',
     /// The log that a clean shutdown left ready to continue.

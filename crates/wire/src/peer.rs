@@ -95,9 +95,11 @@ pub enum DirectoryMessage {
         check: DirectoryCheck,
         agrees: bool,
     },
-    /// Revocations in force, of a user who may have seats in the group.
+    /// A user's revocations in force, for every group of the receiver's in which the user may have a seat.
     Carry {
-        group: GroupId,
+        user: UserId,
+        /// The receiver knows the user's groups, but for seats that a store of format 1 or 2 held.
+        invited: Vec<GroupId>,
         revocations: Bytes,
     },
 }

@@ -291,6 +291,11 @@ impl<H: Host> Group<'_, H> {
                 }
                 let seat = SeatRow { access: change.after, since, expires_unix_s: change.expires_unix_s };
                 rows::SEATS.put(store, id, &change.device, &seat);
+                if change.before == Access::None
+                    && let Some(seat) = advance.state.roster.seat(change.device)
+                {
+                    rows::note_seating(store, seat.user, id);
+                }
                 if change.before == Access::Write && change.after != Access::Write {
                     rows::LOSSES.put(store, id, &change.device, &choice.slot);
                 }

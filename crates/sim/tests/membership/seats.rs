@@ -18,6 +18,7 @@ use crate::devices::{make_code, revoke};
 use crate::invites::{accept, invite};
 use crate::revoking::{is_seated, linked, lose};
 use crate::support::{Membership, epoch_request, seconds};
+use crate::trimming::age;
 
 /// A user's directory and its groups are mostly at different nodes.
 fn world(seed: u64) -> World {
@@ -309,6 +310,39 @@ fn relays_finish_a_revocation_whose_device_is_lost_midway() {
         !world.is_member(lost, hidden) && !world.is_member(lost, shared)
     });
     assert!(is_seated(&mut world, bob, shared, ann) && !is_seated(&mut world, bob, hidden, lost));
+}
+
+#[test]
+fn a_seat_that_nobody_announced_is_found_after_every_relay_has_lost_its_disks_in_turn() {
+    let mut world = world(13);
+    world.device_config.membership.checkpoint_every = 4;
+    let [ann, bob] = world.add_users();
+    let lost = linked(&mut world, ann);
+    let hidden = [(); 2].map(|()| world.group_of(bob, &[]));
+    world.tamper(|packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Submit { topic: Topic::Inbox(_), .. })) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    for group in hidden {
+        let link = invite(&mut world, bob, group, Role::Editor);
+        accept(&mut world, lost, &link);
+        world.run_until("it has the seat", |world| world.is_member(lost, group));
+    }
+    world.destroy(lost);
+    // The refilled nodes follow every epoch of one group, and start the other from a checkpoint.
+    age(&mut world, bob, hidden[1]);
+    for seat in RelayId::ALL {
+        let nodes: Vec<_> = world.nodes().into_iter().filter(|node| node.relay == seat).collect();
+        nodes.iter().for_each(|node| world.wipe(*node));
+        nodes.iter().for_each(|node| world.start(*node));
+        world.run_for(seconds(120));
+    }
+    assert!(world.skips().checkpoints_sent_to_relays > 0);
+
+    let change = revoke(&mut world, ann, lost);
+    world.await_outcome(ann, change).unwrap();
+    world.run_for(seconds(60));
+    assert_eq!(hidden.map(|group| is_seated(&mut world, bob, group, lost)), [false; 2]);
 }
 
 /// Counts the proposals that relays are sent with a Welcome. One relay that lies could pass that on, votes or not.

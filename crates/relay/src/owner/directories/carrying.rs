@@ -6,16 +6,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use tessellate_group::{Directory, Mail, Revocation};
+use tessellate_group::{Mail, Revocation};
 use tessellate_storage::Store;
-use tessellate_wire::log::Heads;
-use tessellate_wire::{GroupId, Time, Topic, UserId, encode};
+use tessellate_wire::{GroupId, Time, Topic, UserId};
 
+use crate::epochs::Epochs;
 use crate::owner::Shared;
 use crate::owner::repair::follower::Follower;
-use crate::owner::serving::lookup::invitations;
 use crate::owner::timers::CARRYING_WAITS;
-use crate::rows::{Table, parse};
+use crate::rows::Table;
 
 const GROUPS_PER_TICK: usize = 64;
 const MAX_ROUNDS_AT_ONCE: usize = 64;
@@ -63,16 +62,16 @@ impl Carrying {
         Table::Carrying.put(&mut shared.store, &user.0, &user);
     }
 
-    pub fn start_round(&mut self, shared: &mut Shared<impl Store>, user: UserId, directory: &Directory) {
-        let revocations: Vec<_> = directory.in_force().filter(|known| is_carried(known)).collect();
+    pub fn start_round(
+        &mut self,
+        store: &impl Store,
+        user: UserId,
+        invited: Vec<GroupId>,
+        revocations: Bytes,
+    ) {
+        let groups = Epochs::groups_of(store, user).into_iter().chain(invited).collect();
         self.rounds.retain(|round| round.user != user);
-        if !revocations.is_empty() {
-            let (start, end) = (Table::Seatings.key(&user.0), [&user.0[..], &[u8::MAX; 33]].concat());
-            let seatings = shared.store.scan(&start[..]..&Table::Seatings.key(&end)[..], usize::MAX);
-            let invitations = invitations(shared, user, &Heads::new(), &[]);
-            let groups = seatings.iter().map(|(_, row)| parse(row)).chain(invitations).collect();
-            self.rounds.push_back(Round { user, revocations: encode(&revocations).into(), groups });
-        }
+        self.rounds.push_back(Round { user, revocations, groups });
     }
 
     /// The users whose directories are to be looked up, as far as there is room for their rounds.
@@ -104,12 +103,7 @@ impl Carrying {
     }
 }
 
-/// Invitations show a user's groups too, but a thief need not write any.
-pub fn note_seat(shared: &mut Shared<impl Store>, user: UserId, group: GroupId) {
-    Table::Seatings.put(&mut shared.store, &[user.0, group.0].concat(), &group);
-}
-
 /// A used code's seat is its device's way in, and expires by itself.
-fn is_carried(revocation: &Revocation) -> bool {
+pub(super) fn is_carried(revocation: &Revocation) -> bool {
     !revocation.is_of_code()
 }

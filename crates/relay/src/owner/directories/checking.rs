@@ -5,7 +5,6 @@ use tessellate_storage::Store;
 use tessellate_wire::peer::{DirectoryCheck, DirectoryMessage};
 use tessellate_wire::{NodeId, Topic, encode};
 
-use super::carrying::note_seat;
 use crate::owner::Owner;
 use crate::owner::serving::lookup::Purpose;
 
@@ -31,7 +30,6 @@ impl<S: Store> Owner<S> {
         directory: &Directory,
     ) {
         let agrees = assumptions.iter().all(|(premise, is_true)| directory.bears_out(premise) == *is_true);
-        note_seat(&mut self.shared, check.user, check.group);
         if !agrees && directory.in_force().next().is_some() {
             // The value may have had a vote before the revocation, and then has to be chosen.
             self.carrying.plan(&mut self.shared, check.user);

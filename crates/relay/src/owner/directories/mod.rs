@@ -5,14 +5,15 @@
 pub mod carrying;
 mod checking;
 
-use tessellate_group::Revocation;
+use tessellate_group::{Directory, Revocation};
 use tessellate_storage::Store;
-use tessellate_wire::log::Records;
+use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::peer::{DirectoryMessage, Lane, PeerMessage};
-use tessellate_wire::{GroupId, NodeId, Shard, Topic, decode};
+use tessellate_wire::{GroupId, NodeId, Shard, Topic, UserId, decode, encode};
 
+use self::carrying::is_carried;
 use super::Owner;
-use super::serving::lookup::Purpose;
+use super::serving::lookup::{Purpose, invitations};
 
 impl<S: Store> Owner<S> {
     pub(super) fn handle_directory_message(&mut self, from: NodeId, message: DirectoryMessage) {
@@ -23,8 +24,8 @@ impl<S: Store> Owner<S> {
             DirectoryMessage::Checked { check, agrees } => {
                 self.shared.with_epochs(|epochs, host| epochs.handle_answer(host, check, agrees))
             }
-            DirectoryMessage::Carry { group, revocations } => {
-                decode(&revocations).into_iter().for_each(|carried| self.bring_to_group(group, carried))
+            DirectoryMessage::Carry { user, invited, revocations } => {
+                self.carrying.start_round(&self.shared.store, user, invited, revocations)
             }
         }
     }
@@ -49,10 +50,24 @@ impl<S: Store> Owner<S> {
             }
         }
         for (group, revocations) in self.carrying.take_groups() {
-            self.tell_own_node(
-                self.own_node_for(group.shard()),
-                DirectoryMessage::Carry { group, revocations },
-            );
+            decode(&revocations).into_iter().for_each(|carried| self.bring_to_group(group, carried));
+        }
+    }
+
+    /// A thief need not tell its user which groups it joins, so every owner of this relay looks among its own.
+    pub(super) fn carry_to_owners(&mut self, user: UserId, directory: &Directory) {
+        let revocations: Vec<_> = directory.in_force().filter(|known| is_carried(known)).collect();
+        if revocations.is_empty() {
+            return;
+        }
+        let (federation, relay) = (self.shared.cx.federation.clone(), self.shared.cx.id.relay);
+        let invitations = invitations(&mut self.shared, user, &Heads::new(), &[]);
+        let owners = federation.nodes().filter(|(node, info)| node.relay == relay && !info.shards.is_empty());
+        for (node, _) in owners {
+            let is_its = |group: &GroupId| federation.owner(relay, group.shard()) == node;
+            let invited = invitations.iter().copied().filter(is_its).collect();
+            let revocations = encode(&revocations).into();
+            self.tell_own_node(node, DirectoryMessage::Carry { user, invited, revocations });
         }
     }
 

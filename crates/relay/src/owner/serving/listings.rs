@@ -90,7 +90,7 @@ impl<S: Store> Owner<S> {
             Answer::Check { asker, check, assumptions, directory } => {
                 self.finish_check(asker, check, &assumptions, &directory)
             }
-            Answer::Carry(user, directory) => self.carrying.start_round(&mut self.shared, user, &directory),
+            Answer::Carry(user, directory) => self.carry_to_owners(user, &directory),
             Answer::InboxFetch(InboxFetch { caller, cursor, max_bytes }, access) => {
                 let topic = Topic::Inbox(caller.user);
                 let served = match access {
