@@ -75,6 +75,7 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 ## Failures
 
 - [One chooser, and a standby](one-chooser.md)
+- [Choosing a relay in a crowd](crowds-and-queues.md)
 - [Controlling flow at the sender](flow-control.md)
 - [The parts of the owner, and the timers](parts-of-the-owner.md)
 - [Slow links](slow-links.md)
