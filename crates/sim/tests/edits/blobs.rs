@@ -8,11 +8,13 @@ use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Error, Event, Store};
 use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Setup, World, ms, relay};
 use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
-use tessellate_wire::log::Run;
+use tessellate_wire::log::{Head, LogId, Records, Run};
 use tessellate_wire::receipt::Holds;
 use tessellate_wire::receipt::Witness;
+use tessellate_wire::record::Record;
 use tessellate_wire::{BlobId, GroupId, Refusal, RelayId, Topic};
 
+use crate::liars::tell_in;
 use crate::{
     await_key, count_events, cut_from_peers, message_to, meter, pin, relay_of, request_from, snapshots, team,
 };
@@ -295,6 +297,38 @@ fn a_blob_that_lies_in_two_logs_is_downloaded_once() {
     world.open(bob, group);
     await_key(&mut world, bob, group, "large");
     assert!(bytes.get() < 110_000, "{bytes:?}");
+}
+
+/// The liar's log of the blob is the longest, and has a little more each time that the reader asks.
+#[test]
+fn a_relay_that_keeps_adding_to_a_blob_does_not_keep_a_saved_edit_from_its_readers() {
+    let mut world = World::new(1);
+    let ([ann, bob], group) = team(&mut world);
+    world.close(bob, group);
+    let blob = watch_uploads(&mut world, ann);
+    let edit = world.set(ann, group, "large", &"x".repeat(100_000));
+    world.run_until("it is saved", |world| world.is_saved(edit));
+    let (topic, log) = (Topic::Blob(group, blob.get().unwrap()), LogId { relay: relay(4), run: 1 });
+    world.distrust(relay(4));
+    world.tamper(move |packet| match message_to(packet, bob) {
+        Some(_) => Fate::Delay(ms(20)),
+        None => Fate::Deliver,
+    });
+    let mut head = Head::START;
+    let mut add_junk_for = |world: &mut World, steps| {
+        for _ in 0..steps {
+            let run = Run { log, after: head, records: Records::one(b"junk") };
+            (0..4).for_each(|seat| tell_in(world, relay(seat), topic, run.clone(), Vec::new()));
+            head = head.next(&Record::digest(&topic, b"junk"));
+            world.run_for(ms(10));
+        }
+    };
+    add_junk_for(&mut world, 30);
+    let owner = world.federation().owner(relay(1), group.shard());
+    assert_eq!(world.store(owner).logs(&topic).len(), 2);
+    world.open(bob, group);
+    add_junk_for(&mut world, 200);
+    assert!(world.board(bob, group).contains_key("large"));
 }
 
 /// Eve saves an oversized edit and is removed. Bob, whose board is closed, has read none of it.

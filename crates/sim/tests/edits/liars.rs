@@ -24,7 +24,11 @@ pub fn tell(world: &mut World, peer: RelayId, group: GroupId, run: Run) {
 }
 
 pub fn tell_signing_all_but(world: &mut World, peer: RelayId, group: GroupId, run: Run, except: Vec<u16>) {
-    let (topic, liar) = (Topic::Board(group), relay(4));
+    tell_in(world, peer, Topic::Board(group), run, except);
+}
+
+pub fn tell_in(world: &mut World, peer: RelayId, topic: Topic, run: Run, except: Vec<u16>) {
+    let liar = relay(4);
     let root = Tree::new(run.records.iter().map(|record| Record::digest(&topic, record)).collect()).root();
     let taken = world.signer(liar).sign(Taken { root, except });
     let batch = Batch {
@@ -32,7 +36,7 @@ pub fn tell_signing_all_but(world: &mut World, peer: RelayId, group: GroupId, ru
         taken,
         hurried: Default::default(),
     };
-    let [from, to] = [liar, peer].map(|relay| world.federation().owner(relay, group.shard()).into());
+    let [from, to] = [liar, peer].map(|relay| world.federation().owner(relay, topic.shard()).into());
     world.inject(Packet { from, to, message: Message::Peer(PeerMessage::Batch(batch)) });
 }
 

@@ -188,7 +188,8 @@ pub struct Page {
 }
 
 /// From one log, the longest first. An author that changed relay may have left the same chunks in several, and
-/// a reader stops once it has each.
+/// a reader stops once it has each. But a liar's log may be the longest and never end. So once a reader has had well
+/// more than some unread log holds, the logs take turns.
 fn read_chunks(
     store: &impl Store,
     topic: &Topic,
@@ -196,9 +197,15 @@ fn read_chunks(
     cursor: &Heads,
     max_bytes: usize,
 ) -> Page {
-    let unread = || logs.iter().filter(|span| span.head.position > head_of(cursor, span.log).position);
-    let longest = unread().max_by_key(|span| span.head.position);
-    let page = read_page(store, topic, longest.copied().as_slice(), cursor, max_bytes);
+    const SPARE_CHUNKS: u64 = 16;
+    let read_of = |span: &LogSpan| head_of(cursor, span.log).position.min(span.head.position);
+    let unread = || logs.iter().filter(|span| span.head.position > read_of(span));
+    let read: u64 = logs.iter().map(read_of).sum();
+    let next = match unread().any(|span| read >= span.head.position + SPARE_CHUNKS) {
+        true => unread().min_by_key(|span| read_of(span)),
+        false => unread().max_by_key(|span| span.head.position),
+    };
+    let page = read_page(store, topic, next.copied().as_slice(), cursor, max_bytes);
     Page { more: page.more || unread().count() > 1, ..page }
 }
 
