@@ -25,6 +25,7 @@ In the calm phase of `peak-slice`, at a quarter of its length, a delivery took 4
 
 - **TLS records in place.** rustls does the handshake and derives the keys. Its unbuffered interface still allocates and copies for each record, so the node frames records itself.
   That is tested against rustls with both ciphers and key updates. It was tried once against OpenSSL 3.0, with padding and a key update, and against Chromium.
+  It was [later replaced](what-an-edit-costs.md#steps-that-stayed) by rustls's own records, at no cost that showed.
 - **Shorthand.** A record of 166 bytes takes 133 in place of 246, and 44 for its author. Compressing each session by itself would save more, but could not be encoded once for a board.
 - **A slab of sessions,** placed by their numbers, so that an audience's memory can be asked for ahead.
 
