@@ -30,13 +30,6 @@ fn package_with_bad_leaf(world: &World, who: Who) -> KeyPackage {
     KeyPackage { mls: mls.into(), ..package }
 }
 
-/// What a party that checks nothing would make.
-fn with_forgery_passing<T>(call: impl FnOnce() -> T) -> T {
-    let mut made = None;
-    _ = batch::checked(|| Ok(made.replace(call())), ());
-    made.unwrap()
-}
-
 fn add_with(world: &mut World, package: KeyPackage) -> Intent {
     let (user, packages) = (package.credential.user, vec![package]);
     world.ask(FOUNDER, Action::Add { user, role: Editor, packages, revocations: Vec::new() })
@@ -53,10 +46,10 @@ fn members_refuse_a_forgery_that_the_committer_and_the_relays_let_through() {
     let mut forged_removal = world.remove(FOUNDER, 2).record().to_vec();
     let target = forged_removal.windows(32).position(|bytes| bytes == world.user(2).0).unwrap();
     forged_removal[target] ^= 1;
-    let forged_removal = with_forgery_passing(|| Intent::parse(world.group(), &forged_removal).unwrap());
+    let forged_removal = batch::waived(|| Intent::parse(world.group(), &forged_removal).unwrap());
 
     for intent in [add_with(&mut world, uncertified), add_with(&mut world, unsigned), forged_removal] {
-        let value = with_forgery_passing(|| world.propose(1, &[intent]).unwrap());
+        let value = batch::waived(|| world.propose(1, &[intent]).unwrap());
         assert!(world.relay.validate(&value).is_err());
         let Device { keyring, member, .. } = &mut world.devices[2];
         assert!(matches!(member.as_mut().unwrap().process(keyring, &value), Err(Error::Invalid(_))));
@@ -81,6 +74,24 @@ fn a_wrongly_signed_leaf_is_left_out_by_everyone() {
         world.choose(&value.unwrap());
     }
     assert_eq!([1, 2].map(|who| world.member(who).status()), [Status::Active, Status::LockedOut]);
+}
+
+/// A relay that catches up checks the signatures of a page's last epoch only, and of all if that fails.
+#[test]
+fn a_relay_that_let_a_wrong_signature_pass_fails_at_the_next_epoch() {
+    let mut world = World::with(&[Editor, Editor]);
+    let mut hasty = world.relay.clone();
+    for package in [world.package(2), package_with_bad_leaf(&world, 2)] {
+        let packages = [world.package(1), package];
+        let value = world.with_member(FOUNDER, |member, rng| member.propose_reset(&packages, &[], 0, rng));
+        let value = value.unwrap();
+        hasty = batch::waived(|| hasty.apply(&value)).unwrap().0;
+        world.choose(&value);
+    }
+    assert!(hasty.roster() == world.relay.roster() && hasty.to_bytes() != world.relay.to_bytes());
+    let removal = world.remove(FOUNDER, 1);
+    let next = world.propose(FOUNDER, &[removal]).unwrap();
+    assert!(world.relay.apply(&next).is_ok() && hasty.apply(&next).is_err());
 }
 
 /// mls-rs would refuse it, and with it every commit for as long as the intent waited.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tessellate_consensus::is_certified;
 use tessellate_group::{Access, Chapter, Chapters, EpochValue, Error, Observer, Roster, Transition};
+use tessellate_wire::crypto::batch;
 use tessellate_wire::epoch::{Epoch, Value};
 use tessellate_wire::{DeviceId, Federation, GroupId, NodeId, Time, encode};
 
@@ -78,34 +79,50 @@ pub fn is_complete(value: &Value) -> bool {
 }
 
 fn advance(group: GroupId, base: Base, work: &Work) -> Result<Advance, Error> {
-    let mut observer = match base {
+    let observer = match base {
         Base::Unborn => None,
         Base::Stored(bytes) => Some(Arc::new(Observer::from_bytes(&bytes)?)),
         Base::Loaded(observer) => Some(observer),
     };
-    let values = match work {
+    let values: Vec<&Value> = match work {
         Work::Validate(value) => vec![value],
         Work::Apply { epochs, federation, .. } => {
-            if !epochs.iter().all(|epoch| is_certified(federation, group, epoch)) {
-                return Err(Error::Invalid("the epoch's certificate is wrong"));
-            }
+            let wrong = || Error::Invalid("the epoch's certificate is wrong");
+            let are_certified = || epochs.iter().all(|epoch| is_certified(federation, group, epoch));
+            batch::checked(|| are_certified().then_some(()).ok_or_else(wrong), wrong())?;
             epochs.iter().map(|epoch| &epoch.value).collect()
         }
         Work::Resume { checkpoint, .. } => vec![&checkpoint.value],
     };
+    // Signatures are most of the work, and the voters have checked them. A wrong one, which refuses its intent, may
+    // be in a sound epoch. But the last value signs the roster and the tree before it, and so would then fail.
+    match follow(observer.clone(), &values, work, values.len() - 1) {
+        Err(_) if values.len() > 1 => follow(observer, &values, work, 0),
+        result => result,
+    }
+}
+
+/// Checks no signature in the first `vouched` values.
+fn follow(
+    mut observer: Option<Arc<Observer>>,
+    values: &[&Value],
+    work: &Work,
+    vouched: usize,
+) -> Result<Advance, Error> {
     let mut steps = Vec::new();
-    for sent in values {
+    for (index, &sent) in values.iter().enumerate() {
         let value = EpochValue::from_wire(sent)?;
-        let (next, transition) = match (&observer, work) {
-            (None, Work::Validate(_)) => Observer::genesis(&value)?,
-            (None, Work::Apply { .. }) => Observer::start(&value)?,
-            (Some(observer), Work::Validate(_)) => observer.validate(&value)?,
-            (Some(observer), Work::Apply { .. }) => observer.apply(&value)?,
+        let step = || match (&observer, work) {
+            (None, Work::Validate(_)) => Observer::genesis(&value),
+            (None, Work::Apply { .. }) => Observer::start(&value),
+            (Some(observer), Work::Validate(_)) => observer.validate(&value),
+            (Some(observer), Work::Apply { .. }) => observer.apply(&value),
             (known, Work::Resume { chapters, .. }) => {
                 let value = value.clone().with_chapters(chapters.clone());
-                (Observer::resume(known.as_deref(), &value)?, Transition::default())
+                Ok((Observer::resume(known.as_deref(), &value)?, Transition::default()))
             }
         };
+        let (next, transition) = if index < vouched { batch::waived(step) } else { step() }?;
         let reset_by = value.header.is_reset.then_some(value.header.committer);
         let value = Value { welcome: next.welcome().cloned().unwrap_or_default(), ..sent.clone() };
         if value.size() > MAX_VALUE_BYTES {

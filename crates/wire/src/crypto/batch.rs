@@ -27,7 +27,14 @@ pub fn checked<T, E>(call: impl FnOnce() -> Result<T, E>, wrong: E) -> Result<T,
     if all_hold(&UNCHECKED.take().unwrap_or_default()) { Ok(value) } else { Err(wrong) }
 }
 
-/// Whether the check has been left to [`checked`], which it is only inside that.
+/// Every signature passes during `call`, and none is ever checked. Only for what others have vouched for.
+pub fn waived<T>(call: impl FnOnce() -> T) -> T {
+    assert!(UNCHECKED.replace(Some(Unchecked::default())).is_none(), "it would end the batch around it");
+    let _ends = Deferral;
+    call()
+}
+
+/// Whether the check has been left to [`checked`] or [`waived`], which it is only inside those.
 #[must_use]
 pub fn defer(key: PublicKey, message: &[u8], signature: Signature) -> bool {
     UNCHECKED.with_borrow_mut(|unchecked| {
