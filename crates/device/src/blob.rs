@@ -73,6 +73,8 @@ pub(crate) enum Availability {
 pub(crate) struct Absence {
     /// When to try again.
     until: Time,
+    /// Or as soon as a relay beyond these is in reach, which may be the only one that has it.
+    reachable: RelaySet,
     /// A majority of relays have signed that they hold no more of it. Otherwise it may only have been refused
     /// or withheld.
     pub is_witnessed: bool,
@@ -93,8 +95,11 @@ pub(crate) fn request<S: Store>(context: &mut Context<S>, topic: Topic) -> Avail
         }
         delete(&mut context.rows, topic);
     }
-    let now = context.now();
-    context.absent_blobs.retain(|_, absence| absence.until > now);
+    let (now, reachable) = (context.now(), context.link.reachable());
+    context.absent_blobs.retain(|_, absence| {
+        let has_new_source = reachable.iter().any(|relay| !absence.reachable.contains(relay));
+        absence.until > now && (absence.is_witnessed || !has_new_source)
+    });
     if let Some(absence) = context.absent_blobs.get(&topic) {
         return Availability::NotFound(*absence);
     }
@@ -223,7 +228,8 @@ impl Download {
         } else if self.is_overdue() && !self.is_awaited() {
             delete(&mut context.rows, topic);
             let (until, is_witnessed) = (context.clock.now + ABSENT_FOR, self.lacking.len() >= MAJORITY);
-            context.absent_blobs.insert(topic, Absence { until, is_witnessed });
+            let reachable = context.link.reachable();
+            context.absent_blobs.insert(topic, Absence { until, reachable, is_witnessed });
             Progress::NotFound
         } else {
             self.feed.fetch(context, None);

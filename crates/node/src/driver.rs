@@ -14,9 +14,11 @@ use tessellate_wire::{Charter, Clock, NodeId, Time};
 
 use crate::cluster::node_name;
 use crate::devices::Devices;
+use crate::devices::listener::IS_STARVED;
 use crate::jobs::Jobs;
 use crate::mailbox::{DiskSpace, Input};
 use crate::report::Effort;
+use crate::share::ShareGauge;
 use crate::timers::{ANNOUNCEMENT, GAUGE_EVERY, LONGEST_DRAIN};
 use crate::trunk::{Arrival, Trunks};
 use crate::watcher::CLOCK_AHEAD_S;
@@ -52,6 +54,7 @@ pub struct Driver {
     boot: Boot,
     started: Instant,
     space: DiskSpace,
+    share: ShareGauge,
     has_unread_inputs: bool,
     leaving: Option<Leaving>,
     turns: u64,
@@ -86,6 +89,7 @@ impl Driver {
             boot,
             started,
             space: DiskSpace::default(),
+            share: ShareGauge::open(),
             has_unread_inputs: true,
             leaving: None,
             turns: 0,
@@ -163,6 +167,10 @@ impl Driver {
         }
         let is_backlogged = self.core.store_mut().is_backlogged();
         self.core.set_disk_behind(is_backlogged);
+        if let Some(share) = self.share.poll(now) {
+            self.core.set_processor_share(share);
+            IS_STARVED.store(self.core.is_starved(), Ordering::Relaxed);
+        }
         self.read_trunks(now);
         self.parts.devices.read(&mut self.core, now);
         self.end_turn(now);

@@ -18,6 +18,7 @@ mod metrics;
 mod process;
 pub mod report;
 mod services;
+mod share;
 mod timers;
 pub mod trunk;
 mod watcher;

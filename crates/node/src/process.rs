@@ -47,7 +47,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     })?;
     let trunks = Trunks::bind(home.trunk_config(), poll.registry(), TRUNKS)
         .with_context(|| format!("cannot listen on UDP {}", home.config.listen.trunks))?;
-    let services = services::start(&home, descriptors, watcher.browser_tls(), &mailbox)?;
+    let services = services::start(&home, boot, descriptors, watcher.browser_tls(), &mailbox)?;
     let devices = Devices::start(home.config.tuning.socket_helpers(), home.config.limits.batch_spacing())?;
     let jobs = Jobs::start(home.config.tuning.worker_threads(), &mailbox)?;
     watcher.start(mailbox)?;

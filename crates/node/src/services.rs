@@ -2,8 +2,10 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Context;
+use tessellate_relay::Boot;
 use tokio::runtime::{Builder, Runtime};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Semaphore, watch};
@@ -11,6 +13,7 @@ use tokio::sync::{Semaphore, watch};
 use crate::admin::Reach;
 use crate::devices::listener::{self, Tls};
 use crate::mailbox::{Input, Mailbox};
+use crate::timers::CLOSED_WHEN_EMPTY;
 use crate::{Home, admin};
 
 /// When cores are short, a storm of handshakes yields to the edits of devices already connected.
@@ -20,6 +23,7 @@ const HANDSHAKE_NICENESS: i32 = 5;
 /// Everything stops when the runtime is dropped.
 pub fn start(
     home: &Home,
+    boot: Boot,
     descriptors: Arc<Semaphore>,
     browser_tls: Option<Tls>,
     mailbox: &Mailbox,
@@ -39,8 +43,9 @@ pub fn start(
         watch::channel(Arc::new(tessellate_trust::tls::server_config(&home.signer.secret, None)));
     let devices = config.listen.devices.map(|address| (address, Some(pinned)));
     let browsers = config.browsers.as_ref().map(|browsers| (browsers.listen, browser_tls));
+    let opens_at = Instant::now() + CLOSED_WHEN_EMPTY * (boot == Boot::Lost).into();
     for (address, tls) in devices.into_iter().chain(browsers) {
-        runtime.spawn(listener::serve(bind(address)?, tls, descriptors.clone(), mailbox.clone()));
+        runtime.spawn(listener::serve(bind(address)?, opens_at, tls, descriptors.clone(), mailbox.clone()));
     }
     runtime.spawn(admin::serve(bind(config.listen.admin)?, Reach::ThisMachine, mailbox.clone()));
     if let Some(address) = config.listen.metrics {

@@ -8,10 +8,15 @@ pub const LONGEST_DRAIN: Duration = Duration::from_secs(5);
 pub const ANNOUNCEMENT: Duration = Duration::from_secs(2);
 /// The node's files and disk are looked at.
 pub const WATCH_EVERY: Duration = Duration::from_millis(200);
+/// The main thread's share of a processor is read.
+pub const SHARE_EVERY: Duration = Duration::from_millis(200);
 /// The load is read, and memory and batches are fitted to it.
 pub const GAUGE_EVERY: Duration = Duration::from_secs(1);
 /// Either end gives up a request to the admin port.
 pub const ADMIN_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a start on a lost disk: devices are let in. One that had just lost its session would take the first relay to
+/// answer, and this one has yet to find stand-ins.
+pub const CLOSED_WHEN_EMPTY: Duration = Duration::from_secs(2);
 /// A device that has not finished its handshakes is dropped.
 pub const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// After a failure to accept a connection: the listener tries again.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tessellate_wire::charter::Charter;
@@ -36,6 +37,8 @@ pub struct Context {
     pub started: Time,
     /// It holds until the next tick, however late that is.
     pub health: Health,
+    /// It gets too little processor time for live work. It only keeps its copy and its vote, in few and large steps.
+    pub is_starved: bool,
     pub scheduler: Scheduler,
     pub rng: Rng,
     pub peers: Peers,
@@ -46,6 +49,12 @@ pub struct Context {
 }
 
 impl Context {
+    /// How much longer than usual it takes this node to send a question and get to its answer. A slow node that
+    /// asked again any sooner would only add to its work.
+    pub fn own_lag(&self) -> Duration {
+        4 * self.health.wait()
+    }
+
     pub fn now(&self) -> Time {
         self.clock.now
     }

@@ -20,7 +20,7 @@ use crate::job::Outcome;
 use crate::owner::{LinkNumber, Owner, Shared};
 use crate::peers::Peers;
 use crate::scheduler::{Class, LOOKUP_BYTES, MESSAGE_BYTES, Scheduler};
-use crate::timers::{SWEEP, TICK, WIDEST_SPACING};
+use crate::timers::{STARVED_BEAT, SWEEP, TICK, WIDEST_SPACING};
 use crate::{Job, JobDone, NodeConfig, Status};
 
 /// Of messages between the gateway and the owner: few enough that they, and what they need, stay in the processor's cache.
@@ -77,6 +77,7 @@ impl<S: Store> Node<S> {
             calendar: Calendar::new(clock),
             started: clock.now,
             health: Health::default(),
+            is_starved: false,
             rng: Rng::from_seed(config.seed),
             peers,
             outputs: VecDeque::new(),
@@ -222,6 +223,11 @@ impl<S: Store> Node<S> {
         self.beats.is_loaded = is_loaded;
     }
 
+    /// How much the main thread has lately got of the processor time that it asked for, from 0 to 1.
+    pub fn set_processor_share(&mut self, share: f32) {
+        self.owner.vitals.share = (share * f32::from(u8::MAX)).ceil().max(1.0) as u8;
+    }
+
     /// Devices at these nodes are told to ask again for pages and directories, so that no trunk overflows.
     pub fn set_backed_up_gateways(&mut self, gateways: Vec<NodeId>) {
         self.owner.shared.audiences.links.backed_up = gateways;
@@ -320,6 +326,11 @@ impl<S: Store> Node<S> {
         self.beats.next
     }
 
+    /// The driver should then turn most new devices away before their handshakes.
+    pub fn is_starved(&self) -> bool {
+        self.owner.shared.cx.is_starved
+    }
+
     pub fn status(&self) -> Status {
         Status { sessions: self.gateway.sessions.len(), ..self.owner.status() }
     }
@@ -358,7 +369,7 @@ impl<S: Store> Node<S> {
     fn spacing(&self) -> Spacing {
         let cx = &self.owner.shared.cx;
         Spacing {
-            usual: cx.limits.batch_spacing(),
+            usual: cx.limits.batch_spacing().max(STARVED_BEAT * cx.is_starved.into()),
             own: spacing_for(cx.health.wait()),
             peers: spacing_for(cx.peers.shared_wait()),
         }

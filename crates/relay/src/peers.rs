@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
-use tessellate_wire::ids::{RELAYS, common_shards};
+use smallvec::SmallVec;
+use tessellate_wire::ids::{MAJORITY, RELAYS, common_shards};
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::peer::{BatchNews, Health, Pong};
 use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
@@ -126,6 +127,27 @@ impl Peers {
         RelayId::ALL.into_iter().filter(is_ready).count() >= SAVED_RELAYS
     }
 
+    /// Those of these nodes that answer and are not behind, with their round trips. Others that answer make up the
+    /// two that a majority needs with this node.
+    pub fn enough_of(&self, nodes: impl Iterator<Item = NodeId>) -> SmallVec<[(NodeId, Duration); 4]> {
+        let mut peers: SmallVec<[_; 4]> =
+            nodes.filter_map(|node| Some((node, self.get(node).filter(|peer| peer.is_up)?))).collect();
+        peers.sort_by_key(|(_, peer)| (peer.is_behind, !peer.is_repaired));
+        let wanted =
+            peers.iter().enumerate().filter(|(rank, (_, peer))| !peer.is_behind || *rank < MAJORITY - 1);
+        wanted.map(|(_, (node, peer))| (*node, peer.round_trip)).collect()
+    }
+
+    /// The share of a processor that two relays have at least, which can save edits among themselves.
+    pub fn share_of_two(&self) -> u8 {
+        let mut shares = RelayId::ALL.map(|relay| {
+            let nodes = self.iter().filter(|(node, _)| node.relay == relay).map(|(_, peer)| peer);
+            nodes.map(|peer| if peer.is_up && peer.health.can_store { peer.health.share } else { 0 }).min()
+        });
+        shares.sort_unstable();
+        shares[RELAYS - SAVED_RELAYS].unwrap_or(0)
+    }
+
     /// The longest wait that two relays report, so that no single one can slow the others' edits.
     pub fn shared_wait(&self) -> Duration {
         let mut waits = [Duration::ZERO; RELAYS];
@@ -188,11 +210,12 @@ impl Peers {
     }
 
     /// Whether any peer has just fallen silent.
-    pub fn expire(&mut self, now: Time) -> bool {
+    pub fn expire(&mut self, now: Time, own_lag: Duration) -> bool {
         for peer in self.0.values_mut() {
             peer.silence += (now - peer.checked_at.replace(now).unwrap_or(now)).min(LONGEST_TICK);
         }
-        let silent = self.0.values_mut().filter(|peer| peer.is_up && now - peer.answered_at > SILENCE);
+        let silent =
+            self.0.values_mut().filter(|peer| peer.is_up && now - peer.answered_at > SILENCE + own_lag);
         silent.map(|peer| peer.is_up = false).count() > 0
     }
 

@@ -132,11 +132,13 @@ pub struct Health {
     pub is_caught_up: bool,
     /// Its disk takes records, and it has fetched any that the disk turned away.
     pub can_store: bool,
+    /// How much it gets of the processor time that it asks for, out of 255.
+    pub share: u8,
 }
 
 impl Default for Health {
     fn default() -> Health {
-        Health { wait_ms: 0, is_caught_up: true, can_store: true }
+        Health { wait_ms: 0, is_caught_up: true, can_store: true, share: u8::MAX }
     }
 }
 

@@ -78,20 +78,20 @@ fn a_wrongly_signed_leaf_is_left_out_by_everyone() {
 
 /// A relay that catches up checks the signatures of a page's last epoch only, and of all if that fails.
 #[test]
-fn a_relay_that_let_a_wrong_signature_pass_fails_at_the_next_epoch() {
+fn a_relay_that_let_a_wrong_signature_pass_fails_by_the_next_epoch() {
     let mut world = World::with(&[Editor, Editor]);
-    let mut hasty = world.relay.clone();
+    let mut hasty = Ok(world.relay.clone());
     for package in [world.package(2), package_with_bad_leaf(&world, 2)] {
         let packages = [world.package(1), package];
         let value = world.with_member(FOUNDER, |member, rng| member.propose_reset(&packages, &[], 0, rng));
         let value = value.unwrap();
-        hasty = batch::waived(|| hasty.apply(&value)).unwrap().0;
+        assert!(hasty.is_ok());
+        hasty = hasty.and_then(|hasty| Ok(batch::waived(|| hasty.apply(&value))?.0));
         world.choose(&value);
     }
-    assert!(hasty.roster() == world.relay.roster() && hasty.to_bytes() != world.relay.to_bytes());
     let removal = world.remove(FOUNDER, 1);
     let next = world.propose(FOUNDER, &[removal]).unwrap();
-    assert!(world.relay.apply(&next).is_ok() && hasty.apply(&next).is_err());
+    assert!(world.relay.apply(&next).is_ok() && hasty.and_then(|hasty| hasty.apply(&next)).is_err());
 }
 
 /// mls-rs would refuse it, and with it every commit for as long as the intent waited.

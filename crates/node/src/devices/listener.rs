@@ -3,6 +3,8 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Instant;
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustls::ServerConfig;
@@ -19,6 +21,12 @@ const BACKLOG: u32 = 8_192;
 const HANDSHAKES_AT_ONCE: usize = 16_384;
 /// Descriptors that devices cannot take, since the store needs them.
 const RESERVED_DESCRIPTORS: u64 = 512;
+
+/// A device that is hung up on dials another relay at once. One that reaches no other soon gets in.
+const STARVED_TAKES_ONE_IN: u8 = 4;
+
+/// As the core says of itself.
+pub static IS_STARVED: AtomicBool = AtomicBool::new(false);
 
 /// A connection that has finished its handshakes.
 pub struct Accepted {
@@ -52,12 +60,24 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
     socket.listen(BACKLOG)
 }
 
-pub async fn serve(listener: TcpListener, tls: Option<Tls>, descriptors: Arc<Semaphore>, mailbox: Mailbox) {
+/// Hangs up on devices until `opens_at`.
+pub async fn serve(
+    listener: TcpListener,
+    opens_at: Instant,
+    tls: Option<Tls>,
+    descriptors: Arc<Semaphore>,
+    mailbox: Mailbox,
+) {
     let handshakes = Arc::new(Semaphore::new(HANDSHAKES_AT_ONCE));
+    let mut callers = 0;
     while let (Ok(descriptor), Ok(turn)) =
         (descriptors.clone().acquire_owned().await, handshakes.clone().acquire_owned().await)
     {
         let socket = accept(&listener).await;
+        callers = (callers + 1) % STARVED_TAKES_ONE_IN;
+        if callers > 0 && IS_STARVED.load(Ordering::Relaxed) || Instant::now() < opens_at {
+            continue;
+        }
         let (tls, mailbox) = (tls.as_ref().map(|tls| tls.borrow().clone()), mailbox.clone());
         tokio::spawn(async move {
             let outcome = tokio::time::timeout(HANDSHAKE_TIMEOUT, set_up(socket, tls, descriptor)).await;

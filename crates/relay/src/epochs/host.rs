@@ -39,6 +39,8 @@ pub trait Host {
     fn relays_in_touch(&self, group: GroupId) -> RelaySet;
     /// How far behind the peer seems to be in handling what it is sent.
     fn lag(&self, peer: NodeId) -> Duration;
+    /// How much longer than usual this node takes to get to an answer.
+    fn own_lag(&self) -> Duration;
     /// May be lost, repeated or reordered.
     fn send(&mut self, to: NodeId, message: EpochPeerMessage);
     /// Leaves once everything written so far is durable. Sending to this node itself is allowed, and

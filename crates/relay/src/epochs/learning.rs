@@ -13,8 +13,11 @@ use super::busy::Group;
 use super::chapters::{self, Gathering};
 use super::job::{self, Advance, Base, Job, JobDone, State, Step, Work};
 use super::rows::{self, SeatRow};
-use super::timers::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, VOTES_GRACE};
+use super::timers::{ASK_AGAIN_AFTER, FETCH_TIMEOUT, LONGEST_FETCH, VOTES_GRACE};
 use super::{Host, Learned};
+
+/// More than these are a history, which travels as repair does.
+pub const FEW_EPOCHS: usize = 4;
 
 #[derive(Default)]
 pub struct Learner {
@@ -33,6 +36,7 @@ pub struct Learner {
     /// The slot that each peer seems to be at. A peer that fails to deliver is forgotten.
     ahead: BTreeMap<RelayId, (NodeId, u64)>,
     behind_since: Option<Time>,
+    /// Who was asked, and when.
     fetching: Option<(RelayId, Time)>,
     probed_at: Option<Time>,
 }
@@ -92,6 +96,9 @@ impl<H: Host> Group<'_, H> {
     pub fn handle_epochs(&mut self, from: NodeId, mut epochs: Vec<Epoch>, newest: u64) {
         self.note_holder(from.relay, newest);
         self.expect(from, newest.saturating_add(1));
+        if epochs.len() > FEW_EPOCHS {
+            self.load.history_at[from.relay.index()] = self.now;
+        }
         let slot = self.slot();
         for held in epochs.extract_if(.., |epoch| epoch.number() < slot) {
             self.compare(held);
@@ -137,7 +144,7 @@ impl<H: Host> Group<'_, H> {
 
     /// Asks every peer what it holds.
     pub fn probe(&mut self) {
-        if self.learner.probed_at.is_none_or(|at| self.now >= at + ASK_AGAIN_AFTER) {
+        if self.learner.probed_at.is_none_or(|at| self.now >= at + ASK_AGAIN_AFTER + self.host.own_lag()) {
             self.learner.probed_at = Some(self.now);
             self.tell_peers(&EpochPeerMessage::Fetch { group: self.id, from: u64::MAX });
         }
@@ -236,8 +243,12 @@ impl<H: Host> Group<'_, H> {
 
     fn fetch_if_behind(&mut self) {
         let slot = self.slot();
-        if let Some((relay, deadline)) = self.learner.fetching {
-            if !self.is_due(deadline) {
+        if let Some((relay, asked_at)) = self.learner.fetching {
+            let claim = self.learner.ahead.get(&relay).map_or(0, |(_, claimed)| claimed.saturating_sub(slot));
+            let queued_until =
+                Some(self.load.history_at[relay.index()]).filter(|_| claim > FEW_EPOCHS as u64);
+            let since = queued_until.map_or(asked_at, |at| at.clamp(asked_at, asked_at + LONGEST_FETCH));
+            if !self.is_due(since + FETCH_TIMEOUT + self.host.own_lag()) {
                 return;
             }
             self.learner.ahead.remove(&relay);
@@ -261,7 +272,7 @@ impl<H: Host> Group<'_, H> {
         }
         let peer = sources[rand::Rng::next_u32(self.host.rng()) as usize % sources.len()];
         self.host.send(peer, EpochPeerMessage::Fetch { group: self.id, from: slot });
-        self.learner.fetching = Some((peer.relay, self.now + FETCH_TIMEOUT));
+        self.learner.fetching = Some((peer.relay, self.now));
         self.wake_by(self.now + FETCH_TIMEOUT);
     }
 

@@ -4,6 +4,9 @@
 
 use std::time::Duration;
 
+use tessellate_wire::Time;
+use tessellate_wire::ids::RELAYS;
+
 use crate::timers::PAUSE;
 
 /// With this many jobs unfinished, the node starts no new group and prompts no new committer.
@@ -14,6 +17,8 @@ pub struct Load {
     jobs: usize,
     /// A moving average of the time from starting a job to hearing its result.
     job_time: Duration,
+    /// When each relay last sent a history. Those of other groups may be queued behind it.
+    pub history_at: [Time; RELAYS],
 }
 
 impl Load {

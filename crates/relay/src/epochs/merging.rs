@@ -94,13 +94,14 @@ impl<H: Host> Group<'_, H> {
     }
 
     fn ask_peers(&mut self) {
-        if self.merging.asked_at.is_some_and(|at| !self.is_due(at + ASK_AGAIN_AFTER)) {
+        if self.merging.asked_at.is_some_and(|at| !self.is_due(at + ASK_AGAIN_AFTER + self.host.own_lag())) {
             return;
         }
         self.merging.asked_at = Some(self.now);
         self.wake_by(self.now + ASK_AGAIN_AFTER);
         for peer in self.peers() {
-            if !self.merging.merged.contains(peer.relay) {
+            let is_kept = self.merging.reports.contains_key(&peer.relay) && self.is_behind();
+            if !self.merging.merged.contains(peer.relay) && !is_kept {
                 self.memory.ask(self.host, peer, Subject::Group(self.id));
             }
         }

@@ -28,6 +28,7 @@ use std::collections::{BTreeSet, VecDeque};
 use busy::{Busy, Group};
 pub use host::{Caller, Host};
 pub use job::{Job, JobDone};
+pub use learning::FEW_EPOCHS;
 use load::Load;
 use memory::Memory;
 use pages::PageBudgets;

@@ -107,8 +107,8 @@ impl Sweep {
     }
 
     fn collect_pages(&mut self, host: &mut impl Host, memory: &Memory, from: GroupId) {
-        let now = host.clock().now;
-        let is_late = self.asked_at.is_none_or(|at| now >= at + ASK_AGAIN_AFTER);
+        let (now, patience) = (host.clock().now, ASK_AGAIN_AFTER + host.own_lag());
+        let is_late = self.asked_at.is_none_or(|at| now >= at + patience);
         let unheard = host.id().relay.others().filter(|relay| !self.pages.contains_key(relay));
         let unheard: Vec<NodeId> =
             unheard.map(|relay| host.federation().owner(relay, from.shard())).collect();
@@ -123,7 +123,7 @@ impl Sweep {
             self.asked_at = Some(now);
             unheard.into_iter().for_each(|peer| memory.ask(host, peer, Subject::From(from)));
         }
-        self.wake_at = self.asked_at.map(|at| at + ASK_AGAIN_AFTER);
+        self.wake_at = self.asked_at.map(|at| at + patience);
     }
 
     fn compare(&mut self, host: &mut impl Host, memory: &Memory, from: GroupId) {

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// Epochs that were asked for have not come: they are asked for again.
 pub const FETCH_TIMEOUT: Duration = Duration::from_millis(1000);
+/// That is no longer put off because other groups' histories are coming from the same peer.
+pub const LONGEST_FETCH: Duration = Duration::from_secs(20);
 /// The next epoch is fetched from a peer that has it, which has usually just counted the same votes sooner.
 pub const VOTES_GRACE: Duration = Duration::from_millis(250);
 /// A relay that has not answered is left out. A lone liar can fork a group only if two honest relays leave the other

@@ -18,7 +18,7 @@ use super::Owner;
 use super::durable::WhenSynced;
 use super::serving::audiences::{Audiences, Seat};
 use crate::context::Context;
-use crate::epochs::{self, Access, Caller, Epochs, Host, Learned};
+use crate::epochs::{self, Access, Caller, Epochs, FEW_EPOCHS, Host, Learned};
 use crate::job::Work;
 use crate::{Job, Limits, Output};
 
@@ -134,6 +134,10 @@ impl<S: Store> Host for OwnerHost<'_, S> {
         self.cx.peers.get(peer).map_or(Duration::ZERO, |peer| peer.lag(self.cx.now()))
     }
 
+    fn own_lag(&self) -> Duration {
+        self.cx.own_lag()
+    }
+
     fn relays_in_touch(&self, group: GroupId) -> RelaySet {
         let owner = |relay: &RelayId| self.cx.federation.owner(*relay, group.shard());
         self.cx
@@ -148,7 +152,14 @@ impl<S: Store> Host for OwnerHost<'_, S> {
         if to == self.cx.id {
             self.send_when_synced(to, message);
         } else {
-            self.cx.send(to, Lane::Control, &PeerMessage::Epoch(message));
+            // Heartbeats and votes must not wait behind a history.
+            let is_history =
+                matches!(&message, EpochPeerMessage::Epochs { epochs, .. } if epochs.len() > FEW_EPOCHS);
+            self.cx.send(
+                to,
+                if is_history { Lane::Bulk } else { Lane::Control },
+                &PeerMessage::Epoch(message),
+            );
         }
     }
 

@@ -301,7 +301,8 @@ impl<S: Store> Owner<S> {
                 &PeerMessage::Ping { sent_us: now.0, shards, map_version, batches },
             );
         }
-        if self.shared.cx.peers.expire(now) {
+        let own_lag = self.shared.cx.own_lag();
+        if self.shared.cx.peers.expire(now, own_lag) {
             // It may have died with a batch half sent.
             self.follower.ask_up_to_now();
         }
@@ -399,6 +400,7 @@ impl<S: Store> Owner<S> {
         let signs = Signs {
             is_disk_stuck: self.is_disk_stuck(),
             is_needed: !peers.can_do_without_this_node(),
+            others_share: peers.share_of_two(),
             hears_majority: peers.reachable(self.shared.cx.id.relay, now - self.shared.cx.started).len()
                 >= MAJORITY,
             pulled_until: self.follower.pulled_until(peers, now),
@@ -412,8 +414,13 @@ impl<S: Store> Owner<S> {
     }
 
     fn report_health(&mut self) {
+        self.shared.cx.is_starved = self.vitals.is_starved();
         self.shared.cx.health = self.vitals.health(!self.reserve.has_left_gaps() && !self.is_disk_stuck());
-        self.shared.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
+        let is_short = self.reserve.has_left_gaps();
+        self.shared
+            .audiences
+            .links
+            .set_lagging(self.vitals.lags() || is_short, self.vitals.has_gaps || is_short);
     }
 
     /// Its backlog is no hiccup, and batches would fill the memory.

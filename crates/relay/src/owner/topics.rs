@@ -36,6 +36,8 @@ pub struct TopicState {
     /// A blob that was freed, and must not come back from a peer.
     pub is_released: bool,
     pub snapshots: SnapshotWatch,
+    /// The digests that witnesses name, until the board's snapshots change.
+    pub confirmed_snapshots: Option<Vec<Hash>>,
     /// The feed's era when the topic was last listed in it.
     pub noted_era: u64,
     /// Where the topic last was among the audiences, and in an open batch. Both are checked before use.
@@ -195,8 +197,8 @@ impl<S: Store> Shared<S> {
 
 /// The chain hash of a stored log at `position`. `None` if that lies outside what is stored.
 pub fn hash_at(store: &impl Store, topic: &Topic, span: &LogSpan, position: u64) -> Option<Hash> {
-    if position == span.head.position {
-        return Some(span.head.hash);
+    if let Some(end) = [span.head, span.base].into_iter().find(|end| end.position == position) {
+        return Some(end.hash);
     }
     store.read(topic, span.log, position, 1).map(|run| run.after.hash)
 }

@@ -5,16 +5,22 @@ use std::time::Duration;
 use tessellate_wire::Time;
 use tessellate_wire::peer::Health;
 
-use super::timers::{LONGEST_REPAIR, SHORT_RETURN};
+use super::timers::{LONGEST_REPAIR, SHORT_RETURN, STARVED_FOR, STARVED_WAIT};
 use crate::Boot;
 use crate::timers::{LATE, PAUSE};
 
 /// The wait that is reported halves in about two seconds, so that a node is not ready between two fits.
 const EASING_TICKS: u32 = 16;
+/// A node is starved only beside two relays that get this many times its share of a processor, and stays so while they
+/// get half as many. Too much demand is another matter, and would only overload the next relay.
+const STARVED_RATIO: f32 = 2.5;
 
 pub struct Vitals {
     stage: Stage,
-    /// It has yet to catch up after a start, or after its disk was stuck.
+    /// Of [`Health`].
+    pub share: u8,
+    starved_since: Option<Time>,
+    /// It has yet to catch up after a start, or after it was starved or its disk was stuck.
     pub has_gaps: bool,
     /// It has yet to catch up, and live records have had to wait for what it missed.
     do_batches_wait: bool,
@@ -38,6 +44,8 @@ pub struct Signs {
     pub is_disk_stuck: bool,
     /// Too few other relays are ready to save edits without it.
     pub is_needed: bool,
+    /// Of a processor, at two other relays.
+    pub others_share: u8,
     pub hears_majority: bool,
     /// It has all that its peers held at this time.
     pub pulled_until: Option<Time>,
@@ -55,6 +63,8 @@ impl Vitals {
         };
         Vitals {
             stage,
+            share: u8::MAX,
+            starved_since: None,
             has_gaps: stage != Stage::CaughtUp,
             do_batches_wait: false,
             wait: Duration::ZERO,
@@ -68,6 +78,7 @@ impl Vitals {
             wait_ms: self.wait.as_millis() as u16,
             is_caught_up: self.stage == Stage::CaughtUp,
             can_store,
+            share: self.share,
         }
     }
 
@@ -75,6 +86,10 @@ impl Vitals {
     /// out of touch is not reason enough.
     pub fn lags(&self) -> bool {
         self.has_gaps || self.do_batches_wait || self.wait >= Health::LONG_WAIT
+    }
+
+    pub fn is_starved(&self) -> bool {
+        self.starved_since.is_some()
     }
 
     pub fn takes_batches(&self) -> bool {
@@ -100,10 +115,18 @@ impl Vitals {
     pub fn tick(&mut self, now: Time, signs: Signs) -> bool {
         let standing_wait = std::mem::replace(&mut self.least_wait, self.last_wait);
         self.wait = standing_wait.min(PAUSE).max(self.wait - self.wait / EASING_TICKS);
+        let (ratio, was_starved) = (f32::from(signs.others_share) / f32::from(self.share), self.is_starved());
+        self.starved_since = match self.starved_since {
+            None => (standing_wait >= STARVED_WAIT && ratio >= STARVED_RATIO).then_some(now),
+            Some(since) => (now - since < STARVED_FOR && ratio >= STARVED_RATIO / 2.0).then_some(since),
+        };
+        // Without batches it has none, but origins that it has to sign for should still send fewer.
+        self.wait = self.wait.max(STARVED_WAIT * self.is_starved().into());
+        let is_unfit = signs.is_disk_stuck || self.is_starved();
         let has_pulled = |since| signs.pulled_until >= Some(since);
         let (was_paused, was_behind) = (self.last_wait > PAUSE, !self.takes_batches());
         self.stage = match self.stage {
-            _ if signs.is_disk_stuck => Stage::Behind(now),
+            _ if is_unfit => Stage::Behind(now),
             Stage::Behind(since) => {
                 let is_done = has_pulled(since) && signs.knows_its_groups || now - since > LONGEST_REPAIR;
                 if is_done && self.wait < Health::LONG_WAIT || signs.is_needed && !self.has_gaps {
@@ -120,10 +143,10 @@ impl Vitals {
             }
             Stage::CaughtUp => Stage::CaughtUp,
         };
-        self.has_gaps = self.stage != Stage::CaughtUp && (self.has_gaps || signs.is_disk_stuck);
+        self.has_gaps = self.stage != Stage::CaughtUp && (self.has_gaps || is_unfit);
         self.do_batches_wait =
             self.stage != Stage::CaughtUp && (self.do_batches_wait || !signs.do_batches_fit);
-        was_paused || was_behind && self.takes_batches()
+        was_paused || was_behind && self.takes_batches() || was_starved && !self.is_starved()
     }
 }
 
@@ -137,6 +160,7 @@ mod tests {
         Signs {
             is_disk_stuck: false,
             is_needed: false,
+            others_share: u8::MAX,
             hears_majority: true,
             pulled_until,
             knows_its_groups: true,

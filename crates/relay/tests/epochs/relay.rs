@@ -80,6 +80,10 @@ impl Host for Surroundings {
         Duration::ZERO
     }
 
+    fn own_lag(&self) -> Duration {
+        Duration::ZERO
+    }
+
     fn relays_in_touch(&self, _: GroupId) -> RelaySet {
         self.answering.iter().map(|peer| peer.relay).collect()
     }

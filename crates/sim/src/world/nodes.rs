@@ -114,6 +114,7 @@ impl World {
         let machine = self.machine(node);
         let (before_ns, core) = (signatures_ns(), machine.core.as_mut()?);
         core.set_clock(clock);
+        core.set_processor_share(machine.processor.share.unwrap_or(1.0) as f32);
         core.end_turn();
         let outputs: Vec<_> = std::iter::from_fn(|| core.poll_output()).collect();
         machine.processor.charge(signatures_ns() - before_ns);

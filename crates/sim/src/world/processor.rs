@@ -24,7 +24,7 @@ pub(super) const BYTE_NS: u64 = 3;
 #[derive(Default)]
 pub struct Processor {
     /// The share of a real processor that the node gets.
-    share: Option<f64>,
+    pub(super) share: Option<f64>,
     /// Work since the last turn.
     owed_ns: u64,
     /// What the turn that is under way will send, and the steps that came due meanwhile.

@@ -4,10 +4,13 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use tessellate_device::membership::Change;
 use tessellate_sim::{Dev, Fate, Message, Place, World, ms, relay};
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
+use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::peer::PeerMessage;
 use tessellate_wire::record::{Header, Kind};
+use tessellate_wire::repair::RepairMessage::{AskChanges, Pulled};
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
 use crate::{meter, move_to, pin, team};
@@ -118,15 +121,67 @@ fn a_starved_relay_with_an_empty_disk_catches_up_under_load() {
     world.starve(relay(4), 0.004);
     world.start(relay(4));
     let node = world.federation().owner(relay(4), group.shard());
-    let batches = meter(&mut world, move |packet| {
-        usize::from(
-            matches!(packet.message, Message::Peer(PeerMessage::Batch(_))) && packet.to == node.into(),
-        )
-    });
+    let batches = batches_to(&mut world, 4);
     let is_repaired = |_: &u32| {
         type_for(&mut world, &[ann, cat], bob, group, 1);
         world.status(node).is_some_and(|status| status.is_repaired)
     };
     let seconds = (1..=10).find(is_repaired).expect("it has not caught up");
     assert!(batches.get() < 50 * seconds as usize, "it was sent {batches:?} of its peers' batches meanwhile");
+}
+
+fn batches_to(world: &mut World, seat: usize) -> Rc<Cell<usize>> {
+    meter(world, move |packet| {
+        let is_batch = matches!(packet.message, Message::Peer(PeerMessage::Batch(_)));
+        usize::from(is_batch && packet.to.relay() == Some(relay(seat)))
+    })
+}
+
+#[test]
+fn a_starved_node_leaves_live_work_to_the_others_until_it_has_its_processor_back_or_is_needed() {
+    let reliefs: [fn(&mut World); 2] =
+        [|world| world.stop_starving(relay(4)), |world| (1..4).for_each(|seat| world.kill(relay(seat)))];
+    for relieve in reliefs {
+        let mut world = World::new(5);
+        let ([ann, bob, cat], group) = team(&mut world);
+        move_to(&mut world, bob, relay(4));
+        pin(&mut world, bob, relay(4));
+        world.starve(relay(4), 0.004);
+        type_for(&mut world, &[ann, cat], bob, group, 8);
+        let batches = batches_to(&mut world, 4);
+        let questions = meter(&mut world, |packet| {
+            let is_question = matches!(packet.message, Message::Peer(PeerMessage::Repair(AskChanges(_))));
+            usize::from(is_question && packet.from.relay() == Some(relay(4)))
+        });
+        let longest = type_for(&mut world, &[ann, cat], bob, group, 15);
+        assert!(longest < Duration::from_secs(1), "its own viewer waited {longest:?}");
+        assert!(batches.get() == 0 && questions.get() <= 4 * 15, "{batches:?}, {questions:?}");
+
+        relieve(&mut world);
+        type_for(&mut world, &[ann], bob, group, 4);
+        let edit = world.set(ann, group, "last", "1");
+        assert!(world.run_within(Duration::from_secs(2), |world| world.is_saved(edit)));
+        assert!(batches.get() > 0);
+    }
+}
+
+#[test]
+fn a_node_whose_epochs_are_slow_to_come_pulls_an_attachment_once() {
+    let mut world = World::new(6);
+    let ([ann, _, eve], group) = team(&mut world);
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.act(ann, |core| core.add_attachment(group, &[1; 200_000])).unwrap();
+    world.settle();
+    let pulled = meter(&mut world, |packet| match &packet.message {
+        Message::Peer(message @ PeerMessage::Repair(Pulled { .. })) => encode(message).len(),
+        _ => 0,
+    });
+    world.tamper(|packet| match packet.message {
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Epochs { .. })) => Fate::Delay(ms(4000)),
+        _ => Fate::Deliver,
+    });
+    world.wipe(relay(4));
+    world.start(relay(4));
+    world.run_until("it has recovered", |world| world.has_recovered(relay(4)));
+    assert!((200_000..300_000).contains(&pulled.get()), "{pulled:?}");
 }

@@ -114,7 +114,10 @@ impl Follower {
     pub fn ask_up_to_now(&mut self) {
         for source in self.sources.values_mut() {
             source.supersede();
-            (source.is_routine, source.next_question) = (false, Time(0));
+            // A list of every topic is too costly to ask for twice. The next question follows its answer.
+            let listing = source.superseded.front().filter(|_| source.listed.is_none());
+            let next_question = listing.map_or(Time(0), |(_, asked_at)| *asked_at + REPAIR_TIMEOUT);
+            (source.is_routine, source.next_question) = (false, next_question);
             (source.is_listed_since_outage, source.pull_from) = (false, Time(0));
         }
     }
@@ -152,6 +155,7 @@ impl Follower {
         // An earlier question may be from before an outage, and then its answer leaves that out.
         let is_fresh = source.question.take().is_some_and(|(latest, _)| latest == id);
         source.superseded.clear();
+        source.next_question = source.next_question.min(now);
         let in_shards =
             changes.holdings.into_iter().filter(|holding| source.shards.contains(&holding.topic.shard().0));
         if source.is_listed_since_outage
@@ -183,10 +187,11 @@ impl Follower {
                     let mark = source.stored.as_ref().expect("a listed mark is never withdrawn");
                     Table::Marks.put(store, &encode(&(node, &source.shards)), mark);
                 }
-                if source.question.is_none() && std::mem::take(&mut source.has_missed) {
-                    // Not at once, since fewer and larger pulls cost less.
-                    source.next_question =
-                        Time(source.next_question.0.saturating_sub(POLL_EVERY.as_micros() as u64 / 2));
+                if source.question.is_none() && std::mem::take(&mut source.has_missed) && source.is_routine {
+                    // Not at once, since fewer and larger pulls cost less. One serves for peers that list together.
+                    let every =
+                        if cx.is_starved { 2 * POLL_EVERY } else { POLL_EVERY / 2 }.as_micros() as u64;
+                    source.next_question = Time(now.0.next_multiple_of(every));
                     source.is_routine = false;
                 }
             }
@@ -197,7 +202,7 @@ impl Follower {
                 .is_some_and(|since| source.caught_up_at < Some(since) && Some(since) <= source.listed_at);
             let is_finishing = (source.listed_at > source.caught_up_at && backlog > MAX_BACKLOG / 4)
                 || (is_last_page && now < source.next_question + LONGEST_REPAIR);
-            let timeout = REPAIR_TIMEOUT * (1 << source.timeouts.min(MOST_DOUBLINGS));
+            let timeout = REPAIR_TIMEOUT * (1 << source.timeouts.min(MOST_DOUBLINGS)) + cx.own_lag();
             let is_awaited = source.question.is_some_and(|(_, asked_at)| now - asked_at < timeout);
             let has_room = backlog < MAX_BACKLOG && !is_finishing;
             if has_room && !is_awaited && now >= source.next_question && cx.peers.round_trip(*node).is_some()

@@ -199,9 +199,9 @@ impl Pulls {
         for Backlog { ready, awaiting_epochs, .. } in self.backlogs.values_mut() {
             let is_due = |(holding, asked_at): &mut (Holding, Time)| {
                 // Learning an epoch puts the board in the cache, so most looks need no disk.
-                let has_come =
-                    shared.topics.get(&holding.topic).is_some_and(|state| state.epoch() >= holding.epoch);
-                has_come || now - *asked_at >= FETCH_TIMEOUT
+                let board = holding.topic.group().and_then(|group| shared.topics.get(&Topic::Board(group)));
+                let has_come = board.is_some_and(|state| state.epoch() >= holding.epoch);
+                has_come || now - *asked_at >= FETCH_TIMEOUT + 4 * shared.cx.own_lag()
             };
             ready.extend(awaiting_epochs.extract_if(.., is_due).map(|(holding, _)| holding));
         }
@@ -240,7 +240,8 @@ impl Pulls {
             };
             let (epoch, plan) = shared.peek_and_keep_if(&topic, compare, |(_, plan)| plan.is_some());
             if !is_urgent && epoch < holding.epoch && asks_for_epochs(shared, peer, &holding) {
-                // Epochs come first, so that this relay's fences leave out what arrived after a removal.
+                // Epochs come first, so that this relay's fences leave out what arrived after a removal, and no
+                // page is thrown away for want of one.
                 self.backlog_of(peer).awaiting_epochs.push((holding, now));
                 has_asked = true;
             } else if plan.is_some() && self.busy.contains_key(&topic) {
@@ -404,8 +405,10 @@ impl Backlog {
 /// Has the acceptor fetch the peer's epochs, if they are newer than ours. It may then have learned one, on which
 /// the owner must act before it takes or serves a record.
 pub fn asks_for_epochs(shared: &mut Shared<impl Store>, peer: NodeId, holding: &Holding) -> bool {
-    let (Topic::Board(group), Some(epoch)) = (holding.topic, holding.epoch) else { return false };
-    let is_behind = shared.peek(&holding.topic, |state, _| state.epoch()) < Some(epoch);
+    let (Topic::Board(group) | Topic::Blob(group, _), Some(epoch)) = (holding.topic, holding.epoch) else {
+        return false;
+    };
+    let is_behind = shared.peek(&Topic::Board(group), |state, _| state.epoch()) < Some(epoch);
     if is_behind {
         shared.with_epochs(|epochs, host| epochs.catch_up(host, group, Some((peer, epoch))));
     }

@@ -121,7 +121,7 @@ impl Origin {
         }
         for (_, root) in &self.sent_order {
             let Some(batch) = self.sent.get_mut(root) else { continue };
-            let peers = recipients(cx, batch.peers.iter().copied());
+            let peers = cx.peers.enough_of(batch.peers.iter().copied());
             for (peer, sent_at) in &mut batch.unanswered {
                 let progress = self.progress.entry(*peer).or_default();
                 let Some(&(_, round_trip)) = peers.iter().find(|(recipient, _)| recipient == peer) else {
@@ -270,7 +270,7 @@ impl Origin {
     fn seal(&mut self, shared: &mut Shared<impl Store>, pledges: &mut Pledges, batch: OpenBatch) {
         let now = shared.cx.now();
         let mut unanswered: SmallVec<[_; 4]> = batch.peers.iter().map(|peer| (*peer, None)).collect();
-        let peers = recipients(&shared.cx, batch.peers.iter().copied());
+        let peers = shared.cx.peers.enough_of(batch.peers.iter().copied());
         let size = batch.size();
         let (entries, leaves) = batch.close();
         self.last_size = size;
@@ -345,17 +345,6 @@ impl Origin {
             },
         );
     }
-}
-
-/// The peers that answer and take batches, with their round trips. Others that answer make up the two that settle
-/// an edit, since its author would otherwise send it again.
-fn recipients(cx: &Context, nodes: impl Iterator<Item = NodeId>) -> SmallVec<[(NodeId, Duration); 4]> {
-    let mut peers: SmallVec<[_; 4]> =
-        nodes.filter_map(|node| Some((node, cx.peers.get(node).filter(|peer| peer.is_up)?))).collect();
-    peers.sort_by_key(|(_, peer)| (peer.is_behind, !peer.is_repaired));
-    let wanted =
-        peers.iter().enumerate().filter(|(rank, (_, peer))| !peer.is_behind || *rank < SETTLED_RELAYS - 1);
-    wanted.filter_map(|(_, (node, peer))| Some((*node, peer.round_trip()?))).collect()
 }
 
 impl SentBatch {

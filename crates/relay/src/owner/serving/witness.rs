@@ -1,7 +1,9 @@
 //! Signed statements of what each relay holds, with which a device checks that nothing is withheld.
 
+use smallvec::SmallVec;
 use tessellate_storage::Store;
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::ids::RELAYS;
 use tessellate_wire::link::Pace;
 use tessellate_wire::log::Heads;
 use tessellate_wire::peer::{Asker, Lane, PeerMessage};
@@ -58,13 +60,21 @@ impl<S: Store> Owner<S> {
         is_routine: bool,
     ) {
         let asker = Asker { session, pace: if is_routine { Pace::Lazy } else { Pace::Soon } };
-        for relay in relays.iter() {
-            let owner = self.shared.cx.federation.owner(relay, topic.shard());
-            if owner == self.shared.cx.id {
-                self.bear_witness(owner, asker, topic, nonce);
-            } else if self.shared.cx.peers.round_trip(owner).is_some() {
-                self.shared.cx.send(owner, Lane::Live, &PeerMessage::AskWitness { asker, topic, nonce });
+        let cx = &mut self.shared.cx;
+        let owners: SmallVec<[_; RELAYS]> =
+            relays.iter().map(|relay| cx.federation.owner(relay, topic.shard())).collect();
+        let enough = cx.peers.enough_of(owners.iter().copied());
+        // A peer that is behind has no time, and little to say. But one of the others may never answer.
+        let asks_all =
+            enough.len() + 1 >= owners.len() || self.follower.is_repairing() || cx.random().is_multiple_of(4);
+        for &owner in &owners {
+            let is_wanted = asks_all || enough.iter().any(|(peer, _)| *peer == owner);
+            if is_wanted && cx.peers.round_trip(owner).is_some() {
+                cx.send(owner, Lane::Live, &PeerMessage::AskWitness { asker, topic, nonce });
             }
+        }
+        if owners.contains(&cx.id) {
+            self.bear_witness(self.shared.cx.id, asker, topic, nonce);
         }
     }
 

@@ -117,9 +117,15 @@ impl<S: Store> Shared<S> {
         offered.into_iter().flat_map(|snapshot| &snapshot.records).collect()
     }
 
-    pub(in crate::owner) fn confirmed_snapshots(&self, group: GroupId) -> Vec<Hash> {
-        let confirmed = self.snapshots_of(group).0.into_iter().filter(|snapshot| snapshot.is_confirmed);
-        confirmed.map(|snapshot| snapshot.notice.digest()).collect()
+    pub(in crate::owner) fn confirmed_snapshots(&mut self, group: GroupId) -> Vec<Hash> {
+        let board = Topic::Board(group);
+        let known = self.topics.get_mut(&board).and_then(|state| state.confirmed_snapshots.take());
+        let digests = known.unwrap_or_else(|| {
+            let confirmed = self.snapshots_of(group).0.into_iter().filter(|snapshot| snapshot.is_confirmed);
+            confirmed.map(|snapshot| snapshot.notice.digest()).collect()
+        });
+        self.topics.entry(board).and_modify(|state| state.confirmed_snapshots = Some(digests.clone()));
+        digests
     }
 
     pub(super) fn snapshots_of(&self, group: GroupId) -> Snapshots {
@@ -151,6 +157,7 @@ impl<S: Store> Shared<S> {
         if let Some(blob) = snapshots.make_room() {
             self.release_blob(group, blob);
         }
+        self.topics.entry(Topic::Board(group)).and_modify(|state| state.confirmed_snapshots = None);
         Table::Snapshots.put(&mut self.store, &group.0, &snapshots);
     }
 }
@@ -211,7 +218,11 @@ impl<S: Store> Owner<S> {
     pub(in crate::owner) fn adopt_snapshots(&mut self, topic: Topic, teller: RelayId, page: &TopicPage) {
         match topic {
             Topic::Board(group) => {
-                for record in page.snapshots.iter().take(MAX_NOTICES_FROM_PEER) {
+                let known =
+                    if page.snapshots.0.is_empty() { Vec::new() } else { self.shared.snapshots_of(group).0 };
+                let settled = || known.iter().filter(|one| one.is_confirmed).flat_map(|one| &one.records);
+                let is_news = |record: &&[u8]| settled().all(|known| known != record);
+                for record in page.snapshots.iter().take(MAX_NOTICES_FROM_PEER).filter(is_news) {
                     self.note_snapshot(group, record);
                     self.note_voucher(group, teller, record);
                 }
@@ -221,9 +232,10 @@ impl<S: Store> Owner<S> {
         }
         for &(log, base) in &page.trimmed {
             // The base of a story that is held may be trimmed here too, and would become a log that never grows.
-            let mut places = [base, head_of(&page.holding.heads, log)]
-                .into_iter()
-                .filter(|place| place.position >= base.position);
+            // A place that is a head here needs no read, so those come first.
+            let starts = page.runs.iter().filter(|run| run.log == log).map(|run| run.after);
+            let places = starts.take(1).chain([head_of(&page.holding.heads, log), base]);
+            let mut places = places.filter(|place| place.position >= base.position);
             if places
                 .any(|place| self.shared.peek(&topic, |state, store| state.holds(store, &topic, log, place)))
             {

@@ -142,3 +142,27 @@ fn a_reader_asks_for_snapshots_again_if_a_log_is_trimmed_whole_just_after_it_sub
     world.open(bob, group);
     assert!(world.run_within(Duration::from_secs(2), |world| world.board(bob, group).contains_key("key")));
 }
+
+#[test]
+fn a_snapshot_that_was_given_up_in_an_outage_is_fetched_once_more_relays_are_back() {
+    let mut world = world(12, 16);
+    let ([ann, bob], group) = team(&mut world);
+    let newcomer = absent_viewer(&mut world, ann, group);
+    write(&mut world, ann, group, 40);
+    await_trim(&mut world, group);
+    [ann, bob].into_iter().for_each(|device| world.power_off(device));
+    [3, 4].into_iter().for_each(|seat| world.kill(relay(seat)));
+    world.run_for(Duration::from_secs(3));
+    world.tamper(|packet| {
+        if let Message::ToDevice(ToDevice::Page { topic: Topic::Blob(..), runs, .. }) = &mut packet.message {
+            runs.clear();
+        }
+        Fate::Deliver
+    });
+    world.start(newcomer);
+    world.open(newcomer, group);
+    world.run_for(Duration::from_secs(18));
+    world.stop_tampering();
+    [3, 4].into_iter().for_each(|seat| world.start(relay(seat)));
+    assert!(world.run_within(Duration::from_secs(8), |world| world.board(newcomer, group).len() == 40));
+}

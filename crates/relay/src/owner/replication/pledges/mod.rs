@@ -151,8 +151,11 @@ impl Pledges {
             return;
         }
         self.told_at = cx.now();
+        // A peer that asks for no batches then gets none, and has no use for news of them.
+        let takers = cx.peers.iter().filter(|(_, peer)| peer.is_up && !peer.is_behind);
+        let has_takers = takers.map(|(node, _)| node.relay).collect::<RelaySet>().len() >= OTHER_HOLDERS;
         for (peer, roots) in std::mem::take(&mut self.covered) {
-            if cx.peers.round_trip(peer).is_some() {
+            if cx.peers.get(peer).is_some_and(|peer| peer.is_up && !(peer.is_behind && has_takers)) {
                 let message = PeerMessage::Pledge(PledgeMessage::Covered(roots));
                 when_synced.push_with(peer, Lane::Live, message, Haste::Unhurried);
             }
