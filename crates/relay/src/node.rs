@@ -371,7 +371,7 @@ impl<S: Store> Node<S> {
         Spacing {
             usual: cx.limits.batch_spacing().max(STARVED_BEAT * cx.is_starved.into()),
             own: spacing_for(cx.health.wait()),
-            peers: spacing_for(cx.peers.shared_wait()),
+            peers: spacing_for(cx.peers.shared_wait()).max(STARVED_BEAT * cx.peers.lean_on_the_slow().into()),
         }
     }
 

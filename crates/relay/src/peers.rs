@@ -12,7 +12,7 @@ use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Time};
 
 use crate::timers::{
     FIRST_CONTACT, FURTHEST_ROUND_TRIP, LAG_REMEMBERED_FOR, LONGEST_LAG, LONGEST_TICK, PAUSE, RETURN_SPREAD,
-    SILENCE,
+    SILENCE, STARVED_WAIT,
 };
 
 #[derive(Default)]
@@ -128,14 +128,25 @@ impl Peers {
     }
 
     /// Those of these nodes that answer and are not behind, with their round trips. Others that answer make up the
-    /// two that a majority needs with this node.
+    /// two that a majority needs with this node, those with the least to do first.
     pub fn enough_of(&self, nodes: impl Iterator<Item = NodeId>) -> SmallVec<[(NodeId, Duration); 4]> {
         let mut peers: SmallVec<[_; 4]> =
             nodes.filter_map(|node| Some((node, self.get(node).filter(|peer| peer.is_up)?))).collect();
-        peers.sort_by_key(|(_, peer)| (peer.is_behind, !peer.is_repaired));
+        peers.sort_by_key(|(_, peer)| (peer.is_behind, !peer.is_repaired, peer.shards.len()));
         let wanted =
             peers.iter().enumerate().filter(|(rank, (_, peer))| !peer.is_behind || *rank < MAJORITY - 1);
         wanted.map(|(_, (node, peer))| (*node, peer.round_trip)).collect()
+    }
+
+    /// Whether some batches have to go to a slow peer that has asked for none.
+    pub fn lean_on_the_slow(&self) -> bool {
+        let slow: RelaySet = self
+            .iter()
+            .filter(|(_, peer)| peer.is_up && peer.is_behind && peer.health.wait() >= STARVED_WAIT)
+            .map(|(node, _)| node.relay)
+            .collect();
+        let up: RelaySet = self.iter().filter(|(_, peer)| peer.is_up).map(|(node, _)| node.relay).collect();
+        !slow.is_empty() && up.len() - slow.len() < MAJORITY - 1
     }
 
     /// The share of a processor that two relays have at least, which can save edits among themselves.

@@ -11,7 +11,9 @@ pub const SWEEP: Duration = Duration::from_secs(5);
 pub const UNHURRIED_SYNC: Duration = Duration::from_millis(24);
 /// A batch is sealed, however long the node's work waits.
 pub const WIDEST_SPACING: Duration = Duration::from_millis(32);
-/// A starved node takes its next beat. Meanwhile it leaves its machine's time to others.
+/// Work keeps waiting this long at a node with far less processor time than others: it is starved.
+pub const STARVED_WAIT: Duration = Duration::from_millis(50);
+/// A starved node takes its next beat, or is sent a batch that needs it. Meanwhile it leaves its machine to others.
 pub const STARVED_BEAT: Duration = Duration::from_millis(80);
 /// A turn begins this late: the quantum shrinks, so that a slow processor still answers heartbeats promptly.
 pub const LATE_TURN: Duration = Duration::from_millis(20);

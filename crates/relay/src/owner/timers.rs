@@ -39,8 +39,6 @@ pub const PAGE_TIME: Duration = Duration::from_millis(500);
 pub const PROMPT: Duration = Duration::from_millis(400);
 /// A returning node that has not fetched everything makes do with the boards in use.
 pub const SHORT_RETURN: Duration = Duration::from_secs(2);
-/// Work keeps waiting this long at a node with far less processor time than others: it is starved.
-pub const STARVED_WAIT: Duration = Duration::from_millis(50);
 /// A starved node tries live work again, since its share may do by now.
 pub const STARVED_FOR: Duration = Duration::from_secs(30);
 /// Nothing waits any longer for a repair to end, since a lying peer could make it last for ever.

@@ -5,9 +5,9 @@ use std::time::Duration;
 use tessellate_wire::Time;
 use tessellate_wire::peer::Health;
 
-use super::timers::{LONGEST_REPAIR, SHORT_RETURN, STARVED_FOR, STARVED_WAIT};
+use super::timers::{LONGEST_REPAIR, SHORT_RETURN, STARVED_FOR};
 use crate::Boot;
-use crate::timers::{LATE, PAUSE};
+use crate::timers::{LATE, PAUSE, STARVED_WAIT};
 
 /// The wait that is reported halves in about two seconds, so that a node is not ready between two fits.
 const EASING_TICKS: u32 = 16;
