@@ -7,7 +7,7 @@ use tessellate_wire::peer::Health;
 
 use super::timers::{LONGEST_REPAIR, SHORT_RETURN, STARVED_FOR};
 use crate::Boot;
-use crate::timers::{LATE, PAUSE, STARVED_WAIT};
+use crate::timers::{LATE, PAUSE, STARVED_WAIT, WIDEST_SPACING};
 
 /// The wait that is reported halves in about two seconds, so that a node is not ready between two fits.
 const EASING_TICKS: u32 = 16;
@@ -121,7 +121,7 @@ impl Vitals {
             Some(since) => (now - since < STARVED_FOR && ratio >= STARVED_RATIO / 2.0).then_some(since),
         };
         // Without batches it has none, but origins that it has to sign for should still send fewer.
-        self.wait = self.wait.max(STARVED_WAIT * self.is_starved().into());
+        self.wait = self.wait.max(2 * WIDEST_SPACING * self.is_starved().into());
         let is_unfit = signs.is_disk_stuck || self.is_starved();
         let has_pulled = |since| signs.pulled_until >= Some(since);
         let (was_paused, was_behind) = (self.last_wait > PAUSE, !self.takes_batches());

@@ -24,7 +24,7 @@ use crate::context::Context;
 use crate::owner::Shared;
 use crate::owner::serving::downlinks::Downlinks;
 use crate::owner::timers::BATCH_LIFE;
-use crate::timers::{LATE, UNHURRIED_SYNC};
+use crate::timers::{LATE, PAUSE, UNHURRIED_SYNC};
 
 const MAX_SENT_BYTES: usize = 256 << 20;
 
@@ -129,7 +129,9 @@ impl Origin {
                     continue;
                 };
                 // Sending each batch twice to a peer that is only slow would keep it slow.
-                let is_lost = |at| now - at > 2 * round_trip + LATE && progress.is_likely_lost(at, now);
+                let is_behind = cx.peers.get(*peer).is_some_and(|peer| peer.is_behind);
+                let patience = 2 * round_trip + if is_behind { PAUSE } else { LATE };
+                let is_lost = |at| now - at > patience && progress.is_likely_lost(at, now);
                 if sent_at.map_or(!batch.authors.is_empty(), is_lost)
                     && progress.admit(now, round_trip, *root, batch.message.len())
                 {
