@@ -416,11 +416,7 @@ impl<S: Store> Owner<S> {
     fn report_health(&mut self) {
         self.shared.cx.is_starved = self.vitals.is_starved();
         self.shared.cx.health = self.vitals.health(!self.reserve.has_left_gaps() && !self.is_disk_stuck());
-        let is_short = self.reserve.has_left_gaps();
-        self.shared
-            .audiences
-            .links
-            .set_lagging(self.vitals.lags() || is_short, self.vitals.has_gaps || is_short);
+        self.shared.audiences.links.set_lagging(self.vitals.lags(), self.vitals.has_gaps);
     }
 
     /// Its backlog is no hiccup, and batches would fill the memory.
