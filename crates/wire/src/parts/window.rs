@@ -160,9 +160,12 @@ impl Window {
         let wanted =
             if is_bunch && self.queue < QUEUE / 16 { usize::MAX } else { (on_the_link + queued) as usize };
         let wanted = wanted.min(part.in_flight * MOST_GROWTH);
-        // With a short queue, a low rate shows only that there was little to send.
-        let (least, most) =
-            if self.queue > QUEUE { (self.bytes / 2, self.bytes) } else { (self.bytes, MOST_BYTES) };
+        // With a short queue, a low rate shows only that there was little to send. It takes two parts to show more.
+        let (least, most) = if self.queue > QUEUE {
+            (self.bytes / 2, self.bytes)
+        } else {
+            (self.bytes.max(2 * LEAST_PART_BYTES), MOST_BYTES)
+        };
         self.bytes = wanted.clamp(least, most).max(LEAST_PART_BYTES);
         self.tried_bytes = self.tried_bytes.max(part.in_flight);
     }
@@ -206,6 +209,15 @@ mod tests {
             largest = if count > 10 { largest.max(window.bytes) } else { 0 };
         }
         largest
+    }
+
+    #[test]
+    fn a_window_of_one_part_grows_again_on_a_far_link() {
+        let (mut window, round_trip) = (Window::starting_at(LEAST_PART_BYTES), Time(350_000));
+        window.note_sent(LEAST_PART_BYTES, Time(0));
+        window.handle_took(Took { bytes: LEAST_PART_BYTES as u32, at: Time(240_000) }, round_trip);
+        window.note_sent(LEAST_PART_BYTES, round_trip);
+        assert!(window.room_at(LEAST_PART_BYTES).is_some());
     }
 
     #[test]
