@@ -79,6 +79,7 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 - [Controlling flow at the sender](flow-control.md)
 - [The parts of the owner, and the timers](parts-of-the-owner.md)
 - [Slow links](slow-links.md)
+- [Resuming an upload, and the last misses on slow links](resuming-an-upload.md)
 - [Seeing edits while a relay is down](one-relay-down.md)
 - [A nearly full disk](nearly-full-disks.md)
 - [What one device or one peer can cost the rest](asking-too-much.md)

@@ -67,3 +67,5 @@ count. The browser took 1.02 to 1.13 times at 5232d83 or just before, with keyst
 - Below 256 kbit/s down, the gateway's first 12 KB hold a keystroke for over half a second.
 - Edits to a board wait behind the author's own large edit to it. Large commits and Welcomes are not held back.
 - A relay that feigns a slow link is excused for up to a minute a wait.
+
+Later work on these: [resuming an upload](resuming-an-upload.md).

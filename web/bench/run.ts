@@ -6,6 +6,7 @@ import { buildHarness } from '../tests/support/harness.js';
 import { World } from '../tests/support/world.js';
 import { measureBoard, measureEdits } from './boards.js';
 import { measureJoin } from './join.js';
+import { measureLongHistory } from './long-history.js';
 import { measureMoving } from './moving.js';
 import { measureSize } from './size.js';
 import { measureAttachments, measureSlowLinks } from './slow-links.js';
@@ -18,6 +19,7 @@ const SECTIONS = {
   moving: measureMoving,
   narrow: measureSlowLinks,
   attachments: measureAttachments,
+  history: measureLongHistory,
 };
 
 const chosen = process.argv.slice(2);
