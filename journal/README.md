@@ -131,6 +131,7 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 - [A line full of repeats](a-line-full-of-repeats.md)
 - [A differential test for boards](a-differential-test.md)
 - [The audits](audit.md)
+- [A shorter manual, and running its commands](a-shorter-manual.md)
 - [When the lab measured itself](lab-generator-limits.md)
 - [The lab checks each group where it runs](lab-teams-and-local-verdicts.md)
 
