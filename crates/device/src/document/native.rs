@@ -2,7 +2,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use yrs::{ClientID, Doc, Options, ReadTxn, Transact, TransactionMut, WriteTxn};
+use yrs::{ClientID, Doc, Options, ReadTxn, Transact, TransactionMut, Update, WriteTxn};
 
 use super::{BadUpdate, Document, mending, outline};
 
@@ -64,6 +64,12 @@ impl Document for YrsDocument {
         let update = guarded(|| mending::decode(update))?;
         let mut transaction = self.doc.transact_mut();
         let applied = guarded(|| {
+            // Alone, it could be shown ahead of its author's earlier edits that wait. Yjs would not show it, so
+            // nothing may be built on it.
+            let update = match transaction.prune_pending() {
+                Some(waiting) => Update::merge_updates([waiting, update]),
+                None => update,
+            };
             transaction.apply_update(update)?;
             // The library overlooks some waiting parts whose dependency has filled a gap in a client's clock.
             while let Some(waiting) = transaction.prune_pending() {

@@ -285,3 +285,17 @@ fn an_update_on_which_the_library_loops_for_ever_is_refused() {
 fn an_update_that_also_breaks_the_commit_does_not_abort() {
     assert!(YrsDocument::new(2).apply(include_bytes!("panics-twice.bin")).is_err());
 }
+
+#[test]
+fn an_edit_is_not_shown_before_its_authors_earlier_one_that_waits() {
+    let (first, second) = (YrsDocument::new(1), &mut YrsDocument::new(2));
+    let missing = set(&first, "a", "first");
+    second.apply(&missing).unwrap();
+    let (waiting, unrelated) = (set(second, "a", "second"), set(second, "b", "second"));
+
+    let mut view = view_of(&waiting);
+    view.apply(&unrelated).unwrap();
+    assert_eq!(shown(view.doc()), shown(YrsDocument::new(3).doc()));
+    view.apply(&missing).unwrap();
+    assert_eq!(shown(view.doc()), shown(second.doc()));
+}
