@@ -212,6 +212,16 @@ impl Download {
     pub fn handle_refused<S: Store>(&mut self, context: &mut Context<S>, refusal: &Refusal) {
         self.is_denied = matches!(refusal, Refusal::NotMember { .. } | Refusal::Gone);
         self.failures += u32::from(self.is_denied);
+        if *refusal == Refusal::Gone && !self.is_attachment {
+            // The board looks for the snapshot that has freed it. The download goes on, in case that is a lie.
+            let absence = Absence {
+                until: context.now() + ABSENT_FOR,
+                is_witnessed: false,
+                reachable: context.link.reachable(),
+            };
+            context.absent_blobs.insert(self.feed.topic, absence);
+            self.feed.topic.group().into_iter().for_each(|group| context.agenda.touch(Topic::Board(group)));
+        }
         self.feed.end_fetch(context, false, Some(refusal));
     }
 

@@ -27,7 +27,7 @@ pub(super) struct Full<D> {
     pub content: Content<D>,
     offers: Offers,
     /// The relay has named its snapshots since a blob was found to be gone.
-    are_offers_fresh: bool,
+    pub are_offers_fresh: bool,
     pub audit: Option<Box<Audit>>,
     draft: Draft,
     /// How many records were waiting at the last look, and when to see whether that has gone down.

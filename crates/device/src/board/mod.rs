@@ -36,7 +36,7 @@ use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
 use crate::reading::witnesses::Witnesses;
 use crate::rows::Rows;
-use crate::timers::ABSENT_FOR;
+use crate::timers::{ABSENT_FOR, FIRST_RETRY};
 use crate::{BoardState, Document, Edits, Event, Store};
 
 pub(crate) struct Board<D> {
@@ -311,7 +311,8 @@ impl<D: Document> Board<D> {
         if let Some(full) = &mut self.full {
             full.content.checkpoint_if_due(core, &self.feed.cursor);
             if full.content.replica.lacks_blob {
-                self.renew_at.get_or_insert(core.context.now() + ABSENT_FOR / 4);
+                let wait = if full.are_offers_fresh { ABSENT_FOR / 4 } else { FIRST_RETRY };
+                self.renew_at.get_or_insert(core.context.now() + wait);
             }
         }
         self.renew_at.take_if(|at| core.context.is_due(self.feed.topic, *at)).is_some()

@@ -451,6 +451,25 @@ fn a_board_is_not_synced_while_its_relay_hides_the_snapshot_that_freed_a_removed
     assert!(world.board(bob, group).contains_key("large"));
 }
 
+#[test]
+fn a_reader_turns_to_the_snapshot_at_once_if_a_blob_is_freed_while_it_waits_for_it() {
+    let mut world = snapshots::world(7, 6);
+    let ([ann, bob, cy], group) = team(&mut world);
+    world.tamper(move |packet| match message_to(packet, bob) {
+        Some(ToDevice::Page { topic: Topic::Blob(..), .. }) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let refusals = meter(&mut world, move |packet| {
+        matches!(message_to(packet, bob), Some(ToDevice::Refused { refusal: Refusal::Gone, .. })).into()
+    });
+    world.set(ann, group, "large", &"x".repeat(100_000));
+    [ann, cy].into_iter().for_each(|writer| snapshots::write(&mut world, writer, group, 6));
+    world.run_until("it is told that the blob is gone", |_| refusals.get() > 0);
+    world.stop_tampering();
+    assert!(world.run_within(Duration::from_secs(4), |world| world.board(bob, group).contains_key("large")));
+    world.settle();
+}
+
 /// Only changed code sends an edit without its blob, so here all five relays act as if they had never had it.
 #[test]
 fn a_removed_writers_blob_that_no_relay_has_holds_up_no_board() {
