@@ -143,3 +143,29 @@ fn a_committer_whose_prompt_takes_longer_than_a_turn_gets_a_longer_one() {
     world.commit(ann, group, add);
     assert!(prompts.get() <= 2, "{prompts:?}");
 }
+
+#[test]
+fn a_device_with_a_change_waiting_asks_a_new_session_for_a_missed_epoch_once() {
+    let (mut world, [ann, bob], group) = scene();
+    world.open(ann, group);
+    world.tamper(move |packet| match &packet.message {
+        Message::ToDevice(ToDevice::Epoch { .. }) if packet.to == ann.into() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    world.start(bob);
+    world.commit(bob, group, Change::Rotate);
+    world.kill(bob);
+    world.change(ann, group, Change::Rotate);
+    world.reset_connections(ann);
+    world.run_for(seconds(2));
+    world.isolate(ann);
+    world.reset_connections(ann);
+    world.run_for(seconds(1));
+    world.stop_tampering();
+    world.heal();
+    let fetches = count_requests(&mut world, ann, |request| {
+        matches!(request, Request::Epoch { request: EpochRequest::Fetch { .. }, .. })
+    });
+    world.run_until("it asks", |_| fetches.get() > 0);
+    assert_eq!(fetches.get(), 1);
+}

@@ -403,3 +403,30 @@ fn is_trimmed(world: &mut World, group: GroupId) -> bool {
     let first_certificate = [b"C", &group.0[..], &[0]].concat();
     world.nodes().into_iter().all(|node| world.store(node).get(&first_certificate).is_none())
 }
+
+/// The holder has its link's seat, but no turn, until relays have dropped the epochs that it was following.
+#[test]
+fn a_links_holder_that_has_to_start_again_is_not_told_that_the_link_is_bad() {
+    let mut world = world_with_checkpoints(1);
+    let [ann, cat] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    let link = invite_for(&mut world, ann, group, Role::Editor, 183);
+    let is_behind = Rc::new(Cell::new(true));
+    let flag = is_behind.clone();
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Submit { .. })) if packet.from == cat.into() => Fate::Drop,
+        Message::ToDevice(ToDevice::Epoch {
+            reply: EpochReply::Epochs { .. } | EpochReply::Trimmed { .. },
+            ..
+        }) if packet.to == cat.into() && flag.get() => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    (1..5).for_each(|seat| world.cut(cat, relay(seat)));
+    let joining = accept(&mut world, cat, &link);
+    world.run_for(seconds(10));
+    age(&mut world, ann, group);
+    is_behind.set(false);
+    world.run_for(seconds(10));
+    world.stop_tampering();
+    world.await_outcome(cat, joining).unwrap();
+}

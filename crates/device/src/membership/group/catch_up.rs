@@ -31,6 +31,7 @@ pub(super) struct CatchUp {
     /// Whether it said so in this session. Another relay may not know of the removal.
     is_withheld: bool,
     pub retry: Retry,
+    pub fetched_at: Option<Time>,
     /// The newest epoch carried to the relay in this session.
     carried: Option<u64>,
     /// The relays that have dropped the next epoch, with the checkpoint if they have sent it.
@@ -113,6 +114,7 @@ impl Group {
             if fruitless > 0 && fruitless.is_multiple_of(FETCHES_PER_RELAY) {
                 context.host.report_stuck();
             }
+            catch_up.fetched_at = Some(context.host.clock().now);
             ask(context.host, group, EpochRequest::Fetch { from, leaf: None });
         }
         Some(catch_up.retry.at())

@@ -130,7 +130,9 @@ impl Committer {
     }
 
     fn handle_dismissed(&mut self, host: &mut dyn Host, epoch: u64) {
-        if self.has_work() {
+        // Another relay would wait no longer for a line that is full.
+        let now = host.clock().now;
+        if self.has_work() && host.allowing_for_link(now) <= now {
             let has_stalled = self.turn.as_ref().is_some_and(|turn| turn.prepares >= STALLED_PREPARES);
             let earlier = if self.failures.0 == epoch { self.failures.1 } else { 0 };
             self.failures = (epoch, earlier + 1 + u32::from(has_stalled));

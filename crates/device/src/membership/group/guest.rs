@@ -68,10 +68,11 @@ impl Guest {
     }
 
     /// The epochs that it was following are gone, so it starts again from the seat's newer Welcome.
-    pub fn handle_trimmed(&mut self, first: u64) {
-        if self.replica.take_if(|replica| replica.member.epoch() < first).is_some() {
-            self.asked = None;
-        }
+    /// Returns whether it does.
+    pub fn handle_trimmed(&mut self, first: u64) -> bool {
+        let starts_again = self.replica.take_if(|replica| replica.member.epoch() < first).is_some();
+        self.asked.take_if(|_| starts_again);
+        starts_again
     }
 
     pub fn handle_epochs(&mut self, host: &dyn Host, epochs: &[Epoch], newest: u64) {

@@ -36,7 +36,7 @@ pub(super) struct Seeking {
     is_urgent: bool,
     /// The last attempt at which the relay said that the device has no seat.
     denied_at_attempt: u32,
-    /// The last at which a Welcome came that waits for its chapters. Denials count from then.
+    /// The last at which a Welcome came that waits for its chapters, or a guest started again. Denials count from then.
     welcomed_at_attempt: u32,
     /// Whether the last denial can be believed. A relay without a majority may have missed the add.
     is_denial_informed: bool,
@@ -73,6 +73,13 @@ impl Seeking {
             knock.is_admitted = Some(is_admitted);
         }
         self.guest.iter_mut().for_each(Guest::handle_posted);
+    }
+
+    /// A guest that starts again has no seat for a moment, and the denials so far say nothing against its link.
+    pub fn handle_trimmed(&mut self, first: u64) {
+        if self.guest.as_mut().is_some_and(|guest| guest.handle_trimmed(first)) {
+            self.welcomed_at_attempt = self.retry.attempts();
+        }
     }
 
     fn is_admitted(&self) -> bool {

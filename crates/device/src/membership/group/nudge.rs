@@ -77,7 +77,10 @@ impl Group {
                 .values_mut()
                 .filter(|wish| !wish.is_posted)
                 .for_each(|wish| wish.post(context.host, group));
-            ask(context.host, group, EpochRequest::Fetch { from, leaf: None });
+            // A new session makes both ask at once, and each answer may be large.
+            if self.catch_up.fetched_at != Some(context.host.clock().now) {
+                ask(context.host, group, EpochRequest::Fetch { from, leaf: None });
+            }
             if is_committing {
                 nudge.handle_pool(0);
             } else {

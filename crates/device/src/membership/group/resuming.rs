@@ -23,8 +23,8 @@ impl Group {
         checkpoint: Option<Box<Seating>>,
     ) {
         let Trimmed { group, first, unseated } = notice.statement;
-        if let Some(guest) = self.seeking.as_mut().and_then(|seeking| seeking.guest.as_mut()) {
-            return checkpoint.iter().for_each(|_| guest.handle_trimmed(first));
+        if let Some(seeking) = self.seeking.as_mut().filter(|seeking| seeking.guest.is_some()) {
+            return checkpoint.iter().for_each(|_| seeking.handle_trimmed(first));
         }
         let is_as_signed = checkpoint.as_ref().is_none_or(|seating| {
             seating.certificate.choice.slot == first && self.is_own_certificate(context, &seating.certificate)
