@@ -91,6 +91,7 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 - [Failing over at the peak](failing-over-at-the-peak.md)
 - [Editors beside starved nodes](editors-beside-starved-nodes.md)
 - [What still fed on itself in a starved node](starved-nodes.md)
+- [A starved node steps aside](stepping-aside.md)
 - [Catching up while short of processor time](catching-up-under-load.md)
 - [Serving a storm](serving-a-storm.md)
 - [The storm on one machine](a-storm-on-one-machine.md)
