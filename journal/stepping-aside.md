@@ -35,9 +35,11 @@ In seed 7500003, three different relays grow, move and are replaced, which puts 
 | The same | Ten machines | 7500003 | 13, over 97 | Fails: edits unsaved and boards unequal when the load ended |
 | And the listing, the 2 s without devices | `rig.py` | 7500001 | 5, 19 | In time. One read by a removed device, below |
 | And the choice and spacing of needed batches | `rig.py` | 7500003 | 24, 41 | The last two faults end at 293 and 309 s. Nothing else is broken; stalls of 1.8 s at most with one or two relays harmed |
-FINAL_ROW
+| ba4fd58 | `rig.py` | 7500002 | 14, 15 | In time, and no promise is broken, but void: one lab worker ran 56 ms late. An editor stalled for 13.8 s with three relays paused |
 
 One more run was void, since its lab was built for an older wire.
+
+No run passed outright.
 
 **What limits seed 7500003.** For half of the shards, three of the five relays are on the spare, so one starved node must take live batches. The new operator gets 5% of a processor, and needs 2 to 3 s of it.
 On ten machines the needed node fell 2 s behind, devices sent their unsettled edits again, and that saturated a healthy relay. The last changes aim at this, and were not run there.
