@@ -1,5 +1,8 @@
 //! Dropping spent intents.
 
+use std::cell::RefCell;
+use std::rc::Rc;
+
 use tessellate_device::membership::Change;
 use tessellate_sim::{Fate, Message, Packet, Place, World, relay};
 use tessellate_wire::log::{Head, LogId, Records};
@@ -114,4 +117,48 @@ fn a_story_that_has_been_cut_whole_is_not_pulled_for_ever() {
     });
     world.wipe(relay(4));
     world.settle();
+}
+
+/// The batches arrive after the relay has skipped to the cut, and the last one under it ends at the cut's very hash.
+#[test]
+fn a_relay_signs_for_no_intent_that_it_has_skipped() {
+    let mut world = World::new(1);
+    let [ann] = world.add_users();
+    let group = world.group_of(ann, &[]);
+    world.run_for(seconds(5));
+    let late = Rc::new(RefCell::new(Vec::new()));
+    let held = late.clone();
+    let owner = world.federation().owner(relay(3), group.shard());
+    world.tamper(move |packet| match &packet.message {
+        Message::Peer(PeerMessage::Batch(_)) if packet.to.relay() == Some(relay(1)) => {
+            held.borrow_mut().push(Packet { to: owner.into(), ..packet.clone() });
+            Fate::Deliver
+        }
+        Message::Peer(PeerMessage::Batch(_) | PeerMessage::Repair(_)) if packet.to == owner.into() => {
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    (0..40).for_each(|_| _ = world.commit(ann, group, Change::Rotate));
+    world.stop_tampering();
+    world.settle();
+    let base = world.store(owner).logs(&Topic::Intents(group))[0].base.position;
+    assert!(base > 10);
+
+    let receipts = Rc::new(RefCell::new(Vec::new()));
+    let signed = receipts.clone();
+    world.tamper(move |packet| {
+        if let Message::Peer(PeerMessage::Receipt(receipt)) = &packet.message {
+            signed.borrow_mut().push(receipt.statement.clone());
+        }
+        Fate::Deliver
+    });
+    let is_skipped = |packet: &Packet| {
+        let Message::Peer(PeerMessage::Batch(batch)) = &packet.message else { return false };
+        matches!(&batch.entries[..], [one] if one.topic == Topic::Intents(group) && one.run.after.position < base)
+    };
+    late.take().into_iter().filter(is_skipped).for_each(|packet| world.inject(packet));
+    world.run_for(seconds(2));
+    assert!(!receipts.borrow().is_empty());
+    assert!(receipts.borrow().iter().all(|stored| !stored.except.is_empty()), "{receipts:?}");
 }

@@ -408,24 +408,26 @@ fn is_trimmed(world: &mut World, group: GroupId) -> bool {
 #[test]
 fn a_links_holder_that_has_to_start_again_is_not_told_that_the_link_is_bad() {
     let mut world = world_with_checkpoints(1);
-    let [ann, cat] = world.add_users();
-    let group = world.group_of(ann, &[]);
+    let [ann, cat, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
     let link = invite_for(&mut world, ann, group, Role::Editor, 183);
-    let is_behind = Rc::new(Cell::new(true));
-    let flag = is_behind.clone();
-    world.tamper(move |packet| match &packet.message {
-        Message::ToRelay(ToRelay::Request(Request::Submit { .. })) if packet.from == cat.into() => Fate::Drop,
-        Message::ToDevice(ToDevice::Epoch {
-            reply: EpochReply::Epochs { .. } | EpochReply::Trimmed { .. },
-            ..
-        }) if packet.to == cat.into() && flag.get() => Fate::Drop,
-        _ => Fate::Deliver,
+    let may_fetch = Rc::new(Cell::new(false));
+    let flag = may_fetch.clone();
+    world.tamper(move |packet| {
+        let Message::ToRelay(ToRelay::Request(request)) = &packet.message else { return Fate::Deliver };
+        let is_fetch = matches!(request, Request::Epoch { request: EpochRequest::Fetch { .. }, .. });
+        let is_held = matches!(request, Request::Submit { .. }) || is_fetch && !flag.get();
+        if is_held && packet.from == cat.into() { Fate::Drop } else { Fate::Deliver }
     });
-    (1..5).for_each(|seat| world.cut(cat, relay(seat)));
     let joining = accept(&mut world, cat, &link);
-    world.run_for(seconds(10));
+    world.run_for(seconds(5));
+    world.isolate(cat);
+    world.reset_connections(cat);
     age(&mut world, ann, group);
-    is_behind.set(false);
+    assert!(is_trimmed(&mut world, group));
+    world.heal();
+    world.run_for(seconds(15));
+    may_fetch.set(true);
     world.run_for(seconds(10));
     world.stop_tampering();
     world.await_outcome(cat, joining).unwrap();
