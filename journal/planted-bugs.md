@@ -37,7 +37,7 @@ Now a patch names its script, and CI checks that all apply. Three were added, ea
 | `fence-over-a-private-story` | none of 1,000 | Script: an edit counted on one board alone |
 | `skip-on-one-relays-word` | 63 | A device took a liar's word that it was removed |
 | `checkpoint-leaves-out-a-seat` | 69 | A member that skipped to a checkpoint lacked a key |
-| `receipt-for-a-skipped-intent` | 1614 | A relay signed for an intent that it never stored |
+| `receipt-for-a-skipped-intent` | 1614 at first, later none of 3,000 | Script: a relay signed for an intent that it never stored |
 | `standby-outlives-a-rotation` | none of 150 | Script: a checkpoint let a thief back in |
 | `checkpoint-forgets-a-removal` | none of 150 | Script: a relay that skipped a removal went on seating the device |
 | `cut-hides-a-waiting-intent` | none of 150 | Script: a saved request to leave was never committed |

@@ -91,3 +91,30 @@ That is outside the guarantees, which ask for a majority with the right date, bu
 | Changes still wait after 60 s | 5088295, 5133098, 5142189, 5158121. In the two that we read, the committer's line moved 2 KB in a quarter of a second, and it was still uploading. |
 | A board is not caught up, synced, saved or settled after 60 s | 5040161, 5066200, 5089512, 5094554, 5110717, 5110846, 5158449 |
 | A board has a gap after 60 s | 5081816 |
+
+## The sweeps after that
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| d0504be, before its rebase | 5,200,000 to 5,400,000, of which the last few percent were cut off | 3, each with oversized edits on 64 kbit/s |
+| 864f8d0, before its rebase | 5,400,000 to 5,412,000 | 0 |
+| aa66ee5 | 5,500,000 to 5,700,000 | 7 |
+
+Seeds from 5,412,000 to 5,420,000 and from 5,700,000 to 5,800,000 have been used in part. A sweep of 200,000 takes four minutes on 240 cores. Build it for release: without link-time optimisation, and incrementally, it was about a third slower.
+
+| Seeds at aa66ee5 | Cause | Mend |
+|---|---|---|
+| 5502347 | **Synced without a saved edit.** An edit waited for one that only a liar held. Given its author's later edits one at a time, `yrs` showed those that did not depend on it, which Yjs never does. A writer built on one of them, and was told "saved". A reader that got them all at once showed neither. | The native document merges a new update with what waits, so an author's edits are shown in order. The cause was found by reading the trace and `yrs`, and is shown by a unit test. |
+| 5547407, 5615524, 5641805 | A link's holder had to start again, since relays had dropped the epochs that it followed. For that moment it had no seat, so earlier denials ended the join as a bad link. Its request then seated a device that no longer listened. | Denials count from the new start. |
+| 5629309 | A committer on 64 kbit/s fetched a large epoch twice in each new session, lost its turn behind that, and left the relay for it. | One fetch, with a script. A turn that is lost on a full line is not held against the relay, which has no script. |
+| 5548164, 5662630 | A device on 64 kbit/s beside a liar that never stops, tells two stories and spoils records. It goes back to that relay, and reads logs or blobs again. | **Not mended.** |
+
+The seeds that passed late showed three more.
+
+| Seed | At rest after | Cause | Mend |
+|---|---|---|---|
+| 5238073 at d0504be | 45 s | Copies share a seat and its strikes. A locked-out copy's offer of a reset was dismissed, and the relay kept asking its twin, which declined. | The session that offers is asked first. |
+| 5573221 at aa66ee5 | 58 s | A blob was freed during its download. The reader took twelve refusals and 7.5 s more before it asked for the snapshot. | It asks after the first, and the download goes on in case that was a lie. |
+| 5511022 at aa66ee5 | 59 s | A window of one part never grew over a round trip above 300 ms. | 5d886bc |
+
+At aa66ee5, 13 seeds took over 50 s, all on 64 kbit/s and most with oversized edits. So a sweep of 200,000 may still meet one or two that take over a minute.
