@@ -29,6 +29,8 @@ pub struct Edits {
     holders: Map<Hash, RelaySet>,
     /// The same for each edit, however often it was sealed.
     edit_holders: Map<(GroupId, EditId), RelaySet>,
+    /// The relays that each edit was sent to.
+    edit_takers: Map<(GroupId, EditId), RelaySet>,
     /// A hash of the board that each set of marks has made.
     boards: Map<(GroupId, Hash), (Dev, Hash)>,
 }
@@ -84,8 +86,10 @@ impl Edits {
         filled.add(board.encode().into()).expect("it is a board");
         let is_lost = |made: &Made| {
             let holders = self.edit_holders.get(&(group, made.id)).copied().unwrap_or_default();
+            let takers = self.edit_takers.get(&(group, made.id)).copied().unwrap_or_default();
             made.group == group
                 && made.state != Some(EditState::Saved)
+                && holders.iter().chain(takers.iter()).any(|relay| liars.contains(relay))
                 && holders.iter().all(|holder| liars.contains(holder))
                 && !can_resend(made)
         };
@@ -100,7 +104,10 @@ impl Edits {
         self.made.iter().zip(sizes).filter(|(_, bytes)| *bytes > MAX_RECORD_BYTES)
     }
 
-    pub fn see_submitted(&mut self, topic: &Topic, records: &Records) {
+    pub fn see_submitted(&mut self, to: Option<RelayId>, topic: &Topic, records: &Records) {
+        for edit in records.iter().filter_map(|record| edits_in(topic, record)).flatten() {
+            to.into_iter().for_each(|relay| _ = self.edit_takers.entry(edit).or_default().insert(relay));
+        }
         self.submitted.extend(records.iter().map(|record| Record::digest(topic, record)));
     }
 

@@ -71,7 +71,7 @@ impl Checks {
                 Place::Device(device),
             ) => {
                 self.secrecy.see_submitted(device, topic, records);
-                self.edits.see_submitted(topic, records);
+                self.edits.see_submitted(packet.to.relay(), topic, records);
             }
             (
                 Message::ToRelay(ToRelay::Request(Request::Subscribe {

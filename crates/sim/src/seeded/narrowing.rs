@@ -65,18 +65,19 @@ impl Narrowing {
     }
 }
 
-/// A relay may ask for a snapshot at any time. Each chunk of one is excused once, without its packets' headers.
+/// A relay may ask for a snapshot at any time. Each chunk of a group's first is excused once, without its packets' headers.
 fn watch_snapshots(device: Dev, world: &mut World) -> Rc<RefCell<Map<(StreamId, u64), usize>>> {
     let chunks = Rc::new(RefCell::new(Map::default()));
-    let seen = chunks.clone();
+    let (seen, mut firsts) = (chunks.clone(), Map::default());
     world.tamper(move |packet| {
-        if let Message::ToRelay(ToRelay::Request(Request::Submit { records, .. })) = &packet.message
+        if let Message::ToRelay(ToRelay::Request(Request::Submit { topic, records, .. })) = &packet.message
             && packet.from == device.into()
         {
             seen.borrow_mut().extend(records.iter().filter_map(|record| {
                 let Header { kind, stream, sequence, .. } = Header::of(record)?;
                 let is_snapshot = kind == Kind::Chunk && stream.0.starts_with(SNAPSHOT_MARK);
-                is_snapshot.then_some(((stream, sequence), record.len()))
+                (is_snapshot && *firsts.entry(topic.group()).or_insert(stream) == stream)
+                    .then_some(((stream, sequence), record.len()))
             }));
         }
         Fate::Deliver

@@ -202,6 +202,11 @@ impl World {
         self.checks.liars.insert(relay);
     }
 
+    /// The liars go on after the faults end, so nothing may depend on what they alone hold.
+    pub fn let_lies_last(&mut self) {
+        self.checks.do_lies_last = true;
+    }
+
     /// For scenarios beyond the fault bounds: a fork is no longer a violation.
     pub fn allow_forks(&mut self) {
         self.checks.epochs.are_forks_allowed = true;

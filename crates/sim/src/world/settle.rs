@@ -45,7 +45,8 @@ impl World {
                     panic!("no progress: a storm of traffic after the last fault, and {unmet}")
                 }
                 Err(unmet) => {
-                    let patience = self.patience(&bulk);
+                    // No relay waits for a device's line.
+                    let patience = if self.unmet_nodes().is_ok() { self.patience(&bulk) } else { PATIENCE };
                     assert!(
                         self.now < began + patience,
                         "no progress: {patience:?} after the last fault, {unmet}"
@@ -127,12 +128,17 @@ impl World {
         2_000 * self.places().len() as u64
     }
 
-    fn unmet(&mut self) -> Unmet {
+    fn unmet_nodes(&mut self) -> Unmet {
         for node in self.nodes().into_iter().filter(|node| !self.checks.liars.contains(node.relay)) {
             let status = self.status(node).expect("every node was started");
             require(status.can_vote, || format!("{:?} cannot vote", Place::from(node)))?;
             require(status.is_repaired, || format!("{:?} is not repaired", Place::from(node)))?;
         }
+        Ok(())
+    }
+
+    fn unmet(&mut self) -> Unmet {
+        self.unmet_nodes()?;
         for group in self.checks.epochs.groups() {
             let members = self.members(group);
             members.iter().for_each(|member| self.open(*member, group));

@@ -260,3 +260,34 @@ fn a_relay_that_never_answers_pulls_does_not_keep_a_board_from_one_that_returns(
         assert!(is_repaired, "seed {seed}");
     }
 }
+
+/// Ann's edit gets no further than `taker` and Cat, and Cat's builds on it. Neither returns, and relay 4 lies for good.
+fn settle_with_an_edit_lost_at(taker: RelayId) {
+    let mut world = World::new(8);
+    let ([ann, bob, cat], group) = team(&mut world);
+    [ann, cat].into_iter().for_each(|device| move_to(&mut world, device, taker));
+    world.distrust(relay(4));
+    world.let_lies_last();
+    let run_of = |relay, records| Run { log: LogId { relay, run: 1 }, after: Head::START, records };
+    let run = run_of(taker, swallow_last_edit(&mut world, ann, group, "key"));
+    let from = world.federation().owner(taker, group.shard()).into();
+    let message = Message::ToDevice(ToDevice::Run { topic: Topic::Board(group), run });
+    world.inject(Packet { from, to: cat.into(), message });
+    await_key(&mut world, cat, group, "key");
+    let second = run_of(relay(4), swallow_last_edit(&mut world, cat, group, "key"));
+    (0..4).for_each(|seat| tell(&mut world, relay(seat), group, second.clone()));
+    world.run_for(Duration::from_secs(2));
+    assert!(world.device(bob).document(group).unwrap().is_missing_dependencies());
+    world.settle();
+}
+
+#[test]
+fn a_board_rests_with_a_gap_that_only_a_liar_could_fill() {
+    settle_with_an_edit_lost_at(relay(4));
+}
+
+#[test]
+#[should_panic(expected = "has a gap")]
+fn the_checks_excuse_no_gap_for_an_edit_that_the_liar_never_had() {
+    settle_with_an_edit_lost_at(relay(0));
+}
