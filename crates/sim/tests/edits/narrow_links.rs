@@ -332,7 +332,7 @@ fn pages_that_start_tiny_grow_so_that_a_far_reader_needs_few_round_trips() {
 
 #[test]
 fn on_a_fast_link_a_page_takes_one_round_trip() {
-    const PAGES: u32 = 16;
+    const PAGES: u32 = 40;
     let mut world = World::new(1);
     let ([ann, bob], group) = team(&mut world);
     move_to(&mut world, ann, relay(1));
