@@ -71,6 +71,7 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 - [Which of a removed writer's last edits count](removed-writers.md)
 - ["Synced", without an edit that was saved seconds ago](synced-during-a-removal.md)
 - [Reviewing removal](reviewing-removal.md)
+- [Reviewing the tests that were changed](reviewing-changed-tests.md)
 
 ## Failures
 
