@@ -107,7 +107,7 @@ Seeds from 5,412,000 to 5,420,000 and from 5,700,000 to 5,800,000 have been used
 | 5502347 | **Synced without a saved edit.** An edit waited for one that only a liar held. Given its author's later edits one at a time, `yrs` showed those that did not depend on it, which Yjs never does. A writer built on one of them, and was told "saved". A reader that got them all at once showed neither. | The native document merges a new update with what waits, so an author's edits are shown in order. The cause was found by reading the trace and `yrs`, and is shown by a unit test. |
 | 5547407, 5615524, 5641805 | A link's holder had to start again, since relays had dropped the epochs that it followed. For that moment it had no seat, so earlier denials ended the join as a bad link. Its request then seated a device that no longer listened. | Denials count from the new start. |
 | 5629309 | A committer on 64 kbit/s fetched a large epoch twice in each new session, lost its turn behind that, and left the relay for it. | One fetch, with a script. A turn that is lost on a full line is not held against the relay, which has no script. |
-| 5548164, 5662630 | A device on 64 kbit/s beside a liar that never stops, tells two stories and spoils records. It goes back to that relay, and reads logs or blobs again. | **Not mended.** |
+| 5548164, 5662630 | A device on 64 kbit/s beside a liar that never stops, tells two stories and spoils records. In 5662630 it got 255 KB from an honest relay for one blob of 72 KB, probably the liar's copies as well. In 5548164 it changed relay five times, once to the liar, and read 104 KB of its own keys. | **Not mended.** |
 
 The seeds that passed late showed three more.
 
