@@ -117,4 +117,6 @@ The seeds that passed late showed three more.
 | 5573221 at aa66ee5 | 58 s | A blob was freed during its download. The reader took twelve refusals and 7.5 s more before it asked for the snapshot. | It asks after the first, and the download goes on in case that was a lie. |
 | 5511022 at aa66ee5 | 59 s | A window of one part never grew over a round trip above 300 ms. | 5d886bc |
 
+At fbbb5a8, seeds 5,700,000 to 5,706,000 pass, and narrow seed 5720967 does not. A device with a change waiting left its relay at the fifth nudge, met the liar, and stayed there until the tenth, 40 s later.
+
 At aa66ee5, 13 seeds took over 50 s, all on 64 kbit/s and most with oversized edits. So a sweep of 200,000 may still meet one or two that take over a minute.
