@@ -22,7 +22,7 @@ After 70 more epochs a newcomer and a returning member had the whole board, and 
 |---|---|---|
 | A gap behind a liar | Yes. It needed the liar's help. | It also excused an edit that the liar never had, which a forgery showed. Now the edit must have reached the liar, and two scripts pin both sides. |
 | Time for oversized edits | Yes, where the line alone needs over a minute. | Not for a need of 15 to 60 s. That lengthened 14 rests in 4,000 narrow seeds, to 75 s at most, and none took over 47 s. Relays' recovery now keeps its minute. |
-| A snapshot beside the last upload | Yes. A relay may ask for one at any time. | It excused any number. Now one for each group, and none of the 108 runs that made one made two. |
+| A snapshot beside the last upload | Yes. A relay may ask for one at any time. | It excused any number. Now one for each group, and none of the 107 runs that made one made two. |
 | The audit's `removed_read_nothing` | Yes. Two relays that missed a removal must pass edits on. | Nearly. All 54 forgeries are caught. It overlooks an author who learnt of the removal from a call that began before the confirmation. |
 
 ## Tests
