@@ -31,7 +31,7 @@ After 70 more epochs a newcomer and a returning member had the whole board, and 
 |---|---|
 | A relay that reboots alone | Reversed rightly, since the old answer can serve a removed device. It narrows "edits go on without a majority". Mutation. |
 | The colluder in `seats.rs` | Stricter: it now proves that Eve tried. Mutation. |
-| The hidden snapshot, and the forged presence in `late_relays` | As strict. Mutation for each. |
+| The hidden snapshot, the link holder that starts again, and the forged presence in `late_relays` | As strict. Mutation for each. |
 | `on_a_fast_link…`, cut from 40 pages to 16 with the same slack | Looser for no need. It has 40 again. |
 | The tests of `writers.rs` | Stricter on order, and on real sockets. Nothing now tests that a stalled helper is not waited for, or that few writes stay on the main thread. Both are about speed. |
 | The TLS tests | They add alerts and split reads. They no longer change a record's header, try both ciphers or wear a key out, which are now rustls's. It does not authenticate the header's version. |
