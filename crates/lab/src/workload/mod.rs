@@ -188,7 +188,8 @@ mod tests {
     fn every_committed_workload_is_valid_and_measures_a_minute() {
         let root = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
         let files = [root.clone(), root.join("full")].into_iter().flat_map(|dir| dir.read_dir().unwrap());
-        let files: Vec<_> = files.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect();
+        let is_workload = |path: &std::path::PathBuf| path.extension().is_some_and(|ending| ending == "toml");
+        let files: Vec<_> = files.map(|entry| entry.unwrap().path()).filter(is_workload).collect();
         assert!(!files.is_empty());
         for path in files {
             let workload =

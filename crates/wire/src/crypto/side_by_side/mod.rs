@@ -101,6 +101,7 @@ pub fn hash_pairs<'a>(tag: u8, pairs: impl Iterator<Item = [&'a Hash; 2]>, done:
 }
 
 /// Adds the hashes of the first `count` messages to `done`. The others are empty.
+#[cfg_attr(not(target_arch = "x86_64"), expect(unused_mut))]
 fn hash_padded(mut rests: [&[Block]; LANES], count: usize, done: &mut Vec<Hash>) {
     let mut states = [INITIAL; LANES];
     #[cfg(target_arch = "x86_64")]
