@@ -17,6 +17,8 @@ pub enum Table {
     Seatings = b'G',
     Horizons = b'H',
     Intents = b'I',
+    /// The next group whose roster has yet to be noted in `Seatings`, if any.
+    SeatingsDue = b'J',
     Chapters = b'K',
     Losses = b'L',
     Seats = b'M',

@@ -98,7 +98,7 @@ pub enum DirectoryMessage {
     /// A user's revocations in force, for every group of the receiver's in which the user may have a seat.
     Carry {
         user: UserId,
-        /// The receiver knows the user's groups, but for seats that a store of format 1 or 2 held.
+        /// Where it was invited. The receiver knows the rest, once it has migrated an older store.
         invited: Vec<GroupId>,
         revocations: Bytes,
     },

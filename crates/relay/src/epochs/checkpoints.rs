@@ -48,7 +48,7 @@ impl<H: Host> Group<'_, H> {
         roster.lost_rights().for_each(|(device, lost_in)| rows::LOSSES.put(store, id, &device, &lost_in));
         let seats = seat_rows(roster, rows::SEATS.keys(store, id));
         seats.iter().for_each(|(device, seat)| rows::SEATS.put(store, id, device, seat));
-        roster.seats().for_each(|(_, seat)| rows::note_seating(store, seat.user, id));
+        roster.seats().for_each(|(_, seat)| super::seatings::note(store, seat.user, id));
 
         // One fence serves for all the removals that were missed, if it names the first.
         let revocations = roster.lost_rights().map(|(_, lost_in)| lost_in).chain([standing.last_revocation]);

@@ -305,7 +305,7 @@ impl<H: Host> Group<'_, H> {
                 if change.before == Access::None
                     && let Some(seat) = advance.state.roster.seat(change.device)
                 {
-                    rows::note_seating(store, seat.user, id);
+                    super::seatings::note(store, seat.user, id);
                 }
                 if change.before == Access::Write && change.after != Access::Write {
                     rows::LOSSES.put(store, id, &change.device, &choice.slot);

@@ -17,6 +17,7 @@ mod merging;
 mod pages;
 mod pool;
 mod rows;
+pub(crate) mod seatings;
 mod serving;
 mod sweep;
 pub(crate) mod timers;

@@ -11,7 +11,7 @@ use tessellate_group::{Access, IntentId, Roster};
 use tessellate_storage::Store;
 use tessellate_wire::codec::encode_into;
 use tessellate_wire::epoch::{Certificate, Epoch, Value};
-use tessellate_wire::{DeviceId, GroupId, Hash, UserId};
+use tessellate_wire::{DeviceId, GroupId, Hash};
 
 use super::horizon::Horizon;
 use super::{Epochs, Host, Standing};
@@ -72,18 +72,6 @@ impl Epochs {
     pub fn roster(&self, host: &mut impl Host, group: GroupId) -> Option<Roster> {
         ROSTERS.get(host.store(), group, &())
     }
-
-    /// The groups in which this node has seen the user seated.
-    pub fn groups_of(store: &dyn Store, user: UserId) -> Vec<GroupId> {
-        let start = Table::Seatings.key(&user.0);
-        let end = [&start[..], &[u8::MAX; size_of::<GroupId>() + 1]].concat();
-        store.scan(&start[..]..&end[..], usize::MAX).iter().map(|(_, row)| parse(row)).collect()
-    }
-}
-
-/// The one table whose ids begin with a user's. It follows from the epochs, so a refilled node has it too.
-pub fn note_seating(store: &mut dyn Store, user: UserId, group: GroupId) {
-    Table::Seatings.put(store, &[user.0, group.0].concat(), &group);
 }
 
 pub struct GroupTable<K, V>(Table, PhantomData<(K, V)>);

@@ -7,6 +7,7 @@ use rand::SeedableRng;
 use tessellate_device::membership::{Change, DeviceStanding, Enrolment, Host, Identity, Role, Status};
 use tessellate_group::{Action, INTENT_WINDOW_EPOCHS, Intent, Keyring, Mail, Member, Revocation};
 use tessellate_sim::{Dev, Fate, Message, Setup, World, keys_mail, relay};
+use tessellate_storage::Store;
 use tessellate_wire::device::{Request, ToDevice, ToRelay};
 use tessellate_wire::epoch::{EpochPeerMessage, EpochReply, EpochRequest, LeafProof};
 use tessellate_wire::listing::{Endorses, Listed};
@@ -343,6 +344,41 @@ fn a_seat_that_nobody_announced_is_found_after_every_relay_has_lost_its_disks_in
     world.await_outcome(ann, change).unwrap();
     world.run_for(seconds(60));
     assert_eq!(hidden.map(|group| is_seated(&mut world, bob, group, lost)), [false; 2]);
+}
+
+#[test]
+fn a_seat_that_nobody_announced_is_found_in_a_store_that_has_no_seatings() {
+    let mut world = World::new(14);
+    let [ann, bob] = world.add_users();
+    let lost = linked(&mut world, ann);
+    // More than one step of the migration takes.
+    let groups = [(); 70].map(|()| world.group_of(bob, &[]));
+    let hidden = groups.into_iter().max_by_key(|group| group.0).unwrap();
+    world.tamper(|packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(Request::Submit { topic: Topic::Inbox(_), .. })) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let link = invite(&mut world, bob, hidden, Role::Editor);
+    accept(&mut world, lost, &link);
+    world.run_until("it has the seat", |world| world.is_member(lost, hidden));
+    world.destroy(lost);
+    world.run_for(seconds(5));
+    // Earlier formats lack these two tables.
+    for node in world.nodes() {
+        world.feed_node(node, |core| {
+            let store = core.store_mut();
+            for table in *b"GJ" {
+                let rows = store.scan(&[table][..]..&[table + 1][..], usize::MAX);
+                assert!(!rows.is_empty());
+                rows.iter().for_each(|(key, _)| store.delete(key));
+            }
+        });
+    }
+
+    let change = revoke(&mut world, ann, lost);
+    world.await_outcome(ann, change).unwrap();
+    world.run_for(seconds(60));
+    assert!(!is_seated(&mut world, bob, hidden, lost));
 }
 
 /// Counts the proposals that relays are sent with a Welcome. One relay that lies could pass that on, votes or not.

@@ -10,7 +10,7 @@ use tessellate_group::{Mail, Revocation};
 use tessellate_storage::Store;
 use tessellate_wire::{GroupId, Time, Topic, UserId};
 
-use crate::epochs::Epochs;
+use crate::epochs::seatings;
 use crate::owner::Shared;
 use crate::owner::repair::follower::Follower;
 use crate::owner::timers::CARRYING_WAITS;
@@ -69,7 +69,7 @@ impl Carrying {
         invited: Vec<GroupId>,
         revocations: Bytes,
     ) {
-        let groups = Epochs::groups_of(store, user).into_iter().chain(invited).collect();
+        let groups = seatings::groups_of(store, user).into_iter().chain(invited).collect();
         self.rounds.retain(|round| round.user != user);
         self.rounds.push_back(Round { user, revocations, groups });
     }

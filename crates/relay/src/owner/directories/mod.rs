@@ -14,6 +14,7 @@ use tessellate_wire::{GroupId, NodeId, Shard, Topic, UserId, decode, encode};
 use self::carrying::is_carried;
 use super::Owner;
 use super::serving::lookup::{Purpose, invitations};
+use crate::epochs::seatings;
 
 impl<S: Store> Owner<S> {
     pub(super) fn handle_directory_message(&mut self, from: NodeId, message: DirectoryMessage) {
@@ -42,6 +43,7 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn tend_carrying(&mut self) {
+        seatings::migrate(&mut self.shared.store);
         for user in self.carrying.due(self.shared.cx.now()) {
             if !self.shared.cx.owns(Topic::Keys(user).shard())
                 || self.start_lookup(user, Purpose::Carry).is_ok()

@@ -1,0 +1,29 @@
+//! Which of this node's groups each user has had a seat in. It follows from the epochs, so a refilled node has it too.
+
+use tessellate_storage::Store;
+use tessellate_wire::{GroupId, UserId};
+
+use super::rows::ROSTERS;
+use crate::rows::{Table, parse};
+
+const ROSTERS_PER_TICK: usize = 64;
+
+pub fn groups_of(store: &dyn Store, user: UserId) -> Vec<GroupId> {
+    let start = Table::Seatings.key(&user.0);
+    let end = [&start[..], &[u8::MAX; size_of::<GroupId>() + 1]].concat();
+    store.scan(&start[..]..&end[..], usize::MAX).iter().map(|(_, row)| parse(row)).collect()
+}
+
+pub(super) fn note(store: &mut dyn Store, user: UserId, group: GroupId) {
+    Table::Seatings.put(store, &[user.0, group.0].concat(), &group);
+}
+
+/// A store of format 1 or 2 has rosters and no seatings. Each call notes those of a few more groups.
+pub fn migrate(store: &mut dyn Store) {
+    let Some(from) = Table::SeatingsDue.get(store, &[]).unwrap_or(Some(GroupId([0; 32]))) else { return };
+    let rosters = ROSTERS.across_groups(store, &from.0, ROSTERS_PER_TICK + 1);
+    for (group, roster) in rosters.iter().take(ROSTERS_PER_TICK) {
+        roster.seats().for_each(|(_, seat)| note(store, seat.user, *group));
+    }
+    Table::SeatingsDue.put(store, &[], &rosters.get(ROSTERS_PER_TICK).map(|(next, _)| *next));
+}
