@@ -128,6 +128,7 @@ NEARLY_EXCUSED_READS = [
     # Its author knew.
     overheard(edit={"device": "remover"}),
     overheard(other={"start": 0.01, "end": 0.04}),
+    overheard(other={"start": -0.5, "end": -0.05}),
     # A member had reached the two relays before the edit was made, or before the guest asked for it.
     overheard(edit={"start": 2.5}),
     overheard(fetch={"start": 2.5}),

@@ -87,9 +87,9 @@ class TeamHistory:
         return min((call["start"] for call in own if call["end"] > since), default=math.inf)
 
     def author_knew(self, edit: Event, visit: Visit) -> bool:
-        """It had the removal confirmed, or made another call between that and the edit."""
+        """Whether an earlier call of its author can have brought news of the removal."""
         earlier = (call for call in self.calls if call["device"] == edit["device"] and call["end"] <= edit["start"])
-        return any(call["end"] == visit.removed or call["start"] > visit.removed for call in earlier)
+        return any(call["end"] > visit.removal_asked for call in earlier)
 
     def _confirmation(self, change: Event) -> float:
         if change["exit"] == 0:

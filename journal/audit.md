@@ -713,8 +713,31 @@ A member carries one epoch for each round trip, and the relay serves readers mea
 | Excuse it only until any member's first answer, and only for an author that cannot be seen to know | Chosen. [The list](../audit/promises.md) has the exact wording. |
 
 The doctor has 17 new forgeries, which each take one condition away, and requires the two excused cases to pass. The lab's devices get no such excuse.
+[A review](reviewing-changed-tests.md) found that an author could still have learnt of the removal in a call that began before the confirmation. Any call that ends after the removal was asked for now counts as knowing, and an 18th forgery shows it.
 
 ### A relay that reboots alone
 
 It now passes on no edits until one peer has reported. That narrows "edits continue without a majority", and the audit accepts it, since the other choice is a wrong answer.
 The new `alone.py` shows that: before the change the removed guest read the edit, and after it the edit waits and then reaches only members.
+
+## The audit of 9806965
+
+This is model-labelled. [The README](../audit/README.md#the-latest-result) has the verdicts. Nothing was played twice, and no rule was loosened after a result.
+The causes below are read from the records and logs. None was confirmed by an experiment.
+
+The audit before it, of 1d3264e, passed the twelve and the second list. The first list broke one rule: a viewer that was killed 0.6 s after it showed some edits no longer had them.
+That did not recur. But the twelve passed then with a stall of 2.9 s and fail now with 3.1, so the 3 s limit has no slack, and one pass of it says little.
+
+| Finding | What the record shows |
+|---|---|
+| A removed device got six edits. | The removal was asked for as a cut to one relay healed, and the first device was told 0.4 s later. A writer that learnt of it 0.3 s after that went on in the old epoch, and its edits reached the removed device. |
+| Another got two. | The removal was asked for just before such a cut. The first device was told as it healed, and the edits were made 18 and 73 ms later. |
+| Both | The devices had been left with one relay, which was cut off from the rest. That fits the exemption for a relay that is only just back, though the record does not say where each device was. The earlier rehearsal found the same, so expect it whenever a removal meets a heal. |
+| 3.3 s in `rotate_key` | The node took 2.25 s from the new federation to its restart, and its peers refused its trunks throughout. The waits begin with that drain. Sending devices away before the peers change could remove it. |
+| 4.5 s with one relay | Within the cut no edit took over 2.4 s. The slow ones were made in the two seconds around the heal, behind 14 s of unsaved edits. |
+| 3.5 to 6.4 s in the heals | These begin at the start of a cut, 4 to 9 s after the last one healed, when devices have to fail over again. |
+| 8.0 s "before any fault" in the heals | A fault of the checker. The first cut took over a second to reach every machine, so its expected wait was dated before it. It is not counted among the six. |
+| Slow processors | Up to four nodes share the spare's 0.22 of a core. Recovery from `replace_operator` took 45 s, over 60 s and 28 s, and from single shard moves up to 20 s, so the list outlasts the load. |
+| 4.0 and 4.1 s in `empty_disk` there | Those waits begin a second before the kill, 2 s after three paused relays came back. They belong to that backlog as much as to the lost disk. |
+
+No run used the new excuse for a removed reader at two relays that missed the removal.
