@@ -720,7 +720,7 @@ The doctor has 17 new forgeries, which each take one condition away, and require
 It now passes on no edits until one peer has reported. That narrows "edits continue without a majority", and the audit accepts it, since the other choice is a wrong answer.
 The new `alone.py` shows that: before the change the removed guest read the edit, and after it the edit waits and then reaches only members.
 
-## The audit of 9806965
+## The audit of fbbb5a8
 
 This is model-labelled. [The README](../audit/README.md#the-latest-result) has the verdicts. Nothing was played twice, and no rule was loosened after a result.
 The causes below are read from the records and logs. None was confirmed by an experiment.
