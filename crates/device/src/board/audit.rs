@@ -90,6 +90,8 @@ impl Audit {
         }
         let newcomer = match &mut self.newcomer {
             Some(newcomer) => newcomer,
+            // Edits go first. A check would share the line with their blobs, and then fetch those again.
+            None if own.replica.is_fetching_blob => return Finding::Pending,
             None => match Snapshot::fetch(core, own.group, &self.notice, Purpose::Check) {
                 Fetched::Ready(snapshot)
                     if self.notice.releases.iter().all(|blob| snapshot.pending.spent.contains(blob)) =>

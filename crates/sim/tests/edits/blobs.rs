@@ -470,6 +470,29 @@ fn a_reader_turns_to_the_snapshot_at_once_if_a_blob_is_freed_while_it_waits_for_
     world.settle();
 }
 
+#[test]
+fn a_writer_fetches_the_edits_that_it_lacks_before_a_snapshot_that_it_is_asked_to_check() {
+    let mut world = snapshots::world(7, 1_000);
+    let ([ann, bob], group) = team(&mut world);
+    world.run_for(ms(5_000));
+    world.narrow(bob, 64, 64);
+    let fetched = meter(&mut world, blob_bytes_to(bob));
+    let confirmations = meter(&mut world, snapshots::notices_from(bob));
+    for key in ["first", "second"] {
+        world.set(ann, group, key, &"x".repeat(72_000));
+    }
+    world.run_for(ms(2_000));
+    let seat = RelayId::ALL.iter().position(|relay| Some(*relay) == relay_of(&world, ann)).unwrap();
+    snapshots::ask_for_snapshot(&mut world, ann, seat, group);
+    world.run_for(ms(2_000));
+    let seat = RelayId::ALL.iter().position(|relay| Some(*relay) == relay_of(&world, bob)).unwrap();
+    snapshots::ask_to_confirm(&mut world, bob, seat, group);
+    world.run_until("it has both edits", |world| world.board(bob, group).contains_key("second"));
+    assert!(fetched.get() < 160_000, "{} bytes came first", fetched.get());
+    world.run_until("it confirms the snapshot", |_| confirmations.get() > 0);
+    world.settle();
+}
+
 /// Only changed code sends an edit without its blob, so here all five relays act as if they had never had it.
 #[test]
 fn a_removed_writers_blob_that_no_relay_has_holds_up_no_board() {

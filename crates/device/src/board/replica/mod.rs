@@ -42,6 +42,8 @@ pub(super) struct Replica {
     pub is_blocked: bool,
     /// Whether one is waiting for a blob that relays no longer have.
     pub lacks_blob: bool,
+    /// A record waits for a blob that is on its way.
+    pub is_fetching_blob: bool,
     pub unchecked: Vec<Unchecked>,
     /// The digests of such records whose updates every member gets anyway.
     pub settled: Set<Hash>,
@@ -103,6 +105,7 @@ impl Replica {
             has_pending_changed,
             is_blocked,
             lacks_blob,
+            is_fetching_blob: false,
             unchecked: Vec::new(),
             settled: Set::default(),
             early,

@@ -54,7 +54,7 @@ impl Replica {
                 match blob::request(&mut core.context, Topic::Blob(self.group, blob)) {
                     Availability::Stored(update) => (update.into(), Some(blob)),
                     Availability::Fetching => {
-                        self.is_blocked = true;
+                        (self.is_blocked, self.is_fetching_blob) = (true, true);
                         return None;
                     }
                     Availability::NotFound(absence) => {
