@@ -120,3 +120,16 @@ The seeds that passed late showed three more.
 At fbbb5a8, seeds 5,700,000 to 5,706,000 pass, and narrow seed 5720967 does not. A device with a change waiting left its relay at the fifth nudge, met the liar, and stayed there until the tenth, 40 s later.
 
 At aa66ee5, 13 seeds took over 50 s, all on 64 kbit/s and most with oversized edits. So a sweep of 200,000 may still meet one or two that take over a minute.
+
+A fix for 5720967 is kept as [a patch](second-relay-nudge.patch). It adds a second threshold for one seed and came too late to be swept, so it is not in the code.
+
+## The sweep at 492c20c
+
+Seeds 6,000,000 to 6,200,000 were fresh. They ran in 25 shares, and four of those were ended a little early by mistake. Four seeds failed, where 59 had at 1d3264e. Seeds from 6,200,000 are unused up to 7,000,000.
+
+| Seed | What failed | Cause |
+|---|---|---|
+| 6191797 | Synced without a saved edit that raced its author's removal | Probably the check. It excuses such an edit until the device has heard two sound holders, but counts a witness when it is sent. This one arrived 57 ms after the device said synced, and the edit was merged 60 ms later. The check is unchanged. It should count a witness on delivery. |
+| 6017063 | SEEDA |
+| 6059454 | SEEDB |
+| 6134468 | An upload at 64 kbit/s sent too many bytes. | Not traced. |
