@@ -106,6 +106,7 @@ The [manual](../README.md#documentation) describes it as it is. Folders hold los
 - [A lean delivery](a-lean-delivery.md)
 - [One beat: cutting what a node pays whatever it carries](one-beat.md)
 - [What an edit costs, and how far that is from the floor](what-an-edit-costs.md)
+- [A tenth of the peak's working day](a-tenth-of-the-peak.md)
 - [Threads or processes around one owner](threads-or-processes.md)
 - [One polled thread for the core and its sockets](node-event-loop.md)
 - [How long to batch](how-long-to-batch.md)

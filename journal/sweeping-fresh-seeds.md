@@ -130,6 +130,6 @@ Seeds 6,000,000 to 6,200,000 were fresh. They ran in 25 shares, and four of thos
 | Seed | What failed | Cause |
 |---|---|---|
 | 6191797 | Synced without a saved edit that raced its author's removal | Probably the check. It excuses such an edit until the device has heard two sound holders, but counts a witness when it is sent. This one arrived 57 ms after the device said synced, and the edit was merged 60 ms later. The check is unchanged. It should count a witness on delivery. |
-| 6017063 | SEEDA |
-| 6059454 | SEEDB |
+| 6017063 | A reader on 64 kbit/s lacked a saved edit for 101 s. | Checks of two snapshots filled its line ahead of the blobs that the edit needed. Since 38bd449 a check waits for those, and the run rests in 57 s. |
+| 6059454 | A member was two epochs behind until 65.5 s. | The committer, on 64 kbit/s, kept losing its turn and returned to the liar three times. **Not mended.** |
 | 6134468 | An upload at 64 kbit/s sent too many bytes. | Not traced. |

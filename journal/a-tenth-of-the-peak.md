@@ -1,0 +1,27 @@
+# A tenth of the peak's working day
+
+`full/workday.toml` had never run on separate machines. The budget allowed a tenth: 106,000 devices, 152,000 groups and 41,000 edits a second.
+
+## The rehearsal collapsed
+
+At bd43f6f we put three nodes on one eight-core machine for each relay, since processors had room for that. We had not counted the machines' network tunnel, which is one thread.
+It reached its one core at three quarters of the load, and round trips to all five relays rose above 1.2 s.
+
+Devices then moved 137,000 times and dialled 5.9 million times in 75 s. Those connected fell from 106,000 to 43,000, and saved edits to 3 a second. It did not recover in a drain of 60 s with no edits.
+A device without a session dialled once a second for ever, so handshakes alone kept a full network full. The load machines also ran out of descriptors, which voided the run.
+No smaller workload had shown this, since none filled a relay's network. [Dials now back off](crowds-and-queues.md). That fix was shown in the simulator, and this layout was not run again.
+
+## The run
+
+At fbbb5a8 each node had a machine, and so a tunnel, of its own. [Performance](../docs/performance.md#the-peak-and-sizing) has the figures. An edit cost 353 µs, against about 300 on one node a relay:
+a message between a gateway and an owner is now a network hop, and 20 nodes pay the fixed cost of a node. Main threads were 55 to 79% busy, tunnels took 12.6 cores, and the hosts stole 2.2.
+
+## Not explained
+
+| Run | What the lab found |
+|---|---|
+| The tenth, seed 34 | Three devices each lacked two to four saved edits at the end. One had been catching up since the storm began. Single stalls lasted up to 92 s. |
+| `workday`, seed 32, at fbbb5a8 and at 0b1a214 | In `small/101`, device 4 lacked two saved edits of device 3, from number 59, saved at 51.58 s. |
+
+The second is the same device and the same edits at two commits that share little of their delivery code, so it follows from the seed's schedule and not from a race.
+The longest stalls agree too (15.1 and 16.7 s; 7.6 and 7.6 with seed 33). That points at the people who switch boards or come and go, in the product or in how the lab counts them. It is the place to start.
