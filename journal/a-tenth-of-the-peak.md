@@ -28,4 +28,4 @@ There it passed, but the history shows the schedule: device 4 closes the board a
 
 The likely cause is in the lab. A board that is closed while an own edit is held back stays open backstage, where it merges and stores edits and by design emits no `Merged` event.
 The lab counts only those events, and opening a stored board emits none. With the regions' delays an edit is held back for longer than on loopback. It would also explain a "stall" of about 16 s, which is how long the board was closed.
-This is from reading and one schedule, and is not proved. The next step is for the lab to count what a board holds when it is opened. The device that was still catching up is not explained.
+This is from reading and one schedule, and is not proved. With 25 or 90 ms on the devices' links and none between relays, the team still passed. The next step is for the lab to count what a board holds when it is opened. The device that was still catching up is not explained.
