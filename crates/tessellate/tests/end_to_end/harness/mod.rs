@@ -8,6 +8,7 @@ mod puppet;
 mod raw;
 mod relays;
 mod sdk;
+mod stored_cluster;
 pub mod transfers;
 
 use std::path::{Path, PathBuf};
@@ -20,6 +21,7 @@ pub use puppet::Puppet;
 pub use raw::RawDevice;
 pub use relays::Relays;
 pub use sdk::{contents, new_user, set, team};
+pub use stored_cluster::lay_out_stored_cluster;
 
 pub const PATIENCE: Duration = Duration::from_secs(90);
 
