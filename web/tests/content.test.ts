@@ -12,6 +12,7 @@ import * as Y from 'yjs';
 import { WEB } from '../scripts/cluster.js';
 import { type Native, Natives, type Shown } from './differential/natives.js';
 import { type User, buildHarness, createBoard, invite, newUser, resume, save } from './support/harness.js';
+import { writeDatabase } from './support/stored.js';
 import { World, becomes, eventually, openTab } from './support/world.js';
 
 const SNAPSHOT_AFTER = 16;
@@ -265,16 +266,8 @@ test('a board that release 0.3.0 stored in IndexedDB opens whole', async () => {
     expected: string;
   };
   const page = await openTab(await world.visitor(root));
-  await page.evaluate(async ({ federation, board, rows }) => {
-    const bytes = (base64: string) => Uint8Array.from(atob(base64), (letter) => letter.charCodeAt(0));
-    const opening = indexedDB.open('tessellate', 1);
-    opening.onupgradeneeded = () => {
-      const store = opening.result.createObjectStore('rows');
-      opening.result.createObjectStore('late', { autoIncrement: true });
-      for (const [key, value] of rows) store.put(bytes(value), bytes(key));
-    };
-    await new Promise((resolve) => (opening.onsuccess = resolve));
-    opening.result.close();
+  await writeDatabase(page, { version: 1, rows: stored.rows });
+  await page.evaluate(async ({ federation, board }) => {
     await lib.start({ federation });
     lib.open(board);
   }, stored);

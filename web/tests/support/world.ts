@@ -37,10 +37,15 @@ export class World {
   private readonly cleanups: (() => unknown)[] = [];
 
   /** `limits` are settings of every node. */
-  static async start(limits?: Record<string, number>): Promise<World> {
+  static start(limits?: Record<string, number>): Promise<World> {
+    return World.startWith((relays) =>
+      limits ? Cluster.startWith(relays, limits) : Cluster.start(relays, '--temporary'),
+    );
+  }
+
+  static async startWith(startRelays: (folder: string) => Promise<Cluster>): Promise<World> {
     const folder = mkdtempSync(join(tmpdir(), 'tessellate-web-'));
-    const relays = join(folder, 'relays');
-    const cluster = await (limits ? Cluster.startWith(relays, limits) : Cluster.start(relays, '--temporary'));
+    const cluster = await startRelays(join(folder, 'relays'));
     const args = ['--disable-gpu', '--disable-quic'];
     return new World(
       folder,
