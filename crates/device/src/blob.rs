@@ -4,22 +4,22 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use rand::RngExt;
+use serde::{Deserialize, Serialize};
 use tessellate_wire::device::Request;
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::log::{Heads, Run};
 use tessellate_wire::receipt::Witness;
 use tessellate_wire::record::Kind;
-use tessellate_wire::{
-    BlobId, DeviceId, GroupId, Hash, Refusal, RelayId, RelaySet, StreamId, Time, Topic, encode,
-};
+use tessellate_wire::{GroupId, Refusal, RelayId, RelaySet, Time, Topic, encode};
 
 use crate::Store;
+use crate::blob_name::proved_data;
 use crate::context::{Context, Core, Errand};
 use crate::link::Trouble;
 use crate::membership::{Authority, Host};
 use crate::reading::cursor::{Arrival, Cursor};
 use crate::reading::feed::Feed;
-use crate::rows::{Rows, Table, parse_numbered};
+use crate::rows::{Rows, Table, or_default, parse_numbered};
 use crate::sealing::{PLAINTEXT_BYTES, count_of, parse_authored, unseal};
 use crate::timers::ABSENT_FOR;
 
@@ -31,11 +31,6 @@ const WANTED_CHUNKS: usize = 16;
 const LEAST_CHUNK_BYTES: usize = 8 << 10;
 /// Useless answers in a row after which a blob is taken not to exist. An attachment is waited for instead.
 const PATIENCE: u32 = 12;
-
-/// Derived from the author, so that no other writer can supply a chunk.
-pub(crate) fn id(author: DeviceId, stream: StreamId) -> BlobId {
-    BlobId(*Hash::of("tessellate blob", &(author, stream)).0.first_chunk().expect("32 bytes"))
-}
 
 /// Each chunk's index, the number of chunks, and its data. An empty blob has one.
 pub(crate) fn chunks(content: &Bytes) -> impl Iterator<Item = (u64, u64, Bytes)> {
@@ -60,6 +55,11 @@ pub(crate) fn is_stored<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
 /// Whether the app gave the device this blob. One that was downloaded keeps its cursor.
 pub(crate) fn is_own_attachment<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
     is_stored(rows, topic) && rows.get_bytes(&Table::Cursor.of_topic(topic)).is_none()
+}
+
+/// Whether the blob was downloaded, and its id stands for its content.
+pub(crate) fn is_bound<S: Store>(rows: &Rows<S>, topic: Topic) -> bool {
+    rows.get(&Table::Cursor.of_topic(topic)).is_some_and(|stored: StoredDownload| stored.is_bound)
 }
 
 pub(crate) enum Availability {
@@ -127,6 +127,7 @@ pub(crate) struct Download {
     unopened: Option<Page>,
     held: BTreeSet<u64>,
     count: Option<u64>,
+    is_bound: bool,
     failures: u32,
     has_seen_forgery: bool,
     /// The last answer said that this device will not get the blob.
@@ -135,6 +136,15 @@ pub(crate) struct Download {
     nonce: Option<u64>,
     /// The relays that hold nothing which the device has not read.
     lacking: RelaySet,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct StoredDownload {
+    heads: Heads,
+    held: BTreeSet<u64>,
+    count: Option<u64>,
+    #[serde(deserialize_with = "or_default")]
+    is_bound: bool,
 }
 
 struct Page {
@@ -152,13 +162,15 @@ pub(crate) enum Progress {
 
 impl Download {
     pub fn resume<S: Store>(context: &Context<S>, topic: Topic) -> Download {
-        let (heads, held, count) = context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default();
+        let StoredDownload { heads, held, count, is_bound } =
+            context.rows.get(&Table::Cursor.of_topic(topic)).unwrap_or_default();
         Download {
             is_attachment: false,
             feed: Feed::new(topic, Cursor::at(heads, false)),
             unopened: None,
             held,
             count,
+            is_bound,
             failures: 0,
             has_seen_forgery: false,
             is_denied: false,
@@ -270,7 +282,8 @@ impl Download {
         } else if !self.is_attachment && self.lacking.len() < MAJORITY {
             self.ask_witnesses(&mut core.context);
         }
-        let progress = (self.feed.cursor.heads(), &self.held, self.count);
+        let (heads, held) = (self.feed.cursor.heads(), self.held.clone());
+        let progress = StoredDownload { heads, held, count: self.count, is_bound: self.is_bound };
         core.context.rows.put(Table::Cursor.of_topic(self.feed.topic), &progress);
         has_helped
     }
@@ -299,7 +312,7 @@ impl Download {
 
     /// Returns `false` if the chunk must be read again, once its epoch's key is here.
     fn take_chunk<S: Store>(&mut self, core: &mut Core<S>, group: GroupId, record: &[u8]) -> bool {
-        let topic = self.feed.topic;
+        let topic @ Topic::Blob(_, blob) = self.feed.topic else { return true };
         let signed = parse_authored(record).filter(|record| record.is_signed_for(&topic));
         self.has_seen_forgery |= signed.is_none();
         let Some((count, record)) = signed.and_then(|record| Some((count_of(&record)?, record))) else {
@@ -307,7 +320,6 @@ impl Download {
         };
         let header = record.header;
         let is_wanted = header.kind == Kind::Chunk
-            && topic == Topic::Blob(group, id(header.author, header.stream))
             && header.sequence < count
             && count <= MAX_BLOB_BYTES.div_ceil(PLAINTEXT_BYTES) as u64
             && self.count.is_none_or(|known| known == count)
@@ -317,10 +329,15 @@ impl Download {
         }
         core.hear_of_epoch(group, header.epoch);
         let Some(key) = core.content_key(group, header.epoch) else { return false };
-        if let Some(data) = unseal(&topic, &record, &key) {
+        let is_bound = !header.is_of_unbound(blob);
+        let data = unseal(&topic, &record, &key).and_then(|plaintext| match is_bound {
+            true => proved_data(blob, &header, count, &plaintext).map(<[u8]>::to_vec),
+            false => Some(plaintext),
+        });
+        if let Some(data) = data {
             core.context.rows.put_bytes(Table::Chunk.numbered(topic, header.sequence), data);
             self.held.insert(header.sequence);
-            self.count = Some(count);
+            (self.count, self.is_bound) = (Some(count), is_bound);
         }
         true
     }

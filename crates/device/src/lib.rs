@@ -8,6 +8,7 @@
 mod agenda;
 mod attachment_cache;
 mod blob;
+mod blob_name;
 mod board;
 mod calendar;
 mod carrier;

@@ -19,6 +19,7 @@
 //! Set `TESSELLATE_SIM_TRACE=1` to print every message, event and fault.
 
 mod checks;
+mod forger;
 mod interceptor;
 mod liar;
 mod longhand;
@@ -27,7 +28,8 @@ mod seeded;
 mod thief;
 mod world;
 
-pub use checks::Skips;
+pub use checks::{PLAINTEXT, Skips};
+pub use forger::Unsealed;
 pub use interceptor::Interceptor;
 pub use liar::Lie;
 pub use longhand::Longhand;

@@ -92,7 +92,12 @@ impl Snapshot {
             }
             Availability::NotFound(_) => return Fetched::Unusable,
         };
+        let is_bound = blob::is_bound(&core.context.rows, topic);
         blob::delete(&mut core.context.rows, topic);
+        if matches!(purpose, Purpose::Check) && !is_bound {
+            // Its author could give newcomers other content than this.
+            return Fetched::Unusable;
+        }
         match bytes.split_first().map(|(version, rest)| (*version, decode::<Snapshot>(rest))) {
             Some((VERSION, Ok(snapshot))) if snapshot.covers == notice.covers => {
                 Fetched::Ready(Box::new(snapshot))

@@ -12,7 +12,7 @@ use tessellate_wire::{BlobId, Hash, RelaySet, StreamId, Time, Topic, encode};
 
 use crate::context::Core;
 use crate::membership::ContentKey;
-use crate::rows::{Table, Ticket};
+use crate::rows::{Table, Ticket, or_default};
 use crate::sealing::Payload;
 use crate::{EditId, Edits, Store};
 
@@ -23,7 +23,15 @@ pub(crate) enum Cargo {
     /// an update is an attachment that is released.
     Edits { edits: Edits, update: Bytes, blob: Option<BlobId> },
     /// An attachment's has no `data`: that is in the attachment's own row.
-    Chunk { stream: StreamId, index: u64, count: u64, data: Bytes },
+    Chunk {
+        stream: StreamId,
+        index: u64,
+        count: u64,
+        data: Bytes,
+        /// Sealed before the data, to bind that to the blob's id. Empty in an upload that release 0.4 began.
+        #[serde(deserialize_with = "or_default")]
+        path: Bytes,
+    },
     /// Signed already, and sent as it is.
     Record(Bytes),
 }
@@ -135,7 +143,7 @@ impl Entry {
                 });
                 core.seal(topic, header(Kind::Edit, first.stream, first.sequence), *count, &payload, &key?.1)
             }
-            Cargo::Chunk { stream, index, count, data } => {
+            Cargo::Chunk { stream, index, count, data, path } => {
                 let rows = &core.context.rows;
                 let stored = || rows.get_bytes(&Table::Chunk.numbered(*topic, *index));
                 let Some(data) = Some(data.clone()).filter(|data| !data.is_empty()).or_else(stored) else {
@@ -143,7 +151,8 @@ impl Entry {
                     rows.report_damage();
                     return None;
                 };
-                core.seal(topic, header(Kind::Chunk, *stream, *index), *count, &data, &key?.1)
+                let plaintext = [&path[..], &data].concat();
+                core.seal(topic, header(Kind::Chunk, *stream, *index), *count, &plaintext, &key?.1)
             }
         };
         Some(Parcel { epoch, digest: Record::digest(topic, &record), record, signers: RelaySet::default() })

@@ -13,6 +13,7 @@ mod upload_window;
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use rand::RngExt;
 use tessellate_wire::limits::SAVED_RELAYS;
 use tessellate_wire::limits::{EDIT_MARK, SNAPSHOT_MARK};
 use tessellate_wire::receipt::SavedProof;
@@ -27,7 +28,7 @@ use crate::context::{Context, Core, Standing};
 use crate::membership::Host;
 use crate::rows::Table;
 use crate::sealing::PLAINTEXT_BYTES;
-use crate::{EditId, Edits, Event, Store, blob};
+use crate::{EditId, Edits, Event, Store, blob, blob_name};
 
 /// Unsaved bytes in flight for one topic.
 const WINDOW_BYTES: usize = 1 << 20;
@@ -130,7 +131,6 @@ impl Outbox {
         content: &Bytes,
     ) -> BlobId {
         let stream = core.context.new_stream();
-        blob::store(&mut core.context.rows, Topic::Blob(group, blob::id(core.id, stream)), content);
         self.push_chunks(core, group, stream, content, ChunkHome::Blob)
     }
 
@@ -158,11 +158,15 @@ impl Outbox {
         content: &Bytes,
         home: ChunkHome,
     ) -> BlobId {
-        let blob = blob::id(core.id, stream);
+        let chunks = blob::chunks(content).map(|(.., data)| data);
+        let (blob, paths) = blob_name::name(core.id, stream, core.context.rng.random(), chunks);
         let topic = Topic::Blob(group, blob);
-        for (index, count, data) in blob::chunks(content) {
+        if home == ChunkHome::Blob {
+            blob::store(&mut core.context.rows, topic, content);
+        }
+        for ((index, count, data), path) in blob::chunks(content).zip(paths) {
             let data = if home == ChunkHome::Outbox { data } else { Bytes::new() };
-            self.push(&mut core.context, topic, Cargo::Chunk { stream, index, count, data });
+            self.push(&mut core.context, topic, Cargo::Chunk { stream, index, count, data, path });
         }
         blob
     }

@@ -1,6 +1,7 @@
 //! One run drawn from a seed: a federation, some users, their work, and faults.
 
 mod faults;
+mod forgery;
 mod mischief;
 mod narrowing;
 mod plan;
@@ -15,6 +16,7 @@ use rand::{RngExt, SeedableRng};
 use tessellate_wire::Rng;
 
 use self::faults::{Fault, Faults};
+use self::forgery::Forgery;
 use self::mischief::Mischief;
 use self::narrowing::Narrowing;
 pub use self::narrowing::UploadCost;
@@ -48,6 +50,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
     let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
     let starving = Starving::begin(seed, &plan, &mut world);
     let narrowing = Narrowing::begin(seed, work.founder, &mut world);
+    let mut forgery = Forgery::begin(seed);
     let longest_gap_ms = pick(rng, &[30, 150, 400]);
     for step in 0..STEPS {
         if plan.absence_from == Some(step) {
@@ -57,6 +60,7 @@ pub fn run_seed(seed: u64, is_tracing: bool) -> Outcome {
         work.step(&mut world, rng);
         mischief.step(&mut world);
         thief.iter_mut().for_each(|thief| thief.step(&mut world));
+        forgery.iter_mut().for_each(|forgery| forgery.step(&mut world, work.groups[0]));
         world.run_for(ms(if rng.random_ratio(1, 3) { 0 } else { rng.random_range(0..longest_gap_ms) }));
     }
     world.note(format_args!("FAULT the faults end"));

@@ -31,6 +31,7 @@ mod stalls;
 mod stand_ins;
 mod starved_nodes;
 mod stories;
+mod swapped_blobs;
 
 use std::cell::Cell;
 use std::rc::Rc;

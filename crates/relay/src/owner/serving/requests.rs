@@ -255,6 +255,11 @@ impl<S: Store> Owner<S> {
         let is_own = record.header.author == caller.device;
         match (topic, record.header.kind) {
             (Topic::Board(group), Kind::Edit) => self.check_access(caller, group, Access::Write),
+            (Topic::Blob(group, blob), _)
+                if self.shared.would_alter_snapshot(group, blob, &record.header) =>
+            {
+                Err(Refusal::Gone)
+            }
             (Topic::Board(group), Kind::Snapshot) | (Topic::Blob(group, _), Kind::Chunk) if is_own => {
                 self.check_access(caller, group, Access::Write)
             }

@@ -7,4 +7,5 @@ pub mod reserve;
 pub mod snapshot_questions;
 mod snapshots;
 pub mod trims;
+mod unbound_snapshots;
 pub mod usage;

@@ -1,0 +1,143 @@
+//! A writer that uploads other content under the id of one of its blobs.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use tessellate_device::membership::{Host, Role};
+use tessellate_sim::{Dev, Fate, PLAINTEXT, Unsealed, World, relay};
+use tessellate_wire::device::Request;
+use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
+use tessellate_wire::{BlobId, GroupId, Hash, Rng, StreamId, Topic, decode, encode};
+
+use crate::snapshots::{self, ask_for_snapshot, await_trim, notices_from, trimmed_at, write};
+use crate::{add_member, meter, move_to, request_from, team};
+
+/// Through a relay that has no log of them yet.
+fn swap(world: &mut World, writer: Dev, group: GroupId) {
+    move_to(world, writer, relay(3));
+    assert!(world.swap_blobs(writer, relay(0), group, &mut Rng::seed_from_u64(1)) > 0);
+    world.run_for(Duration::from_secs(3));
+}
+
+fn newcomer(world: &mut World, admin: Dev, group: GroupId) -> Dev {
+    let newcomer = add_member(world, admin, group, 4, Role::Viewer);
+    world.open(newcomer, group);
+    world.run_until("it is synced", |world| world.device(newcomer).board_status(group).is_synced);
+    newcomer
+}
+
+fn assert_same_board(world: &World, group: GroupId, devices: [Dev; 2]) {
+    let [one, other] = devices.map(|device| world.device(device).board_state(group).unwrap().encode());
+    assert!(one == other, "the boards differ");
+}
+
+#[test]
+fn a_newcomer_gets_the_snapshot_that_was_checked() {
+    let mut world = snapshots::world(1, 5000);
+    let ([ann, bob], group) = team(&mut world);
+    write(&mut world, ann, group, 40);
+    ask_for_snapshot(&mut world, bob, 1, group);
+    await_trim(&mut world, group);
+    swap(&mut world, bob, group);
+    let newcomer = newcomer(&mut world, ann, group);
+    assert_same_board(&world, group, [ann, newcomer]);
+}
+
+#[test]
+fn every_member_gets_the_same_large_edit() {
+    let mut world = World::new(2);
+    let ([ann, bob], group) = team(&mut world);
+    world.set(bob, group, "picture", &"x".repeat(200_000));
+    world.settle();
+    swap(&mut world, bob, group);
+    let newcomer = newcomer(&mut world, ann, group);
+    assert_same_board(&world, group, [ann, newcomer]);
+}
+
+#[test]
+fn every_member_gets_the_same_attachment() {
+    let mut world = World::new(3);
+    let ([ann, bob], group) = team(&mut world);
+    let content = PLAINTEXT.repeat(5000).into_bytes();
+    let blob = world.act(bob, |core| core.add_attachment(group, &content)).unwrap();
+    world.settle();
+    swap(&mut world, bob, group);
+    let read = |world: &mut World| world.act(ann, |core| core.attachment(group, blob)).unwrap();
+    world.run_until("it is downloaded", |world| read(world).is_some());
+    assert!(read(&mut world) == Some(content), "the attachment differs");
+}
+
+fn post(world: &mut World, writer: Dev, group: GroupId, notice: &SnapshotNotice, sequence: u64) {
+    let (author, epoch) = (world.device_id(writer), world.group(writer, group).unwrap().epoch);
+    let header = Header { kind: Kind::Snapshot, epoch, author, stream: StreamId([9; 8]), sequence };
+    world.act(writer, |core| {
+        core.with_membership(|groups, host| {
+            let record =
+                Record::author(&Topic::Board(group), header, &encode(notice), &groups.identity().key);
+            host.post(Topic::Board(group), record.into());
+        })
+    });
+}
+
+/// A true snapshot of the board, uploaded as release 0.4 did. The one that it is copied from is never proposed.
+fn unbound_snapshot(world: &mut World, writer: Dev, group: GroupId) -> SnapshotNotice {
+    let proposed = Rc::new(RefCell::new(None));
+    let seen = proposed.clone();
+    world.tamper(move |packet| match request_from(packet, writer) {
+        Some(Request::Submit { records, .. }) if notices_from(writer)(packet) > 0 => {
+            let Ok(Record::Authored(record)) = Record::parse(records.iter().next().unwrap()) else {
+                panic!()
+            };
+            seen.replace(decode::<SnapshotNotice>(record.body).ok());
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    let before = world.copy_device(writer);
+    world.kill(before);
+    ask_for_snapshot(world, writer, 1, group);
+    world.run_until("it is proposed", |_| proposed.borrow().is_some());
+    let notice = proposed.take().unwrap();
+    let [chunk] = &world.unsealed_records(writer, relay(1), Topic::Blob(group, notice.blob))[..] else {
+        panic!()
+    };
+    let name = Hash::of("tessellate blob", &(chunk.header.author, chunk.header.stream));
+    let blob = BlobId(*name.0.first_chunk().unwrap());
+    let plaintext = chunk.plaintext[chunk.plaintext.len() - notice.bytes as usize..].to_vec();
+    let unbound = Unsealed { plaintext, ..chunk.clone() };
+    world.submit_forged(writer, Topic::Blob(group, blob), &[unbound], &mut Rng::seed_from_u64(2));
+    world.run_for(Duration::from_secs(1));
+    world.destroy(writer);
+    world.stop_tampering();
+    world.start(before);
+    post(world, before, group, &SnapshotNotice { blob, ..notice.clone() }, 0);
+    SnapshotNotice { blob, ..notice }
+}
+
+#[test]
+fn a_snapshot_whose_id_does_not_bind_it_is_not_confirmed() {
+    let mut world = snapshots::world(4, 5000);
+    let ([ann, bob], group) = team(&mut world);
+    write(&mut world, ann, group, 40);
+    unbound_snapshot(&mut world, bob, group);
+    let confirmations = meter(&mut world, notices_from(ann));
+    world.run_for(Duration::from_secs(30));
+    assert_eq!((confirmations.get(), trimmed_at(&mut world, relay(0), group)), (0, 0));
+}
+
+#[test]
+fn such_a_snapshot_that_an_earlier_release_confirmed_opens_and_cannot_be_swapped() {
+    let mut world = snapshots::world(5, 5000);
+    let ([ann, bob], group) = team(&mut world);
+    write(&mut world, ann, group, 40);
+    let notice = unbound_snapshot(&mut world, bob, group);
+    world.run_for(Duration::from_secs(3));
+    post(&mut world, ann, group, &notice, 1);
+    await_trim(&mut world, group);
+    let bob = *world.devices().last().unwrap();
+    swap(&mut world, bob, group);
+    let newcomer = newcomer(&mut world, ann, group);
+    assert_same_board(&world, group, [ann, newcomer]);
+}
