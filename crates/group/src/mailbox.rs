@@ -44,7 +44,7 @@ pub enum Mail {
 pub enum InboxAccess {
     Whole,
     /// Those whose writer knew of the revocation of none of these devices, and so may have given it a seat.
-    /// When two devices revoke each other, one keeps its seat in each group, with the devices that it linked.
+    /// When two devices revoke each other, one keeps its seat in each group until relays bring its revocation there.
     Before(Vec<DeviceId>),
     None,
 }
@@ -267,11 +267,9 @@ impl Directory {
         standing
     }
 
-    /// Those that stand and that every group must follow. Of two devices that revoke each other, neither's is.
-    pub fn in_force(&self) -> impl Iterator<Item = &Revocation> {
-        let standing = self.trust.standing();
-        let settled = standing.filter(|held| held.is_confirmed || self.trusts(&held.revocation.signer));
-        settled.map(|held| &held.revocation)
+    /// Those that stand, which every group must follow, and whether each is confirmed.
+    pub fn in_force(&self) -> impl Iterator<Item = (&Revocation, bool)> {
+        self.trust.standing().map(|held| (&held.revocation, held.is_confirmed))
     }
 
     /// As many of the standing ones as an add has room for.

@@ -44,7 +44,7 @@ impl Directory {
                 self.trusts(credential)
                     && published.is_none_or(|published| Some(published.expires_unix_s) == *code_expiry)
             }
-            Premise::Revocation(revocation) => self.in_force().any(|known| known == revocation),
+            Premise::Revocation(revocation) => self.in_force().any(|(known, _)| known == revocation),
         }
     }
 }

@@ -25,6 +25,8 @@ pub enum Table {
     Memory = b'N',
     Observers = b'O',
     Attention = b'P',
+    /// The next topic that has yet to be searched for old revocations, if any.
+    DirectoriesDue = b'Q',
     Rosters = b'R',
     Resets = b'S',
     Withheld = b'U',

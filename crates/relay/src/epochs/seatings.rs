@@ -18,12 +18,16 @@ pub(super) fn note(store: &mut dyn Store, user: UserId, group: GroupId) {
     Table::Seatings.put(store, &[user.0, group.0].concat(), &group);
 }
 
-/// A store of format 1 or 2 has rosters and no seatings. Each call notes those of a few more groups.
-pub fn migrate(store: &mut dyn Store) {
-    let Some(from) = Table::SeatingsDue.get(store, &[]).unwrap_or(Some(GroupId([0; 32]))) else { return };
+/// A store of format 1 or 2 has rosters and no seatings. Each call notes those of a few more groups, and returns
+/// whether all are noted.
+pub fn migrate(store: &mut dyn Store) -> bool {
+    let Some(from) = Table::SeatingsDue.get(store, &[]).unwrap_or(Some(GroupId([0; 32]))) else {
+        return true;
+    };
     let rosters = ROSTERS.across_groups(store, &from.0, ROSTERS_PER_TICK + 1);
     for (group, roster) in rosters.iter().take(ROSTERS_PER_TICK) {
         roster.seats().for_each(|(_, seat)| note(store, seat.user, *group));
     }
     Table::SeatingsDue.put(store, &[], &rosters.get(ROSTERS_PER_TICK).map(|(next, _)| *next));
+    rosters.len() <= ROSTERS_PER_TICK
 }

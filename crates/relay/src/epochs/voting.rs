@@ -27,7 +27,8 @@ const RESET_INTERVAL_S: u64 = 10;
 const FREE_BALLOTS: u32 = 3;
 
 /// Requests that wait for a validation, an earlier epoch or recovery. Each relay has room for one of each
-/// kind, so that a liar displaces only its own.
+/// kind, so that a liar displaces only its own. A request keeps its place against a lower one only once it has been
+/// checked, since until then its slot and ballot are whatever a device chose to write.
 #[derive(Default)]
 pub struct Voter {
     prepares: BTreeMap<(RelayId, Via), Pending<Prepare>>,
@@ -62,6 +63,10 @@ struct Pending<T> {
 impl<T> Pending<T> {
     fn new(from: NodeId, request: T) -> Pending<T> {
         Pending { from, request, is_checked: false, is_uncleared: false }
+    }
+
+    fn checked(&self) -> Option<&T> {
+        self.is_checked.then_some(&self.request)
     }
 }
 
@@ -123,7 +128,7 @@ impl<H: Host> Group<'_, H> {
     }
 
     pub fn forward_prepare(&mut self, caller: Caller, prepare: Prepare) {
-        if self.has_turn(caller, prepare.claim.ballot) {
+        if self.has_turn(caller, prepare.claim.ballot) && self.has_reached(prepare.slot) {
             self.voter.passed_on.clear();
             self.follow(caller.session, prepare.slot, u64::MAX);
             self.tell_peers(&EpochPeerMessage::Prepare { group: self.id, prepare: prepare.clone() });
@@ -138,7 +143,7 @@ impl<H: Host> Group<'_, H> {
         }
         self.voter.passed_on.clear();
         self.follow(caller.session, choice.slot, u64::MAX);
-        if choice.slot < self.slot() {
+        if choice.slot < self.slot() || !self.has_reached(choice.slot) {
             return;
         }
         if value.as_ref().is_some_and(|own| self.resets_too_soon(choice.ballot.device, own)) {
@@ -186,6 +191,15 @@ impl<H: Host> Group<'_, H> {
         }
     }
 
+    /// Peers take a request for a slot as this node's word that it holds the epochs before. So it passes on none for a
+    /// later slot than its own. A proposer that really is ahead asks again.
+    fn has_reached(&mut self, slot: u64) -> bool {
+        if slot > self.slot() {
+            self.probe();
+        }
+        slot <= self.slot()
+    }
+
     /// This holds back a proposal and never judges a value, since validity must not depend on a clock.
     ///
     /// Copies of a store that a rotation has left behind each need a reset of their own, if no other member is
@@ -219,8 +233,8 @@ impl<H: Host> Group<'_, H> {
 
     pub fn handle_prepare(&mut self, from: NodeId, prepare: Prepare, via: Via) {
         self.expect(from, prepare.slot);
-        let held = self.voter.prepares.get(&(from.relay, via)).map(|pending| pending.request.claim.ballot);
-        if held <= Some(prepare.claim.ballot) {
+        let held = self.voter.prepares.get(&(from.relay, via)).and_then(Pending::checked);
+        if held.is_none_or(|held| held.claim.ballot <= prepare.claim.ballot) {
             self.voter.prepares.insert((from.relay, via), Pending::new(from, prepare));
         }
     }
@@ -239,8 +253,8 @@ impl<H: Host> Group<'_, H> {
         let choice = accept.proposal.choice;
         self.expect(from, choice.slot);
         let order = |choice: Choice| (choice.slot, choice.ballot);
-        let held =
-            self.voter.accepts.get(&from.relay).map(|pending| order(pending.request.0.proposal.choice));
+        let held = self.voter.accepts.get(&from.relay).and_then(Pending::checked);
+        let held = held.map(|(accept, _)| order(accept.proposal.choice));
         if choice.slot > 0 && held <= Some(order(choice)) && value.hash() == choice.value {
             self.voter.accepts.insert(from.relay, Pending::new(from, (accept, value)));
             self.clearance.note_request();

@@ -59,9 +59,9 @@ pub const PROBE_EVERY: Duration = Duration::from_secs(1);
 pub const SNAPSHOT_WITHIN: Duration = Duration::from_secs(30);
 /// No writer with the board open has confirmed a small snapshot: one with it closed is asked.
 pub const CONFIRMED_WITHIN: Duration = Duration::from_secs(4);
-/// Before each round: a revocation is carried to its user's groups. The first leaves the revoker time to do that, and
-/// the second makes up for lost messages and nodes that were down.
-pub const CARRYING_WAITS: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(600)];
+/// Before each round: revocations are carried to their user's groups. The first takes only confirmed ones, since a
+/// confirmation that is on its way may void the others. The last makes up for lost messages and nodes that were down.
+pub const CARRYING_WAITS: [Duration; 3] = [Duration::ZERO, Duration::from_secs(20), Duration::from_secs(600)];
 /// A spent allowance is full again.
 pub const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
 /// A debt that lasts longer is dropped. Nobody can overdraw this far, so it was counted by a wrong date.

@@ -153,12 +153,18 @@ fn a_relay_signs_for_no_intent_that_it_has_skipped() {
         }
         Fate::Deliver
     });
-    let is_skipped = |packet: &Packet| {
-        let Message::Peer(PeerMessage::Batch(batch)) = &packet.message else { return false };
-        matches!(&batch.entries[..], [one] if one.topic == Topic::Intents(group) && one.run.after.position < base)
-    };
-    late.take().into_iter().filter(is_skipped).for_each(|packet| world.inject(packet));
+    let mut skipped = Vec::new();
+    for packet in late.take() {
+        if let Message::Peer(PeerMessage::Batch(batch)) = &packet.message
+            && matches!(&batch.entries[..], [one] if one.topic == Topic::Intents(group) && one.run.after.position < base)
+        {
+            skipped.push(batch.taken.statement.root);
+            world.inject(packet);
+        }
+    }
     world.run_for(seconds(2));
-    assert!(!receipts.borrow().is_empty());
+    // The origin may also send a later batch again, which the relay does hold.
+    receipts.borrow_mut().retain(|stored| skipped.contains(&stored.root));
+    assert!(!skipped.is_empty() && receipts.borrow().len() >= skipped.len());
     assert!(receipts.borrow().iter().all(|stored| !stored.except.is_empty()), "{receipts:?}");
 }

@@ -10,6 +10,7 @@ use tessellate_wire::device::{Operation, Request, ToDevice, ToRelay};
 use tessellate_wire::{GroupId, Refusal, Topic};
 
 use crate::devices::{revoke, revoke_with};
+use crate::revoking::is_seated;
 use crate::support::{Membership, seconds};
 
 /// Loses those of the devices' requests that are about such topics.
@@ -114,15 +115,24 @@ fn a_revoked_device_that_prevailed_in_a_group_seats_no_device_there() {
     revoke_each_other(&mut world, [kept, lost]);
     world.run_until("it has prevailed", |world| !world.members(group).contains(&kept));
     world.stop_tampering();
-    world.run_for(seconds(20));
     assert!(world.device(lost).membership().is_revoked() && world.is_member(lost, group));
 
     assert!(world.try_link_device(lost).is_err());
     let planted = world.add_device(Enrolment::Link(code.unwrap()));
     world.run_for(seconds(60));
     world.settle();
-    assert_eq!(world.members(group), [lost, bob]);
-    assert!(!world.is_member(planted, group));
+    assert_eq!(world.members(group), [bob]);
+    assert!(world.group(planted, group).is_none_or(|info| info.epoch == 0), "it never had a seat");
+}
+
+#[test]
+fn two_devices_that_revoke_each_other_both_lose_their_seats() {
+    let mut world = World::new(1);
+    let ([first, second, bob], group) = shared_group(&mut world);
+    part(&mut world, [first, second]);
+    revoke_each_other(&mut world, [first, second]);
+    world.run_for(seconds(30));
+    assert_eq!([first, second].map(|rival| is_seated(&mut world, bob, group, rival)), [false; 2]);
 }
 
 #[test]
@@ -150,7 +160,7 @@ fn a_revocation_that_relays_refuse_reaches_no_group() {
 }
 
 #[test]
-fn two_devices_that_are_seated_as_they_revoke_each_other_find_the_group_and_one_loses_it() {
+fn two_devices_that_are_seated_as_they_revoke_each_other_find_the_group_and_both_lose_it() {
     let mut world = World::new(1);
     let [first, bob] = world.add_users();
     let rivals = [first, world.link_device(first)];
@@ -167,7 +177,8 @@ fn two_devices_that_are_seated_as_they_revoke_each_other_find_the_group_and_one_
 
     world.run_for(seconds(30));
     world.settle();
-    assert_eq!(rivals.iter().filter(|rival| world.is_member(**rival, group)).count(), 1);
+    assert!(rivals.iter().all(|rival| world.group(*rival, group).is_some()));
+    assert_eq!(world.members(group), [bob]);
 }
 
 #[test]
@@ -199,7 +210,7 @@ fn revoke_at_a_relay_that_says(refusal: Refusal) {
 
 /// Nothing is held back, so the outcome follows from the distances and the head start.
 #[test]
-fn of_two_devices_that_race_to_revoke_each_other_one_keeps_its_seat() {
+fn of_two_devices_that_race_to_revoke_each_other_only_a_trusted_one_keeps_its_seat() {
     let mut survivors = BTreeSet::new();
     for (head_start, is_first_far) in (0..600).step_by(30).flat_map(|lead| [(lead, false), (lead, true)]) {
         let mut world = World::new(head_start);
@@ -218,7 +229,7 @@ fn of_two_devices_that_race_to_revoke_each_other_one_keeps_its_seat() {
         world.settle();
 
         let members = world.members(group);
-        assert!(members.len() == 2 && members.contains(&bob), "{members:?}");
+        assert!(members.contains(&bob), "{members:?}");
         let trusted: Vec<_> = [first, second]
             .into_iter()
             .filter(|rival| !world.device(*rival).membership().is_revoked())
@@ -226,6 +237,7 @@ fn of_two_devices_that_race_to_revoke_each_other_one_keeps_its_seat() {
         for (by, _) in ended.iter().filter(|(_, outcome)| outcome.is_ok()) {
             assert!(trusted == [*by] && members.contains(by), "{by:?} was told that it had won");
         }
+        assert!(trusted.len() <= 1 && members.len() == trusted.len() + 1, "{head_start} ms: {members:?}");
         assert!(trusted.iter().all(|device| members.contains(device)), "{head_start} ms");
         survivors.insert(trusted.first().map(|survivor| *survivor == first));
     }

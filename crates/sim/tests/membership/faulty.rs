@@ -7,10 +7,11 @@ use std::rc::Rc;
 use tessellate_device::Event;
 use tessellate_device::membership::{self, Change, Identity};
 use tessellate_group::{EpochValue, Error, Intent, Observer};
-use tessellate_sim::{Dev, Fate, Lie, Message, Place, World, ms, relay};
+use tessellate_sim::{Dev, Fate, Lie, Message, Packet, Place, World, ms, relay};
 use tessellate_wire::device::ToDevice;
-use tessellate_wire::epoch::{Denial, EpochReply, EpochRequest};
-use tessellate_wire::{GroupId, Hash};
+use tessellate_wire::epoch::{Denial, EpochPeerMessage, EpochReply, EpochRequest};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{GroupId, Hash, RelayId, RelaySet};
 
 use crate::copies::only_listen;
 use crate::support::{Membership, epoch_request, seconds};
@@ -142,6 +143,61 @@ fn a_member_that_hogs_the_ballot_cannot_put_off_its_removal() {
         world.assert_members(group, &[ann, bob, cat]);
         world.settle();
     }
+}
+
+/// At each relay in turn, Eve's request is changed to one that can never be checked. Then she keeps the group busy.
+fn is_removed_after_requests_for_a_later_slot(put_off: fn(&mut EpochRequest) -> bool) -> bool {
+    let (mut world, group, [ann, bob, cat, eve]) = group_of_four(1);
+    [ann, bob, cat].into_iter().for_each(|device| world.kill(device));
+    let misled = Rc::new(Cell::new(RelaySet::default()));
+    let seen = misled.clone();
+    world.tamper(move |packet| {
+        let (from, to) = (packet.from, packet.to.relay());
+        if from == eve.into() && epoch_request(packet).is_some_and(put_off) {
+            seen.set(seen.get().iter().chain(to).collect());
+        }
+        Fate::Deliver
+    });
+    let keep_busy = |world: &mut World| {
+        for node in world.nodes() {
+            let wanted = Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Wanted(group)));
+            let from = world.federation().owner(node.relay.others().next().unwrap(), group.shard());
+            world.inject(Packet { from: from.into(), to: node.into(), message: wanted });
+        }
+        world.run_for(seconds(1));
+    };
+    world.change(eve, group, Change::Rotate);
+    keep_busy(&mut world);
+    for seat in RelayId::ALL {
+        world.heal();
+        seat.others().for_each(|other| world.cut(eve, other));
+        world.restart(eve);
+        (0..60).take_while(|_| !misled.get().contains(seat)).for_each(|_| keep_busy(&mut world));
+    }
+    assert_eq!(misled.get().len(), 5);
+    world.destroy(eve);
+    world.start(ann);
+    let removal = world.change(ann, group, world.removing(eve));
+    (0..20).for_each(|_| keep_busy(&mut world));
+    world.outcome(ann, removal).is_some_and(|outcome| outcome.is_ok())
+}
+
+#[test]
+fn a_proposal_for_a_later_slot_displaces_no_other() {
+    assert!(is_removed_after_requests_for_a_later_slot(|request| {
+        let EpochRequest::Accept { accept, .. } = request else { return false };
+        accept.proposal.choice.slot += 1000;
+        true
+    }));
+}
+
+#[test]
+fn a_high_ballot_for_a_later_slot_displaces_no_other() {
+    assert!(is_removed_after_requests_for_a_later_slot(|request| {
+        let EpochRequest::Prepare(prepare) = request else { return false };
+        (prepare.slot, prepare.claim.ballot.round) = (prepare.slot + 1000, 1 << 30);
+        true
+    }));
 }
 
 #[test]

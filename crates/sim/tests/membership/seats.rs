@@ -363,22 +363,65 @@ fn a_seat_that_nobody_announced_is_found_in_a_store_that_has_no_seatings() {
     world.run_until("it has the seat", |world| world.is_member(lost, hidden));
     world.destroy(lost);
     world.run_for(seconds(5));
-    // Earlier formats lack these two tables.
-    for node in world.nodes() {
-        world.feed_node(node, |core| {
-            let store = core.store_mut();
-            for table in *b"GJ" {
-                let rows = store.scan(&[table][..]..&[table + 1][..], usize::MAX);
-                assert!(!rows.is_empty());
-                rows.iter().for_each(|(key, _)| store.delete(key));
-            }
-        });
-    }
+    restart_without_tables(&mut world, b"GJQ");
 
     let change = revoke(&mut world, ann, lost);
     world.await_outcome(ann, change).unwrap();
     world.run_for(seconds(60));
     assert!(!is_seated(&mut world, bob, hidden, lost));
+}
+
+/// As after an upgrade from a format that lacks them.
+fn restart_without_tables(world: &mut World, tables: &[u8]) {
+    for node in world.nodes() {
+        world.feed_node(node, |core| {
+            let store = core.store_mut();
+            for &table in tables {
+                let rows = store.scan(&[table][..]..&[table + 1][..], usize::MAX);
+                rows.iter().for_each(|(key, _)| store.delete(key));
+            }
+        });
+        world.shut_down(node);
+    }
+    world.nodes().into_iter().for_each(|node| world.start(node));
+}
+
+/// Bob is away, and is the only member who could seat the device that revokes the stolen one.
+fn revoke_from_outside(world: &mut World) -> (GroupId, [Dev; 2]) {
+    let (stolen, key) = world.add_user();
+    let [bob] = world.add_users();
+    let group = world.group_of(bob, &[stolen]);
+    [bob, stolen].into_iter().for_each(|device| world.kill(device));
+    let revoker = world.add_device(Enrolment::Recover(key));
+    world.await_accounts(&[revoker]);
+    world.run_for(seconds(3));
+    let change = revoke(world, revoker, stolen);
+    world.await_outcome(revoker, change).unwrap();
+    world.destroy(revoker);
+    (group, [bob, stolen])
+}
+
+#[test]
+fn the_first_member_online_after_a_revocation_takes_the_seat_away() {
+    let mut world = World::new(15);
+    let (group, [bob, stolen]) = revoke_from_outside(&mut world);
+    world.run_for(seconds(1));
+    world.start(bob);
+    world.run_for(seconds(5));
+    assert!(!is_seated(&mut world, bob, group, stolen));
+}
+
+#[test]
+fn a_revocation_that_an_earlier_release_stored_is_carried() {
+    let mut world = world(16);
+    let (group, [bob, stolen]) = revoke_from_outside(&mut world);
+    world.run_for(seconds(3));
+    // That release left no intent, and planned none.
+    restart_without_tables(&mut world, b"GJQhIP");
+    world.run_for(seconds(10));
+    world.start(bob);
+    world.run_for(seconds(5));
+    assert!(!is_seated(&mut world, bob, group, stolen));
 }
 
 /// Counts the proposals that relays are sent with a Welcome. One relay that lies could pass that on, votes or not.

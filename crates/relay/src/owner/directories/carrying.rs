@@ -1,6 +1,6 @@
 //! Bringing a revocation to its user's groups, in case the device that made it does not.
 //!
-//! That device may be lost midway, or have no seat in some group. So every relay looks at those groups a while later,
+//! That device may be lost midway, or have no seat in some group. So every relay looks at those groups,
 //! and leaves an intent in each that still has a seat to take away. The next member online commits it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -10,6 +10,7 @@ use tessellate_group::{Mail, Revocation};
 use tessellate_storage::Store;
 use tessellate_wire::{GroupId, Time, Topic, UserId};
 
+use super::old_revocations::OldRevocations;
 use crate::epochs::seatings;
 use crate::owner::Shared;
 use crate::owner::repair::follower::Follower;
@@ -21,21 +22,34 @@ const MAX_ROUNDS_AT_ONCE: usize = 64;
 
 #[derive(Default)]
 pub struct Carrying {
-    /// When each user's next round is due, and its number.
-    due: BTreeMap<UserId, (Time, usize)>,
+    due: BTreeMap<UserId, Due>,
     /// They take turns, so that a user with many groups holds up no other.
     rounds: VecDeque<Round>,
+    has_all_seatings: bool,
+    /// Rounds that began before then, and may have missed groups.
+    to_repeat: BTreeMap<UserId, Bytes>,
+    pub(super) old: OldRevocations,
+}
+
+/// A user's next round.
+#[derive(Default)]
+struct Due {
+    at: Time,
+    number: usize,
+    /// Until then a confirmation may be on its way that voids the newest revocation.
+    settled_at: Time,
 }
 
 struct Round {
     user: UserId,
     revocations: Bytes,
-    groups: BTreeSet<GroupId>,
+    groups: VecDeque<GroupId>,
 }
 
 impl Carrying {
     pub fn open(store: &impl Store, now: Time) -> Carrying {
-        let due = Table::Carrying.values(store).into_iter().map(|user| (user, (now + CARRYING_WAITS[0], 0)));
+        let first = || Due { at: now, number: 0, settled_at: now + CARRYING_WAITS[1] };
+        let due = Table::Carrying.values(store).into_iter().map(|user| (user, first()));
         Carrying { due: due.collect(), ..Carrying::default() }
     }
 
@@ -51,14 +65,14 @@ impl Carrying {
             && is_carried(&revocation)
             && !follower.is_repairing()
         {
+            self.due.entry(user).or_default().settled_at = shared.cx.now() + CARRYING_WAITS[1];
             self.plan(shared, user);
         }
     }
 
     pub fn plan(&mut self, shared: &mut Shared<impl Store>, user: UserId) {
-        let first = shared.cx.now() + CARRYING_WAITS[0];
-        let (at, number) = self.due.entry(user).or_insert((first, 0));
-        (*at, *number) = (first.min(*at), 0);
+        let due = self.due.entry(user).or_default();
+        (due.at, due.number) = (shared.cx.now() + CARRYING_WAITS[0], 0);
         Table::Carrying.put(&mut shared.store, &user.0, &user);
     }
 
@@ -69,22 +83,46 @@ impl Carrying {
         invited: Vec<GroupId>,
         revocations: Bytes,
     ) {
-        let groups = seatings::groups_of(store, user).into_iter().chain(invited).collect();
-        self.rounds.retain(|round| round.user != user);
+        if !self.has_all_seatings {
+            self.to_repeat.insert(user, revocations.clone());
+        }
+        // What an earlier round has left comes first, so that restarting rounds keeps no group waiting.
+        let earlier = self.rounds.iter().position(|round| round.user == user);
+        let mut groups =
+            earlier.and_then(|at| self.rounds.remove(at)).map_or_else(VecDeque::new, |it| it.groups);
+        let mut others: BTreeSet<_> = seatings::groups_of(store, user).into_iter().chain(invited).collect();
+        groups.iter().for_each(|group| _ = others.remove(group));
+        groups.extend(others);
         self.rounds.push_back(Round { user, revocations, groups });
+    }
+
+    /// Takes a step of the migration, if the store needs it.
+    pub fn note_old_seatings(&mut self, store: &mut impl Store) {
+        self.has_all_seatings = self.has_all_seatings || seatings::migrate(store);
+        if self.has_all_seatings {
+            for (user, revocations) in std::mem::take(&mut self.to_repeat) {
+                self.start_round(store, user, Vec::new(), revocations);
+            }
+        }
+    }
+
+    /// Whether the user's unconfirmed revocations are left to a later round.
+    pub fn awaits_confirmations(&self, user: UserId, now: Time) -> bool {
+        self.due.get(&user).is_some_and(|due| now < due.settled_at)
     }
 
     /// The users whose directories are to be looked up, as far as there is room for their rounds.
     pub fn due(&self, now: Time) -> Vec<UserId> {
-        let due = self.due.iter().filter(|(_, (at, _))| *at <= now).map(|(user, _)| *user);
+        let due = self.due.iter().filter(|(_, due)| due.at <= now).map(|(user, _)| *user);
         due.take(MAX_ROUNDS_AT_ONCE.saturating_sub(self.rounds.len())).collect()
     }
 
     /// The user's lookup has started, or is now another node's to make.
     pub fn plan_next(&mut self, Shared { cx, store, .. }: &mut Shared<impl Store>, user: UserId) {
-        let next = self.due.remove(&user).map_or(0, |(_, number)| number + 1);
-        match CARRYING_WAITS.get(next).filter(|_| cx.owns(Topic::Keys(user).shard())) {
-            Some(wait) => _ = self.due.insert(user, (cx.now() + *wait, next)),
+        let due = self.due.remove(&user).unwrap_or_default();
+        let number = due.number + 1;
+        match CARRYING_WAITS.get(number).filter(|_| cx.owns(Topic::Keys(user).shard())) {
+            Some(wait) => _ = self.due.insert(user, Due { at: cx.now() + *wait, number, ..due }),
             None => Table::Carrying.delete(store, &user.0),
         }
     }
@@ -94,7 +132,7 @@ impl Carrying {
         let mut groups = Vec::new();
         for _ in 0..GROUPS_PER_TICK {
             let Some(mut round) = self.rounds.pop_front() else { break };
-            if let Some(group) = round.groups.pop_first() {
+            if let Some(group) = round.groups.pop_front() {
                 groups.push((group, round.revocations.clone()));
                 self.rounds.push_back(round);
             }

@@ -4,6 +4,7 @@
 
 pub mod carrying;
 mod checking;
+mod old_revocations;
 
 use tessellate_group::{Directory, Revocation};
 use tessellate_storage::Store;
@@ -14,7 +15,6 @@ use tessellate_wire::{GroupId, NodeId, Shard, Topic, UserId, decode, encode};
 use self::carrying::is_carried;
 use super::Owner;
 use super::serving::lookup::{Purpose, invitations};
-use crate::epochs::seatings;
 
 impl<S: Store> Owner<S> {
     pub(super) fn handle_directory_message(&mut self, from: NodeId, message: DirectoryMessage) {
@@ -43,7 +43,8 @@ impl<S: Store> Owner<S> {
     }
 
     pub(super) fn tend_carrying(&mut self) {
-        seatings::migrate(&mut self.shared.store);
+        self.carrying.note_old_seatings(&mut self.shared.store);
+        self.search_old_directories();
         for user in self.carrying.due(self.shared.cx.now()) {
             if !self.shared.cx.owns(Topic::Keys(user).shard())
                 || self.start_lookup(user, Purpose::Carry).is_ok()
@@ -58,7 +59,14 @@ impl<S: Store> Owner<S> {
 
     /// A thief need not tell its user which groups it joins, so every owner of this relay looks among its own.
     pub(super) fn carry_to_owners(&mut self, user: UserId, directory: &Directory) {
-        let revocations: Vec<_> = directory.in_force().filter(|known| is_carried(known)).collect();
+        let in_force = || directory.in_force().filter(|(known, _)| is_carried(known));
+        if self.carrying.old.note_searched(user) && in_force().next().is_some() {
+            return self.carrying.plan(&mut self.shared, user);
+        }
+        let takes_all = !self.carrying.awaits_confirmations(user, self.shared.cx.now());
+        let revocations: Vec<_> = in_force()
+            .filter_map(|(known, is_confirmed)| (is_confirmed || takes_all).then_some(known))
+            .collect();
         if revocations.is_empty() {
             return;
         }
