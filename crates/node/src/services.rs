@@ -39,8 +39,8 @@ pub fn start(
     let bind =
         |address: SocketAddr| listener::bind(address).with_context(|| format!("cannot listen on {address}"));
 
-    let (_, pinned) =
-        watch::channel(Arc::new(tessellate_trust::tls::server_config(&home.signer.secret, None)));
+    let identity = tessellate_trust::tls::Identity::new(&home.signer.secret, &home.charter.amendments);
+    let (_, pinned) = watch::channel(Arc::new(tessellate_trust::tls::server_config(identity, None)));
     let devices = config.listen.devices.map(|address| (address, Some(pinned)));
     let browsers = config.browsers.as_ref().map(|browsers| (browsers.listen, browser_tls));
     let opens_at = Instant::now() + CLOSED_WHEN_EMPTY * (boot == Boot::Lost).into();

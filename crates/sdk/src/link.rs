@@ -8,9 +8,9 @@ use std::task::{Context, Poll, ready};
 use bytes::Bytes;
 use futures_util::future::BoxFuture;
 use futures_util::{FutureExt, SinkExt, StreamExt};
-use tessellate_trust::tls;
+use tessellate_trust::tls::{self, Pinned};
 use tessellate_wire::limits::MAX_FRAME_BYTES;
-use tessellate_wire::{Federation, NodeId, PublicKey};
+use tessellate_wire::{Federation, NodeId};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -56,8 +56,8 @@ pub(crate) enum Received {
 impl Link {
     pub fn dial(federation: &Federation, node: NodeId, dialer: Option<Dialer>) -> Link {
         let address = federation.node(node).and_then(|node| node.device_address.clone());
-        let key = federation.operator(node.relay).current_key();
-        let phase = Phase::Dialling(connect(node, address, key, dialer).boxed());
+        let relay = Pinned::relay(federation, node.relay);
+        let phase = Phase::Dialling(connect(node, address, relay, dialer).boxed());
         Link { phase, unsent: VecDeque::new(), unsent_bytes: 0, needs_flush: false }
     }
 
@@ -110,7 +110,7 @@ impl Link {
 async fn connect(
     node: NodeId,
     address: Option<String>,
-    key: PublicKey,
+    relay: Pinned,
     dialer: Option<Dialer>,
 ) -> Result<Phase, SocketError> {
     let address = address.ok_or_else(|| io::Error::other("the node takes no devices"))?;
@@ -119,12 +119,12 @@ async fn connect(
         Some(dialer) => dialer(node, address).await?,
         None => Box::new(crate::tcp::connect(&address).await?),
     };
-    Ok(Phase::Dialling(secure(socket, key, url).boxed()))
+    Ok(Phase::Dialling(secure(socket, relay, url).boxed()))
 }
 
-async fn secure(socket: Box<dyn Socket>, key: PublicKey, url: String) -> Result<Phase, SocketError> {
+async fn secure(socket: Box<dyn Socket>, relay: Pinned, url: String) -> Result<Phase, SocketError> {
     let name = tls::SERVER_NAME.try_into().expect("a valid name");
-    let tls = TlsConnector::from(tls::client_config(key)).connect(name, socket).await?;
+    let tls = TlsConnector::from(tls::client_config(relay)).connect(name, socket).await?;
     Ok(Phase::Dialling(upgrade(tls, url).boxed()))
 }
 

@@ -2,6 +2,9 @@
 //!
 //! No certificate authority, host name or expiry date is involved. X25519 is the only key exchange,
 //! because a returning relay meets tens of thousands of handshakes at once.
+//!
+//! A key that an amendment brought in is followed by the amendments that lead to it, as a certificate is by its
+//! chain. So whoever has an older federation file can verify it. RFC 7250 itself allows no second entry.
 
 use std::sync::Arc;
 
@@ -16,7 +19,8 @@ use rustls::{
     CertificateError, ClientConfig, ConfigBuilder, DigitallySignedStruct, DistinguishedName, Error,
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
-use tessellate_wire::{PublicKey, SecretKey};
+use tessellate_wire::charter::Endorsed;
+use tessellate_wire::{Federation, PublicKey, RelayId, RelaySet, SecretKey, decode, encode};
 
 /// The name to dial. It is neither sent nor checked.
 pub const SERVER_NAME: &str = "relay.invalid";
@@ -25,28 +29,42 @@ pub const SERVER_NAME: &str = "relay.invalid";
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 const SECRET_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// For a device that dials the relay with this key.
-pub fn client_config(relay: PublicKey) -> Arc<ClientConfig> {
-    Arc::new(finish_client(client_builder(relay).with_no_client_auth()))
+/// rustls takes a handshake message of at most 64 KiB, and an amendment has at most about 400 bytes.
+const MOST_AMENDMENTS: usize = 128;
+
+/// A relay's secret key, with what shows it to be the relay's.
+pub struct Identity(Arc<CertifiedKey>);
+
+/// Whom the other side must prove to be.
+#[derive(Debug)]
+pub struct Pinned {
+    keys: Vec<PublicKey>,
+    /// Later keys of these seats will do too.
+    seats: Option<(Federation, RelaySet)>,
+    algorithms: WebPkiSupportedAlgorithms,
 }
 
-/// For a node that dials the relay with this key, and proves its own.
-pub fn mutual_client_config(own: &SecretKey, relay: PublicKey) -> ClientConfig {
-    let identity = Arc::new(AlwaysResolvesClientRawPublicKeys::new(identity(own)));
+/// For a device.
+pub fn client_config(relay: impl Into<Pinned>) -> Arc<ClientConfig> {
+    Arc::new(finish_client(client_builder(relay.into()).with_no_client_auth()))
+}
+
+/// For a node, which also proves its own key.
+pub fn mutual_client_config(own: Identity, relay: Pinned) -> ClientConfig {
+    let identity = Arc::new(AlwaysResolvesClientRawPublicKeys::new(own.0));
     finish_client(client_builder(relay).with_client_cert_resolver(identity))
 }
 
-/// Asks clients for one of the `clients` keys, if given.
-pub fn server_config(own: &SecretKey, clients: Option<Vec<PublicKey>>) -> ServerConfig {
+/// Asks clients to be one of `clients`, if given.
+pub fn server_config(own: Identity, clients: Option<Pinned>) -> ServerConfig {
     let builder = ServerConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3");
     let builder = match clients {
-        Some(keys) => builder.with_client_cert_verifier(Pinned::new(keys)),
+        Some(clients) => builder.with_client_cert_verifier(Arc::new(clients)),
         None => builder.with_no_client_auth(),
     };
-    let mut config =
-        builder.with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(identity(own))));
+    let mut config = builder.with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(own.0)));
     config.send_tls13_tickets = 0;
     config
 }
@@ -65,12 +83,12 @@ pub fn provider() -> Arc<CryptoProvider> {
     })
 }
 
-fn client_builder(relay: PublicKey) -> ConfigBuilder<ClientConfig, WantsClientCert> {
+fn client_builder(relay: Pinned) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3")
         .dangerous()
-        .with_custom_certificate_verifier(Pinned::new(vec![relay]))
+        .with_custom_certificate_verifier(Arc::new(relay))
 }
 
 fn finish_client(mut config: ClientConfig) -> ClientConfig {
@@ -79,26 +97,60 @@ fn finish_client(mut config: ClientConfig) -> ClientConfig {
     config
 }
 
-fn identity(key: &SecretKey) -> Arc<CertifiedKey> {
-    let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, &key.seed().0].concat());
-    let signer = aws_lc_rs::sign::any_eddsa_type(&secret).expect("any 32 bytes are an Ed25519 key");
-    Arc::new(CertifiedKey::new(vec![[PUBLIC_KEY_PREFIX, &key.public().0].concat().into()], signer))
+impl Identity {
+    /// `amendments` are all of the federation's, oldest first.
+    pub fn new(key: &SecretKey, amendments: &[Endorsed]) -> Identity {
+        let secret = PrivatePkcs8KeyDer::from([SECRET_KEY_PREFIX, &key.seed().0].concat());
+        let signer = aws_lc_rs::sign::any_eddsa_type(&secret).expect("any 32 bytes are an Ed25519 key");
+        let end = amendments
+            .iter()
+            .position(|endorsed| endorsed.amendment.key == key.public())
+            .map_or(0, |own| own + 1);
+        let proof = amendments[end.saturating_sub(MOST_AMENDMENTS)..end].iter().map(encode);
+        let chain = [[PUBLIC_KEY_PREFIX, &key.public().0].concat()].into_iter().chain(proof);
+        Identity(Arc::new(CertifiedKey::new(chain.map(Into::into).collect(), signer)))
+    }
 }
 
-#[derive(Debug)]
-struct Pinned {
-    keys: Vec<PublicKey>,
-    algorithms: WebPkiSupportedAlgorithms,
+/// That key and no other.
+impl From<PublicKey> for Pinned {
+    fn from(key: PublicKey) -> Pinned {
+        Pinned { keys: vec![key], seats: None, algorithms: provider().signature_verification_algorithms }
+    }
 }
 
 impl Pinned {
-    fn new(keys: Vec<PublicKey>) -> Arc<Pinned> {
-        Arc::new(Pinned { keys, algorithms: provider().signature_verification_algorithms })
+    /// The relay, under its current key or a later one.
+    pub fn relay(federation: &Federation, relay: RelayId) -> Pinned {
+        let seats = Some((federation.clone(), [relay].into_iter().collect()));
+        Pinned { seats, ..federation.operator(relay).current_key().into() }
     }
 
-    fn check(&self, presented: &CertificateDer<'_>) -> Result<(), Error> {
-        let is_pinned = presented_key(presented).is_some_and(|key| self.keys.contains(&key));
-        is_pinned.then_some(()).ok_or(CertificateError::UnknownIssuer.into())
+    /// Any relay, under any key that it has had or a later one.
+    pub fn any_relay(federation: &Federation) -> Pinned {
+        Pinned {
+            keys: federation.relays.iter().flat_map(|operator| operator.keys.clone()).collect(),
+            seats: Some((federation.clone(), RelayId::ALL.into_iter().collect())),
+            algorithms: provider().signature_verification_algorithms,
+        }
+    }
+
+    fn check(&self, presented: &CertificateDer<'_>, proof: &[CertificateDer<'_>]) -> Result<(), Error> {
+        let is_pinned = |key| self.keys.contains(&key) || self.is_later_key(key, proof) == Some(true);
+        presented_key(presented)
+            .is_some_and(is_pinned)
+            .then_some(())
+            .ok_or(CertificateError::UnknownIssuer.into())
+    }
+
+    fn is_later_key(&self, key: PublicKey, proof: &[CertificateDer<'_>]) -> Option<bool> {
+        let (mut federation, seats) = self.seats.clone()?;
+        let (known, amendments) =
+            (federation.keys_hash(), proof.iter().map_while(|entry| decode::<Endorsed>(entry).ok()));
+        for endorsed in amendments.skip_while(|endorsed| endorsed.amendment.follows != known) {
+            federation.amend(&endorsed).ok()?;
+        }
+        Some(seats.iter().any(|seat| federation.operator(seat).current_key() == key))
     }
 }
 
@@ -138,12 +190,12 @@ impl ServerCertVerifier for Pinned {
     fn verify_server_cert(
         &self,
         presented: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
+        proof: &[CertificateDer<'_>],
         _: &ServerName<'_>,
         _: &[u8],
         _: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.check(presented).map(|()| ServerCertVerified::assertion())
+        self.check(presented, proof).map(|()| ServerCertVerified::assertion())
     }
 
     raw_key_signatures!();
@@ -157,10 +209,10 @@ impl ClientCertVerifier for Pinned {
     fn verify_client_cert(
         &self,
         presented: &CertificateDer<'_>,
-        _: &[CertificateDer<'_>],
+        proof: &[CertificateDer<'_>],
         _: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.check(presented).map(|()| ClientCertVerified::assertion())
+        self.check(presented, proof).map(|()| ClientCertVerified::assertion())
     }
 
     raw_key_signatures!();

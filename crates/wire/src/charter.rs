@@ -135,16 +135,7 @@ impl Charter {
 
     /// Gives the seat its new key. The charter is whole again once that key has signed the seat's map.
     pub fn amend(&mut self, endorsed: Endorsed) -> Result<(), CharterError> {
-        let Amendment { follows, seat, key } = endorsed.amendment;
-        if follows != self.federation.keys_hash() {
-            return Err(CharterError::Unrelated);
-        }
-        let endorsers = endorsed.endorsers(&self.federation).len();
-        if endorsers < MAJORITY {
-            return Err(CharterError::TooFewEndorsements(endorsers));
-        }
-        self.federation.relays[seat.index()].keys.push(key);
-        self.federation.generation += 1;
+        self.federation.amend(&endorsed)?;
         self.amendments.push(endorsed);
         Ok(())
     }
@@ -171,9 +162,29 @@ impl Edition {
             self.map_versions.iter().zip(other.map_versions).any(|(mine, theirs)| *mine > theirs);
         self.generation > other.generation || has_newer_map
     }
+
+    /// Whether the holder of `other` certainly lacks something. A new operator's maps are numbered afresh.
+    pub fn is_ahead_of(&self, other: &Edition) -> bool {
+        self.generation >= other.generation && self.has_news_for(other)
+    }
 }
 
 impl Federation {
+    /// Gives the seat its new key, and leaves its map as it is.
+    pub fn amend(&mut self, endorsed: &Endorsed) -> Result<(), CharterError> {
+        let Amendment { follows, seat, key } = endorsed.amendment;
+        if follows != self.keys_hash() {
+            return Err(CharterError::Unrelated);
+        }
+        let endorsers = endorsed.endorsers(self).len();
+        if endorsers < MAJORITY {
+            return Err(CharterError::TooFewEndorsements(endorsers));
+        }
+        self.relays[seat.index()].keys.push(key);
+        self.generation += 1;
+        Ok(())
+    }
+
     pub fn edition(&self) -> Edition {
         Edition {
             generation: self.generation,

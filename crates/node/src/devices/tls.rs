@@ -180,7 +180,7 @@ mod tests {
             }
             assert!(answer.starts_with(b"HTTP/1.1 101"));
         };
-        let config = Some(Arc::new(server_config(&key, None)));
+        let config = Some(Arc::new(server_config(tessellate_trust::tls::Identity::new(&key, &[]), None)));
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let (relay, ()) = runtime
             .block_on(async { tokio::join!(async { shake_hands(&mut far, config).await.unwrap() }, dial) });

@@ -292,6 +292,13 @@ impl Trunks {
                 if link.key().is_some_and(|key| retired.contains(&key)) {
                     return link.retire(now, &charter);
                 }
+                if edition.generation > charter.federation.generation && link.key() != Some(*key) {
+                    // The handshake has shown it to hold a later key. Its charter follows.
+                    return;
+                }
+                if edition.generation < charter.federation.generation {
+                    link.say(&LinkMessage::Charter(Box::new((*charter).clone())));
+                }
                 if from == own_id || !link.identify(from, *key) {
                     return link.close(now, "you are not the node that I expected");
                 }

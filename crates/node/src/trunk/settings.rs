@@ -8,7 +8,7 @@ use quinn_proto::{
     AckFrequencyConfig, ClientConfig, EndpointConfig, HashedConnectionIdGenerator, MtuDiscoveryConfig,
     ServerConfig, TransportConfig,
 };
-use tessellate_trust::tls;
+use tessellate_trust::tls::{self, Identity, Pinned};
 use tessellate_wire::limits::PROTOCOL_VERSION;
 use tessellate_wire::{Hash, RelayId};
 
@@ -38,8 +38,7 @@ pub fn endpoint(config: &TrunkConfig) -> Arc<EndpointConfig> {
 
 /// A retired key passes the handshake, only to be told of its retirement.
 pub fn server(config: &TrunkConfig) -> Arc<ServerConfig> {
-    let keys = config.charter.federation.relays.iter().flat_map(|operator| operator.keys.clone()).collect();
-    let mut tls = tls::server_config(&config.secret, Some(keys));
+    let mut tls = tls::server_config(identity(config), Some(Pinned::any_relay(&config.charter.federation)));
     tls.alpn_protocols = protocols();
     let tls = QuicServerConfig::try_from(tls).expect("the provider has QUIC's cipher");
     let mut server = ServerConfig::with_crypto(Arc::new(tls));
@@ -48,13 +47,17 @@ pub fn server(config: &TrunkConfig) -> Arc<ServerConfig> {
 }
 
 pub fn client(config: &TrunkConfig, relay: RelayId) -> ClientConfig {
-    let key = config.charter.federation.operator(relay).current_key();
-    let mut tls = tls::mutual_client_config(&config.secret, key);
+    let mut tls =
+        tls::mutual_client_config(identity(config), Pinned::relay(&config.charter.federation, relay));
     tls.alpn_protocols = protocols();
     let tls = QuicClientConfig::try_from(tls).expect("the provider has QUIC's cipher");
     let mut client = ClientConfig::new(Arc::new(tls));
     client.transport_config(transport(config));
     client
+}
+
+fn identity(config: &TrunkConfig) -> Identity {
+    Identity::new(&config.secret, &config.charter.amendments)
 }
 
 /// A node of another version is refused in the handshake.
