@@ -35,11 +35,16 @@ impl<T> Offers<T> {
         self.0.retain(|_, (first, _)| *first > epoch);
     }
 
+    /// For a relay whose word needs no second.
+    pub fn take_from(&mut self, relay: RelayId) -> Option<T> {
+        self.0.remove(&relay).map(|(_, offer)| offer)
+    }
+
     /// The latest usable offer that goes no further than another relay has trimmed.
     pub fn take_seconded(&mut self, is_usable: impl Fn(&T) -> bool) -> Option<T> {
         let is_seconded = |first: u64| self.0.values().filter(|(other, _)| *other >= first).count() >= 2;
         let seconded = self.0.iter().filter(|(_, (first, offer))| is_usable(offer) && is_seconded(*first));
         let relay = *seconded.max_by_key(|(_, (first, _))| *first)?.0;
-        self.0.remove(&relay).map(|(_, offer)| offer)
+        self.take_from(relay)
     }
 }

@@ -4,12 +4,14 @@
 //! outlives the process and not the machine, and no backup or disk snapshot includes it. So a disk that
 //! is at least as new as the copy is current, and one that is behind it is an old copy.
 //!
+//! A node can meet a proof that it left several runs ago, as when its settings are changed and changed back. So the
+//! disk lists its earlier runs, and one that has lived on from the proof is merely unproven.
+//!
 //! An I/O error voids the proof. The kernel may go on showing, from its cache, what it failed to write,
 //! so the next start drops that cache and treats the disk as it would after a reboot.
 
 use std::fs::{File, OpenOptions};
 use std::io;
-use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -18,13 +20,17 @@ use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 use tessellate_relay::Boot;
 use tessellate_storage::{DiskStore, Event, Failure, OpenError, Opened, Options, Store, Ticket};
-use tessellate_wire::federation::NodeInfo;
+use tessellate_wire::codec::decode_first;
 use tessellate_wire::{Federation, Hash, NodeId, PublicKey, decode, encode};
 
 use crate::{Home, NodeFile, files};
 
 /// Outside the ranges that the core uses.
 const RUN_KEY: &[u8] = b"\xffrun";
+/// Followed by a run's id: the disk's counter when that run had ended.
+const ENDED_KEY: &[u8] = b"\xffended";
+/// The disk's counter when it began to list its runs.
+const LISTED_FROM_KEY: &[u8] = b"\xfflisted";
 
 /// The last sync that a run of the node reported.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +39,7 @@ struct Proof {
     counter: u64,
 }
 
-/// The row that each run writes in its first commit.
+/// The row that each run writes in its first commit. In stores of version 3 and earlier, more fields follow.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Run {
     id: u64,
@@ -41,8 +47,6 @@ struct Run {
     continues: Option<Proof>,
     /// The seat's first key, and the node's number.
     owner: (PublicKey, u16),
-    shards: Range<u16>,
-    gained_at: u64,
 }
 
 struct Evidence<'a> {
@@ -53,6 +57,8 @@ struct Evidence<'a> {
     /// `None` for a store that is empty, or was set aside.
     last_run: Option<&'a Run>,
     disk_counter: u64,
+    /// The proof's sync is on this disk, and other runs have followed it.
+    has_outlived_proof: bool,
 }
 
 /// Opens the store. `on_sync` hears of a sync once it can be proved after a restart.
@@ -95,20 +101,43 @@ pub fn open_store(
         opened.with_context(|| format!("cannot open {}", data.display()))?;
 
     let owner = (federation.operator(home.id.relay).keys[0], home.id.number);
-    let last_run = store.get(RUN_KEY).map(|row| decode::<Run>(&row)).transpose()?;
+    let last_run = store.get(RUN_KEY).map(|row| decode_first::<Run>(&row).map(|(run, _)| run)).transpose()?;
     ensure!(
         last_run.as_ref().is_none_or(|run| run.owner == owner),
         "{} belongs to another node",
         data.display()
     );
-    let evidence =
-        Evidence { is_first_boot, proof, has_failed, last_run: last_run.as_ref(), disk_counter: counter };
-    let (boot, reason) = decide(&evidence, &home.info);
+    let has_outlived_proof = list_run(&mut store, last_run.as_ref(), counter, proof)?;
+    let (last_run, disk_counter) = (last_run.as_ref(), counter);
+    let (boot, reason) =
+        decide(&Evidence { is_first_boot, proof, has_failed, last_run, disk_counter, has_outlived_proof });
     tracing::info!(?boot, reason, "opened the store");
     let continues = proof.filter(|_| matches!(boot, Boot::Current | Boot::Unproven));
-    let run = Run { id, continues, owner, shards: home.info.shards.clone(), gained_at: home.info.gained_at };
-    store.put(RUN_KEY, encode(&run).into());
+    store.put(RUN_KEY, encode(&Run { id, continues, owner }).into());
     Ok((store, boot))
+}
+
+/// Notes where the last run ended. Returns whether the proof is of a sync in an earlier run on this disk.
+fn list_run(
+    store: &mut impl Store,
+    last_run: Option<&Run>,
+    counter: u64,
+    proof: Option<Proof>,
+) -> anyhow::Result<bool> {
+    let ended_key = |run: u64| [ENDED_KEY, &run.to_be_bytes()].concat();
+    if store.get(LISTED_FROM_KEY).is_none() {
+        store.put(LISTED_FROM_KEY, encode(&counter).into());
+    }
+    last_run.into_iter().for_each(|run| store.put(&ended_key(run.id), encode(&counter).into()));
+    let Some(proof) = proof.filter(|proof| last_run.is_some_and(|run| run.id != proof.run)) else {
+        return Ok(false);
+    };
+    Ok(match (store.get(&ended_key(proof.run)), store.get(LISTED_FROM_KEY)) {
+        (Some(end), _) => proof.counter <= decode(&end)?,
+        // Of the runs before the list, only the counter can tell.
+        (None, Some(listed_from)) => proof.counter < decode(&listed_from)?,
+        (None, None) => false,
+    })
 }
 
 /// Named after the node and not its folder, so that a copy of the folder meets the same proof.
@@ -117,21 +146,20 @@ pub fn proof_path(config: &NodeFile, federation: &Federation, id: NodeId) -> Pat
     config.disk.memory.join(format!("tessellate-{:.24}", Hash::of("tessellate proof", &node).to_string()))
 }
 
-fn decide(evidence: &Evidence<'_>, info: &NodeInfo) -> (Boot, &'static str) {
+fn decide(evidence: &Evidence<'_>) -> (Boot, &'static str) {
     let Some(run) = evidence.last_run else {
         return match evidence {
-            Evidence { is_first_boot: true, proof: None, .. } => (Boot::First, "this is the first boot"),
+            Evidence { is_first_boot: true, proof: None, .. } => (Boot::Founding, "this is the first boot"),
             _ => (Boot::Lost, "the store is empty"),
         };
     };
-    let held_all = run.shards.start <= info.shards.start && info.shards.end <= run.shards.end;
-    if run.gained_at != info.gained_at || !(held_all || info.shards.is_empty()) {
-        return (Boot::Lost, "the node has gained shards");
-    }
     let Some(proof) = evidence.proof else { return (Boot::Unproven, "the machine has restarted") };
     let has_last_sync = proof.run == run.id && proof.counter <= evidence.disk_counter;
     if !has_last_sync && run.continues != Some(proof) {
-        (Boot::Lost, "the store is an old copy")
+        match evidence.has_outlived_proof {
+            true => (Boot::Unproven, "the proof is older than the store"),
+            false => (Boot::Lost, "the store is an old copy"),
+        }
     } else if evidence.has_failed {
         (Boot::Unproven, "the disk has reported an error")
     } else if has_last_sync {
@@ -206,30 +234,37 @@ fn is_in_memory(folder: &Path) -> io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::cluster::Place;
 
     const PROOF: Proof = Proof { run: 7, counter: 50 };
 
     fn run() -> Run {
-        Run { id: 7, continues: None, owner: (PublicKey([0; 32]), 0), shards: 100..200, gained_at: 0 }
-    }
-
-    fn info() -> NodeInfo {
-        NodeInfo { shards: 100..200, ..Place { host: "host".into(), port: 1 }.gateway(0) }
+        Run { id: 7, continues: None, owner: (PublicKey([0; 32]), 0) }
     }
 
     fn boot(is_first_boot: bool, proof: Option<Proof>, last_run: Option<&Run>, disk_counter: u64) -> Boot {
-        decide(&Evidence { is_first_boot, proof, has_failed: false, last_run, disk_counter }, &info()).0
+        decide(&Evidence {
+            is_first_boot,
+            proof,
+            has_failed: false,
+            last_run,
+            disk_counter,
+            has_outlived_proof: false,
+        })
+        .0
     }
 
     #[test]
     fn a_disk_that_failed_is_never_current_and_an_old_copy_of_it_is_still_noticed() {
         let after_failure = |last_run: &Run, disk_counter| {
             let (proof, last_run) = (Some(PROOF), Some(last_run));
-            decide(
-                &Evidence { is_first_boot: false, proof, has_failed: true, last_run, disk_counter },
-                &info(),
-            )
+            decide(&Evidence {
+                is_first_boot: false,
+                proof,
+                has_failed: true,
+                last_run,
+                disk_counter,
+                has_outlived_proof: false,
+            })
             .0
         };
         assert_eq!(after_failure(&run(), 50), Boot::Unproven);
@@ -240,7 +275,7 @@ mod tests {
 
     #[test]
     fn an_empty_disk_is_lost_except_on_the_first_boot() {
-        assert_eq!(boot(true, None, None, 0), Boot::First);
+        assert_eq!(boot(true, None, None, 0), Boot::Founding);
         assert_eq!(boot(false, None, None, 0), Boot::Lost);
         assert_eq!(boot(true, Some(PROOF), None, 0), Boot::Lost, "a restored marker starts nothing afresh");
     }
@@ -260,10 +295,17 @@ mod tests {
     }
 
     #[test]
-    fn gained_shards_are_lost_and_given_up_ones_are_not() {
-        let with = |last_run: Run| boot(false, Some(PROOF), Some(&last_run), 50);
-        assert_eq!(with(Run { shards: 0..300, ..run() }), Boot::Current);
-        assert_eq!(with(Run { shards: 100..150, ..run() }), Boot::Lost);
-        assert_eq!(with(Run { gained_at: 3, ..run() }), Boot::Lost, "they went away and came back");
+    fn a_disk_has_outlived_only_the_proofs_of_its_own_syncs() {
+        let mut store = tessellate_storage::MemoryStore::default();
+        let mut start = |last: Option<u64>, counter, run, proven| {
+            let (last_run, proof) =
+                (last.map(|id| Run { id, ..self::run() }), Proof { run, counter: proven });
+            list_run(&mut store, last_run.as_ref(), counter, Some(proof)).unwrap()
+        };
+        assert!(!start(None, 0, 7, 50));
+        assert!(!start(Some(7), 50, 7, 50), "that is the last run");
+        assert!(start(Some(8), 90, 7, 50));
+        assert!(!start(Some(9), 99, 7, 51), "this copy was taken before that sync");
+        assert!(!start(Some(10), 120, 3, 20), "that run was on another disk");
     }
 }

@@ -1,6 +1,7 @@
 //! The main thread: takes the core's turns and carries out what it asks.
 
 use std::io;
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 use std::sync::mpsc;
 use std::time::{Duration, Instant, SystemTime};
@@ -73,7 +74,7 @@ struct Leaving {
 }
 
 impl Driver {
-    pub fn new(parts: Parts, store: DiskStore, boot: Boot) -> Driver {
+    pub fn new(parts: Parts, store: DiskStore, boot: Boot, vouched: Option<Range<u16>>) -> Driver {
         let (home, started) = (&parts.home, Instant::now());
         let config = NodeConfig {
             id: home.id,
@@ -83,8 +84,16 @@ impl Driver {
             limits: home.config.limits.clone(),
             seed: files::random(),
         };
+        let mut core = Node::new(config, store, clock(started, started));
+        if let Some(shards) = vouched {
+            tracing::warn!(?shards, "taking the operator's word that this disk has the relay's last votes");
+            core.vouch(&shards);
+        }
+        if home.info.is_none() {
+            core.drain();
+        }
         Driver {
-            core: Node::new(config, store, clock(started, started)),
+            core,
             parts,
             boot,
             started,
@@ -119,6 +128,9 @@ impl Driver {
     }
 
     fn exit(&self) -> Option<Exit> {
+        if self.parts.home.info.is_none() && self.core.kept_shards().is_empty() {
+            return Some(Exit::Stop);
+        }
         let Leaving { exit, earliest, latest } = self.leaving?;
         (Instant::now() >= if self.parts.devices.is_empty() { earliest } else { latest }).then_some(exit)
     }
@@ -188,6 +200,9 @@ impl Driver {
         if now >= self.judged.0 + GAUGE_EVERY {
             let (then, busy) = std::mem::replace(&mut self.judged, (now, self.busy));
             self.core.set_loaded(self.busy - busy > (now - then).mul_f32(LOADED_SHARE));
+            if !self.parts.home.is_charter_stored() && self.parts.home.store_charter().is_ok() {
+                self.follow_charter(now);
+            }
         }
     }
 
@@ -250,19 +265,28 @@ impl Driver {
             Ok(false) => return,
             Err(error) => return tracing::warn!("refused a federation: {error:#}"),
         }
+        if let Err(error) = home.store_charter() {
+            tracing::error!("{error:#}; trying again every second");
+        }
         self.parts.trunks.set_charter(now, home.charter.clone());
-        let is_listed = home.charter.federation.node(home.id).is_some();
-        let exit =
-            self.leaving.map_or(if is_listed { Exit::StartOver } else { Exit::Stop }, |leaving| leaving.exit);
-        if home.has_new_key() {
+        self.follow_charter(now);
+    }
+
+    fn follow_charter(&mut self, now: Instant) {
+        let home = &self.parts.home;
+        let exit = self.leaving.map_or(Exit::StartOver, |leaving| leaving.exit);
+        if !home.has_new_key() && !home.has_new_shards() && !home.has_new_listing() {
+            self.core.set_charter(home.charter.clone());
+        } else if !home.is_charter_stored() {
+            // A new start would not know of it. Until then the node is like any that has yet to hear.
+        } else if home.has_new_key() {
             self.leave(exit, now + ANNOUNCEMENT, now + LONGEST_DRAIN);
         } else if home.has_new_shards() {
             // No draining: the node must not go on voting for shards that are now another's.
             self.leave(exit, now, now);
-        } else if !is_listed {
-            self.leave(exit, now, now + LONGEST_DRAIN);
         } else {
-            self.core.set_charter(home.charter.clone());
+            // It may be the only node that has the map.
+            self.leave(exit, now + ANNOUNCEMENT, now + LONGEST_DRAIN);
         }
     }
 
@@ -279,11 +303,14 @@ impl Driver {
             name: home.name(),
             id: home.id,
             pid: std::process::id(),
-            shards: home.info.shards.clone(),
+            shards: home.shards(),
             edition: federation.edition(),
-            boot: format!("{:?}", self.boot).to_lowercase(),
+            boot: match self.boot {
+                Boot::Founding => "first".into(),
+                boot => format!("{boot:?}").to_lowercase(),
+            },
             uptime: now - self.started,
-            is_draining: self.leaving.is_some(),
+            is_draining: self.leaving.is_some() || home.info.is_none() || home.has_new_shards(),
             unready_peers: unready_peers(home, &core).map(|peer| node_name(federation, peer)).collect(),
             stored_bytes: self.core.store_mut().table_bytes(),
             disk_free_bytes: self.space.free_bytes,
@@ -304,14 +331,13 @@ impl Driver {
 }
 
 fn unready_peers(home: &Home, status: &Status) -> impl Iterator<Item = NodeId> {
-    let own = &home.info.shards;
-    let co_owners = home
-        .charter
-        .federation
-        .nodes()
-        .filter(|(id, node)| id.relay != home.id.relay && !common_shards(own, &node.shards).is_empty());
+    let own = home.shards();
+    let co_owners =
+        home.charter.federation.nodes().filter(move |(id, node)| {
+            id.relay != home.id.relay && !common_shards(&own, &node.shards).is_empty()
+        });
     co_owners.map(|(id, _)| id).filter(|id| {
-        !status.peers.iter().any(|peer| peer.node == *id && peer.is_up && peer.can_vote && peer.is_repaired)
+        !status.peers.iter().any(|peer| peer.node == *id && peer.is_up && peer.can_vote && peer.is_level)
     })
 }
 

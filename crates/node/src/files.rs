@@ -1,8 +1,8 @@
 //! Small files that must survive a crash: keys, markers and configuration.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, Permissions};
 use std::io::{ErrorKind, Write};
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::Path;
 
 use anyhow::Context;
@@ -19,6 +19,8 @@ pub const LEARNED_FEDERATION: &str = "federation.learned.toml";
 pub const PID: &str = "pid";
 /// Present beside `node.toml` until the node's first start, and never again.
 pub const FIRST_BOOT: &str = "first-boot";
+/// Beside `node.toml` until the next start: the shards for which the operator has vouched for the disk.
+pub const VOUCHED: &str = "vouched.toml";
 
 const KEYS_VERSION: u32 = 1;
 
@@ -69,12 +71,13 @@ pub fn new_secret() -> SecretKey {
     Seed(random()).into()
 }
 
-/// Writes a file durably. A reader, or a crash, finds the old contents or the new.
+/// Writes a file durably. A reader, or a crash, finds the old contents or the new. A file that is there keeps its
+/// owner and its mode, and a symbolic link is followed.
 pub fn replace(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
     replace_with_mode(path, contents, 0o644)
 }
 
-/// Like [`replace`], for a file that only its owner may read.
+/// Like [`replace`], but only its owner may read a new file.
 pub fn replace_private(path: &Path, contents: &[u8]) -> anyhow::Result<()> {
     replace_with_mode(path, contents, 0o600)
 }
@@ -94,14 +97,16 @@ pub fn folder_of(path: &Path) -> &Path {
 
 fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> anyhow::Result<()> {
     let write = || {
+        let path = &fs::canonicalize(path).unwrap_or_else(|_| path.to_owned());
         fs::create_dir_all(folder_of(path))?;
         let draft = path.with_added_extension(format!("{:08x}.new", u32::from_le_bytes(random())));
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
         // Root may rewrite a file that a node's own user has to read. Nobody else can give one away.
-        if let Ok(old) = fs::metadata(path) {
+        let kept = fs::metadata(path).map_or(Ok(()), |old| {
             let _ = fchown(&file, Some(old.uid()), Some(old.gid()));
-        }
-        let written = file.write_all(contents).and_then(|()| file.sync_all());
+            file.set_permissions(Permissions::from_mode(old.mode() & 0o777))
+        });
+        let written = kept.and_then(|()| file.write_all(contents)).and_then(|()| file.sync_all());
         written.and_then(|()| fs::rename(&draft, path)).inspect_err(|_| drop(fs::remove_file(&draft)))?;
         File::open(folder_of(path))?.sync_all()
     };

@@ -1,10 +1,11 @@
 //! A node's folder: its configuration, its keys and the federation as it last knew it.
 
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::Context;
-use tessellate_trust::FederationFile;
+use anyhow::{Context, ensure};
+use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::federation::NodeInfo;
 use tessellate_wire::{Charter, NodeId, RelaySigner};
 
@@ -20,8 +21,10 @@ pub struct Home {
     pub charter: Arc<Charter>,
     pub id: NodeId,
     pub signer: RelaySigner,
-    /// The node's entry in its operator's map when the folder was opened.
-    pub info: NodeInfo,
+    /// The node's entry in its operator's map when the folder was opened. `None` if the map had dropped it.
+    pub info: Option<NodeInfo>,
+    /// Whether the folder has `charter`.
+    is_stored: bool,
 }
 
 impl Home {
@@ -42,14 +45,32 @@ impl Home {
             format!("no key in {} is a relay's current key in {}", keys_path.display(), given_path.display())
         })?;
         let id = NodeId { relay: signer.relay, number: config.number };
-        let info = charter.federation.node(id).cloned().with_context(|| {
-            format!("{} has no node {}", given_path.display(), node_name(&charter.federation, id))
-        })?;
-        Ok(Home { dir, config, charter: Arc::new(charter), id, signer, info })
+        let info = charter.federation.node(id).cloned();
+        let has_run = learned_path.exists() || dir.join(&config.disk.data).exists();
+        let name = node_name(&charter.federation, id);
+        ensure!(info.is_some() || has_run, "{} has no node {name}", given_path.display());
+        Ok(Home { dir, config, charter: Arc::new(charter), id, signer, info, is_stored: true })
+    }
+
+    pub fn shards(&self) -> Range<u16> {
+        self.info.as_ref().map_or(0..0, |info| info.shards.clone())
     }
 
     pub fn name(&self) -> String {
         node_name(&self.charter.federation, self.id)
+    }
+
+    /// It is no error, since a route may be set up before its node is added, or outlast it.
+    pub fn warn_of_unknown_routes(&self) {
+        let federation = &self.charter.federation;
+        let names: Vec<String> = federation.nodes().map(|(id, _)| node_name(federation, id)).collect();
+        for route in self.config.routes.keys().filter(|route| !names.contains(route)) {
+            tracing::warn!(
+                route,
+                example = self.name(),
+                "this route is not used, since no node has its name"
+            );
+        }
     }
 
     pub fn trunk_config(&self) -> TrunkConfig {
@@ -63,14 +84,30 @@ impl Home {
         }
     }
 
-    /// Verifies what is new in `offered` and stores it, so that a restart never goes back to an older map.
-    /// Says whether there was anything.
+    /// Verifies and takes what is new in `offered`. Says whether there was anything.
     pub fn learn(&mut self, offered: &Charter) -> anyhow::Result<bool> {
         let Some(charter) = self.charter.merge(offered)? else { return Ok(false) };
-        let file = FederationFile { charter, token: None };
-        files::replace(&self.dir.join(files::LEARNED_FEDERATION), file.to_toml().as_bytes())?;
-        self.charter = Arc::new(file.charter);
+        (self.charter, self.is_stored) = (Arc::new(charter), false);
         Ok(true)
+    }
+
+    pub fn is_charter_stored(&self) -> bool {
+        self.is_stored
+    }
+
+    /// So that a restart does not go back to an older map.
+    pub fn store_charter(&mut self) -> anyhow::Result<()> {
+        let file = FederationFile { charter: (*self.charter).clone(), token: None };
+        files::replace(&self.dir.join(files::LEARNED_FEDERATION), file.to_toml().as_bytes())?;
+        self.is_stored = true;
+        Ok(())
+    }
+
+    /// The shards that the operator has vouched for since the last start. They count for one start only.
+    pub fn take_vouched_shards(&self) -> anyhow::Result<Option<Range<u16>>> {
+        let path = self.dir.join(files::VOUCHED);
+        let shards = path.exists().then(|| toml_file::read(&path, toml_file::parse)).transpose()?;
+        shards.map(|shards| files::remove(&path).map(|()| shards)).transpose()
     }
 
     /// Whether the key that the node started with has been retired.
@@ -80,9 +117,12 @@ impl Home {
 
     /// Whether the node is now to own other shards than it started with.
     pub fn has_new_shards(&self) -> bool {
-        match self.charter.federation.node(self.id) {
-            Some(now) => now.shards != self.info.shards || now.gained_at != self.info.gained_at,
-            None => !self.info.shards.is_empty(),
-        }
+        let duty = |info: &NodeInfo| (!info.shards.is_empty()).then(|| (info.shards.clone(), info.gained_at));
+        self.charter.federation.node(self.id).and_then(duty) != self.info.as_ref().and_then(duty)
+    }
+
+    /// Whether the map has dropped the node since it started, or taken it back.
+    pub fn has_new_listing(&self) -> bool {
+        self.charter.federation.node(self.id).is_some() != self.info.is_some()
     }
 }

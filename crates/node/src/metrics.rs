@@ -17,7 +17,11 @@ fn describe_node(page: &mut Page, report: &Report) {
     let core = &report.core;
     let states = [
         ("ready", "The node can vote and is not draining.", report.is_ready()),
-        ("repaired", "The node has all that its peers held when it started.", core.is_repaired),
+        (
+            "repaired",
+            "The node has all that each peer held when the two last came into touch.",
+            core.is_level,
+        ),
         (
             "safe_to_restart",
             "The other owners of its shards are all healthy.",

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use mio::Poll;
+use tessellate_relay::epochs::holds_shards;
 use tessellate_storage::Failure;
 use tracing_subscriber::EnvFilter;
 
@@ -21,7 +22,7 @@ use crate::trunk::Trunks;
 use crate::watcher::Watcher;
 use crate::{Home, boot, files, memory, services};
 
-/// Runs a node until SIGTERM or SIGINT, or until its operator's map drops it.
+/// Runs a node until SIGTERM or SIGINT, or until its operator's map has dropped it and its shards are handed over.
 ///
 /// Give it a process of its own. To take up new shards or a new key, or to recover from a damaged
 /// store, it executes the same command line again under the same process id.
@@ -29,6 +30,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     tessellate_wire::hashing::seed_maps(files::random());
     let mut home = Home::open(config)?;
     start_logging(home.config.log);
+    home.warn_of_unknown_routes();
     let descriptors = listener::descriptor_budget();
     // The rest are for handshakes, so that a full node can tell devices to go elsewhere.
     home.config.limits.sessions = home.config.limits.sessions.min(descriptors.available_permits() * 39 / 40);
@@ -45,6 +47,11 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
         }
         Err(failure) => stop_for(&failure),
     })?;
+    let vouched = home.take_vouched_shards()?;
+    if home.info.is_none() && vouched.is_none() && !holds_shards(&store) {
+        tracing::info!(name, "stopped, since the operator's map has dropped this node");
+        return files::remove(&pid_file);
+    }
     let trunks = Trunks::bind(home.trunk_config(), poll.registry(), TRUNKS)
         .with_context(|| format!("cannot listen on UDP {}", home.config.listen.trunks))?;
     let services = services::start(&home, boot, descriptors, watcher.browser_tls(), &mailbox)?;
@@ -57,8 +64,9 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
         tracing::warn!("{error:#}");
     }
 
-    tracing::info!(name, shards = ?home.info.shards, version = env!("CARGO_PKG_VERSION"), "started");
-    let exit = Driver::new(Parts { home, poll, inputs, trunks, jobs, devices }, store, boot).run()?;
+    tracing::info!(name, shards = ?home.shards(), version = env!("CARGO_PKG_VERSION"), "started");
+    let exit =
+        Driver::new(Parts { home, poll, inputs, trunks, jobs, devices }, store, boot, vouched).run()?;
     drop(services);
     if exit == Exit::StartOver {
         return Err(start_over());
@@ -87,7 +95,11 @@ fn start_over() -> anyhow::Error {
 
 fn start_logging(format: LogFormat) {
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,tessellate=info".into());
-    let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr);
+    // A line that cannot be written is dropped. Reporting that, on standard error too, would panic.
+    let logs = tracing_subscriber::fmt()
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .log_internal_errors(false);
     // A program that embeds a node may have set up its own.
     let _ = match format {
         LogFormat::Text => logs.with_ansi(std::io::stderr().is_terminal()).with_target(false).try_init(),

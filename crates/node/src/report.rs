@@ -101,6 +101,11 @@ impl Report {
         fetch().with_context(|| format!("no status from the node at {admin}"))
     }
 
+    /// Whether it is ready and, in a new federation, all five have met. Until then devices may be told to try later.
+    pub fn has_started(&self) -> bool {
+        self.is_ready() && (self.boot != "first" || self.core.is_level && self.unready_peers.is_empty())
+    }
+
     pub fn is_ready(&self) -> bool {
         self.core.can_vote && !self.is_draining
     }

@@ -20,8 +20,10 @@ pub struct NodeConfig {
 /// What the driver can prove about the disk. An old copy looks healthy from inside.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Boot {
-    /// The explicit, one-time first start of a new federation.
+    /// The relay has certainly never voted. Only a simulation can know that.
     First,
+    /// The disk is empty and marked for a federation's first start, as a restored image of it would be too.
+    Founding,
     /// The disk holds every write that was ever reported synced.
     Current,
     /// The disk has data and shows no sign of loss, but may be an old copy, as after a reboot.

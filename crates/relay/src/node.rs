@@ -1,6 +1,7 @@
 //! One process of a relay: a gateway for devices and the owner of some shards.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -133,7 +134,8 @@ impl<S: Store> Node<S> {
     /// waits here, where its age shows.
     pub fn handle_peer_frame(&mut self, from: NodeId, lane: Lane, frame: &[u8]) {
         let cx = &self.owner.shared.cx;
-        if from == cx.id || cx.federation.node(from).is_none() {
+        // A node that this relay's map has dropped may still have shards to hand over.
+        if from == cx.id || from.relay != cx.id.relay && cx.federation.node(from).is_none() {
             return;
         }
         match lane {
@@ -242,6 +244,16 @@ impl<S: Store> Node<S> {
         self.gateway.restart_unlinked(cx);
         self.gateway.share_charter_with_all(cx);
         self.owner.handle_federation_changed();
+    }
+
+    /// Shards that this node has given up, and keeps until their new owners have their records and votes.
+    pub fn kept_shards(&self) -> Vec<Range<u16>> {
+        self.owner.kept_shards()
+    }
+
+    /// Takes the operator's word that this disk has the relay's last votes for these shards.
+    pub fn vouch(&mut self, shards: &Range<u16>) {
+        self.owner.run_epochs(|epochs, host| epochs.vouch(host, shards));
     }
 
     /// Sends every device away, a few at a time, and takes no new ones.

@@ -16,7 +16,11 @@ use crate::timers::{
 };
 
 #[derive(Default)]
-pub struct Peers(BTreeMap<NodeId, Peer>);
+pub struct Peers {
+    peers: BTreeMap<NodeId, Peer>,
+    /// Nodes of this relay that keep shards for this one. They are only pulled from, and count towards nothing.
+    keepers: BTreeMap<NodeId, Peer>,
+}
 
 #[derive(Debug, Clone, Default)]
 pub struct Peer {
@@ -25,6 +29,9 @@ pub struct Peer {
     pub is_up: bool,
     pub can_vote: bool,
     pub is_repaired: bool,
+    pub is_level: bool,
+    /// When it last ended a silence by answering.
+    pub up_since: Time,
     /// It has been busy ever since it came back.
     pub is_catching_up: bool,
     /// For how long no answer has said that it can vote. A pause or clock jump at this node adds little.
@@ -75,18 +82,28 @@ impl Peers {
         let sharing =
             federation.nodes().filter(|(other, _)| other.relay != id.relay).filter_map(|(other, node)| {
                 let shards = common_shards(&own, &node.shards);
-                let known = self.0.get(&other).cloned().unwrap_or_default();
+                let known = self.peers.get(&other).cloned().unwrap_or_default();
                 (!shards.is_empty()).then_some((other, Peer { shards, ..known }))
             });
-        self.0 = sharing.collect();
+        self.peers = sharing.collect();
     }
 
     pub fn get(&self, node: NodeId) -> Option<&Peer> {
-        self.0.get(&node)
+        self.peers.get(&node).or_else(|| self.keepers.get(&node))
+    }
+
+    pub fn keepers(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
+        self.keepers.iter().map(|(node, keeper)| (*node, keeper))
+    }
+
+    /// A node offers these shards, which is its heartbeat. Returns whether it is new, or its shards are.
+    pub fn note_keeper(&mut self, node: NodeId, shards: &Range<u16>, now: Time) -> bool {
+        let keeper = Peer { shards: shards.clone(), is_up: true, answered_at: now, ..Peer::default() };
+        self.keepers.insert(node, keeper).is_none_or(|earlier| earlier.shards != *shards)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
-        self.0.iter().map(|(node, peer)| (*node, peer))
+        self.peers.iter().map(|(node, peer)| (*node, peer))
     }
 
     pub fn round_trip(&self, node: NodeId) -> Option<Duration> {
@@ -100,7 +117,7 @@ impl Peers {
     /// A node that has only just started, or that owns nothing, has no evidence and assumes the best.
     /// Otherwise every device that greets it would leave for a distant relay.
     pub fn reachable(&self, own: RelayId, uptime: Duration) -> RelaySet {
-        let is_unknown = self.0.is_empty() || uptime < FIRST_CONTACT;
+        let is_unknown = self.peers.is_empty() || uptime < FIRST_CONTACT;
         let is_reachable =
             |relay: &RelayId| *relay == own || is_unknown || self.nearest_round_trip(*relay).is_some();
         RelayId::ALL.into_iter().filter(is_reachable).collect()
@@ -171,20 +188,20 @@ impl Peers {
 
     /// The longest that any origin's batches queue on their way here.
     pub fn batch_lateness(&self) -> Duration {
-        let late_ms = self.0.values().filter(|peer| peer.is_up).map(|peer| peer.batches.late_ms).max();
+        let late_ms = self.peers.values().filter(|peer| peer.is_up).map(|peer| peer.batches.late_ms).max();
         Duration::from_millis(late_ms.unwrap_or(0).into())
     }
 
     /// Returns whether this node has missed more of the peer's batches.
     pub fn handle_batch_news(&mut self, from: NodeId, news: BatchNews) -> bool {
-        self.0
+        self.peers
             .get_mut(&from)
             .is_some_and(|peer| std::mem::replace(&mut peer.batches, news).missed != news.missed)
     }
 
     /// A message has come from the node. Returns whether it is a peer.
     pub fn note_heard(&mut self, from: NodeId, now: Time) -> bool {
-        let Some(peer) = self.0.get_mut(&from) else { return false };
+        let Some(peer) = self.peers.get_mut(&from) else { return false };
         if peer.heard_at.replace(now).is_none_or(|at| now - at > SILENCE) {
             peer.returned_at = Some(now);
         }
@@ -196,18 +213,19 @@ impl Peers {
         let is_within = |time: Option<Time>, span| time.is_some_and(|at| now - at <= span);
         self.get(node)
             .is_some_and(|peer| peer.is_up || is_within(peer.heard_at, SILENCE + peer.lateness(now)))
-            || self.0.values().any(|peer| is_within(peer.returned_at, RETURN_SPREAD))
+            || self.peers.values().any(|peer| is_within(peer.returned_at, RETURN_SPREAD))
     }
 
     /// Whether the peer had been silent.
     pub fn handle_pong(&mut self, from: NodeId, now: Time, pong: Pong) -> bool {
-        let Pong { sent_us, can_vote, is_repaired, health, takes_batches, .. } = pong;
-        let Some(peer) = self.0.get_mut(&from) else { return false };
+        let Pong { sent_us, can_vote, is_repaired, is_level, health, takes_batches, .. } = pong;
+        let Some(peer) = self.peers.get_mut(&from) else { return false };
         let is_back = !peer.is_up && peer.answered_at != Time::default();
         let took = now - Time(sent_us);
         let sample = took.min(SILENCE);
         peer.round_trip = if peer.is_up { (peer.round_trip * 3 + sample) / 4 } else { sample };
         (peer.answered_at, peer.can_vote, peer.is_repaired) = (now, can_vote, is_repaired);
+        (peer.is_level, peer.up_since) = (is_level, if peer.is_up { peer.up_since } else { now });
         let lateness = took.saturating_sub(FURTHEST_ROUND_TRIP).min(LONGEST_LAG);
         if lateness >= peer.lateness(now) {
             peer.lateness = (lateness, now);
@@ -222,11 +240,14 @@ impl Peers {
 
     /// Whether any peer has just fallen silent.
     pub fn expire(&mut self, now: Time, own_lag: Duration) -> bool {
-        for peer in self.0.values_mut() {
+        for peer in self.peers.values_mut() {
             peer.silence += (now - peer.checked_at.replace(now).unwrap_or(now)).min(LONGEST_TICK);
         }
+        self.keepers
+            .values_mut()
+            .for_each(|keeper| keeper.is_up &= now - keeper.answered_at <= SILENCE + own_lag);
         let silent =
-            self.0.values_mut().filter(|peer| peer.is_up && now - peer.answered_at > SILENCE + own_lag);
+            self.peers.values_mut().filter(|peer| peer.is_up && now - peer.answered_at > SILENCE + own_lag);
         silent.map(|peer| peer.is_up = false).count() > 0
     }
 

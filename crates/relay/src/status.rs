@@ -1,5 +1,6 @@
 //! What an operator can see of a node.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_wire::NodeId;
@@ -9,8 +10,14 @@ use crate::Histogram;
 #[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
 pub struct Status {
     pub can_vote: bool,
-    /// Has copied everything that its peers held when it started.
+    /// Has made up for whatever its own disk lost or turned away, as far as three other relays can.
     pub is_repaired: bool,
+    /// Is repaired, and has all that each of its peers held when the two last came into touch.
+    #[serde(default)]
+    pub is_level: bool,
+    /// Given up, and kept until their new owners have them.
+    #[serde(default)]
+    pub kept_shards: Vec<Range<u16>>,
     pub sessions: usize,
     pub cached_topics: usize,
     /// Groups for which the acceptor has work in hand.
@@ -47,6 +54,8 @@ pub struct PeerStatus {
     pub is_up: bool,
     pub can_vote: bool,
     pub is_repaired: bool,
+    #[serde(default)]
+    pub is_level: bool,
     pub round_trip: Option<Duration>,
     /// How long ago this node last had everything that the peer held.
     pub lag: Option<Duration>,

@@ -79,6 +79,7 @@ fn run_as_device(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Resu
     tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::from_default_env())
         .with_writer(std::io::stderr)
+        .log_internal_errors(false)
         .init();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let result = runtime.block_on(work);

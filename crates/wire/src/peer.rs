@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::charter::Charter;
-use crate::epoch::EpochPeerMessage;
+use crate::epoch::{EpochPeerMessage, Incarnation};
 use crate::link::{Down, LinkFrame, Pace, Up};
 use crate::listing::{Breadth, Listing};
 use crate::log::{LogId, Run};
@@ -80,6 +80,20 @@ pub enum PeerMessage {
         listing: Box<Listing>,
     },
     Directory(DirectoryMessage),
+    /// From a node that has given up shards to their new owner at the same relay, until that answers.
+    Bequeath(Bequest),
+    /// The new owner has their records and their votes on disk.
+    Inherited(Bequest),
+}
+
+/// Shards that a node keeps for their new owner.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bequest {
+    pub shards: Range<u16>,
+    /// Of the operator's map that names that owner.
+    pub map_version: u64,
+    /// The life in which the keeper last voted for them, if it has all that the relay had voted before they moved.
+    pub votes: Option<Incarnation>,
 }
 
 /// Between the owner of a group and the owner of a user's directory, within one relay.
@@ -116,6 +130,8 @@ pub struct Pong {
     pub sent_us: u64,
     pub can_vote: bool,
     pub is_repaired: bool,
+    /// It has all that each of its peers held when the two last came into touch.
+    pub is_level: bool,
     pub health: Health,
     /// If not, it is behind and pulls their records, which costs it far less.
     pub takes_batches: bool,

@@ -76,7 +76,7 @@ impl Host {
     pub fn wait_until_ready(&mut self) -> Result<()> {
         let began = Instant::now();
         for process in &mut self.nodes {
-            while !process.node.report().is_ok_and(|report| report.is_ready()) {
+            while !process.node.report().is_ok_and(|report| report.has_started()) {
                 if let Some(crash) = process.take_crash() {
                     bail!(crash);
                 }

@@ -65,7 +65,11 @@ impl Cluster {
 
     /// Does to a stopped node what a reboot would: it can no longer prove that its disk is current.
     pub fn forget_proof(&self, node: &ClusterNode) -> anyhow::Result<()> {
-        files::remove(&crate::boot::proof_path(&node.config, &self.federation.charter.federation, node.id))
+        files::remove(&self.proof_path(node))
+    }
+
+    pub fn proof_path(&self, node: &ClusterNode) -> PathBuf {
+        crate::boot::proof_path(&node.config, &self.federation.charter.federation, node.id)
     }
 }
 

@@ -28,7 +28,9 @@ impl<H: Host> Group<'_, H> {
     pub fn start_resuming(&mut self) -> bool {
         let slot = self.slot();
         self.learner.offers.forget_through(slot);
-        let offer = self.learner.offers.take_seconded(|_| true);
+        // This relay's own keeper may be the only node left that has the group.
+        let (own, offers) = (self.host.id().relay, &mut self.busy.learner.offers);
+        let offer = offers.take_from(own).or_else(|| offers.take_seconded(|_| true));
         offer.map(|(source, checkpoint)| self.resume_from(checkpoint, source)).is_some()
     }
 

@@ -5,10 +5,14 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use tessellate_consensus::Ledger;
-use tessellate_wire::epoch::{Announcement, EpochPeerMessage, Findings, Incarnations, Report, Subject};
-use tessellate_wire::ids::SHARDS;
-use tessellate_wire::{GroupId, NodeId, RelayId, encode};
+use tessellate_storage::Store;
+use tessellate_wire::epoch::{
+    Announcement, EpochPeerMessage, Findings, Incarnation, Incarnations, Report, Subject,
+};
+use tessellate_wire::ids::{MAJORITY, SHARDS, common_shards};
+use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet, encode};
 
+use super::custody::{Custody, Kept, runs};
 use super::{Host, rows};
 use crate::Boot;
 use crate::rows::{Table, parse};
@@ -16,6 +20,7 @@ use crate::rows::{Table, parse};
 /// Of all the acceptor's rows.
 const FORMAT_VERSION: u16 = 1;
 const PAGE_GROUPS: usize = 2048;
+const CUSTODY_ROW: &[u8] = b"custody";
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Memory {
@@ -31,17 +36,29 @@ pub struct Memory {
     /// The peers whose last answer was that they have lost their own memory.
     #[serde(skip)]
     pub forgetful: BTreeSet<NodeId>,
+    /// The relays that have told this process what incarnations they know.
+    #[serde(skip)]
+    heard: RelaySet,
+    /// Whether this start gave the node shards that the disk was not following.
+    #[serde(skip)]
+    pub has_gained: bool,
+    /// It has a row of its own.
+    #[serde(skip)]
+    pub custody: Custody,
+}
+
+/// Whether a node on this disk owned shards when it last ran, or kept some for their new owners.
+pub fn holds_shards(store: &dyn Store) -> bool {
+    Memory::load(store)
+        .is_some_and(|memory| !memory.owned.is_empty() || !memory.custody.kept_shards().is_empty())
 }
 
 impl Memory {
     pub fn open(host: &mut impl Host, boot: Boot) -> Memory {
-        let stored = Table::Memory.get(host.store(), &[]).map(|(version, memory): (u16, Vec<u8>)| {
-            assert_eq!(version, FORMAT_VERSION, "this release cannot read the disk's consensus format");
-            parse::<Memory>(&memory)
-        });
+        let stored = Memory::load(host.store());
         // A disk that has been used has no first boot, and one without this row has no past.
         let boot = match (boot, &stored) {
-            (Boot::First, Some(_)) => Boot::Unproven,
+            (Boot::First, Some(_)) | (Boot::Founding, _) => Boot::Unproven,
             (Boot::Current | Boot::Unproven, None) => Boot::Lost,
             _ => boot,
         };
@@ -56,11 +73,16 @@ impl Memory {
             map_version,
             unswept: None,
             forgetful: BTreeSet::new(),
+            heard: RelaySet::default(),
+            has_gained: false,
+            custody: Custody::default(),
         });
         if boot == Boot::Lost {
-            memory.intact = 0..0;
+            memory.disown_votes();
+            memory.custody.disown_kept_votes();
         }
-        if memory.take_shard_map(host) || matches!(boot, Boot::Unproven | Boot::Lost) {
+        memory.has_gained = memory.take_shard_map(host);
+        if memory.has_gained || matches!(boot, Boot::Unproven | Boot::Lost) {
             memory.reincarnate(host);
         }
         memory.save(host);
@@ -83,7 +105,38 @@ impl Memory {
     }
 
     pub fn is_intact(&self, group: GroupId) -> bool {
-        self.intact.contains(&group.shard().0)
+        self.intact_end(group.shard().0).is_some()
+    }
+
+    /// Whether a keeper's votes would add to what is intact here, and are not known to be out of date. Had this node
+    /// voted since on another disk, three relays would have recorded that life, so it hears three first.
+    pub fn wants_inheritance(&self, shards: &Range<u16>, votes: Incarnation) -> bool {
+        self.heard.len() >= MAJORITY
+            && self.custody.may_inherit(votes)
+            && shards.clone().any(|shard| self.intact_end(shard).is_none())
+    }
+
+    pub fn note_inherited(&mut self, host: &mut impl Host, shards: Range<u16>) {
+        tracing::info!(?shards, "copied the votes of moved shards from their last owner");
+        self.custody.inherited.push(shards);
+        self.save(host);
+    }
+
+    pub fn note_handed_over(&mut self, host: &mut impl Host, shards: &Range<u16>) {
+        tracing::info!(?shards, "the new owner has the records and votes of these shards");
+        self.custody.let_go(shards);
+        self.save(host);
+    }
+
+    /// The operator says that this disk has the relay's last votes for these shards.
+    pub fn vouch(&mut self, host: &mut impl Host, shards: &Range<u16>) {
+        if !self.is_whole() {
+            self.custody.inherited.push(common_shards(shards, &self.owned));
+        }
+        for shards in runs(|shard| shards.contains(&shard) && !self.owned.contains(&shard)) {
+            self.custody.keep(Kept { shards, owned_in: self.map_version, votes: Some(self.life()) });
+        }
+        self.save(host);
     }
 
     pub fn unswept(&self) -> Option<GroupId> {
@@ -115,6 +168,7 @@ impl Memory {
         self.unswept = successor(through).filter(|next| self.owns(*next));
         if self.is_whole() {
             self.intact = self.owned.clone();
+            self.custody.note_whole();
             tracing::info!("recovered the promises and votes of every group");
         }
         self.save(host);
@@ -141,9 +195,24 @@ impl Memory {
         host.send_when_synced(peer, EpochPeerMessage::Report(report));
     }
 
+    /// Reports the votes that this node keeps, once the disk shows that it will cast no more.
+    pub fn answer_heir(&self, host: &mut impl Host, heir: NodeId, subject: Subject) {
+        let (Subject::Group(group) | Subject::From(group)) = subject;
+        let Some(end_shard) = self.custody.kept_votes_end(group.shard().0) else { return };
+        let findings = match subject {
+            Subject::Group(_) => group_findings(host, group),
+            Subject::From(_) => page_findings(host, group, end_shard),
+        };
+        host.send_when_synced(
+            heir,
+            EpochPeerMessage::Kept { known: self.ledger.all().cloned().collect(), findings },
+        );
+    }
+
     /// Takes in what the report knows of incarnations, and says whether its findings count towards recovery.
     pub fn trusts(&mut self, host: &mut impl Host, peer: NodeId, report: &Report) -> bool {
         self.absorb(host, &report.known);
+        self.heard.insert(peer.relay);
         let ends = match &report.findings {
             Findings::Group { group, .. } => [group, group],
             Findings::Page { from, through, .. } => [from, through],
@@ -162,12 +231,19 @@ impl Memory {
     pub fn absorb(&mut self, host: &mut impl Host, announcements: &[Announcement]) {
         let federation = host.federation().clone();
         let news = announcements.iter().filter(|announcement| self.ledger.record(&federation, announcement));
-        if news.count() == 0 {
+        let news: Vec<_> = news.collect();
+        if news.is_empty() {
             return;
         }
-        if self.ledger.rival(self.relay, &self.intact).is_some() {
+        for Announcement { statement, .. } in news.into_iter().filter(|news| news.relay == self.relay) {
+            if self.custody.is_from_another_disk(statement) {
+                self.custody.note_forgotten(statement.incarnation);
+            }
+        }
+        let has_rival = |shards| self.ledger.rival(self.relay, shards).is_some();
+        if has_rival(&self.intact) || self.custody.inherited.iter().any(has_rival) {
             // A later incarnation has existed, so this disk is an old one.
-            self.intact = 0..0;
+            self.disown_votes();
         }
         if self.ledger.rival(self.relay, &self.owned).is_some() {
             self.reincarnate(host);
@@ -190,18 +266,38 @@ impl Memory {
         }
     }
 
+    fn load(store: &dyn Store) -> Option<Memory> {
+        let (version, memory): (u16, Vec<u8>) = Table::Memory.get(store, &[])?;
+        assert_eq!(version, FORMAT_VERSION, "this release cannot read the disk's consensus format");
+        Some(Memory { custody: Table::Memory.get(store, CUSTODY_ROW).unwrap_or_default(), ..parse(&memory) })
+    }
+
+    fn life(&self) -> Incarnation {
+        self.ledger.own().map(|own| own.statement.incarnation).unwrap_or_default()
+    }
+
+    fn disown_votes(&mut self) {
+        self.intact = 0..0;
+        self.custody.note_forgotten(self.life());
+    }
+
+    /// The end of an intact range that has this shard.
+    fn intact_end(&self, shard: u16) -> Option<u16> {
+        let mut intact = [&self.intact].into_iter().chain(&self.custody.inherited);
+        intact.find(|shards| shards.contains(&shard)).map(|shards| shards.end)
+    }
+
     fn find_group(&self, host: &mut impl Host, group: GroupId) -> Findings {
         let row = rows::ACCEPTORS.get(host.store(), group, &()).unwrap_or_default();
         if !self.is_intact(group) && !self.has_recovered(group, &row) {
             return Findings::Nothing;
         }
-        let values = rows::voted_values(host.store(), group, &row.acceptor);
-        Findings::Group { group, state: row.acceptor.state().clone(), values }
+        group_findings(host, group)
     }
 
     fn find_page(&self, host: &mut impl Host, from: GroupId) -> Findings {
-        let end_shard = if self.is_intact(from) {
-            self.intact.end
+        let end_shard = if let Some(end) = self.intact_end(from.shard().0) {
+            end
         } else if self.owns(from) {
             self.unswept.map_or(self.owned.end, |unswept| unswept.shard().0)
         } else {
@@ -210,22 +306,18 @@ impl Memory {
         if end_shard <= from.shard().0 {
             return Findings::Nothing;
         }
-        let rows = rows::ACCEPTORS.across_groups(host.store(), &from.0, PAGE_GROUPS);
-        let last = last_id(end_shard - 1);
-        let through = rows.get(PAGE_GROUPS - 1).map_or(last, |(group, _)| last.min(*group));
-        let rows = rows.iter().take_while(|(group, _)| *group <= through);
-        Findings::Page {
-            from,
-            through,
-            groups: rows.map(|(group, row)| (*group, row.acceptor.fingerprint())).collect(),
-        }
+        page_findings(host, from, end_shard)
     }
 
     /// Whether the node has gained shards.
     fn take_shard_map(&mut self, host: &mut impl Host) -> bool {
         let owned = owned_shards(host);
         let has_gained = !owned.is_empty() && (owned.start < self.owned.start || owned.end > self.owned.end);
-        self.intact = self.intact.start.max(owned.start)..self.intact.end.min(owned.end);
+        if owned != self.owned {
+            self.keep_all_but(&owned);
+        }
+        self.intact = common_shards(&self.intact, &owned);
+        self.custody.inherited.iter_mut().for_each(|shards| *shards = common_shards(shards, &owned));
         self.owned = owned;
         let federation = host.federation();
         let gained_at = federation.node(host.id()).map_or(0, |node| node.gained_at);
@@ -233,11 +325,23 @@ impl Memory {
         let may_have_been_away = gained_at > self.map_version.saturating_add(1);
         if may_have_been_away {
             self.intact = 0..0;
+            self.custody.inherited.clear();
         }
         self.map_version = federation.operator(self.relay).map_version;
         let unswept = self.unswept.map(|unswept| unswept.max(first_id(self.owned.start)));
         self.unswept = unswept.filter(|unswept| self.owns(*unswept));
         has_gained || may_have_been_away
+    }
+
+    fn keep_all_but(&mut self, owned: &Range<u16>) {
+        self.custody.let_go(owned);
+        for votes in [None, Some(self.life())] {
+            let is_given = |shard| self.owned.contains(&shard) && !owned.contains(&shard);
+            for shards in runs(|shard| is_given(shard) && self.intact_end(shard).is_some() == votes.is_some())
+            {
+                self.custody.keep(Kept { shards, owned_in: self.map_version, votes });
+            }
+        }
     }
 
     fn reincarnate(&mut self, host: &mut impl Host) {
@@ -246,12 +350,32 @@ impl Memory {
         }
         let nonce = rand::Rng::next_u64(host.rng());
         self.ledger.reincarnate(host.signer(), host.id().number, self.owned.clone(), nonce);
+        self.ledger.own().into_iter().for_each(|own| self.custody.note_attempt(own.statement.clone()));
         self.unswept = Some(first_id(self.owned.start));
         self.forgetful.clear();
     }
 
     fn save(&self, host: &mut impl Host) {
         Table::Memory.put(host.store(), &[], &(FORMAT_VERSION, encode(self)));
+        Table::Memory.put(host.store(), CUSTODY_ROW, &self.custody);
+    }
+}
+
+fn group_findings(host: &mut impl Host, group: GroupId) -> Findings {
+    let row = rows::ACCEPTORS.get(host.store(), group, &()).unwrap_or_default();
+    let values = rows::voted_values(host.store(), group, &row.acceptor);
+    Findings::Group { group, state: row.acceptor.state().clone(), values }
+}
+
+fn page_findings(host: &mut impl Host, from: GroupId, end_shard: u16) -> Findings {
+    let rows = rows::ACCEPTORS.across_groups(host.store(), &from.0, PAGE_GROUPS);
+    let last = last_id(end_shard - 1);
+    let through = rows.get(PAGE_GROUPS - 1).map_or(last, |(group, _)| last.min(*group));
+    let rows = rows.iter().take_while(|(group, _)| *group <= through);
+    Findings::Page {
+        from,
+        through,
+        groups: rows.map(|(group, row)| (*group, row.acceptor.fingerprint())).collect(),
     }
 }
 
@@ -259,7 +383,7 @@ fn owned_shards(host: &impl Host) -> Range<u16> {
     host.federation().node(host.id()).map_or(0..0, |node| node.shards.clone())
 }
 
-fn first_id(shard: u16) -> GroupId {
+pub fn first_id(shard: u16) -> GroupId {
     id_in(shard, 0)
 }
 
@@ -273,7 +397,7 @@ fn id_in(shard: u16, filler: u8) -> GroupId {
     GroupId(id)
 }
 
-fn successor(mut id: GroupId) -> Option<GroupId> {
+pub fn successor(mut id: GroupId) -> Option<GroupId> {
     let carry = id.0.iter().rposition(|byte| *byte < u8::MAX)?;
     id.0[carry] += 1;
     id.0[carry + 1..].fill(0);

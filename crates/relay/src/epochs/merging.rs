@@ -16,6 +16,8 @@ use crate::timers::SILENCE;
 pub struct Merging {
     /// The sweep or a reader is waiting for this group.
     pub is_wanted: bool,
+    /// The report of this relay's own keeper has been merged. It does not count towards recovery.
+    pub has_inherited: bool,
     attempt: Option<u64>,
     /// Reports from peers that are at a later slot, until this node has caught up with them.
     reports: BTreeMap<RelayId, (AcceptorState, Vec<Value>)>,
@@ -82,7 +84,11 @@ impl<H: Host> Group<'_, H> {
         if !acceptor.merge(self.host.federation(), self.id, state, members) {
             return;
         }
-        self.merging.merged.insert(relay);
+        if relay == self.host.id().relay {
+            self.merging.has_inherited = true;
+        } else {
+            self.merging.merged.insert(relay);
+        }
         for (vote, value) in state.voted.iter().zip(values) {
             if acceptor.state().voted.contains(vote) {
                 rows::put_value(self.host.store(), self.id, &vote.choice.value, value);

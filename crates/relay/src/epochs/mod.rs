@@ -6,8 +6,10 @@ mod busy;
 mod chapters;
 mod checkpoints;
 mod clearance;
+mod custody;
 mod horizon;
 mod host;
+mod inheriting;
 mod inquiry;
 mod job;
 mod learning;
@@ -24,14 +26,16 @@ pub(crate) mod timers;
 mod turns;
 mod voting;
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use busy::{Busy, Group};
 pub use host::{Caller, Host};
+use inheriting::Inheriting;
 pub use job::{Job, JobDone};
 pub use learning::FEW_EPOCHS;
 use load::Load;
 use memory::Memory;
+pub use memory::holds_shards;
 use pages::PageBudgets;
 use serde::{Deserialize, Serialize};
 use sweep::Sweep;
@@ -52,6 +56,8 @@ const MAX_PROBED_GROUPS: usize = 50_000;
 pub struct Epochs {
     memory: Memory,
     sweep: Sweep,
+    /// By keeper.
+    inheriting: BTreeMap<NodeId, Inheriting>,
     load: Load,
     budgets: PageBudgets,
     busy: Map<GroupId, Box<Busy>>,
@@ -95,6 +101,7 @@ impl Epochs {
         let mut epochs = Epochs {
             sweep: Sweep::new(host, &memory),
             memory,
+            inheriting: BTreeMap::new(),
             load: Load::default(),
             budgets: PageBudgets::default(),
             busy: Map::default(),
@@ -239,6 +246,14 @@ impl Epochs {
                 Findings::Nothing => {}
             },
             Message::Report(_) => {}
+            Message::AskKept(subject) if from.relay == host.id().relay => {
+                self.memory.answer_heir(host, from, subject)
+            }
+            Message::Kept { known, findings } if self.inheriting.contains_key(&from) => {
+                self.memory.absorb(host, &known);
+                self.handle_kept(host, from, findings);
+            }
+            Message::AskKept(_) | Message::Kept { .. } => {}
         }
         self.sweep.follow(host, &self.memory);
     }
@@ -302,7 +317,7 @@ impl Epochs {
         self.visit(host, done.group, |group| group.handle_job_done(done));
     }
 
-    /// Call after [`Host::federation`] has changed. The node counts as lost for any shards that it gains.
+    /// Call after [`Host::federation`] has changed. The node recovers any shards that it gains.
     pub fn set_federation(&mut self, host: &mut impl Host) {
         self.memory.follow_shard_map(host);
         self.sweep.follow(host, &self.memory);
@@ -408,6 +423,9 @@ impl Epochs {
         let result = act(&mut group);
         if group.merging.is_wanted && group.is_recovered() {
             self.sweep.handle_recovered(id, now);
+        }
+        if group.merging.has_inherited || group.is_recovered() {
+            self.inheriting.values_mut().for_each(|inheriting| inheriting.handle_merged(host, id));
         }
         self.questions.extend(busy.clearance.questions.drain(..));
         if let Some(at) = busy.wake_at {

@@ -4,6 +4,7 @@ mod appending;
 mod backpressure;
 mod directories;
 mod durable;
+mod handover;
 mod host;
 mod lookahead;
 mod moves;
@@ -84,12 +85,14 @@ pub struct Owner<S> {
 impl<S: Store> Owner<S> {
     pub fn new(mut cx: Context, mut store: S, boot: Boot) -> Owner<S> {
         let now = cx.now();
-        let follower = Follower::open(&mut store, boot, now);
         let continued = Table::Log.get(&store, &[]).filter(|_| boot == Boot::Current);
         Table::Log.delete(&mut store, &[]);
         let log = continued.unwrap_or_else(|| LogId::fresh(cx.id.relay, &mut cx.rng));
         let feed = Feed::open(&mut store, cx.random(), now);
-        let shared = Shared::new(cx, store, boot);
+        let mut shared = Shared::new(cx, store, boot);
+        // The disk has none of a gained shard's records.
+        let boot = if shared.epochs.has_gained_shards() { Boot::Lost } else { boot };
+        let follower = Follower::open(&mut shared.store, boot, now);
         let mut owner = Owner {
             cuts: CutQueue::default(),
             trims: Trims::open(&shared.store, now),
@@ -122,9 +125,16 @@ impl<S: Store> Owner<S> {
         !self.follower.is_repairing() && !self.reserve.has_left_gaps() && self.shared.epochs.is_recovered()
     }
 
+    fn is_level(&self) -> bool {
+        self.is_repaired()
+            && self.shared.cx.health.is_caught_up
+            && self.follower.is_level(&self.shared.cx.peers)
+    }
+
     pub fn handle_peer(&mut self, from: NodeId, message: PeerMessage) {
         let shares_shards =
             from == self.shared.cx.id || self.shared.cx.peers.note_heard(from, self.shared.cx.clock.now);
+        let is_sibling = from.relay == self.shared.cx.id.relay;
         match message {
             PeerMessage::Moved(charter) => self.shared.handle_moved(&charter),
             PeerMessage::Ping { sent_us, shards, map_version, batches } => {
@@ -138,6 +148,7 @@ impl<S: Store> Owner<S> {
                     sent_us,
                     can_vote: self.shared.epochs.can_vote(),
                     is_repaired: self.is_repaired(),
+                    is_level: self.is_level(),
                     health: self.shared.cx.health,
                     takes_batches: self.vitals.takes_batches(),
                     unix_s: match from.relay == self.shared.cx.id.relay {
@@ -160,7 +171,11 @@ impl<S: Store> Owner<S> {
             PeerMessage::Directory(message) if from.relay == self.shared.cx.id.relay => {
                 self.handle_directory_message(from, message)
             }
-            _ if !shares_shards => tracing::debug!(?from, "ignoring a node that shares no shard"),
+            PeerMessage::Bequeath(bequest) if is_sibling => self.handle_bequest(from, bequest),
+            PeerMessage::Inherited(bequest) if is_sibling => self.handle_inherited(from, bequest),
+            _ if !(shares_shards || is_sibling && handover::is_for_handover(&message)) => {
+                tracing::debug!(?from, "ignoring a node that shares no shard")
+            }
             PeerMessage::Pong(pong) => {
                 self.shared.cx.calendar.handle_pong(from.relay, false, &pong);
                 if self.shared.cx.peers.handle_pong(from, self.shared.cx.clock.now, pong) {
@@ -189,6 +204,8 @@ impl<S: Store> Owner<S> {
             PeerMessage::Repair(message) => self.handle_repair(from, message),
             PeerMessage::Down(_)
             | PeerMessage::Directory(_)
+            | PeerMessage::Bequeath(_)
+            | PeerMessage::Inherited(_)
             | PeerMessage::Unlinked { .. }
             | PeerMessage::AskDate { .. }
             | PeerMessage::Date { .. } => {}
@@ -291,6 +308,7 @@ impl<S: Store> Owner<S> {
             let shard = Shard(self.shared.cx.random() as u16 % SHARDS);
             peers.push(self.shared.cx.federation.owner(self.shared.cx.id.relay, shard));
         }
+        peers.extend(self.source_of_maps());
         let map_version = self.shared.cx.federation.operator(self.shared.cx.id.relay).map_version;
         for peer in peers {
             let (shards, batches) =
@@ -321,7 +339,9 @@ impl<S: Store> Owner<S> {
         self.backfill.tidy(&mut self.shared);
         self.reserve.tick(&self.follower);
         self.review_health();
-        self.feed.prune(&mut self.shared.store, &self.shared.cx.peers);
+        let heirs = self.offer_kept_shards();
+        self.feed
+            .prune(&mut self.shared.store, self.shared.cx.peers.iter().map(|(node, _)| node).chain(heirs));
         self.trims.tick(&mut self.shared, &self.follower, &mut self.snapshot_questions);
         self.tend_cuts();
         self.snapshot_questions.tick(&mut self.shared);
@@ -369,12 +389,15 @@ impl<S: Store> Owner<S> {
             is_up: peer.is_up,
             can_vote: peer.can_vote,
             is_repaired: peer.is_repaired,
+            is_level: peer.is_level,
             round_trip: peer.round_trip(),
             lag: self.follower.caught_up_at(node).map(|at| self.shared.cx.now() - at),
         });
         Status {
             can_vote: self.shared.epochs.can_vote(),
             is_repaired: self.is_repaired(),
+            is_level: self.is_level(),
+            kept_shards: self.kept_shards(),
             cached_topics: self.shared.topics.len(),
             busy_groups: self.shared.epochs.busy_groups(),
             time_to_commit: self.shared.epochs.time_to_commit.clone(),

@@ -58,7 +58,7 @@ impl Vitals {
     pub fn new(now: Time, boot: Boot) -> Vitals {
         let stage = match boot {
             Boot::First => Stage::CaughtUp,
-            Boot::Current | Boot::Unproven => Stage::Returning(now),
+            Boot::Founding | Boot::Current | Boot::Unproven => Stage::Returning(now),
             Boot::Lost => Stage::Behind(now),
         };
         Vitals {

@@ -87,7 +87,7 @@ impl World {
         let was_running = self.is_running(node);
         self.shut_down(node);
         if before.gained_at != after.gained_at {
-            self.machine(node).boot = Boot::Lost;
+            self.machine(node).has_gained = true;
         }
         if was_running {
             self.start(node);

@@ -21,6 +21,8 @@ pub struct Machine {
     pub disk: SimDisk,
     /// What a start would be told, by the rules of the real driver.
     pub boot: Boot,
+    /// It has gained shards since its last sync, so the checks expect of it what they do of a lost disk.
+    pub has_gained: bool,
     /// The disk's counter at the last sync that was reported.
     pub proven: u64,
     /// The maps that the node has been told of.
@@ -39,6 +41,7 @@ impl Machine {
             disk,
             boot,
             charter,
+            has_gained: false,
             proven: 0,
             sync_time: Duration::ZERO,
             processor: Processor::default(),
@@ -90,9 +93,10 @@ impl World {
             machine.boot = Boot::Lost;
         }
         let (boot, store) = (machine.boot, WatchedStore::new(store));
+        let doubt = if machine.has_gained { Boot::Lost } else { boot };
         machine.is_log_busy = false;
         self.note(format_args!("FAULT {:?} starts as {boot:?}", super::Place::from(node)));
-        self.checks.see_start(node, boot, store.contents());
+        self.checks.see_start(node, doubt, store.contents());
         let (charter, signer) = (self.machines[&node].charter.clone(), self.signer_of(node));
         let config = NodeConfig {
             id: node,
@@ -155,7 +159,7 @@ impl World {
         match synced {
             Some((ticket, counter, written)) => {
                 let machine = self.machine(node);
-                (machine.boot, machine.proven) = (Boot::Current, counter);
+                (machine.boot, machine.has_gained, machine.proven) = (Boot::Current, false, counter);
                 self.checks.see_synced(node, written);
                 self.feed_node(node, |core| core.handle_synced(ticket));
             }

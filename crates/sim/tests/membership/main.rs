@@ -19,6 +19,7 @@ mod invites;
 mod joining;
 mod link_codes;
 mod lookups;
+mod moves;
 mod narrow_lines;
 mod recovery_keys;
 mod revoking;

@@ -96,7 +96,7 @@ impl<'a> Children<'a> {
     /// Ends only if a node fails to start. One that dies later is reported and left alone.
     async fn watch(&mut self) -> anyhow::Result<()> {
         let is_ready = |(node, child): &(&ClusterNode, Child)| {
-            node.report().is_ok_and(|report| report.pid == child.id() && report.is_ready())
+            node.report().is_ok_and(|report| report.pid == child.id() && report.has_started())
         };
         let mut next_notice = Instant::now() + SLOW_START;
         while let Some((node, _)) = self.0.iter().find(|child| !is_ready(child)) {

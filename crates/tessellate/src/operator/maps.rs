@@ -1,6 +1,6 @@
 //! Changes to an operator's own nodes. Each signs a new map, which running nodes pick up and pass on.
 //!
-//! A node that gains shards has to fetch them from the other relays, so shards move as little as they can.
+//! A node that gains shards has to fetch them, so shards move as little as they can.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -74,14 +74,16 @@ pub struct Change {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
-            Command::AddNode { change, node, gateway_only, owner_only } => {
-                change.apply(|nodes| add(nodes, node, !gateway_only, !owner_only))
-            }
-            Command::DrainNode { change, number } => change.apply(|nodes| drain(nodes, number)),
+            Command::AddNode { change, node, gateway_only, owner_only } => change.apply(|nodes, new| {
+                add(nodes, NodeInfo { number: new?, ..node }, !gateway_only, !owner_only)
+            }),
+            Command::DrainNode { change, number } => change.apply(|nodes, _| drain(nodes, number)),
             Command::ReplaceNode { change, number, node } => {
-                change.apply(|nodes| replace(nodes, number, node))
+                let is_running = !change.unchecked;
+                change
+                    .apply(|nodes, new| replace(nodes, number, NodeInfo { number: new?, ..node }, is_running))
             }
-            Command::Rebalance { change } => change.apply(|nodes| {
+            Command::Rebalance { change } => change.apply(|nodes, _| {
                 rebalance(nodes);
                 Ok(())
             }),
@@ -90,11 +92,15 @@ impl Command {
 }
 
 impl Change {
-    fn apply(self, edit: impl FnOnce(&mut Vec<NodeInfo>) -> anyhow::Result<()>) -> anyhow::Result<()> {
+    /// `edit` is also given the number for a new node.
+    fn apply(
+        self,
+        edit: impl FnOnce(&mut Vec<NodeInfo>, anyhow::Result<u16>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
         let mut seat = Seat::open(self.seat)?;
         seat.ensure_current()?;
         let mut nodes = seat.operator().nodes.clone();
-        edit(&mut nodes)?;
+        edit(&mut nodes, seat.unused_number())?;
         ensure!(nodes.iter().any(|node| node.device_address.is_some()), "no node would be left for devices");
         let keeps =
             |old: &&NodeInfo| nodes.iter().any(|new| new.number == old.number && new.owns_all(&old.shards));
@@ -110,7 +116,7 @@ impl Change {
     }
 }
 
-/// Moving a shard discards this relay's copy. If three relays did so at once, it could never vote again.
+/// A moving shard has no vote at this relay until its new owner has recovered, so others should be there to vote.
 fn ensure_may_give(federation: &Federation, giver: NodeId, configs: &[PathBuf]) -> anyhow::Result<()> {
     let (name, configs) = (node_name(federation, giver), configs.iter().map(|path| NodeFile::load(path)));
     let config =
@@ -121,7 +127,11 @@ fn ensure_may_give(federation: &Federation, giver: NodeId, configs: &[PathBuf]) 
     let fetch = || {
         let report = Report::fetch(config.listen.admin)?;
         ensure!(report.name == name, "{} answered instead", report.name);
-        ensure!(!federation.edition().has_news_for(&report.edition), "it has not seen this federation file");
+        ensure!(!federation.edition().is_ahead_of(&report.edition), "it has not seen this federation file");
+        ensure!(
+            report.edition.generation == federation.generation,
+            "it knows newer keys than this file has; `operator merge` its federation.learned.toml first"
+        );
         Ok(report)
     };
     wait_until_safe(fetch, SETTLING)
@@ -142,8 +152,7 @@ fn add(
         let middle = largest.shards.start.midpoint(largest.shards.end);
         node.shards = middle..std::mem::replace(&mut largest.shards.end, middle);
     }
-    let number = next_number(nodes)?;
-    insert(nodes, NodeInfo { number, ..node }, is_gateway)
+    insert(nodes, node, is_gateway)
 }
 
 fn drain(nodes: &mut Vec<NodeInfo>, number: u16) -> anyhow::Result<()> {
@@ -159,11 +168,13 @@ fn drain(nodes: &mut Vec<NodeInfo>, number: u16) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// The new node gets a new number, so an old one that still runs cannot pass for it.
-fn replace(nodes: &mut Vec<NodeInfo>, old: u16, node: NodeInfo) -> anyhow::Result<()> {
-    let number = next_number(nodes)?;
+fn replace(nodes: &mut Vec<NodeInfo>, old: u16, node: NodeInfo, is_running: bool) -> anyhow::Result<()> {
     let old = take(nodes, old)?;
-    insert(nodes, NodeInfo { number, shards: old.shards, ..node }, old.device_address.is_some())
+    ensure!(
+        !is_running || old.shards.is_empty() || old.trunk_address != node.trunk_address,
+        "the old node runs until the new one has its shards, so the two need different addresses"
+    );
+    insert(nodes, NodeInfo { shards: old.shards, ..node }, old.device_address.is_some())
 }
 
 fn rebalance(nodes: &mut [NodeInfo]) {
@@ -186,14 +197,4 @@ fn insert(nodes: &mut Vec<NodeInfo>, node: NodeInfo, is_gateway: bool) -> anyhow
 fn take(nodes: &mut Vec<NodeInfo>, number: u16) -> anyhow::Result<NodeInfo> {
     let index = nodes.iter().position(|node| node.number == number);
     Ok(nodes.remove(index.with_context(|| format!("you have no node {number}"))?))
-}
-
-fn next_number(nodes: &[NodeInfo]) -> anyhow::Result<u16> {
-    nodes
-        .iter()
-        .map(|node| node.number)
-        .max()
-        .unwrap_or(0)
-        .checked_add(1)
-        .context("there are no numbers left")
 }

@@ -7,6 +7,7 @@ mod forming;
 mod maps;
 mod seat;
 mod status;
+mod vouch;
 
 use std::path::PathBuf;
 
@@ -38,6 +39,8 @@ pub enum Task {
     Maps(maps::Command),
     #[command(flatten)]
     Amending(amending::Command),
+    /// For shards that can no longer vote: say that a node's disk has your relay's last votes for them
+    Vouch(vouch::Arguments),
 }
 
 impl Command {
@@ -47,6 +50,7 @@ impl Command {
             Command::Cluster(command) => command.run(),
             Command::Operator(Task::Forming(command)) => command.run(),
             Command::Operator(Task::Status(arguments)) => arguments.run(),
+            Command::Operator(Task::Vouch(arguments)) => arguments.run(),
             Command::Operator(Task::Maps(command)) => command.run(),
             Command::Operator(Task::Amending(command)) => command.run(),
         }

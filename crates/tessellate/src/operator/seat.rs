@@ -8,7 +8,7 @@ use tessellate_node::files::{self, KeyFile};
 use tessellate_trust::{FederationFile, toml_file};
 use tessellate_wire::charter::Amendment;
 use tessellate_wire::federation::{NodeInfo, Operator};
-use tessellate_wire::{RelaySigner, Signature};
+use tessellate_wire::{PublicKey, RelaySigner, Signature};
 
 use super::description::VERSION;
 
@@ -36,6 +36,11 @@ pub struct Seat {
 struct Ledger {
     version: u32,
     map_version: u64,
+    /// The key that signed that map. Once it is retired, a map of its that had not spread counts for nothing.
+    signed_by: Option<PublicKey>,
+    /// Of every node that has been in a map.
+    #[serde(default)]
+    highest_number: u16,
     endorsed: Vec<Amendment>,
 }
 
@@ -59,6 +64,9 @@ impl Seat {
     /// Signs `nodes` as the next map, and writes the federation file.
     pub fn publish(&mut self, mut nodes: Vec<NodeInfo>) -> anyhow::Result<()> {
         let mut ledger = self.current_ledger()?;
+        let numbers = self.operator().nodes.iter().chain(&nodes).map(|node| node.number);
+        ledger.highest_number = numbers.fold(ledger.highest_number, u16::max);
+        ledger.signed_by = Some(self.signer.secret.public());
         let (charter, seat) = (&mut self.file.charter, self.signer.relay);
         let operator = &mut charter.federation.relays[seat.index()];
         operator.map_version += 1;
@@ -73,6 +81,15 @@ impl Seat {
         charter.sign_map(seat, &self.signer.secret);
         save_federation(&self.paths.federation, &self.file)?;
         self.save(&ledger)
+    }
+
+    /// A number is never used twice, so that a dropped node that starts again cannot pass for a new one.
+    pub fn unused_number(&self) -> anyhow::Result<u16> {
+        let numbers = self.operator().nodes.iter().map(|node| node.number);
+        numbers
+            .fold(self.ledger()?.highest_number, u16::max)
+            .checked_add(1)
+            .context("there are no numbers left")
     }
 
     pub fn endorse(&self, amendment: &Amendment) -> anyhow::Result<Signature> {
@@ -96,8 +113,10 @@ impl Seat {
 
     fn current_ledger(&self) -> anyhow::Result<Ledger> {
         let (ledger, found) = (self.ledger()?, self.operator().map_version);
+        let retired = self.operator().keys.split_last().map_or(&[][..], |(_, retired)| retired);
+        let is_void = ledger.signed_by.is_some_and(|key| retired.contains(&key));
         ensure!(
-            ledger.map_version <= found,
+            ledger.map_version <= found || is_void,
             "{} has version {found} of your map, and you have signed version {}; `operator merge` the newer file first",
             self.paths.federation.display(),
             ledger.map_version
@@ -107,7 +126,13 @@ impl Seat {
 
     fn ledger(&self) -> anyhow::Result<Ledger> {
         if !self.ledger_path().exists() {
-            return Ok(Ledger { version: VERSION, map_version: 0, endorsed: Vec::new() });
+            return Ok(Ledger {
+                version: VERSION,
+                map_version: 0,
+                signed_by: None,
+                highest_number: 0,
+                endorsed: Vec::new(),
+            });
         }
         Ok(toml_file::read(&self.ledger_path(), |text| toml_file::parse_versioned(text, VERSION))?)
     }

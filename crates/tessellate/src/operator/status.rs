@@ -1,11 +1,12 @@
 //! `tessellate operator status`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use indicatif::{HumanBytes, HumanDuration, ProgressBar, ProgressStyle};
-use tessellate_node::{NodeFile, Report};
+use tessellate_node::{NodeFile, Report, files};
+use tessellate_trust::FederationFile;
 
 const POLL: Duration = Duration::from_millis(200);
 
@@ -23,9 +24,14 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
-        let admin = NodeFile::load(&self.config)?.listen.admin;
+        let config = NodeFile::load(&self.config)?;
+        let (admin, federation) =
+            (config.listen.admin, files::folder_of(&self.config).join(config.federation));
         let report = match self.wait {
-            Some(seconds) => wait_until_safe(|| Report::fetch(admin), Duration::from_secs(seconds.into()))?,
+            Some(seconds) => wait_until_safe(
+                || ensure_has_read(&federation, Report::fetch(admin)?),
+                Duration::from_secs(seconds.into()),
+            )?,
             None => Report::fetch(admin).context("is the node running?")?,
         };
         if self.json {
@@ -69,27 +75,36 @@ pub fn wait_until_safe(
     }
 }
 
+/// The node only polls its federation file, and passes over one that does not load.
+fn ensure_has_read(path: &Path, report: Report) -> anyhow::Result<Report> {
+    let edition = FederationFile::load_signed(path).map(|file| file.charter.federation.edition());
+    let is_unread = edition.is_ok_and(|edition| edition.is_ahead_of(&report.edition));
+    ensure!(!is_unread, "the node has not taken up {}", path.display());
+    Ok(report)
+}
+
 fn obstacle(report: &Report) -> Option<String> {
-    if !report.is_ready() {
-        Some(state(report).into())
-    } else if !report.core.is_repaired {
-        Some(repair(report))
+    if !report.is_ready() || !report.core.kept_shards.is_empty() {
+        Some(state(report))
+    } else if !report.unready_peers.is_empty() {
+        Some(format!("waiting for {}", report.unready_peers.join(", ")))
     } else {
-        (!report.unready_peers.is_empty()).then(|| format!("waiting for {}", report.unready_peers.join(", ")))
+        (!report.core.is_level).then(|| repair(report))
     }
 }
 
-fn state(report: &Report) -> &'static str {
-    match (report.is_draining, report.core.can_vote) {
-        (true, _) => "stopping",
-        (false, true) => "ready",
-        (false, false) => "cannot vote until three other relays have answered",
+fn state(report: &Report) -> String {
+    match (&report.core.kept_shards[..], report.is_draining, report.core.can_vote) {
+        ([], true, _) => "stopping".into(),
+        (_, false, false) => "cannot vote until three other relays have answered".into(),
+        ([], false, true) => "ready".into(),
+        (kept, ..) => format!("keeping shards {kept:?} until their new owner has them"),
     }
 }
 
 fn repair(report: &Report) -> String {
     let core = &report.core;
-    let left = if core.is_repaired {
+    let left = if core.is_level {
         "done".into()
     } else {
         format!("{} topics known to be left", core.topics_to_repair)
@@ -106,7 +121,7 @@ fn print_node(report: &Report) {
     };
     let rows = [
         ("node", format!("{}, shards {:?}", report.name, report.shards)),
-        ("state", state(report).into()),
+        ("state", state(report)),
         (
             "running",
             format!("for {}, pid {}, boot {}", HumanDuration(report.uptime), report.pid, report.boot),
@@ -128,7 +143,7 @@ fn print_peers(report: &Report) {
     let time = |time: Option<Duration>| time.map_or("-".into(), |time| format!("{} ms", time.as_millis()));
     println!("\n{:width$}  {:10} {:>10} {:>10} {:>8}", "peer", "state", "round trip", "lag", "loss");
     for (name, peer) in report.peer_names.iter().zip(&report.core.peers) {
-        let state = match (peer.is_up, peer.can_vote, peer.is_repaired) {
+        let state = match (peer.is_up, peer.can_vote, peer.is_level) {
             (false, ..) => "down",
             (true, false, _) => "recovering",
             (true, true, false) => "repairing",

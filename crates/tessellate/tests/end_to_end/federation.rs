@@ -98,17 +98,17 @@ fn kill_relays(relays: &mut Relays, seats: [usize; 2]) {
     relays.kill(nodes.collect::<Vec<_>>());
 }
 
-fn free_address() -> String {
+pub fn free_address() -> String {
     let place = free_places(1).unwrap().remove(0);
     format!("{}:{}", place.host, place.port)
 }
 
 /// The arguments with which a cluster's operator works on the cluster's own federation file.
-fn seat(name: &str) -> String {
+pub fn seat(name: &str) -> String {
     format!("--federation federation.toml --keys nodes/{name}-0/operator.keys")
 }
 
-fn start_new_node(relays: &mut Relays, seat: &str, number: u16, name: &str) -> usize {
+pub fn start_new_node(relays: &mut Relays, seat: &str, number: u16, name: &str) -> usize {
     let line = format!("init-node {seat} --number {number} --dir nodes/{name}");
     operator(&relays.cluster.dir, &line).expect(0);
     relays.adopt(relays.cluster.dir.join("nodes").join(name))

@@ -95,6 +95,13 @@ pub enum EpochPeerMessage {
         value: Hash,
         agrees: bool,
     },
+    /// To the node of the same relay that keeps moved shards, from their new owner.
+    AskKept(Subject),
+    Kept {
+        /// Every announcement that the keeper holds.
+        known: Vec<Announcement>,
+        findings: Findings,
+    },
 }
 
 /// A node's new incarnation. It is signed so that no other relay can raise it.

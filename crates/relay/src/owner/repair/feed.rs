@@ -16,7 +16,6 @@ use tessellate_wire::{NodeId, Set, Time, Topic};
 use crate::owner::Shared;
 use crate::owner::rows::Table;
 use crate::owner::timers::{ERA, PAGE_TIME};
-use crate::peers::Peers;
 use crate::scheduler::LOOKUP_BYTES;
 
 const ROW_TOPICS: usize = 512;
@@ -107,8 +106,8 @@ impl Feed {
         (self.era, self.era_began, self.finished) = (self.era + 1, now, self.rows.next);
     }
 
-    pub fn prune(&mut self, store: &mut impl Store, peers: &Peers) {
-        let stored = peers.iter().map(|(peer, _)| self.followers.get(&peer).copied().unwrap_or(0)).min();
+    pub fn prune(&mut self, store: &mut impl Store, followers: impl Iterator<Item = NodeId>) {
+        let stored = followers.map(|peer| self.followers.get(&peer).copied().unwrap_or(0)).min();
         let wanted = stored.unwrap_or(0).max(self.rows.next.saturating_sub(MAX_ROWS));
         let first = wanted.min(self.rows.first + PRUNED_PER_TICK);
         if first > self.rows.first {

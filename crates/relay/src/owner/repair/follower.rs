@@ -32,6 +32,8 @@ pub struct Follower {
 #[derive(Default)]
 struct Source {
     shards: Range<u16>,
+    /// It is a node of this relay that keeps moved shards, and no other relay.
+    is_keeper: bool,
     caught_up_at: Option<Time>,
     /// Until then the backlog waits, since a routine listing names records that are still in batches.
     pull_from: Time,
@@ -62,7 +64,7 @@ impl Source {
 
 impl Follower {
     pub fn open(store: &mut impl Store, boot: Boot, now: Time) -> Follower {
-        if matches!(boot, Boot::Unproven | Boot::Lost) {
+        if matches!(boot, Boot::Founding | Boot::Unproven | Boot::Lost) {
             Table::Repairing.put(store, &[], &());
         }
         Follower { sources: BTreeMap::new(), repairing_since: Table::Repairing.get(store, &[]).map(|()| now) }
@@ -91,6 +93,17 @@ impl Follower {
         self.sources.is_empty() || self.caught_up_with(MAJORITY) >= Some(time)
     }
 
+    /// Whether every peer's records are here, as it held them when it last came into touch. Two relays make an edit
+    /// saved, so three of the four may all lack one.
+    pub fn is_level(&self, peers: &Peers) -> bool {
+        peers.iter().all(|(node, peer)| self.caught_up_at(node) >= Some(peer.up_since))
+            && !self.lacks_kept(peers)
+    }
+
+    fn lacks_kept(&self, peers: &Peers) -> bool {
+        peers.keepers().any(|(node, keeper)| keeper.is_up && self.caught_up_at(node).is_none())
+    }
+
     /// The latest time at which three other relays, or all that answer if those are fewer, had nothing that this
     /// node lacks.
     pub fn pulled_until(&self, peers: &Peers, now: Time) -> Option<Time> {
@@ -103,7 +116,8 @@ impl Follower {
 
     fn caught_up_with(&self, relays: usize) -> Option<Time> {
         let mut times = RelayId::ALL.map(|relay| {
-            let sources = self.sources.iter().filter(|(node, _)| node.relay == relay);
+            let sources =
+                self.sources.iter().filter(|(node, source)| node.relay == relay && !source.is_keeper);
             sources.map(|(_, source)| source.caught_up_at).min().flatten()
         });
         times.sort_unstable();
@@ -124,13 +138,14 @@ impl Follower {
 
     pub fn update_sources(&mut self, Shared { cx, store, .. }: &Shared<impl Store>, pulls: &mut Pulls) {
         let mut earlier = std::mem::take(&mut self.sources);
-        for (node, peer) in cx.peers.iter() {
+        for (node, peer) in cx.peers.iter().chain(cx.peers.keepers()) {
             let source =
                 earlier.remove(&node).filter(|source| source.shards == peer.shards).unwrap_or_else(|| {
                     pulls.add_peer(node);
                     let stored: Option<Mark> = Table::Marks.get(store, &encode(&(node, &peer.shards)));
                     Source {
                         shards: peer.shards.clone(),
+                        is_keeper: node.relay == cx.id.relay,
                         listed: stored.clone(),
                         stored,
                         ..Source::default()
@@ -220,7 +235,10 @@ impl Follower {
                 cx.send(*node, Lane::Bulk, &PeerMessage::Repair(RepairMessage::AskChanges(ask)));
             }
         }
-        if self.repairing_since.is_some_and(|since| self.has_caught_up_since(since)) {
+        if self
+            .repairing_since
+            .is_some_and(|since| self.has_caught_up_since(since) && !self.lacks_kept(&cx.peers))
+        {
             self.repairing_since = None;
             Table::Repairing.delete(store, &[]);
             tracing::info!("caught up with a majority of the other relays");

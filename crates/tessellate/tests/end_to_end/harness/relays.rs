@@ -42,7 +42,7 @@ impl Relays {
         cluster.nodes.iter().for_each(|node| await_release(&node.config));
         let mut relays = Relays { processes: cluster.nodes.iter().map(|_| None).collect(), cluster, folder };
         relays.restart(0..relays.processes.len());
-        relays.wait_until_ready();
+        relays.wait_until(Report::has_started);
         relays
     }
 

@@ -1,0 +1,116 @@
+//! What a disk holds of shards that are moving between a relay's nodes.
+//!
+//! A node that gives up shards is their *keeper* until the new owner, the *heir*, has their records and votes. An
+//! heir that has copied its keeper's votes stands where a rebooted node does: it answers other relays' recoveries,
+//! and votes once three have answered its own. So any number of relays may move a shard at once.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use tessellate_wire::epoch::{Announced, Incarnation};
+use tessellate_wire::ids::{SHARDS, common_shards};
+use tessellate_wire::peer::Bequest;
+use tessellate_wire::{Federation, NodeId, RelayId};
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Custody {
+    kept: Vec<Kept>,
+    /// Owned shards whose votes were copied from their keeper, or that the operator has vouched for.
+    pub inherited: Vec<Range<u16>>,
+    /// What this disk has announced since it was last whole.
+    attempts: Vec<Announced>,
+    /// The latest of this node's lives whose votes the disk may lack. A keeper's votes from before it are out of date.
+    forgotten: Incarnation,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Kept {
+    pub shards: Range<u16>,
+    /// The version of the last map in which this node was known to own them.
+    pub owned_in: u64,
+    /// The life in which it last voted for them. `None` if the disk may lack some of the relay's votes.
+    pub votes: Option<Incarnation>,
+}
+
+impl Custody {
+    pub fn keep(&mut self, kept: Kept) {
+        self.let_go(&kept.shards);
+        self.kept.push(kept);
+    }
+
+    pub fn let_go(&mut self, shards: &Range<u16>) {
+        let rest = |kept: &Kept| {
+            let parts = runs(|shard| kept.shards.contains(&shard) && !shards.contains(&shard));
+            parts.into_iter().map(|shards| Kept { shards, ..*kept }).collect::<Vec<_>>()
+        };
+        self.kept = self.kept.iter().flat_map(rest).collect();
+    }
+
+    pub fn kept_shards(&self) -> Vec<Range<u16>> {
+        self.kept.iter().map(|kept| kept.shards.clone()).collect()
+    }
+
+    /// Where the kept votes that include this shard's end.
+    pub fn kept_votes_end(&self, shard: u16) -> Option<u16> {
+        let kept = self.kept.iter().find(|kept| kept.shards.contains(&shard))?;
+        kept.votes.map(|_| kept.shards.end)
+    }
+
+    /// For each heir, the shards that it gained last.
+    pub fn bequests(&self, federation: &Federation, relay: RelayId) -> Vec<(NodeId, Bequest)> {
+        let operator = federation.operator(relay);
+        let bequests = operator.nodes.iter().filter_map(|heir| {
+            let common = |kept: &Kept| common_shards(&kept.shards, &heir.shards);
+            let kept = self.kept.iter().rfind(|kept| !common(kept).is_empty())?;
+            // After a longer gap, a third node may have voted in between.
+            let votes = kept.votes.filter(|_| heir.gained_at <= kept.owned_in.saturating_add(1));
+            let bequest = Bequest { shards: common(kept), map_version: operator.map_version, votes };
+            Some((NodeId { relay, number: heir.number }, bequest))
+        });
+        bequests.collect()
+    }
+
+    pub fn may_inherit(&self, votes: Incarnation) -> bool {
+        votes >= self.forgotten
+    }
+
+    pub fn note_attempt(&mut self, announced: Announced) {
+        self.attempts.push(announced);
+    }
+
+    pub fn note_whole(&mut self) {
+        self.inherited.clear();
+        self.attempts.clear();
+    }
+
+    /// Whether this node has announced that on another disk, and not before this disk's recovery began.
+    pub fn is_from_another_disk(&self, announced: &Announced) -> bool {
+        !self.attempts.contains(announced)
+            && self.attempts.first().is_some_and(|first| {
+                first.incarnation.node == announced.incarnation.node
+                    && first.incarnation <= announced.incarnation
+            })
+    }
+
+    /// The node may have cast votes in this life that the disk lacks.
+    pub fn note_forgotten(&mut self, life: Incarnation) {
+        self.forgotten = self.forgotten.max(life);
+        self.inherited.clear();
+    }
+
+    pub fn disown_kept_votes(&mut self) {
+        self.kept.iter_mut().for_each(|kept| kept.votes = None);
+    }
+}
+
+/// The longest ranges of shards that pass the test.
+pub fn runs(is_in: impl Fn(u16) -> bool) -> Vec<Range<u16>> {
+    let mut runs: Vec<Range<u16>> = Vec::new();
+    for shard in (0..SHARDS).filter(|shard| is_in(*shard)) {
+        match runs.last_mut() {
+            Some(run) if run.end == shard => run.end += 1,
+            _ => runs.push(shard..shard + 1),
+        }
+    }
+    runs
+}

@@ -1,0 +1,144 @@
+//! Copying a [keeper's](super::custody) promises and votes, a page of groups at a time.
+
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
+
+use tessellate_wire::epoch::{EpochPeerMessage, Findings, Incarnation, Subject};
+use tessellate_wire::peer::Bequest;
+use tessellate_wire::{GroupId, NodeId, Time};
+
+use super::custody::Custody;
+use super::memory::{Memory, first_id, successor};
+use super::timers::ASK_AGAIN_AFTER;
+use super::{Epochs, Host, rows};
+
+/// Groups that are being copied at once.
+const WINDOW_GROUPS: usize = 256;
+
+/// It is not stored. After a restart, the groups that were copied have the keeper's fingerprints and are passed over.
+pub struct Inheriting {
+    shards: Range<u16>,
+    votes: Incarnation,
+    keeper: NodeId,
+    /// `None` once every page has been copied.
+    from: Option<GroupId>,
+    /// The end of the page in hand.
+    through: Option<GroupId>,
+    differing: BTreeSet<GroupId>,
+    asked: BTreeSet<GroupId>,
+    /// When a question was last answered or repeated.
+    active_at: Option<Time>,
+}
+
+impl Epochs {
+    pub fn custody(&self) -> &Custody {
+        &self.memory.custody
+    }
+
+    /// Whether this start gave the node shards that its disk was not following.
+    pub fn has_gained_shards(&self) -> bool {
+        self.memory.has_gained
+    }
+
+    /// The operator says that this disk has the relay's last votes for these shards.
+    pub fn vouch(&mut self, host: &mut impl Host, shards: &Range<u16>) {
+        self.memory.vouch(host, shards);
+    }
+
+    /// Each offer takes the copying a step further, so it rests while the keeper is away.
+    pub fn handle_bequest(&mut self, host: &mut impl Host, keeper: NodeId, bequest: &Bequest) {
+        let (shards, earlier) = (&bequest.shards, self.inheriting.remove(&keeper));
+        let Some(votes) = bequest.votes.filter(|votes| self.memory.wants_inheritance(shards, *votes)) else {
+            return;
+        };
+        let earlier = earlier.filter(|earlier| earlier.shards == *shards && earlier.votes == votes);
+        let mut inheriting = earlier.unwrap_or_else(|| Inheriting::new(keeper, shards.clone(), votes));
+        if inheriting.from.is_none() {
+            return self.memory.note_inherited(host, inheriting.shards);
+        }
+        inheriting.prompt(host);
+        self.inheriting.insert(keeper, inheriting);
+    }
+
+    pub fn handle_inherited(&mut self, host: &mut impl Host, heir: NodeId, bequest: Bequest) {
+        let offered = self.memory.custody.bequests(host.federation(), host.id().relay);
+        if offered.iter().any(|(to, offered)| *to == heir && *offered == bequest) {
+            self.memory.note_handed_over(host, &bequest.shards);
+        }
+    }
+
+    pub(super) fn handle_kept(&mut self, host: &mut impl Host, keeper: NodeId, findings: Findings) {
+        match (findings, self.inheriting.get_mut(&keeper)) {
+            (Findings::Page { from, through, groups }, Some(inheriting)) => {
+                inheriting.handle_page(host, &self.memory, from..=through, groups)
+            }
+            (Findings::Group { group, state, values }, Some(inheriting))
+                if inheriting.asked.contains(&group) =>
+            {
+                self.visit(host, group, |group| group.handle_report(keeper, state, values))
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Inheriting {
+    fn new(keeper: NodeId, shards: Range<u16>, votes: Incarnation) -> Inheriting {
+        let (from, differing, asked) = (Some(first_id(shards.start)), BTreeSet::new(), BTreeSet::new());
+        Inheriting { shards, votes, keeper, from, through: None, differing, asked, active_at: None }
+    }
+
+    /// Asks for whatever is outstanding, unless answers are still coming.
+    fn prompt(&mut self, host: &mut impl Host) {
+        let now = host.clock().now;
+        if self.active_at.is_some_and(|at| now < at + ASK_AGAIN_AFTER + host.own_lag()) {
+            return;
+        }
+        self.active_at = Some(now);
+        let page = self.from.filter(|_| self.through.is_none()).map(Subject::From);
+        for subject in page.into_iter().chain(self.asked.iter().copied().map(Subject::Group)) {
+            host.send(self.keeper, EpochPeerMessage::AskKept(subject));
+        }
+    }
+
+    fn handle_page(
+        &mut self,
+        host: &mut impl Host,
+        memory: &Memory,
+        span: RangeInclusive<GroupId>,
+        groups: Vec<(GroupId, u128)>,
+    ) {
+        if self.from != Some(*span.start()) || self.through.is_some() {
+            return;
+        }
+        for (group, fingerprint) in groups.into_iter().filter(|(id, _)| self.shards.contains(&id.shard().0)) {
+            let row = rows::ACCEPTORS.get(host.store(), group, &()).unwrap_or_default();
+            if row.acceptor.fingerprint() != fingerprint && !memory.has_recovered(group, &row) {
+                self.differing.insert(group);
+            }
+        }
+        self.through = Some(*span.end());
+        self.go_on(host);
+    }
+
+    pub fn handle_merged(&mut self, host: &mut impl Host, group: GroupId) {
+        if self.asked.remove(&group) {
+            self.go_on(host);
+        }
+    }
+
+    fn go_on(&mut self, host: &mut impl Host) {
+        self.active_at = Some(host.clock().now);
+        while self.asked.len() < WINDOW_GROUPS
+            && let Some(group) = self.differing.pop_first()
+        {
+            self.asked.insert(group);
+            host.send(self.keeper, EpochPeerMessage::AskKept(Subject::Group(group)));
+        }
+        if let Some(through) = self.through.take_if(|_| self.asked.is_empty()) {
+            self.from = successor(through).filter(|next| self.shards.contains(&next.shard().0));
+            self.active_at = None;
+            self.prompt(host);
+        }
+    }
+}

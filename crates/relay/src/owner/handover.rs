@@ -1,0 +1,81 @@
+//! Handing moved shards from their keeper to their heir, within one relay.
+//!
+//! The keeper offers them at every tick, since only it knows that it has them. The heir pulls their records as from
+//! any peer, and has the acceptor copy their votes. It releases the keeper once it can vote for every group and has
+//! all those records on disk.
+
+use std::ops::Range;
+
+use rand::seq::IteratorRandom;
+use tessellate_storage::Store;
+use tessellate_wire::NodeId;
+use tessellate_wire::epoch::EpochPeerMessage;
+use tessellate_wire::ids::common_shards;
+use tessellate_wire::peer::{Bequest, Lane, PeerMessage};
+
+use super::Owner;
+
+const TICKS_PER_CALL: u64 = 16;
+
+impl<S: Store> Owner<S> {
+    pub fn kept_shards(&self) -> Vec<Range<u16>> {
+        self.shared.epochs.custody().kept_shards()
+    }
+
+    /// Returns the heirs.
+    pub(super) fn offer_kept_shards(&mut self) -> Vec<NodeId> {
+        let cx = &mut self.shared.cx;
+        let bequests = self.shared.epochs.custody().bequests(&cx.federation, cx.id.relay);
+        let offer = |(heir, bequest)| {
+            cx.send(heir, Lane::Control, &PeerMessage::Bequeath(bequest));
+            heir
+        };
+        bequests.into_iter().map(offer).collect()
+    }
+
+    /// A node that its map has dropped has no peers, and its heir may never start. Any trunk brings it newer maps.
+    pub(super) fn source_of_maps(&mut self) -> Option<NodeId> {
+        let cx = &mut self.shared.cx;
+        let is_due = cx.federation.node(cx.id).is_none() && cx.random().is_multiple_of(TICKS_PER_CALL);
+        is_due.then(|| cx.federation.nodes().map(|(node, _)| node).choose(&mut cx.rng))?
+    }
+
+    pub(super) fn handle_bequest(&mut self, keeper: NodeId, bequest: Bequest) {
+        let cx = &mut self.shared.cx;
+        if bequest.map_version != cx.federation.operator(cx.id.relay).map_version
+            || common_shards(&bequest.shards, &cx.shards) != bequest.shards
+        {
+            return;
+        }
+        if cx.peers.note_keeper(keeper, &bequest.shards, cx.clock.now) {
+            self.follower.update_sources(&self.shared, &mut self.pulls);
+        }
+        self.run_epochs(|epochs, host| epochs.handle_bequest(host, keeper, &bequest));
+        if self.shared.epochs.is_recovered() && self.follower.caught_up_at(keeper).is_some() {
+            self.shared.when_synced.push(keeper, Lane::Control, PeerMessage::Inherited(bequest));
+        }
+    }
+
+    pub(super) fn handle_inherited(&mut self, heir: NodeId, bequest: Bequest) {
+        self.shared.with_epochs(|epochs, host| epochs.handle_inherited(host, heir, bequest));
+    }
+}
+
+/// Whether a keeper and its heir may say this to each other. Nothing that counts towards a majority is among it.
+pub fn is_for_handover(message: &PeerMessage) -> bool {
+    use EpochPeerMessage::{AskKept, Chapters, Checkpoint, Epochs, Fetch, FetchChapters, Kept};
+    match message {
+        PeerMessage::Repair(_) => true,
+        PeerMessage::Epoch(message) => matches!(
+            message,
+            AskKept(_)
+                | Kept { .. }
+                | Fetch { .. }
+                | Epochs { .. }
+                | Checkpoint(_)
+                | FetchChapters { .. }
+                | Chapters { .. }
+        ),
+        _ => false,
+    }
+}

@@ -1,0 +1,92 @@
+//! Operators who move the same shards at the same time.
+
+use tessellate_device::membership::Change;
+use tessellate_sim::{Dev, World, relay};
+use tessellate_wire::ids::SHARDS;
+use tessellate_wire::{GroupId, NodeId, RelayId};
+
+use crate::support::{Membership, seconds};
+use crate::trimming::{age, world_with_checkpoints};
+
+fn node(seat: usize, number: u16) -> NodeId {
+    NodeId { relay: relay(seat), number }
+}
+
+fn tell_all(world: &mut World) {
+    world.nodes().into_iter().for_each(|node| world.tell_map(node));
+}
+
+/// Ann's saved edit is then on the relays alone. Bob has yet to see it.
+fn save_and_vanish(world: &mut World, [ann, bob]: [Dev; 2], group: GroupId) {
+    world.kill(bob);
+    world.save(ann, group, "kept");
+    world.run_for(seconds(2));
+    world.destroy(ann);
+}
+
+fn assert_whole(world: &mut World, bob: Dev, group: GroupId) {
+    world.settle();
+    assert!(world.board(bob, group).contains_key("kept"));
+    world.commit(bob, group, Change::Rotate);
+}
+
+#[test]
+fn any_number_of_relays_may_move_a_shard_at_once() {
+    for movers in 3..=5 {
+        let mut world = world_with_checkpoints(movers as u64);
+        let [ann, bob] = world.add_users();
+        let group = world.group_of(ann, &[bob]);
+        age(&mut world, ann, group);
+        save_and_vanish(&mut world, [ann, bob], group);
+        (0..movers).for_each(|seat| world.move_shards(relay(seat), &[1]));
+        tell_all(&mut world);
+        assert_whole(&mut world, bob, group);
+    }
+}
+
+#[test]
+fn a_saved_edit_outlives_moves_at_the_only_two_relays_that_have_it() {
+    let mut world = World::new(1);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    (2..5).for_each(|seat| world.kill(relay(seat)));
+    save_and_vanish(&mut world, [ann, bob], group);
+    (0..2).for_each(|seat| world.move_shards(relay(seat), &[1]));
+    tell_all(&mut world);
+    assert_whole(&mut world, bob, group);
+}
+
+/// Two relays have no votes for the group, so the third must not disown its own.
+#[test]
+fn a_node_that_gains_shards_keeps_the_votes_of_those_that_it_had() {
+    let mut world = World::new(2);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let halves = if group.shard().0 < SHARDS / 2 { [0, 1] } else { [1, 0] };
+    world.move_shards(relay(2), &halves);
+    world.settle();
+    save_and_vanish(&mut world, [ann, bob], group);
+    (0..2).for_each(|seat| world.wipe(relay(seat)));
+    world.move_shards(relay(2), &[0]);
+    tell_all(&mut world);
+    assert_whole(&mut world, bob, group);
+}
+
+#[test]
+fn a_handover_outlasts_reboots_of_both_nodes() {
+    let mut world = World::new(3);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    save_and_vanish(&mut world, [ann, bob], group);
+    for seat in 0..5 {
+        world.move_shards(relay(seat), &[1]);
+        world.kill(node(seat, 1));
+    }
+    tell_all(&mut world);
+    for pause_ms in [2_000, 300, 500, 700] {
+        world.run_for(tessellate_sim::ms(pause_ms));
+        RelayId::ALL.into_iter().for_each(|relay| world.power_off(relay));
+        RelayId::ALL.into_iter().for_each(|relay| world.start(relay));
+    }
+    assert_whole(&mut world, bob, group);
+}

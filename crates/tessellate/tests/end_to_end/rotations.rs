@@ -1,0 +1,87 @@
+//! Key rotations that some node, device or operator's file misses.
+
+use std::fs;
+
+use tessellate_node::cluster::REGIONS;
+
+use crate::federation::{free_address, seat};
+use crate::harness::{Home, Relays, eventually, operator, status_once_safe};
+
+/// Amends the cluster's own file, which all its nodes watch unless they are given another.
+fn rotate(relays: &Relays, name: &str) {
+    let dir = &relays.cluster.dir;
+    operator(dir, &format!("keygen --add --keys nodes/{name}-0/operator.keys")).expect(0);
+    let proposal = operator(dir, &format!("propose-key {}", seat(name))).expect(0);
+    fs::write(dir.join("proposal.toml"), proposal).unwrap();
+    for endorser in &REGIONS[..3] {
+        operator(dir, &format!("endorse {} proposal.toml", seat(endorser))).expect(0);
+    }
+    operator(dir, "amend --federation federation.toml proposal.toml").expect(0);
+}
+
+/// Stops the nodes, and gives them a copy of the federation file that nobody amends.
+fn detach(relays: &mut Relays, nodes: std::ops::Range<usize>) -> String {
+    let old = relays.cluster.dir.join("old.toml");
+    fs::copy(relays.federation(), &old).unwrap();
+    relays.kill(nodes.clone());
+    for node in &mut relays.cluster.nodes[nodes] {
+        node.config.federation = old.clone();
+        node.save().unwrap();
+    }
+    old.display().to_string()
+}
+
+#[test]
+fn a_device_follows_from_a_file_whose_keys_are_all_retired() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    let (group, old) = (alice.group_with(&[]), detach(&mut relays, 0..0));
+    REGIONS.into_iter().for_each(|name| rotate(&relays, name));
+    relays.wait_until(|report| report.edition.generation == 5 && report.is_ready());
+    alice.set(&group, "a", "1");
+    Home::init(relays.path("bob"), &old);
+}
+
+#[test]
+fn a_rotation_spreads_from_a_node_that_was_down_when_it_was_made() {
+    for rotator in [0, 4] {
+        let mut relays = Relays::start();
+        let others = if rotator == 0 { 1..5 } else { 0..4 };
+        detach(&mut relays, others.clone());
+        relays.restart(others);
+        relays.kill([rotator]);
+        rotate(&relays, REGIONS[rotator]);
+        relays.restart([rotator]);
+        status_once_safe(&relays, rotator);
+        relays.wait_until(|report| report.edition.generation == 1);
+    }
+}
+
+#[test]
+fn a_node_follows_a_rotation_that_it_cannot_store_yet() {
+    let mut relays = Relays::start();
+    detach(&mut relays, 0..1);
+    relays.restart([0]);
+    status_once_safe(&relays, 0);
+    let learned = relays.node(0).dir.join("federation.learned.toml");
+    fs::create_dir(&learned).unwrap();
+    rotate(&relays, "sydney");
+    relays.wait_until(|report| report.edition.generation == 1);
+    fs::remove_dir(&learned).unwrap();
+    eventually(|| learned.is_file());
+}
+
+#[test]
+fn a_map_that_a_retired_key_signs_is_refused_or_at_least_locks_nobody_out() {
+    let mut relays = Relays::start();
+    detach(&mut relays, 0..0);
+    rotate(&relays, "tokyo");
+    relays.wait_until(|report| report.edition.generation == 1 && report.is_ready());
+    let add = |file: &str, check: &str| {
+        let line = format!("add-node {} --node {} {check}", seat("tokyo"), free_address());
+        operator(&relays.cluster.dir, &line.replace("federation.toml", file))
+    };
+    add("old.toml", "--ask nodes/tokyo-0/node.toml").expect_failure("newer keys");
+    add("old.toml", "--unchecked").expect(0);
+    add("federation.toml", "--unchecked").expect(0);
+}

@@ -1,0 +1,35 @@
+# Three moves at once left a shard that never voted again
+
+**Found by** a model tester of 6dba9c2, who tested the operators' tools. The manual already warned of it.
+
+**How it showed.** Three operators each ran `replace-node --ask` on a working copy of the federation file. All three checks passed, the old nodes stopped, and none of the new ones ever voted.
+
+**Cause.** A move was a loss. The old owner stopped at once, and the new one recovered from three other relays, of which only two were left. The check reserved nothing, so it raced.
+
+**Fix.** The old owner becomes the shards' keeper (`epochs/custody.rs`). It offers them at every tick (`owner/handover.rs`), even after its map has dropped it. The heir pulls its records and copies its votes (`epochs/inheriting.rs`). That makes the heir's disk *intact*, exactly as a rebooted one is, and the ordinary recovery does the rest. The heir releases the keeper when it is whole and has the records on disk.
+
+**Test.** `membership/moves.rs` in the simulator: three, four and five movers with trimmed epochs, and reboots throughout. Each ended in "cannot vote" or a lost saved edit before the fix. `end_to_end/moves.rs` does it with processes.
+
+## Designs that lost
+
+These were reasoned through and not built.
+
+| Design | Why not |
+|---|---|
+| Operators reserve the shard at their peers before a move | It is another consensus, and `--unchecked` or a crash would leave a reservation behind. The copy would still be thrown away. |
+| The keeper answers other relays' recoveries itself | A reporter must name the asker's new incarnation in all its later votes. The keeper would record it, but the heir would cast those votes. |
+| The heir carries on the keeper's incarnation, and votes at once | An heir that is wiped after voting would take the same copy again and vote without its memory. Recovery costs one round trip and needs no new proof. |
+| The map lists keepers | The heir would know whom to wait for. But the map is signed, and stored by every device, and ending a move would need a second signature from the operator. |
+| The old node leaves once the other four relays have all that it had | Safe against races, and scripts that wait for it would go on working. But the relay is then without a copy, which uses up the one tolerated fault. |
+
+## Traps
+
+- **A keeper can be out of date.** The heir may have recovered without it, voted and been wiped. So the heir first hears three relays, and refuses votes that are older than a life of its own that it cannot remember. Its first guess at an incarnation goes out before it reads the keeper's ledger, since a higher one would erase that evidence at its peers.
+- **A third node may have voted in between.** Its announcement can be erased in the same way, so the maps decide: the heir must have gained the shards in the map after the keeper's last.
+- **Skipping to a checkpoint needs two relays' word.** With five movers each heir has only its keeper's, so its own relay's word is enough.
+- **The keeper's feed must not be pruned** under an heir's long listing, or that starts again for ever. Heirs count as followers.
+
+## Cost
+
+A replaced node runs until its heir has started, so a script that waits for it to exit first must change, and the two cannot share an address. The wire has four new messages. The store has one new row. The heir makes one more pass over the groups' fingerprints.
+Replacing an *operator* still has no handover, since the old one may be the reason for it.
