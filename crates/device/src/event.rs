@@ -95,6 +95,11 @@ pub enum Event {
         group: GroupId,
         blob: BlobId,
     },
+    /// The device lost the right to write first. It keeps the attachment, and uploads it if it may write again.
+    AttachmentRefused {
+        group: GroupId,
+        blob: BlobId,
+    },
     /// [`Device::attachment`](crate::Device::attachment) now returns it.
     AttachmentReady {
         group: GroupId,
@@ -174,10 +179,14 @@ pub struct BoardStatus {
     pub is_caught_up: bool,
     /// See [`Event::Synced`].
     pub is_synced: bool,
-    /// Own edits that are not saved yet.
+    /// Own edits that are on their way to being saved.
     pub unsaved: usize,
     /// Own edits that are in the outbox, saved or not. An edit leaves it on a third receipt.
     pub unsettled: usize,
     /// Own attachments with a chunk that is not saved yet.
     pub unsaved_attachments: usize,
+    /// Own edits that were refused, until the board has them after all or they are discarded.
+    pub refused: usize,
+    /// Own attachments that were refused, until the device may write again or they are discarded.
+    pub refused_attachments: usize,
 }

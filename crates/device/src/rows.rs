@@ -61,6 +61,8 @@ pub(crate) enum Table {
     Fetched = b'e',
     /// The first own edit that waits for what it builds on, by group.
     Gate = b'g',
+    /// By group: the board as it was before a rebuild.
+    Former = b'h',
     /// By group: which rows make up the stored board, so that a missing one is noticed.
     Extent = b'i',
     /// Merged records that few relays may hold, by group and number.
@@ -79,6 +81,8 @@ pub(crate) enum Table {
     Refused = b'r',
     /// How many own edits have left the outbox saved, by group and stream.
     Saved = b's',
+    /// Own attachments that were refused, by topic.
+    RefusedUpload = b'u',
     Version = b'v',
     /// Records that are read but not merged, by group.
     Waiting = b'w',

@@ -48,7 +48,10 @@ impl Board {
     /// Makes an edit of a Yjs update, in version 1 encoding, from a document of the app's own.
     /// It fails if the update builds on one that the board does not have.
     pub fn apply_update(&self, update: Vec<u8>) -> Result<EditId> {
-        self.shared().act(|state| Ok(state.device.apply_edit(self.id(), update)?))
+        self.shared().act(|state| {
+            state.device.check_writable(self.id())?;
+            Ok(state.device.apply_edit(self.id(), update)?)
+        })
     }
 
     /// Merges a whole document, as `Y.encodeStateAsUpdate` gives it. Only what the board lacks is sent, so
@@ -65,7 +68,7 @@ impl Board {
     /// This device's copy as one Yjs update, refused edits included. Every value is as its author encoded it,
     /// where the document of [`Board::read`] may show a mended one.
     pub fn export(&self) -> Result<Vec<u8>> {
-        self.shared().read(|state| state.device.export(self.id(), &[])?.ok_or(Error::Closed))
+        self.shared().read(|state| state.device.export(self.id())?.ok_or(Error::Closed))
     }
 
     /// Like [`Board::read`], but on a copy that also has the edits which were refused.
@@ -78,7 +81,10 @@ impl Board {
     /// Makes the board keep whatever is deleted from now on, as opening it with `gc: false` in a browser does.
     /// That cannot be undone. `None` if it does already.
     pub fn keep_history(&self) -> Result<Option<EditId>> {
-        self.shared().act(|state| Ok(state.device.keep_history(self.id())?))
+        self.shared().act(|state| {
+            state.device.check_writable(self.id())?;
+            Ok(state.device.keep_history(self.id())?)
+        })
     }
 
     /// The state of an edit that this device made.
@@ -116,7 +122,7 @@ impl Board {
     }
 
     pub fn status(&self) -> Result<BoardStatus> {
-        self.shared().read(|state| Ok(state.device.board_status(self.id())))
+        self.group.board_status()
     }
 
     /// The Yjs updates of edits that were not saved before the device lost the right to write.
@@ -131,6 +137,7 @@ impl Board {
     }
 
     /// Stores an attachment on the device and uploads it. Put its id in the document for others to find.
+    /// The [`Pending`] fails if the attachment is refused or removed before it is saved.
     pub fn add_attachment(&self, content: &[u8]) -> Result<(BlobId, Pending<()>)> {
         self.shared().act(|state| {
             let blob = state.device.add_attachment(self.id(), content)?;
@@ -152,7 +159,11 @@ impl Board {
     /// Says that the board no longer uses an attachment. Members drop their copies, and relays free theirs
     /// after the next snapshot.
     pub fn remove_attachment(&self, blob: BlobId) -> Result<EditId> {
-        self.shared().act(|state| Ok(state.device.remove_attachment(self.id(), blob)?))
+        self.shared().act(|state| {
+            let edit = state.device.remove_attachment(self.id(), blob)?;
+            state.end_upload(blob, Err(tessellate_device::Error::NoSuchAttachment.into()));
+            Ok(edit)
+        })
     }
 
     /// Calls `load` unless the board has another handle.

@@ -237,11 +237,8 @@ fn tell_listeners(state: &mut State, event: &Event) {
                 let _ = waiter.send(result.clone().map_err(|refused| Error::Refused(refused.0)));
             }
         }
-        Event::AttachmentSaved { blob, .. } => {
-            if let Some(waiter) = state.uploads.remove(blob) {
-                let _ = waiter.send(Ok(()));
-            }
-        }
+        Event::AttachmentSaved { blob, .. } => state.end_upload(*blob, Ok(())),
+        Event::AttachmentRefused { blob, .. } => state.end_upload(*blob, Err(Error::AttachmentRefused)),
         _ => {}
     }
 }

@@ -20,6 +20,9 @@ pub enum Error {
     /// See [`Board::refused_edits`](crate::Board::refused_edits).
     #[error("this device lost the right to write before the edit was saved")]
     EditRefused,
+    /// The device keeps it, and uploads it if it may write again.
+    #[error("this device lost the right to write before the attachment was saved")]
+    AttachmentRefused,
     /// The link code or recovery key that the device was made from is of no use, and so is its storage.
     #[error(transparent)]
     TurnedDown(membership::DeviceStanding),

@@ -10,7 +10,9 @@ use tokio::sync::oneshot;
 
 use crate::shared::Core;
 use crate::view::View;
-use crate::{Board, Client, Committed, DeviceId, Error, GroupId, GroupInfo, InviteInfo, InviteLink};
+use crate::{
+    Board, BoardStatus, Client, Committed, DeviceId, Error, GroupId, GroupInfo, InviteInfo, InviteLink,
+};
 use crate::{MemberInfo, Result, Role, Status, UserId};
 
 /// Questions are answered from the newest epoch that the device has entered.
@@ -61,16 +63,40 @@ impl Group {
         self.client.shared.wait_for(|state| Ok(joined(&state.device))).await
     }
 
-    /// Waits until none of this device's edits to the board is unsaved, those of earlier runs included.
+    /// Waits until all this device's edits to the board are saved, those of earlier runs included. Fails with
+    /// [`Error::EditRefused`] while it holds refused ones that the board lacks. See [`Group::discard_refused`].
     pub async fn flush(&self) -> Result<()> {
         let is_flushed = |device: &Core| device.board_status(self.id).unsaved == 0;
-        self.client.shared.wait_for(|state| Ok(is_flushed(&state.device).then_some(()))).await
+        self.client.shared.wait_for(|state| Ok(is_flushed(&state.device).then_some(()))).await?;
+        if self.board_status()?.refused > 0 {
+            self.client.shared.act(|state| {
+                state.device.review_refused(self.id);
+                Ok(())
+            })?;
+        }
+        if self.board_status()?.refused > 0 { Err(Error::EditRefused) } else { Ok(()) }
     }
 
-    /// Like [`Group::flush`], for attachments. A quota can hold one up for good.
+    /// Like [`Group::flush`], for attachments. It fails with [`Error::AttachmentRefused`]. A quota can hold one up for good.
     pub async fn flush_attachments(&self) -> Result<()> {
-        let is_flushed = |device: &Core| device.board_status(self.id).unsaved_attachments == 0;
-        self.client.shared.wait_for(|state| Ok(is_flushed(&state.device).then_some(()))).await
+        let outcome = |status: BoardStatus| match status.refused_attachments {
+            0 => Ok((status.unsaved_attachments == 0).then_some(())),
+            _ => Err(Error::AttachmentRefused),
+        };
+        self.client.shared.wait_for(|state| outcome(state.device.board_status(self.id))).await
+    }
+
+    /// Erases this device's refused edits and attachments. Export them first if they are wanted.
+    pub fn discard_refused(&self) -> Result<()> {
+        self.client.shared.act(|state| {
+            state.device.discard_refused(self.id);
+            Ok(())
+        })
+    }
+
+    /// It also counts the unsaved and refused work of a board that is not open.
+    pub fn board_status(&self) -> Result<BoardStatus> {
+        self.client.shared.read(|state| Ok(state.device.board_status(self.id)))
     }
 
     /// `None` if the device has never heard of the group.

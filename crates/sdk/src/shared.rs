@@ -46,6 +46,13 @@ pub(crate) struct State {
 /// The app's share. The task ends when the last one is dropped.
 pub(crate) struct Handle(pub Arc<Shared>);
 
+impl State {
+    pub fn end_upload(&mut self, blob: BlobId, outcome: Result<()>) {
+        // A send fails if the app has stopped waiting, which it may.
+        self.uploads.remove(&blob).into_iter().for_each(|waiter| _ = waiter.send(outcome.clone()));
+    }
+}
+
 impl Shared {
     pub fn new(device: Core) -> Shared {
         let state = State {

@@ -92,7 +92,10 @@ export class Board {
   }
 
   /** Resolves once the file is on this device's disk; the upload follows. Put the id in the document. */
-  addAttachment(content: Uint8Array): Promise<AttachmentId> {
+  async addAttachment(content: ArrayBufferView | ArrayBuffer | Blob): Promise<AttachmentId> {
+    const given: unknown = content;
+    if (!(ArrayBuffer.isView(given) || given instanceof ArrayBuffer || given instanceof Blob))
+      throw new TypeError('an attachment must be a Uint8Array or other view, an ArrayBuffer or a Blob');
     return this.client.tab.call('addAttachment', this.id, content);
   }
 
@@ -105,9 +108,17 @@ export class Board {
     return this.client.tab.call('removeAttachment', this.id, id);
   }
 
-  /** This device's copy as one Yjs update, refused edits included. Works offline and after a removal. */
+  /**
+   * The board as one Yjs update, with this device's refused edits. It syncs first. Offline and after a removal it is
+   * the device's own copy, and rejects if the board has never reached the device.
+   */
   export(): Promise<Uint8Array> {
     return this.client.tab.call('exportBoard', this.id);
+  }
+
+  /** Erases this device's refused edits and attachments, which ends the state `refused`. */
+  discardRefused(): Promise<void> {
+    return this.client.tab.call('discardRefused', this.id);
   }
 
   private async change(change: Change): Promise<void> {

@@ -54,6 +54,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   /** This device's changes that are waiting, and the latest 64 that have ended. Oldest first. */
   changes: ChangeInfo[];
   connectivity: Connectivity;
+  private closing: Promise<void> | undefined;
+  private onFailure: ((error: Error) => void) | undefined;
 
   /** Resumes the device in this browser or folder, or sets one up. It does not wait for the network. */
   static open(options: Options): Promise<Tessellate> {
@@ -73,8 +75,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   }
 
   /** Erases a device, with whatever it has not saved, and stops it in every tab. It need not open. */
-  static erase({ name = DEFAULT_NAME }: Pick<Options, 'name'> = {}): Promise<void> {
-    return erase(name);
+  static async erase({ name = DEFAULT_NAME }: Pick<Options, 'name'> = {}): Promise<void> {
+    await erase(platform.locate(name));
   }
 
   private constructor(
@@ -103,7 +105,8 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   }
 
   board(id: BoardId): Board {
-    return new Board(this, id);
+    // The core reads an id in this way too, and names the board so in all that it reports.
+    return new Board(this, id.trim().toLowerCase());
   }
 
   /** Drops a change that has ended from {@link changes}, as when the user has seen its refusal. */
@@ -166,27 +169,55 @@ export class Tessellate extends ObservableV2<ClientEvents> {
   }
 
   /**
-   * Erases this device and stops it in every tab, so that `open` can start afresh. Rejects while an edit or
-   * attachment is unsaved, unless told to discard those. The device stays on the user's list until it is revoked.
+   * Erases this device and stops it in every tab, so that `open` can start afresh. Rejects while an edit or attachment
+   * is unsaved or refused, or a change is waiting, unless told to discard those. The device stays on the user's list
+   * until it is revoked.
    */
   async signOut({ discardUnsaved = false } = {}): Promise<void> {
-    if (!discardUnsaved && (await this.tab.call('hasUnsaved')))
-      throw new TessellateError('unsaved', 'some edits or attachments on this device are not saved yet');
-    await Tessellate.erase(this.tab.options);
+    if (!discardUnsaved) {
+      await this.tab.flush();
+      if ((await this.tab.call('hasUnsaved')) || !this.tab.isStored)
+        throw new TessellateError(
+          'unsaved',
+          'some edits, attachments or changes on this device are not saved',
+        );
+    }
+    // The name may be another device's by now.
+    if (this.tab.closedBy) throw this.tab.closedBy;
+    await erase(this.tab.location);
   }
 
-  /** Waits for this tab's edits to reach the disk, but not the relays. Other tabs carry on. */
-  async close(): Promise<void> {
+  /**
+   * Waits for this tab's edits to reach the disk, but not the relays. Other tabs carry on. If some edits cannot be
+   * stored, it closes all the same and rejects with `unsaved`.
+   */
+  close(): Promise<void> {
+    return (this.closing ??= this.storeAndClose());
+  }
+
+  private async storeAndClose(): Promise<void> {
     let timer: ReturnType<typeof setTimeout> | undefined;
-    const givenUp = new Promise((resolve) => {
-      timer = setTimeout(resolve, CLOSE_WAIT_MS);
-      this.once('error', resolve);
+    const failed = new Promise((_, reject) => {
+      timer = setTimeout(() => reject(new Error('the device does not answer')), CLOSE_WAIT_MS);
+      this.onFailure = reject;
     });
-    await Promise.race([this.tab.flush(), givenUp]).catch(() => undefined);
+    this.tab.leave();
+    let loss: TessellateError | undefined;
+    try {
+      await Promise.race([this.tab.flush(), failed]);
+    } catch (error) {
+      // A device that is gone has said so, and all its work has gone with it.
+      if (!this.stopped && !this.tab.isStored)
+        loss = new TessellateError(
+          'unsaved',
+          `some edits are not on this device's disk: ${messageOf(error)}`,
+        );
+    }
     clearTimeout(timer);
     await this.tab.close();
     this.goOffline();
     this.destroy();
+    if (loss) throw loss;
   }
 
   private receive(news: News): void {
@@ -204,6 +235,7 @@ export class Tessellate extends ObservableV2<ClientEvents> {
     if (news.type === 'recovery-key-kept' || (news.type === 'welcome' && !news.recoveryKey))
       this.recoveryKey = undefined;
     if (news.type === 'failed') {
+      this.onFailure?.(errorOf(news));
       this.goOffline();
       this.emit('error', [errorOf(news)]);
     }

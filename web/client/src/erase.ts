@@ -1,11 +1,10 @@
 import { Candidate } from './candidate.js';
 import { type Failure, errorOf } from './errors.js';
-import { platform } from './platform/index.js';
+import type { Location } from './platform/index.js';
 import { type ToEveryone, names } from './protocol.js';
 
 /** Queues for the host's lock like any tab, has the others make way, and empties the store. */
-export async function erase(name: string): Promise<void> {
-  const { store, device } = platform.locate(name);
+export async function erase({ store, device }: Location): Promise<void> {
   const everyone = new BroadcastChannel(names.everyone(device));
   const announce = () => everyone.postMessage({ type: 'erasing' } satisfies ToEveryone);
   // A tab that was still opening may get ahead in the queue.

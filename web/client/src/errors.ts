@@ -1,6 +1,6 @@
 /**
  * - `has-device`: `open` was given a link code or recovery key, and there is a device under that name already.
- * - `unsaved`: signing out now would lose edits or attachments.
+ * - `unsaved`: signing out now would lose edits, attachments or changes, or closing has lost edits.
  * - `signed-out`: the device was erased, from this tab or another.
  * - `storage-cleared`: the browser or the user cleared the device's storage while it was open.
  * - `in-use`: in Node.js, another process or thread has the folder open.

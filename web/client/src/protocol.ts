@@ -14,7 +14,7 @@ import type {
 import type { Calls } from './worker/calls.js';
 
 /** Tabs of different releases can be open at once. */
-export const PROTOCOL_VERSION = 3;
+export const PROTOCOL_VERSION = 4;
 export const OTHER_RELEASE = 'another tab runs a different release; reload that tab';
 
 /** Names of broadcast channels and locks. A lock is held for as long as its owner lives. */
@@ -42,23 +42,29 @@ export type Start = { store: string; device: string; tab: string } & (
 );
 
 /** A view is one provider's connection to a board, until it disconnects or the host changes. */
-export type FromView = { view: string } & (
-  | { type: 'open'; board: BoardId; stateVector: Uint8Array }
-  | { type: 'edit'; update: Uint8Array; sequence: number }
-  /** All that the page has and the host may lack. It becomes an edit only if it adds something. */
-  | { type: 'catch-up'; update: Uint8Array; sequence: number; keepsHistory: boolean }
-  | { type: 'presence'; update: Uint8Array }
-  | { type: 'close' }
-);
+export type FromView = { view: string } &
+  /** Without a state vector the view only follows the save state. */
+  (
+    | { type: 'open'; board: BoardId; stateVector: Uint8Array | undefined }
+    | { type: 'edit'; update: Uint8Array; sequence: number }
+    /** All that the page has and the host may lack. It becomes an edit only if it adds something. */
+    | { type: 'catch-up'; update: Uint8Array; sequence: number; keepsHistory: boolean }
+    | { type: 'presence'; update: Uint8Array }
+    | { type: 'close' }
+  );
 
-export type ToView = { view: string } & (
-  | { type: 'opened'; updates: Uint8Array[]; stateVector: Uint8Array; state: ViewState }
-  | { type: 'updates'; updates: Uint8Array[] }
-  | { type: 'progress'; updates: Uint8Array[]; state: ViewState }
-  | { type: 'presence'; user: UserId; updates: Uint8Array[] }
-  | { type: 'reset' }
-  | { type: 'error'; reason: string }
-);
+export type ToView = { view: string } &
+  /** The page answers with a catch-up. It comes again whenever the host needs one. */
+  (
+    | { type: 'opened'; updates: Uint8Array[]; stateVector: Uint8Array; state: ViewState }
+    | { type: 'updates'; updates: Uint8Array[] }
+    | { type: 'progress'; updates: Uint8Array[]; state: ViewState }
+    | { type: 'presence'; user: UserId; updates: Uint8Array[] }
+    | { type: 'reset' }
+    /** The host takes nothing more from the view. */
+    | { type: 'dropped' }
+    | { type: 'error'; reason: string }
+  );
 
 export interface ViewState {
   synced: boolean;

@@ -1,16 +1,17 @@
 import { ObservableV2 } from 'lib0/observable';
 import { Awareness } from 'y-protocols/awareness';
-import * as Y from 'yjs';
+import type * as Y from 'yjs';
 
 import type { Board } from './board.js';
 import type { Tessellate } from './client.js';
-import { encodeState } from './codec.js';
+import { Courier } from './courier.js';
 import { platform } from './platform/index.js';
 import { Presence } from './presence.js';
 import type { ToView, ViewState } from './protocol.js';
 import { Subdocuments } from './subdocuments.js';
 import type { Access, BoardId, SaveState, UserId } from './types.js';
-import { applyUpdate } from './waiting-updates.js';
+
+const UNSENT = 'the provider was destroyed, and its document has edits that were never sent';
 
 /** `connecting` also covers being offline, since the device keeps trying. */
 export type Status = 'connected' | 'connecting' | 'disconnected';
@@ -39,8 +40,6 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   synced = false;
   /** The document has everything that the device's own relay held. Unlike `synced`, it needs no majority. */
   caughtUp = false;
-  /** `saved` covers the edits of all this device's tabs. */
-  saveState: SaveState = 'saving';
   /** No relay in reach has a majority. Edits go on, but a removal could go unheard. */
   cutOff = false;
   access: Access = 'joining';
@@ -51,15 +50,11 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
   private readonly subdocuments: Subdocuments;
   private readonly ownsAwareness: boolean;
   private readonly stopWatchingPage: () => void;
-  private view: string | undefined;
-  private state: ViewState | undefined;
-  private hostStateVector: Uint8Array | undefined;
-  /** Counts local edits. The host says how many its save state covers. */
-  private sequence = 0;
-  /** Edits were made while no host had the board open. */
-  private hasUnsent = false;
-  /** Yjs has failed to encode a change, which then reaches no provider. */
-  private hasUnencoded = false;
+  private readonly courier: Courier;
+  /** Each runs after every change until it returns true. */
+  private readonly waits = new Set<() => boolean>();
+  private toldSaveState: SaveState = 'saving';
+  private isDestroyed = false;
   private epoch: number | undefined;
 
   constructor(
@@ -72,55 +67,58 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     this.board = client.board(board);
     this.ownsAwareness = !awareness;
     this.awareness = awareness ?? new Awareness(doc);
+    this.courier = new Courier(client.tab, this.board.id, doc, this, {
+      receive: (message, before) => this.receive(message, before),
+      leave: () => this.presence.leave(),
+      hasStrandedEdits: () => this.subdocuments.haveStrandedEdits,
+      handleChange: this.refresh,
+      handleError: (error) => this.emit('error', [error]),
+    });
     this.presence = new Presence(this.awareness, this, (update) => {
-      if (this.view) client.tab.send({ type: 'presence', view: this.view, update });
+      const { view, isConnected } = this.courier;
+      if (view && isConnected) client.tab.send({ type: 'presence', view, update });
     });
     this.subdocuments = new Subdocuments(doc, this.refresh, (error) => this.emit('error', [error]));
-    doc.on('afterTransaction', this.preventTidying);
-    doc.on('afterTransactionCleanup', this.listenIfLocal);
     doc.on('destroy', this.handleDestroy);
     client.on('boards', this.handleBoards);
     client.on('connectivity', this.refresh);
     client.tab.onClose.add(this.stopTimers);
     this.stopWatchingPage = platform.onLeaving(() => this.presence.leave());
-    if (connect) this.connect();
+    this.courier.attach(connect);
+  }
+
+  /** `saved` covers all that the document holds, and the work of all this device's tabs on the board. */
+  get saveState(): SaveState {
+    return this.courier.saveState;
   }
 
   connect(): void {
-    if (this.view) return;
-    const view = (this.view = crypto.randomUUID());
-    this.client.tab.attach(view, {
-      open: () => this.open(view),
-      receive: (message) => this.receive(message),
-      leave: () => this.presence.leave(),
-    });
+    if (!this.courier.isConnected && !this.isDestroyed) this.courier.attach(true);
   }
 
-  /** Until {@link connect}, new edits stay in the document and are not stored. */
+  /** Edits so far are still stored and sent. Until {@link connect}, new ones stay in the document. */
   disconnect(): void {
-    if (!this.view) return;
+    if (!this.courier.isConnected) return;
     this.presence.leave();
-    this.client.tab.detach(this.view);
-    this.view = this.state = undefined;
+    this.courier.attach(false);
     this.refresh();
   }
 
-  /** Resolves once every edit so far is saved. Rejects if some were refused, or the client ends first. */
+  /** Resolves once every edit so far is saved. Rejects if some were refused or cannot be sent, or the client ends first. */
   whenSaved(): Promise<void> {
     return new Promise((resolve, reject) => {
-      const { tab } = this.client;
-      const check = () => {
-        if (this.saveState === 'saved') resolve();
-        else if (this.saveState === 'refused') reject(new Error('some edits were refused'));
-        else if (tab.closedBy) reject(tab.closedBy);
-        else return;
-        this.off('save-state', check);
-        tab.onClose.delete(check);
-      };
-      this.on('save-state', check);
-      tab.onClose.add(check);
-      this.refresh();
-      check();
+      if (this.courier.hasMissedEdits) throw new Error(UNSENT);
+      if (!this.courier.view && !this.client.tab.closedBy) this.courier.attach(false);
+      this.waits.add(() => {
+        const [state, { closedBy }] = [this.saveState, this.client.tab];
+        if (state === 'saved') resolve();
+        else if (state === 'refused') reject(new Error('some edits were refused'));
+        else if (closedBy) reject(closedBy);
+        else if (this.courier.hasGivenUp) reject(new Error(UNSENT));
+        else return false;
+        return true;
+      });
+      this.endWaits();
     });
   }
 
@@ -129,14 +127,16 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     return client === this.awareness.clientID ? this.client.user : this.presence.users.get(client);
   }
 
+  /** Edits so far are still stored and sent, and {@link whenSaved} goes on waiting for them. */
   override destroy(): void {
+    if (this.isDestroyed) return;
     this.disconnect();
+    this.isDestroyed = true;
+    this.courier.leaveDocument();
+    this.endWaits();
     this.presence.destroy();
     if (this.ownsAwareness) this.awareness.destroy();
     this.subdocuments.destroy();
-    this.doc.off('afterTransaction', this.preventTidying);
-    this.doc.off('afterTransactionCleanup', this.listenIfLocal);
-    this.doc.off('update', this.handleUpdate);
     this.doc.off('destroy', this.handleDestroy);
     this.client.off('boards', this.handleBoards);
     this.client.off('connectivity', this.refresh);
@@ -145,98 +145,30 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
     super.destroy();
   }
 
-  private open(view: string): void {
-    this.hasUnsent ||= this.state !== undefined && this.state.through < this.sequence;
-    this.sequence = 0;
-    this.state = undefined;
-    const stateVector = Y.encodeStateVector(this.doc);
-    this.client.tab.send({ type: 'open', view, board: this.board.id, stateVector });
-    queueMicrotask(this.refresh);
-  }
-
-  private receive(message: ToView): void {
-    const before = this.state;
-    if (message.type === 'opened') {
-      this.hostStateVector = message.stateVector;
-      this.state = message.state;
-      // A viewer's surplus can only be other members' edits, which the host will read again.
-      if (message.state.writable || this.hasUnsent) this.catchUp(message.view);
-      this.merge(message.updates);
+  private receive(message: ToView, before: ViewState | undefined): void {
+    if (
+      message.type === 'opened' ||
+      (message.type === 'progress' && message.state.synced && !before?.synced)
+    ) {
       this.presence.announce();
-    } else if (message.type === 'progress') {
-      this.state = message.state;
-      // Later edits build on any that were refused, so those have to go again.
-      if (message.state.writable && !before?.writable) this.catchUp(message.view);
-      this.merge(message.updates);
-      if (message.state.synced && !before?.synced) this.presence.announce();
-    } else if (message.type === 'updates') {
-      this.merge(message.updates);
     } else if (message.type === 'presence') {
       this.presence.receive(message.user, message.updates);
     } else if (message.type === 'reset') {
       this.emit('reset', []);
-    } else {
+    } else if (message.type === 'error') {
       this.emit('error', [new Error(message.reason)]);
     }
-    this.refresh();
   }
 
-  private catchUp(view: string): void {
-    try {
-      const [update, keepsHistory] = [encodeState(this.doc, this.hostStateVector), !this.doc.gc];
-      this.hasUnsent = this.hasUnencoded = false;
-      const message = { type: 'catch-up', view, update, keepsHistory, sequence: ++this.sequence } as const;
-      this.client.tab.send(message);
-    } catch (cause) {
-      this.hasUnencoded = true;
-      this.emit('error', [new Error('Yjs cannot encode this document', { cause })]);
-    }
+  private endWaits(): void {
+    for (const wait of this.waits) if (wait()) this.waits.delete(wait);
+    if (this.isDestroyed && this.waits.size === 0) this.courier.detach();
   }
-
-  private merge(updates: Uint8Array[]): void {
-    if (updates.length === 0) return;
-    const apply = () => {
-      for (const update of updates) {
-        try {
-          applyUpdate(this.doc, update, this);
-        } catch (error) {
-          console.warn('Skipped an edit', error);
-        }
-      }
-    };
-    Y.transact(this.doc, apply, this, false);
-  }
-
-  /** Yjs encodes a transaction whenever anyone listens for updates, which doubles the cost of merging. */
-  private readonly listenIfLocal = ({ origin, beforeState, afterState }: Y.Transaction) => {
-    if (origin === this) return this.doc.off('update', this.handleUpdate);
-    this.doc.on('update', this.handleUpdate);
-    // The update follows at once, unless Yjs throws, as it does on an attribute that JSON cannot hold.
-    if (afterState.get(this.doc.clientID) === beforeState.get(this.doc.clientID)) return;
-    this.hasUnencoded = true;
-    queueMicrotask(() => this.hasUnencoded && this.refresh());
-  };
-
-  /**
-   * Yjs deletes formats that look redundant after each remote change. What it picks depends on the order
-   * of arrival and can alter the text, and a viewer could not publish it.
-   */
-  private readonly preventTidying = (transaction: Y.Transaction) => {
-    if (transaction.origin === this) transaction._needFormattingCleanup = false;
-  };
-
-  private readonly handleUpdate = (update: Uint8Array) => {
-    const { view } = this;
-    this.hasUnencoded = false;
-    if (view && this.state) this.client.tab.send({ type: 'edit', view, update, sequence: ++this.sequence });
-    else this.hasUnsent = true;
-    this.refresh();
-  };
 
   /** A newcomer's greeting is dropped if it arrives before its epoch does, so the greeting starts here too. */
   private readonly handleBoards = () => {
     const epoch = this.board.info?.epoch;
-    if (epoch !== this.epoch && this.state) this.presence.announce();
+    if (epoch !== this.epoch && this.courier.state) this.presence.announce();
     this.epoch = epoch;
     this.refresh();
   };
@@ -251,33 +183,28 @@ export class TessellateProvider extends ObservableV2<ProviderEvents> {
 
   /** Brings every public property up to date before telling listeners of any. */
   private readonly refresh = () => {
-    const { status, synced, caughtUp, saveState, cutOff, access, writable } = this;
+    const { status, synced, caughtUp, toldSaveState, cutOff, access, writable } = this;
     const link = this.client.connectivity.state;
-    this.status = !this.view ? 'disconnected' : this.state && link !== 'offline' ? 'connected' : 'connecting';
-    this.synced = this.status === 'connected' && this.state?.synced === true;
-    this.caughtUp = this.status === 'connected' && this.state?.caughtUp === true;
+    const { isConnected } = this.courier;
+    const state = isConnected ? this.courier.state : undefined;
+    this.status = !isConnected ? 'disconnected' : state && link !== 'offline' ? 'connected' : 'connecting';
+    this.synced = this.status === 'connected' && state?.synced === true;
+    this.caughtUp = this.status === 'connected' && state?.caughtUp === true;
     this.cutOff = link === 'cut-off';
     this.access = this.board.info?.access ?? 'joining';
-    this.saveState = this.currentSaveState();
-    this.writable = this.state?.writable ?? writable;
+    this.toldSaveState = this.saveState;
+    this.writable = state?.writable ?? writable;
+    this.endWaits();
 
     if (this.status !== status) this.emit('status', [{ status: this.status }]);
     if (this.cutOff !== cutOff) this.emit('cut-off', [this.cutOff]);
     if (this.access !== access) this.emit('access', [this.access]);
     if (this.writable !== writable) this.emit('writable', [this.writable]);
-    if (this.saveState !== saveState) this.emit('save-state', [this.saveState]);
+    if (this.toldSaveState !== toldSaveState) this.emit('save-state', [this.toldSaveState]);
     if (this.caughtUp !== caughtUp) this.emit('caught-up', [this.caughtUp]);
     if (this.synced !== synced) {
       this.emit('synced', [this.synced]);
       this.emit('sync', [this.synced]);
     }
   };
-
-  private currentSaveState(): SaveState {
-    const { state, sequence } = this;
-    if (this.hasUnencoded || this.subdocuments.haveStrandedEdits) return 'refused';
-    if (!state) return this.hasUnsent ? 'saving' : this.saveState;
-    if (state.through < sequence) return 'saving';
-    return state.saveState === 'saved' && this.access === 'creating' ? 'local' : state.saveState;
-  }
 }

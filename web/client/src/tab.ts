@@ -2,10 +2,10 @@
 
 import { Candidate } from './candidate.js';
 import { type Failure, TessellateError, errorOf, storageCleared } from './errors.js';
-import { platform, whenAborted } from './platform/index.js';
+import { type Location, platform, whenAborted } from './platform/index.js';
 import { PROTOCOL_VERSION, names } from './protocol.js';
 import type { FromHost, News, Request, Term, ToEveryone, ToHost, ToView } from './protocol.js';
-import type { DeviceId, Options } from './types.js';
+import type { BoardId, DeviceId, Options } from './types.js';
 import type { Calls } from './worker/calls.js';
 
 export const DEFAULT_NAME = 'tessellate';
@@ -24,8 +24,13 @@ const QUESTIONS = new Set<keyof Calls>([
   'attachment',
   'exportBoard',
   'hasUnsaved',
+  'storeDocument',
+  'discardRefused',
   'forgetRecoveryKey',
 ]);
+
+/** These hand the device work for the board that they name first. */
+const STORING = new Set<keyof Calls>(['storeDocument', 'addAttachment', 'removeAttachment']);
 
 export interface View {
   /** Called once there is a host, and again whenever it changes. */
@@ -33,6 +38,11 @@ export interface View {
   receive(message: ToView): void;
   /** The client is about to close. */
   leave(): void;
+  /** What {@link Tab.isStoring} says has changed, or the client has ended. */
+  refresh(): void;
+  isStored(): boolean;
+  /** Resolves once all that the document holds now is on disk, and rejects if that cannot be. */
+  store(): Promise<void>;
 }
 
 interface Call {
@@ -44,6 +54,8 @@ interface Call {
 export class Tab {
   /** Called when the tab closes. Node.js would warn of this many listeners on a signal. */
   readonly onClose = new Set<() => void>();
+  /** As it was at the start, since a relative name would follow the working directory. */
+  readonly location: Location;
   private readonly id = crypto.randomUUID();
   private readonly candidate: Candidate;
   private readonly toHost: BroadcastChannel;
@@ -57,6 +69,8 @@ export class Tab {
   /** The tab's own worker is reached directly, which costs less than a broadcast. */
   private line: { postMessage(message: ToHost): void } | undefined;
   private nextCall = 0;
+  /** It closed while it was storing something. */
+  private hasLostWork = false;
 
   /** `onStop` is called if the device is gone for good. The tab has closed by then. */
   constructor(
@@ -64,7 +78,7 @@ export class Tab {
     private readonly onNews: (news: News) => void,
     private readonly onStop: (error: TessellateError) => void,
   ) {
-    const { store, device } = platform.locate(options.name ?? DEFAULT_NAME);
+    const { store, device } = (this.location = platform.locate(options.name ?? DEFAULT_NAME));
     this.toHost = new BroadcastChannel(names.host(device));
     this.inbox = new BroadcastChannel(names.tab(device, this.id));
     this.everyone = new BroadcastChannel(names.everyone(device));
@@ -87,9 +101,21 @@ export class Tab {
     return new Promise<Awaited<ReturnType<Calls[M]>>>((resolve, reject) => {
       this.closed.signal.throwIfAborted();
       const request = { type: 'call', id: this.nextCall++, method, args } as const;
-      this.calls.set(request.id, { request, resolve, reject });
       this.send(request);
+      this.calls.set(request.id, { request, resolve, reject });
+      if (STORING.has(method)) queueMicrotask(() => this.refreshViews());
     });
+  }
+
+  /** Whether this tab has handed over work, for this board or any, that is not known to be on disk. */
+  isStoring(board?: BoardId): boolean {
+    for (const { request } of this.calls.values())
+      if (STORING.has(request.method) && (board === undefined || request.args[0] === board)) return true;
+    return this.hasLostWork;
+  }
+
+  get isStored(): boolean {
+    return !this.isStoring() && [...this.views.values()].every((view) => view.isStored());
   }
 
   attach(id: string, view: View): void {
@@ -102,12 +128,20 @@ export class Tab {
     this.send({ type: 'close', view: id });
   }
 
-  /** Resolves once all that the views have is on disk. */
-  async flush(): Promise<void> {
+  leave(): void {
     for (const view of this.views.values()) view.leave();
+  }
+
+  /** Resolves once all that the views have is on disk, and rejects if that cannot be. */
+  async flush(): Promise<void> {
     // A view that has only just been attached sends its edits when the host answers, which is before this reply.
     await this.call('flush');
     await this.call('flush');
+    const stored = [...this.views.values()].map((view) => view.store());
+    // Nothing is cut short because something else has failed. The last call covers views that have gone meanwhile.
+    await Promise.allSettled(stored);
+    if (this.isStoring()) await this.call('flush');
+    await Promise.all(stored);
   }
 
   send(request: Request): void {
@@ -120,9 +154,11 @@ export class Tab {
     this.line = undefined;
     for (const channel of [this.toHost, this.inbox, this.everyone]) channel.close();
     for (const call of this.calls.values()) call.reject(error);
+    this.hasLostWork ||= this.isStoring();
     this.calls.clear();
     for (const listener of this.onClose) listener();
     this.onClose.clear();
+    queueMicrotask(() => this.refreshViews());
     return this.candidate.withdraw();
   }
 
@@ -136,6 +172,10 @@ export class Tab {
     }
     await whenAborted(signal);
     release();
+  }
+
+  private refreshViews(): void {
+    for (const view of this.views.values()) view.refresh();
   }
 
   private greet(): void {
@@ -179,6 +219,7 @@ export class Tab {
       this.calls.delete(message.id);
       if (message.failure) call?.reject(errorOf(message.failure));
       else call?.resolve(message.result as never);
+      if (call && STORING.has(call.request.method)) this.refreshViews();
     } else {
       if (message.type === 'welcome') {
         if ((this.device ??= message.device) !== message.device) return this.stop(storageCleared());

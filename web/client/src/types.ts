@@ -15,10 +15,10 @@ export type Role = 'viewer' | 'editor' | 'admin';
 export type Access = 'creating' | 'joining' | 'member' | 'removed' | 'deleted' | 'forked';
 
 /**
- * - `saving`: some edit is only in this page's memory.
+ * - `saving`: some edit or attachment is only in memory.
  * - `local`: all edits are on this device's disk, and some are not yet saved.
  * - `saved`: two relays have every edit and attachment on disk, and the device has checked their receipts.
- * - `refused`: some edits will not be saved, since the user may not write or they cannot be synced.
+ * - `refused`: some edits or attachments will not be saved, since the user may not write or they cannot be synced.
  */
 export type SaveState = 'saving' | 'local' | 'saved' | 'refused';
 

@@ -1,7 +1,8 @@
 //! Documents, presence and attachments.
 
-use js_sys::{Function, Uint8Array};
+use js_sys::Function;
 use tessellate_device::BoardState;
+use tessellate_device::membership::Status;
 use wasm_bindgen::prelude::*;
 
 use crate::pages::Pages;
@@ -35,17 +36,30 @@ impl Core {
     pub fn board_status(&self, group: &str) -> Result<JsValue> {
         let group = group.parse()?;
         let status = self.device.board_status(group);
+        let (membership, writable) = (self.device.membership(), self.device.check_writable(group).is_ok());
+        let standing = match membership.group(group).map(|info| info.status) {
+            _ if writable => "writer",
+            Some(Status::Member) => "viewer",
+            Some(Status::Joining) | None
+                if !(membership.is_in_step(group) && membership.is_account_settled()) =>
+            {
+                "joining"
+            }
+            _ => "outsider",
+        };
         to_js(&views::BoardStatus {
             synced: status.is_synced,
             caught_up: status.is_caught_up,
             unsaved: status.unsaved + status.unsaved_attachments,
-            writable: self.device.check_writable(group).is_ok(),
+            refused: status.refused + status.refused_attachments,
+            creating: membership.group(group).is_some_and(|info| info.status == Status::Creating),
+            standing,
         })
     }
 
-    #[wasm_bindgen(js_name = isWritable)]
-    pub fn is_writable(&self, group: &str) -> Result<bool> {
-        Ok(self.device.check_writable(group.parse()?).is_ok())
+    #[wasm_bindgen(js_name = takesEdits)]
+    pub fn takes_edits(&self, group: &str) -> Result<bool> {
+        Ok(self.device.takes_edits(group.parse()?))
     }
 
     #[wasm_bindgen(js_name = applyEdit)]
@@ -79,17 +93,27 @@ impl Core {
         Ok(self.device.keep_history(group.parse()?).map(drop)?)
     }
 
-    #[wasm_bindgen(js_name = hasRefusedEdits)]
-    pub fn has_refused_edits(&self, group: &str) -> Result<bool> {
-        Ok(!self.device.refused_edits(group.parse()?)?.is_empty())
+    #[wasm_bindgen(js_name = keepRefused)]
+    pub fn keep_refused(&mut self, group: &str, update: Vec<u8>) -> Result<()> {
+        self.device.keep_refused(group.parse()?, update);
+        Ok(())
     }
 
-    /// With the edits that the core refused, and the `late` ones that it was never given.
+    #[wasm_bindgen(js_name = reviewRefused)]
+    pub fn review_refused(&mut self, group: &str) -> Result<()> {
+        self.device.review_refused(group.parse()?);
+        Ok(())
+    }
+
+    #[wasm_bindgen(js_name = discardRefused)]
+    pub fn discard_refused(&mut self, group: &str) -> Result<()> {
+        self.device.discard_refused(group.parse()?);
+        Ok(())
+    }
+
     #[wasm_bindgen(js_name = exportBoard)]
-    pub fn export_board(&self, group: &str, late: Vec<Uint8Array>) -> Result<Vec<u8>> {
-        let late: Vec<Vec<u8>> = late.iter().map(Uint8Array::to_vec).collect();
-        let late: Vec<&[u8]> = late.iter().map(Vec::as_slice).collect();
-        self.device.export(group.parse()?, &late)?.ok_or_else(not_open)
+    pub fn export_board(&self, group: &str) -> Result<Vec<u8>> {
+        self.device.export(group.parse()?)?.ok_or_else(not_open)
     }
 
     #[wasm_bindgen(js_name = setPresence)]

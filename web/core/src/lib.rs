@@ -109,11 +109,9 @@ impl Core {
         self.device.set_note(UNKEPT_RECOVERY_KEY, None);
     }
 
-    /// Whether an edit or attachment on any board has yet to be saved.
     #[wasm_bindgen(js_name = hasUnsaved)]
     pub fn has_unsaved(&self) -> bool {
-        let mut boards = self.device.membership().groups().map(|info| self.device.board_status(info.group));
-        boards.any(|status| status.unsaved + status.unsaved_attachments > 0)
+        self.device.has_unsaved_work()
     }
 
     pub fn user(&self) -> String {

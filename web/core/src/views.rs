@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
+use tessellate_device as device;
 use tessellate_device::membership::{self, DeviceInfo, GroupInfo, InviteInfo, MemberInfo, Status};
-use tessellate_device::{self as device, EditState};
 use tessellate_wire::{DeviceId, Federation, GroupId, Hash, RelayId, RelaySet, UserId};
 
 use crate::pages::Pages;
@@ -41,9 +41,6 @@ enum Event {
         refusal: Option<String>,
         left_out: Vec<(UserId, String)>,
         ended_invites: Vec<DeviceId>,
-    },
-    Refused {
-        board: GroupId,
     },
     Rebuilt {
         board: GroupId,
@@ -89,7 +86,9 @@ pub struct BoardStatus {
     pub synced: bool,
     pub caught_up: bool,
     pub unsaved: usize,
-    pub writable: bool,
+    pub refused: usize,
+    pub creating: bool,
+    pub standing: &'static str,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -187,7 +186,6 @@ impl Event {
                 ended_invites: result.iter().flat_map(|committed| committed.ended_invites.clone()).collect(),
                 left_out: result.map(|committed| committed.left_out).unwrap_or_default(),
             },
-            Edits { group, state: EditState::Refused, .. } => Event::Refused { board: group },
             Rebuilt { group } => Event::Rebuilt { board: group },
             Changed { group } => Event::Changed { board: group },
             Presence { group, device, state } => Event::Presence {

@@ -13,6 +13,7 @@ mod premises;
 mod presence;
 mod quickest;
 mod replica;
+mod restoring;
 mod signatures;
 mod snapshot;
 mod timers;

@@ -8,8 +8,10 @@ use crate::blob::{self, Availability, MAX_BLOB_BYTES};
 use crate::board::{Board, MAX_PRESENCE_STATE_BYTES};
 use crate::context::{Core, Standing};
 use crate::document::outline;
+use crate::membership::Status;
+use crate::outbox::RefusedEdit;
 use crate::rows::Table;
-use crate::{BadUpdate, BoardState, BoardStatus, Document, EditId, EditState, Edits, Error, Store};
+use crate::{BadUpdate, BoardState, BoardStatus, Document, EditId, EditState, Error, Store};
 
 /// A larger audience is better spread over all of a relay's gateways.
 const SMALL_GROUP_DEVICES: usize = 512;
@@ -83,6 +85,8 @@ impl<S: Store, D: Document> Device<S, D> {
             is_caught_up: board.is_some_and(Board::is_caught_up),
             is_synced: board.is_some_and(Board::is_synced),
             unsaved_attachments: self.outbox.unsaved_attachments(&self.core.context, group),
+            refused: self.outbox.refused_edits(group),
+            refused_attachments: self.outbox.refused_attachments(group).count(),
             ..BoardStatus::default()
         };
         for (edits, _, is_saved) in self.outbox.own_edits(group) {
@@ -100,6 +104,20 @@ impl<S: Store, D: Document> Device<S, D> {
             Standing::Reader => Err(Error::ReadOnly),
             Standing::Out | Standing::Unknown => Err(Error::NotMember),
         }
+    }
+
+    /// Whether the device may write, or has yet to join. Edits then wait, and are refused if it joins as a viewer.
+    pub fn takes_edits(&self, group: GroupId) -> bool {
+        let rows = &self.core.context.rows;
+        let is_joining =
+            || self.core.membership.group(group).is_none_or(|info| info.status == Status::Joining);
+        // What a former member has stored may have to be shed, so nothing may build on that.
+        let was_member = || {
+            [Table::Cursor, Table::Tainted]
+                .iter()
+                .any(|table| rows.get_bytes(&table.of_group(group)).is_some())
+        };
+        self.check_writable(group).is_ok() || (is_joining() && !was_member() && rows.check().is_ok())
     }
 
     /// Takes an update that is already in the board's document, if the board is open. It leaves this turn.
@@ -138,14 +156,6 @@ impl<S: Store, D: Document> Device<S, D> {
         state.map(BoardState::start_of_history).map(|update| self.apply_edit(group, update)).transpose()
     }
 
-    /// An open board as one update, with the own edits that were refused and any `others`.
-    pub fn export(&self, group: GroupId, others: &[&[u8]]) -> Result<Option<Vec<u8>>, Error> {
-        let refused = self.refused(group)?;
-        let refused: Vec<&[u8]> =
-            refused.iter().map(|(_, update)| &update[..]).chain(others.iter().copied()).collect();
-        Ok(self.board_state(group).map(|state| state.encode_with(&refused)))
-    }
-
     /// The state of an edit that this device made. One that a crash took before it was stored is unknown.
     /// An edit counts as local from the moment that it is submitted.
     pub fn edit_state(&self, group: GroupId, edit: EditId) -> Result<EditState, Error> {
@@ -158,14 +168,10 @@ impl<S: Store, D: Document> Device<S, D> {
         if edit.author == self.core.id && saved > Some(edit.sequence) {
             return Ok(EditState::Saved);
         }
-        let is_refused = self.refused(group)?.iter().any(|(edits, _)| edits.contains(edit));
+        let refused = RefusedEdit::all(&self.core.context.rows, group);
+        self.core.context.rows.check()?;
+        let is_refused = refused.iter().any(|refused| refused.edits.contains(edit));
         is_refused.then_some(EditState::Refused).ok_or(Error::UnknownEdit)
-    }
-
-    /// The updates of own edits that were refused, for export. Edits that shared a record share an update.
-    pub fn refused_edits(&self, group: GroupId) -> Result<Vec<(EditId, Vec<u8>)>, Error> {
-        let refused = self.refused(group)?.into_iter().filter(|(_, update)| !update.is_empty());
-        Ok(refused.map(|(edits, update)| (edits.first, update.into())).collect())
     }
 
     /// Tells an open board's viewers this device's cursor or selection. Only the newest state is sent.
@@ -255,7 +261,9 @@ impl<S: Store, D: Document> Device<S, D> {
     }
 
     fn check_edit(&self, group: GroupId, update: &[u8]) -> Result<(), Error> {
-        self.check_writable(group)?;
+        if !self.takes_edits(group) {
+            self.check_writable(group)?;
+        }
         check_size("an edit", update, MAX_BLOB_BYTES)?;
         if !self.outbox.light.contains(&group) {
             outline::check(update)?;
@@ -271,12 +279,6 @@ impl<S: Store, D: Document> Device<S, D> {
         {
             self.outbox.hold_back(&mut self.core.context, group, Some(edit));
         }
-    }
-
-    fn refused(&self, group: GroupId) -> Result<Vec<(Edits, Bytes)>, Error> {
-        let rows = self.core.context.rows.scan(&Table::Refused.of_group(group));
-        self.core.context.rows.check()?;
-        Ok(rows.into_iter().map(|(_, _, refused)| refused).collect())
     }
 }
 

@@ -12,6 +12,7 @@ impl<S: Store, D: Document> Device<S, D> {
     pub fn clear_group(&mut self, group: GroupId) -> Result<(), Error> {
         self.core.membership.clear_group(&mut self.core.context, group)?;
         self.close_board(group);
+        self.outbox.forget_refused(group);
         self.downloads.retain(|topic, _| topic.group() != Some(group));
         // The outbox holds only proofs by now, which other members may need to count edits that were saved.
         let spared = [Table::Outbox as u8, Table::Proof as u8];

@@ -41,6 +41,8 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         let history = if keeps_history { self.keep_history(group)? } else { None };
         let news = self.board_state(group).ok_or(Error::NotMember)?.news_in(update)?;
-        Ok(news.map(|news| self.apply_edit(group, news)).transpose()?.or(history))
+        let edit = news.map(|news| self.apply_edit(group, news)).transpose()?;
+        self.review_refused(group);
+        Ok(edit.or(history))
     }
 }

@@ -5,6 +5,7 @@ mod boards;
 mod clearing;
 pub(crate) mod import;
 mod inbound;
+mod refused;
 mod tokens;
 mod turn;
 

@@ -193,7 +193,10 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.downloads.remove(&topic);
                 blob::delete(&mut context.rows, topic);
             }
-            Errand::Taint(group) => self.boards.get_mut(&group).into_iter().for_each(Board::taint),
+            Errand::Taint(group) => {
+                context.agenda.touch(Topic::Board(group));
+                self.boards.get_mut(&group).into_iter().for_each(Board::taint);
+            }
         }
     }
 
@@ -234,8 +237,12 @@ impl<S: Store, D: Document> Device<S, D> {
 
     fn attend_to_board(&mut self, group: GroupId) {
         let Some(board) = self.boards.get_mut(&group) else { return self.open_if_held_back(group) };
+        let was_synced = board.is_synced();
         if board.advance(&mut self.core, &mut self.outbox) {
             self.subscriptions.renew(&mut self.core.context, Topic::Board(group));
+        }
+        if board.is_synced() && !was_synced {
+            self.review_refused(group);
         }
         self.rebuild_if_tainted(group);
         self.advance_backstage(group);
@@ -244,9 +251,13 @@ impl<S: Store, D: Document> Device<S, D> {
     /// Must follow anything that taints a board or lets the device write again, before the app can edit:
     /// an edit that built on what is about to be shed could never be merged.
     pub(super) fn rebuild_if_tainted(&mut self, group: GroupId) {
-        if self.boards.get(&group).is_some_and(|board| board.needs_rebuilding(&self.core))
-            && let Some(board) = self.boards.remove(&group)
+        if !self.boards.get(&group).is_some_and(|board| board.needs_rebuilding(&self.core))
+            || self.is_offline_viewer(group)
         {
+            return self.restore_former_copy(group);
+        }
+        self.keep_former_copy(group);
+        if let Some(board) = self.boards.remove(&group) {
             self.boards.insert(group, board.rebuild(&mut self.core, &self.outbox));
             self.subscriptions.renew(&mut self.core.context, Topic::Board(group));
         }

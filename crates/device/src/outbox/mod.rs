@@ -7,6 +7,7 @@ mod queue;
 mod recall;
 mod receipts;
 mod refusals;
+mod set_aside;
 mod timers;
 mod upload_window;
 
@@ -23,9 +24,11 @@ use tessellate_wire::{BlobId, GroupId, Hash, Map, Set, StreamId, Topic};
 pub(crate) use self::entry::Cargo;
 use self::entry::Entry;
 use self::queue::{Awaited, Clearance, Queue};
+pub(crate) use self::set_aside::RefusedEdit;
+use self::set_aside::SetAside;
 use self::upload_window::UploadWindow;
 use crate::context::{Context, Core, Standing};
-use crate::membership::Host;
+use crate::membership::{Host, Status};
 use crate::rows::Table;
 use crate::sealing::PLAINTEXT_BYTES;
 use crate::{EditId, Edits, Event, Store, blob, blob_name};
@@ -46,6 +49,7 @@ pub(crate) struct Outbox {
     upload_window: UploadWindow,
     awaiting_disk: Set<Topic>,
     awaiting_link: Set<Topic>,
+    set_aside: Map<GroupId, SetAside>,
 }
 
 /// What a topic's queue may do this turn.
@@ -72,6 +76,7 @@ impl Outbox {
         }
         outbox.load_gates(context);
         outbox.load_proofs(context);
+        outbox.load_set_aside(context);
         outbox
     }
 
@@ -205,6 +210,11 @@ impl Outbox {
         unsaved.filter(|(topic, _)| blob::is_own_attachment(&context.rows, **topic)).count()
     }
 
+    /// With repeats.
+    pub fn groups(&self) -> impl Iterator<Item = GroupId> {
+        self.queues.keys().filter_map(Topic::group)
+    }
+
     pub fn has_entries(&self, topic: Topic) -> bool {
         self.queues.get(&topic).is_some_and(|queue| !queue.entries.is_empty())
     }
@@ -279,11 +289,15 @@ impl Outbox {
     }
 
     pub fn advance<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, permit: Permit) {
+        if let Topic::Board(group) = topic {
+            self.resume_uploads(core, group);
+        }
         if !self.has_entries(topic) && permit.missing.is_empty() {
             return self.tidy(core, topic);
         }
         if let Topic::Board(group) | Topic::Blob(group, _) = topic
-            && matches!(core.standing(group), Standing::Reader | Standing::Out)
+            && (matches!(core.standing(group), Standing::Reader | Standing::Out)
+                || core.membership.group(group).is_some_and(|info| info.status == Status::Forked))
         {
             self.give_up_writing(core, topic, group);
         }
@@ -389,7 +403,7 @@ impl Outbox {
             let was_saved = self.uploads.insert(topic, is_saved) == Some(true);
             if is_saved
                 && !was_saved
-                && core.standing(group) == Standing::Writer
+                && !self.refused_attachments(group).any(|refused| refused == blob)
                 && blob::is_own_attachment(&core.context.rows, topic)
             {
                 core.context.emit(Event::AttachmentSaved { group, blob });

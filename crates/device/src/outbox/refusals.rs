@@ -5,13 +5,13 @@ use std::sync::Arc;
 use tessellate_wire::record::Record;
 use tessellate_wire::{GroupId, Refusal, RelaySet, Topic, encode};
 
-use super::{Cargo, Outbox};
+use super::{Cargo, Outbox, RefusedEdit};
 use crate::context::{Core, Errand};
 use crate::link::Trouble;
 use crate::membership::Status;
 use crate::reading::cursor::WITH_ONE_HONEST;
 use crate::rows::Table;
-use crate::{EditState, Event, Store};
+use crate::{EditState, Event, Store, blob};
 
 /// Refusals in a row after which another relay is tried.
 const PATIENCE: u32 = 6;
@@ -85,7 +85,7 @@ impl Outbox {
         queue.rewind();
     }
 
-    /// Unsaved edits are set aside, and saved ones are proved to the other members.
+    /// Unsaved edits and attachments are set aside, and saved edits are proved to the other members.
     pub(super) fn give_up_writing<S: Store>(&mut self, core: &mut Core<S>, topic: Topic, group: GroupId) {
         let Some(queue) = self.queues.get_mut(&topic) else { return };
         let is_deleted = core.membership.group(group).is_some_and(|info| info.status == Status::Deleted);
@@ -93,15 +93,8 @@ impl Outbox {
             return;
         }
         let context = &mut core.context;
-        let mut number = context.rows.scan_bytes(&Table::Refused.of_group(group)).len() as u64;
-        for entry in queue.entries.range(queue.saved..) {
-            let Cargo::Edits { edits, update, .. } = &entry.cargo else { continue };
-            context.rows.put(Table::Refused.numbered(topic, number), &(edits, update));
-            context.rows.put(Table::Tainted.of_group(group), &());
-            context.errands.push_back(Errand::Taint(group));
-            context.emit(Event::Edits { group, edits: *edits, state: EditState::Refused });
-            number += 1;
-        }
+        let mut cargo: Vec<Cargo> = queue.entries.iter().map(|entry| entry.cargo.clone()).collect();
+        let saved = queue.saved;
         let mut proofs: Vec<_> =
             queue.entries.range(..queue.saved).filter_map(|entry| entry.proof.clone()).collect();
         proofs.dedup_by(|one, other| Arc::ptr_eq(one, other));
@@ -109,6 +102,20 @@ impl Outbox {
         queue.rewind();
         // Readers may never get the end of this stream, so later edits start another.
         queue.stream = None;
+        if let Topic::Blob(_, blob) = topic
+            && saved < cargo.len()
+            && blob::is_own_attachment(&context.rows, topic)
+        {
+            self.set_upload_aside(context, group, blob, &cargo);
+        }
+        for cargo in cargo.drain(saved..) {
+            let Cargo::Edits { edits, update, blob } = cargo else { continue };
+            let release = blob.filter(|_| update.is_empty());
+            self.set_edit_aside(&mut context.rows, group, &RefusedEdit { edits, update, release });
+            context.rows.put(Table::Tainted.of_group(group), &());
+            context.errands.push_back(Errand::Taint(group));
+            context.emit(Event::Edits { group, edits, state: EditState::Refused });
+        }
         for proof in proofs.into_iter().filter(|_| !is_deleted) {
             self.push(
                 context,

@@ -22,6 +22,7 @@ mod overload;
 mod pending;
 mod presence;
 mod reading;
+mod refused_work;
 mod removal;
 mod restarts;
 mod resuming;

@@ -10,7 +10,7 @@ use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
 use tessellate_sdk::{Board, Error, Event, GroupId, MembershipEvent};
 
 use super::output::{self, Format};
-use super::session::Session;
+use super::session::{Session, drain};
 use super::transfer;
 
 const MAP: &str = "board";
@@ -51,6 +51,8 @@ pub enum Command {
     },
     /// Merge a Yjs update into the document, and wait until that is saved
     Import(transfer::Import),
+    /// Erase this device's refused edits and attachments
+    Discard { group: GroupId },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -82,6 +84,7 @@ impl Command {
                 transfer::export(session, group, output.as_deref()).await
             }
             Command::Import(import) => import.run(session).await,
+            Command::Discard { group } => Ok(session.client.group(group).discard_refused()?),
         }
     }
 }
@@ -95,7 +98,7 @@ pub async fn save(
     if let Some(edit) = board.edit(change)? {
         session.confirm(board.saved(edit)).await?;
     }
-    session.confirm(board.group().flush()).await
+    session.confirm(drain(board.group())).await
 }
 
 /// The entries of one of the document's maps.

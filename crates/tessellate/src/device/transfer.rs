@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use tessellate_sdk::{Error, GroupId, MAX_IMPORT_BYTES, check_import};
 
 use super::output;
-use super::session::{Session, print_unless_failed};
+use super::session::{Session, drain, print_unless_failed};
 
 #[derive(clap::Args)]
 pub struct Import {
@@ -29,7 +29,7 @@ impl Import {
         if let Some(edit) = edit.with_context(failure)? {
             session.confirm(board.saved(edit)).await?;
         }
-        session.confirm(board.group().flush()).await
+        session.confirm(drain(board.group())).await
     }
 }
 

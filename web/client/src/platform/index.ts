@@ -5,9 +5,14 @@ import type { FromWorker, Start, ToHost } from '../protocol.js';
 // `package.json` picks the file, so that a bundle for browsers never sees Node's modules.
 export { platform } from '#platform';
 
+/** Where a device is stored, and what its channels and locks are called. */
+export interface Location {
+  store: string;
+  device: string;
+}
+
 export interface Platform {
-  /** Where the device with this name is stored, and what its channels and locks are called. */
-  locate(name: string): { store: string; device: string };
+  locate(name: string): Location;
   /** Waits for the lock, and returns the call that releases it. */
   lock(name: string, signal: AbortSignal): Promise<() => void>;
   /** The same for the right to run the device. If that is taken away, `tenure` is aborted. */

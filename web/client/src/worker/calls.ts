@@ -34,8 +34,13 @@ export function makeCalls(
     await driver.outcome(change);
     return result;
   };
+  /** Attachments on their way in. A `Blob` takes a while to read. */
+  const reading = new Set<Promise<unknown>>();
   return {
-    flush: () => stored((core) => core.checkpoint()),
+    flush: async () => {
+      await Promise.allSettled(reading);
+      await stored((core) => core.checkpoint());
+    },
     offerToken: (token: string | undefined, federation: string) =>
       driver.act((core) => core.offerToken(token, federation)),
     hasUnsaved: () => driver.act((core) => core.hasUnsaved()),
@@ -83,17 +88,32 @@ export function makeCalls(
       stored((core) => {
         core.clearGroup(board);
         dropBoard(board);
-        driver.disk.dropLateEdits(board);
       }),
     exportBoard: (board: BoardId) => openBoard(board).export(),
 
-    addAttachment: (board: BoardId, content: Uint8Array) =>
-      stored((core) => core.addAttachment(board, content)),
+    storeDocument: (board: BoardId, update: Uint8Array, keepsHistory: boolean) =>
+      openBoard(board).storeDocument(update, keepsHistory),
+    discardRefused: (board: BoardId) => openBoard(board).discardRefused(),
+
+    addAttachment: (board: BoardId, content: ArrayBufferView | ArrayBuffer | Blob) => {
+      const add = async () => {
+        const bytes = content instanceof Blob ? bytesOf(await content.arrayBuffer()) : bytesOf(content);
+        return driver.act((core) => core.addAttachment(board, bytes));
+      };
+      const added = openBoard(board).store(add());
+      reading.add(added);
+      return added.finally(() => reading.delete(added));
+    },
     removeAttachment: (board: BoardId, id: AttachmentId) =>
-      stored((core) => core.removeAttachment(board, id)),
+      openBoard(board).store(driver.act((core) => core.removeAttachment(board, id))),
     attachment: async (board: BoardId, id: AttachmentId) => {
       const read = (core: Core) => core.attachment(board, id) as Uint8Array<ArrayBuffer> | undefined;
       return driver.act(read) ?? (await driver.until(read));
     },
   };
+}
+
+function bytesOf(content: ArrayBufferView | ArrayBuffer): Uint8Array {
+  if (!ArrayBuffer.isView(content)) return new Uint8Array(content);
+  return new Uint8Array(content.buffer, content.byteOffset, content.byteLength);
 }

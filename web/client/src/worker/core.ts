@@ -37,7 +37,7 @@ export interface Outcome {
 }
 
 export type BoardEvent = { board: BoardId } & (
-  { type: 'refused' | 'rebuilt' } | { type: 'presence'; user: UserId | undefined; state: Uint8Array }
+  { type: 'rebuilt' } | { type: 'presence'; user: UserId | undefined; state: Uint8Array }
 );
 
 export type CoreEvent =
@@ -54,7 +54,11 @@ export interface BoardStatus {
   synced: boolean;
   caughtUp: boolean;
   unsaved: number;
-  writable: boolean;
+  refused: number;
+  /** The relays have yet to confirm the board itself. */
+  creating: boolean;
+  /** An outsider has been removed, or knows that it has not been added. */
+  standing: 'writer' | 'viewer' | 'joining' | 'outsider';
 }
 
 export interface Started {

@@ -4,7 +4,7 @@ import type { Term } from '../protocol.js';
 import type { BoardId } from '../types.js';
 import type { KeyRange, Row, Write } from './core.js';
 
-/** An edit that came from a tab after the right to write was gone. It is kept only for export. */
+/** A refused edit as release 0.4.0 and earlier kept it, beside the core's rows. */
 export interface LateEdit {
   board: BoardId;
   update: Uint8Array;
@@ -17,8 +17,8 @@ export interface Database {
   readRows(ranges: KeyRange[]): Promise<Row[]>;
   readLateEdits(): Promise<LateEdit[]>;
   /** Writes all or nothing, and resolves once that is durable. */
-  commit(writes: Write[], late: LateEdit[]): Promise<void>;
-  replaceLateEdits(late: LateEdit[]): Promise<void>;
+  commit(writes: Write[]): Promise<void>;
+  dropLateEdits(): Promise<void>;
   erase(): Promise<void>;
 }
 
@@ -27,14 +27,10 @@ export class Superseded extends Error {}
 
 export class Disk {
   private writes: Write[] = [];
-  private unwrittenLate: LateEdit[] = [];
   private last: Promise<void> = Promise.resolve();
   private isNextPlanned = false;
 
-  constructor(
-    private readonly database: Database,
-    private late: LateEdit[],
-  ) {}
+  constructor(private readonly database: Database) {}
 
   write(writes: Write[]): void {
     for (const write of writes) this.writes.push(write);
@@ -45,25 +41,6 @@ export class Disk {
   async read(ranges: KeyRange[]): Promise<Row[]> {
     await this.last;
     return this.database.readRows(ranges);
-  }
-
-  lateEdits(board: BoardId): Uint8Array[] {
-    return this.late.filter((edit) => edit.board === board).map(({ update }) => update);
-  }
-
-  keepLateEdit(board: BoardId, update: Uint8Array): void {
-    this.late.push({ board, update });
-    this.unwrittenLate.push({ board, update });
-    this.plan();
-  }
-
-  dropLateEdits(board: BoardId): void {
-    if (this.lateEdits(board).length === 0) return;
-    this.late = this.late.filter((edit) => edit.board !== board);
-    this.last = this.last.then(() => {
-      this.unwrittenLate = [];
-      return this.database.replaceLateEdits(this.late);
-    });
   }
 
   /** Resolves once everything written so far is durable. After one failure nothing more is written. */
@@ -79,6 +56,6 @@ export class Disk {
 
   private commit(): Promise<void> {
     this.isNextPlanned = false;
-    return this.database.commit(this.writes.splice(0), this.unwrittenLate.splice(0));
+    return this.database.commit(this.writes.splice(0));
   }
 }

@@ -1,6 +1,7 @@
 // Feeds the core from the sockets, the disk and the clock, and does what it asks.
 
 import { messageOf } from '../errors.js';
+import type { Connectivity } from '../types.js';
 import type { Core, CoreEvent, Outcome, Turn } from './core.js';
 import { rethrowTrap } from './core.js';
 import type { Disk } from './disk.js';
@@ -17,6 +18,9 @@ export class Driver {
   /** Each runs after every turn until it returns true. */
   private readonly waits = new Set<() => boolean>();
   private isTurnDue = false;
+  isInReach = false;
+  /** When a majority of relays was last in reach, or else when the device started. */
+  inReachAtMs = performance.now();
   private alarm: { atMs: number; timer: ReturnType<typeof setTimeout> } | undefined;
 
   constructor(
@@ -80,6 +84,9 @@ export class Driver {
       else void this.disk.synced().then(() => this.act((core) => core.handleSynced()));
     }
     this.setAlarm(deadlineMs);
+    if (this.isInReach) this.inReachAtMs = performance.now();
+    if (events.some(({ type }) => type === 'connectivity'))
+      this.isInReach = (this.core.connectivity() as Connectivity).state === 'online';
     this.onTurn(events);
     for (const event of events) if (event.type === 'outcome') this.outcomes.get(event.change)?.(event);
     for (const wait of this.waits) if (wait()) this.waits.delete(wait);

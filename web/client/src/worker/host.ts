@@ -56,14 +56,11 @@ export class Host {
     if (start.expected && keys.length === 0) throw storageCleared();
     const rows = new Rows(keys);
     for (let wanted; (wanted = rows.wanted()).length > 0;) rows.fill(await database.readRows(wanted));
-    const host = new Host(
-      start,
-      worker,
-      database.term,
-      new Core(start.options, rows),
-      new Disk(database, late),
-    );
+    const core = new Core(start.options, rows);
+    for (const { board, update } of late) core.keepRefused(board, update);
+    const host = new Host(start, worker, database.term, core, new Disk(database));
     await host.driver.durable();
+    if (late.length > 0) await database.dropLateEdits();
     worker.onOnline?.(() => host.driver.act((core) => core.reconnectNow()));
     worker.onMessage((message) => host.receive(message));
     new BroadcastChannel(names.host(start.device)).onmessage = ({ data }: MessageEvent<ToHost>) =>
@@ -100,6 +97,7 @@ export class Host {
     } catch (error) {
       rethrowTrap(error);
       tab.tell({ type: 'error', view: message.view, reason: messageOf(error) });
+      if (message.type === 'open') tab.tell({ type: 'dropped', view: message.view });
     }
   }
 
@@ -177,7 +175,10 @@ export class Host {
     this.boards.delete(id);
     for (const tab of this.tabs.values()) {
       for (const [view, viewed] of tab.views) {
-        if (viewed === board && tab.views.delete(view)) tab.tell({ type: 'reset', view });
+        if (viewed !== board) continue;
+        tab.views.delete(view);
+        tab.tell({ type: 'dropped', view });
+        tab.tell({ type: 'reset', view });
       }
     }
   }
@@ -191,8 +192,9 @@ export class Host {
 
   private closeIfUnused(board: OpenBoard): void {
     setTimeout(() => {
-      if (board.views.size > 0 || this.boards.get(board.id) !== board) return;
-      this.boards.delete(board.id);
+      if (board.hasLiveViews || this.boards.get(board.id) !== board) return;
+      if (board.isBusy) return this.closeIfUnused(board);
+      if (board.views.size === 0) this.boards.delete(board.id);
       board.close();
     }, LINGER_MS);
   }

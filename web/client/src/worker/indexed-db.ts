@@ -76,14 +76,13 @@ export class IndexedDb implements Database {
     return this.database.getAll('late');
   }
 
-  async commit(writes: Write[], edits: LateEdit[]): Promise<void> {
-    const anyRow = await this.transact((rows, late) => {
+  async commit(writes: Write[]): Promise<void> {
+    const anyRow = await this.transact((rows) => {
       const anyRow = rows.getKey(IDBKeyRange.lowerBound(new Uint8Array()));
       for (const [key, value] of writes) {
         if (value) rows.put(value, key);
         else rows.delete(key);
       }
-      for (const edit of edits) late.add(edit);
       return anyRow;
     });
     // Emptying an object store, unlike deleting the database, raises no event.
@@ -94,8 +93,8 @@ export class IndexedDb implements Database {
     this.hasRows = true;
   }
 
-  async replaceLateEdits(edits: LateEdit[]): Promise<void> {
-    await this.transact((_rows, late) => [late.clear(), ...edits.map((edit) => late.add(edit))]);
+  async dropLateEdits(): Promise<void> {
+    await this.transact((_rows, late) => late.clear());
   }
 
   async erase(): Promise<void> {

@@ -65,16 +65,16 @@ export class LevelDb implements Database {
     return (await this.read(range(LATE))).map(([key, update]) => ({ board: boardOf(key), update }));
   }
 
-  commit(writes: Write[], late: LateEdit[]): Promise<void> {
+  commit(writes: Write[]): Promise<void> {
     const operations = writes.map(([row, value]): Operation => {
       const key = keyOf(ROW, row);
       return value ? { type: 'put', key, value } : { type: 'del', key };
     });
-    return this.write(operations, late);
+    return this.write(operations);
   }
 
-  async replaceLateEdits(late: LateEdit[]): Promise<void> {
-    await this.write(await this.deletions(range(LATE)), late);
+  async dropLateEdits(): Promise<void> {
+    await this.write(await this.deletions(range(LATE)));
   }
 
   async erase(): Promise<void> {
@@ -97,14 +97,8 @@ export class LevelDb implements Database {
     return (await this.level.keys(range).all()).map((key) => ({ type: 'del', key }));
   }
 
-  private async write(operations: Operation[], late: LateEdit[]): Promise<void> {
+  private async write(operations: Operation[]): Promise<void> {
     const [last, next] = [number(this.commits), number(++this.commits)];
-    for (const [index, { board, update }] of late.entries())
-      operations.push({
-        type: 'put',
-        key: keyOf(LATE, next, number(index), Buffer.from(board)),
-        value: update,
-      });
     operations.push(
       { type: 'del', key: keyOf(COMMIT, last) },
       { type: 'put', key: keyOf(COMMIT, next), value: next },

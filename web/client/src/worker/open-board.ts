@@ -5,29 +5,42 @@ import * as encoding from 'lib0/encoding';
 
 import { messageOf } from '../errors.js';
 import type { FromView, ToView, ViewState } from '../protocol.js';
-import type { BoardId, BoardInfo, SaveState, UserId } from '../types.js';
+import type { BoardId, SaveState, UserId } from '../types.js';
 import { type BoardEvent, type BoardStatus, rethrowTrap } from './core.js';
 import type { Driver } from './driver.js';
 
 /** Pages get updates at the end of a turn, or once this much has gathered. */
 const FORWARD_BYTES = 128 << 10;
+/** How long a device may be without a majority, as after its start, before an export makes do with its own copy. */
+const REACH_WITHIN_MS = 5000;
+const EMPTY_UPDATE_BYTES = 2;
 
 type Send = (message: ToView) => void;
 
 type Edit = FromView & { type: 'edit' | 'catch-up' };
 
+/** What the core made of an update. It holds all but one that builds on something that the board lacks. */
+type Verdict = 'taken' | 'unsupported' | 'not-allowed' | { pastLimit: string };
+
 interface View {
   id: string;
   send: Send;
+  /** Otherwise it only follows the save state. */
+  isLive: boolean;
   unsent: Uint8Array[];
   unsentBytes: number;
   /** The view's last edit that the core has taken, and the last that is on disk. */
   taken: number;
   stored: number;
-  /** An edit built on something that the board lacks, so the page has been asked for all that it has. */
+  /** The page has been asked for all that it has. */
   owesCatchUp?: boolean;
-  /** Its document holds an edit that is past a limit. */
+  /** A viewer's catch-up, until the board is synced. What it adds may be other members' edits. */
+  held?: Edit;
+  /** Its document holds an edit that is past a limit, or was discarded. */
   isRefused?: boolean;
+  /** Its next catch-up only shows whether its document holds edits that were discarded. */
+  isSuspect?: boolean;
+  wasReset?: boolean;
   presence?: Uint8Array;
   /** Its awareness state is past the limit, and the page has been told. */
   isPresenceRefused?: boolean;
@@ -37,7 +50,9 @@ interface View {
 export class OpenBoard {
   readonly views = new Map<string, View>();
   private isLoaded = false;
-  private hasRefused: boolean;
+  /** How much of any tab's work has yet to reach the disk. */
+  private storing = 0;
+  private exports = 0;
   /** The view whose edit is going into the board. */
   private author: View | undefined;
 
@@ -45,17 +60,26 @@ export class OpenBoard {
     private readonly driver: Driver,
     readonly id: BoardId,
   ) {
-    // This also throws for a malformed id.
-    this.hasRefused = driver.core.hasRefusedEdits(id) || driver.disk.lateEdits(id).length > 0;
+    // This throws for a malformed id.
+    this.status();
   }
 
-  addView(id: string, stateVector: Uint8Array, send: Send): void {
-    const view: View = { id, send, unsent: [], unsentBytes: 0, taken: 0, stored: 0 };
+  get hasLiveViews(): boolean {
+    return this.liveViews().length > 0;
+  }
+
+  get isBusy(): boolean {
+    return this.storing + this.exports > 0;
+  }
+
+  addView(id: string, stateVector: Uint8Array | undefined, send: Send): void {
+    const view: View = { id, send, isLive: !!stateVector, unsent: [], unsentBytes: 0, taken: 0, stored: 0 };
     this.views.set(id, view);
+    if (!stateVector) return this.driver.requestTurn();
     // The first view gets the stored updates as they are loaded.
     if (this.isLoaded) view.unsent.push(this.driver.core.encodeSince(this.id, stateVector));
     this.load();
-    this.sendOpened(view);
+    this.askToCatchUp(view);
   }
 
   receive(message: FromView): void {
@@ -63,32 +87,26 @@ export class OpenBoard {
     if (!view) return;
     if (message.type === 'presence') {
       this.setPresence(view, message.update);
+    } else if (message.type === 'catch-up' && this.mayBeOthers(message.update)) {
+      view.held = message;
     } else if (message.type === 'edit' || message.type === 'catch-up') {
-      const { sequence } = message;
+      if (view.held) this.take(view, view.held);
       this.take(view, message);
-      if (view.owesCatchUp && !view.isRefused) return;
-      view.taken = sequence;
-      void this.driver.durable().then(() => {
-        view.stored = sequence;
-        this.driver.requestTurn();
-      });
     }
   }
 
   handleEvent(event: BoardEvent): void {
-    if (event.type === 'presence') {
-      if (event.user) this.showPresence(event.user, splitPresence(event.state));
-    } else if (event.type === 'refused') {
-      this.hasRefused = true;
-    } else {
-      for (const [view, { send }] of this.views) send({ type: 'reset', view });
-    }
+    if (event.type === 'rebuilt') for (const view of this.liveViews()) this.reset(view);
+    else if (event.user) this.showPresence(event.user, splitPresence(event.state));
   }
 
   /** Tells each view what the turn has changed. */
   endTurn(): void {
     const status = this.status();
     for (const [id, view] of this.views) {
+      if (view.held && (status.synced || status.standing !== 'viewer')) this.take(view, view.held);
+      // Later edits build on any that were refused, so those have to go again.
+      if (view.isLive && status.standing === 'writer' && !view.told?.writable) this.askToCatchUp(view);
       const updates = takeUnsent(view);
       const state = this.stateOf(view, status);
       if (updates.length > 0 || JSON.stringify(state) !== JSON.stringify(view.told))
@@ -97,32 +115,95 @@ export class OpenBoard {
     }
   }
 
-  export(): Uint8Array {
+  /** Resolves once the work, which ends in a call of the core, is on disk and the views have been told so. */
+  async store<T>(work: T | Promise<T>): Promise<T> {
+    const result = await this.whileStoring(work);
+    await this.driver.until(() => true);
+    return result;
+  }
+
+  /** Takes whatever the board lacks of a document whose view has ended. */
+  async storeDocument(update: Uint8Array, keepsHistory: boolean): Promise<void> {
     this.load();
-    return this.driver.core.exportBoard(this.id, this.driver.disk.lateEdits(this.id));
+    if (this.submit(update, { keepsHistory }) === 'unsupported') this.keepRefused(update);
+    await this.store(undefined);
+  }
+
+  async discardRefused(): Promise<void> {
+    if (this.status().refused === 0) return;
+    this.driver.act((core) => core.discardRefused(this.id));
+    for (const view of this.liveViews().filter(({ owesCatchUp, held }) => !owesCatchUp || held)) {
+      view.held = undefined;
+      view.isSuspect = true;
+      this.askToCatchUp(view);
+    }
+    await this.store(undefined);
+  }
+
+  /** Syncs first, since the device may never have read the board, or not lately. */
+  async export(): Promise<Uint8Array> {
+    this.load();
+    const askedAtMs = performance.now();
+    const isAsReadAsCanBe = () => {
+      const { synced, standing } = this.status();
+      if (synced || standing === 'outsider') return true;
+      if (standing === 'joining') return performance.now() > askedAtMs + REACH_WITHIN_MS;
+      return !this.driver.isInReach && performance.now() > this.driver.inReachAtMs + REACH_WITHIN_MS;
+    };
+    this.exports++;
+    const ticks = setInterval(() => this.driver.requestTurn(), REACH_WITHIN_MS / 20);
+    await this.driver.until(() => isAsReadAsCanBe() || undefined);
+    clearInterval(ticks);
+    this.exports--;
+    const update = this.driver.core.exportBoard(this.id);
+    if (update.length <= EMPTY_UPDATE_BYTES && !this.status().synced && !this.status().creating)
+      throw new Error('this device has no copy of the board, and cannot read it now');
+    return update;
   }
 
   close(): void {
-    this.driver.act((core) => core.closeBoard(this.id));
+    if (this.isLoaded) this.driver.act((core) => core.closeBoard(this.id));
+    this.isLoaded = false;
   }
 
   private load(): void {
     if (this.isLoaded) return;
     this.driver.act((core) => core.openBoard(this.id, (update) => this.forward(update)));
     this.isLoaded = true;
-    this.hasRefused &&= this.lacksRefusedEdits();
   }
 
-  /** A page that may write answers with a catch-up. */
-  private sendOpened(view: View): void {
+  /** No view is `local` until the work is on disk. */
+  private async whileStoring<T>(work: T | Promise<T>): Promise<T> {
+    this.storing++;
+    try {
+      const result = await work;
+      await this.driver.durable();
+      return result;
+    } finally {
+      this.storing--;
+      this.driver.requestTurn();
+    }
+  }
+
+  private liveViews(): View[] {
+    return [...this.views.values()].filter(({ isLive }) => isLive);
+  }
+
+  private askToCatchUp(view: View): void {
+    view.owesCatchUp = true;
     const state = (view.told = this.stateOf(view, this.status()));
     const stateVector = this.driver.core.stateVector(this.id);
     view.send({ type: 'opened', view: view.id, updates: takeUnsent(view), stateVector, state });
   }
 
+  private reset(view: View): void {
+    view.wasReset = true;
+    view.send({ type: 'reset', view: view.id });
+  }
+
   private forward(update: Uint8Array): void {
     for (const [id, view] of this.views) {
-      if (view === this.author) continue;
+      if (view === this.author || !view.isLive) continue;
       view.unsent.push(update);
       view.unsentBytes += update.length;
       if (view.unsentBytes > FORWARD_BYTES)
@@ -130,42 +211,76 @@ export class OpenBoard {
     }
   }
 
-  /** Gives an edit to the core, or else keeps it for export. */
-  private take(view: View, edit: Edit): void {
-    const { core } = this.driver;
-    const [isCatchUp, isWritable] = [edit.type === 'catch-up', core.isWritable(this.id)];
-    view.owesCatchUp &&= !isCatchUp;
+  /** Whether a viewer's document has something that the board lacks and may yet read. */
+  private mayBeOthers(update: Uint8Array): boolean {
+    const { standing, synced } = this.status();
+    return standing === 'viewer' && !synced && this.isNews(update);
+  }
+
+  private isNews(update: Uint8Array): boolean {
     try {
-      if (edit.type === 'catch-up' && edit.keepsHistory && isWritable)
-        this.driver.act((core) => core.keepHistory(this.id));
-      const update = isCatchUp ? core.newsIn(this.id, edit.update) : edit.update;
-      if (update && !isWritable) return this.keepForExport(update);
-      if (update && !core.supports(this.id, update)) return this.askToCatchUp(view, edit);
-      this.author = view;
-      if (update) this.driver.act((core) => core.applyEdit(this.id, update));
-      view.isRefused &&= !isCatchUp;
+      return this.driver.core.newsIn(this.id, update) !== undefined;
     } catch (error) {
       rethrowTrap(error);
-      // The edits that make up this catch-up have been kept one by one.
-      if (view.isRefused && isCatchUp) return;
-      this.keepForExport(edit.update);
-      view.isRefused = true;
-      view.send({ type: 'error', view: view.id, reason: messageOf(error) });
-    } finally {
-      this.author = undefined;
+      return true;
     }
   }
 
-  /** That succeeds unless the document still holds what was refused. */
-  private askToCatchUp(view: View, edit: Edit): void {
-    if (view.isRefused) this.keepForExport(edit.update);
-    if (!view.owesCatchUp) this.sendOpened(view);
-    view.owesCatchUp = true;
+  private take(view: View, edit: Edit): void {
+    const isCatchUp = edit.type === 'catch-up';
+    view.held = undefined;
+    view.owesCatchUp &&= !isCatchUp;
+    if (isCatchUp && view.isSuspect) {
+      view.isSuspect = false;
+      view.isRefused = this.isNews(edit.update);
+      if (view.isRefused) this.reset(view);
+    } else {
+      this.author = view;
+      // The edits that make up a refused view's catch-up have been kept one by one.
+      const verdict = this.submit(edit.update, isCatchUp ? edit : undefined, isCatchUp && view.isRefused);
+      this.author = undefined;
+      if (verdict === 'taken') {
+        view.isRefused &&= !isCatchUp;
+      } else if (verdict === 'not-allowed') {
+        if (!view.wasReset && this.status().standing === 'viewer') this.reset(view);
+      } else if (verdict === 'unsupported') {
+        // A catch-up succeeds unless the document still holds what was refused.
+        if (view.isRefused) this.keepRefused(edit.update);
+        if (!view.owesCatchUp) this.askToCatchUp(view);
+      } else if (!(isCatchUp && view.isRefused)) {
+        view.isRefused = true;
+        view.send({ type: 'error', view: view.id, reason: verdict.pastLimit });
+      }
+    }
+    if (view.owesCatchUp && !view.isRefused) return;
+    view.taken = edit.sequence;
+    void this.whileStoring(undefined).then(() => (view.stored = edit.sequence));
   }
 
-  private keepForExport(update: Uint8Array): void {
-    this.driver.disk.keepLateEdit(this.id, update);
-    this.hasRefused = true;
+  /** Gives an update to the core, as an edit or else as refused. Of a `whole` document only what is new counts. */
+  private submit(update: Uint8Array, whole?: { keepsHistory: boolean }, isKept = false): Verdict {
+    const { core } = this.driver;
+    const takesEdits = core.takesEdits(this.id);
+    try {
+      if (whole?.keepsHistory && takesEdits) this.driver.act((core) => core.keepHistory(this.id));
+      const news = whole || !takesEdits ? core.newsIn(this.id, update) : update;
+      if (news && !takesEdits) {
+        this.keepRefused(news);
+        return 'not-allowed';
+      }
+      if (news && !core.supports(this.id, news)) return 'unsupported';
+      if (news) this.driver.act((core) => core.applyEdit(this.id, news));
+      if (whole) this.driver.act((core) => core.reviewRefused(this.id));
+      return 'taken';
+    } catch (error) {
+      rethrowTrap(error);
+      if (!isKept) this.keepRefused(update);
+      return { pastLimit: messageOf(error) };
+    }
+  }
+
+  private keepRefused(update: Uint8Array): void {
+    this.driver.act((core) => core.keepRefused(this.id, update));
   }
 
   /** A device has one presence state, so it holds the awareness update of every view. */
@@ -193,20 +308,7 @@ export class OpenBoard {
 
   private showPresence(user: UserId, updates: Uint8Array[], except?: View): void {
     for (const [id, view] of this.views) {
-      if (view !== except) view.send({ type: 'presence', view: id, user, updates });
-    }
-  }
-
-  /** A refused edit may have gone out since, or another member may have made the same change. */
-  private lacksRefusedEdits(): boolean {
-    // A former member's copy is never rebuilt, so it still holds them.
-    if (!(this.driver.core.groups() as BoardInfo[]).some(({ id, role }) => id === this.id && role))
-      return true;
-    try {
-      return this.driver.core.newsIn(this.id, this.export()) !== undefined;
-    } catch (error) {
-      rethrowTrap(error);
-      return true;
+      if (view !== except && view.isLive) view.send({ type: 'presence', view: id, user, updates });
     }
   }
 
@@ -215,20 +317,24 @@ export class OpenBoard {
   }
 
   private stateOf(
-    { taken, stored, told, isRefused }: View,
-    { synced, caughtUp, writable, unsaved }: BoardStatus,
+    view: View,
+    { synced, caughtUp, standing, creating, unsaved, refused }: BoardStatus,
   ): ViewState {
+    const { taken, stored, told } = view;
     const state = (saveState: SaveState, through: number) => ({
       synced,
       caughtUp,
-      writable,
+      writable: standing === 'writer',
       saveState,
       through,
     });
-    if (isRefused || (this.hasRefused && !writable)) return state('refused', stored);
-    if (unsaved === 0) return state('saved', taken);
+    if (view.isRefused) return state('refused', stored);
+    if (view.owesCatchUp) return state('saving', stored);
+    if (refused > 0 || (unsaved > 0 && standing === 'outsider')) return state('refused', stored);
+    if (unsaved === 0 && !creating) return state('saved', taken);
     // A page that is ahead of the disk knows that it is saving, and every message costs its main thread.
-    return stored < taken && told ? state(told.saveState, told.through) : state('local', stored);
+    if (stored < taken && told && told.through < taken) return state(told.saveState, told.through);
+    return state(this.storing > 0 ? 'saving' : 'local', stored);
   }
 }
 

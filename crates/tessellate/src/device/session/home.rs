@@ -88,6 +88,12 @@ impl Session {
             Ok(standing) if is_outside && standing.is_turned_down() => result = Err(standing.into()),
             _ => {}
         }
+        for group in self.groups_with_refused_work().unwrap_or_default() {
+            eprintln!(
+                "note: some of this device's edits or attachments were refused; `board export {group}` still \
+                 shows the edits, and `board discard` erases them"
+            );
+        }
         // "Kept on the device" is only true once this has succeeded.
         self.client.close().await?;
         self.notices.borrow().report_earlier_refusals(result.as_ref().err());

@@ -6,7 +6,7 @@ mod postponed;
 
 use std::time::Duration;
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use futures_util::future::try_join_all;
 use tessellate_sdk::{Board, Client, Connectivity, Error, Group, GroupId, Pending, Status};
 use tokio::sync::watch;
@@ -107,7 +107,7 @@ impl Session {
     pub async fn sync_board(&self, board: &Board) -> anyhow::Result<()> {
         self.confirm_postponed(board.group().id()).await?;
         self.confirm(board.sync()).await?;
-        self.confirm(board.group().flush()).await
+        self.confirm(drain(board.group())).await
     }
 
     /// [`Session::prepare`] for every group.
@@ -126,9 +126,25 @@ impl Session {
     pub async fn sync_with_attachments(&self) -> anyhow::Result<()> {
         self.sync_everything().await?;
         for info in self.client.groups()? {
-            self.confirm(self.client.group(info.group).flush_attachments()).await?;
+            let flushed = async {
+                match self.client.group(info.group).flush_attachments().await {
+                    Err(Error::AttachmentRefused) => Ok(()),
+                    flushed => flushed,
+                }
+            };
+            self.confirm(flushed).await?;
         }
+        ensure!(self.groups_with_refused_work()?.is_empty(), "not all of this device's work is saved");
         Ok(())
+    }
+
+    fn groups_with_refused_work(&self) -> Result<Vec<GroupId>, Error> {
+        let mut groups = Vec::new();
+        for info in self.client.groups()? {
+            let status = self.client.group(info.group).board_status()?;
+            groups.extend((status.refused + status.refused_attachments > 0).then_some(info.group));
+        }
+        Ok(groups)
     }
 
     /// `None` at the deadline.
@@ -211,7 +227,15 @@ pub fn print_unless_failed(
 
 async fn sync_and_flush(group: &Group) -> Result<(), Error> {
     group.sync().await?;
-    group.flush().await
+    drain(group).await
+}
+
+/// Waits until earlier edits are saved or refused. A refusal is no fault of this command, and is noted at its end.
+pub async fn drain(group: &Group) -> Result<(), Error> {
+    match group.flush().await {
+        Err(Error::EditRefused) => Ok(()),
+        flushed => flushed,
+    }
 }
 
 async fn sync_and_flush_all(client: &Client) -> Result<(), Error> {

@@ -1,6 +1,6 @@
 //! What a device hears in passing that its user should know.
 
-use tessellate_sdk::{EditState, Event, MembershipEvent};
+use tessellate_sdk::{Event, MembershipEvent};
 use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::{Refusal, RelaySet};
 
@@ -14,7 +14,6 @@ pub struct Notices {
     closed_doors: RelaySet,
     /// Reasons why changes were refused, those of earlier commands included.
     refused_changes: Vec<String>,
-    has_refused_edits: bool,
 }
 
 impl Notices {
@@ -45,7 +44,6 @@ impl Notices {
                     .for_each(|invite| eprintln!("note: invite link {invite} has ended"));
                 return false;
             }
-            Event::Edits { state: EditState::Refused, .. } => self.has_refused_edits = true,
             _ => return false,
         }
         true
@@ -61,9 +59,6 @@ impl Notices {
         let own_error = own_error.map(ToString::to_string).unwrap_or_default();
         for reason in self.refused_changes.iter().filter(|reason| !own_error.contains(*reason)) {
             eprintln!("note: an earlier change was refused: {}", printable(reason));
-        }
-        if self.has_refused_edits {
-            eprintln!("note: some of this device's edits were refused; `board export` still shows them");
         }
     }
 }

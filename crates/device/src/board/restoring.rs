@@ -1,0 +1,21 @@
+//! Undoing a rebuild that can no longer be finished.
+
+use bytes::Bytes;
+
+use super::Board;
+use crate::context::Core;
+use crate::rows::Table;
+use crate::{Document, Event, Store};
+
+impl<D: Document> Board<D> {
+    /// Merges and stores the copy from before the rebuild, with what that was to shed. Returns whether it could.
+    pub fn restore<S: Store>(&mut self, core: &mut Core<S>, copy: Bytes) -> bool {
+        let Some(full) = &mut self.full else { return false };
+        full.content.add_and_store(core, copy, false);
+        core.context.rows.put(Table::Tainted.of_group(self.group), &());
+        core.context.emit(Event::SnapshotMerged { group: self.group, streams: Vec::new() });
+        self.taint();
+        self.checkpoint(core);
+        true
+    }
+}

@@ -1,0 +1,152 @@
+//! Work that a device made before it learnt that it may no longer write.
+
+use std::time::Duration;
+
+use tessellate_device::membership::{Change, Role};
+use tessellate_device::{Document, EditId, EditState, Event, YrsDocument};
+use tessellate_sim::{Dev, World};
+use tessellate_wire::{BlobId, GroupId};
+use yrs::{Map, ReadTxn, Transact};
+
+use crate::{await_key, count_events, relay_of, team};
+
+static PHOTO: [u8; 100_000] = [7; 100_000];
+
+struct Scene {
+    world: World,
+    ann: Dev,
+    bob: Dev,
+    group: GroupId,
+    edit: EditId,
+    photo: BlobId,
+}
+
+/// Bob replaces one of Ann's keys and adds a photo offline, closes the board, and finds that he is a viewer.
+fn demoted_while_offline(seed: u64) -> Scene {
+    let mut world = World::new(seed);
+    let ([ann, bob], group) = team(&mut world);
+    world.set(ann, group, "goal", "May");
+    world.set(ann, group, "owner", "Ann");
+    await_key(&mut world, bob, group, "owner");
+    go_offline(&mut world, bob);
+    let edit = world.set(bob, group, "goal", "June");
+    let photo = world.act(bob, |core| core.add_attachment(group, &PHOTO)).unwrap();
+    world.close(bob, group);
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Viewer });
+    world.heal();
+    world.run_until("it is refused", |world| world.edit_state(edit) == Some(EditState::Refused));
+    world.run_for(Duration::from_secs(2));
+    Scene { world, ann, bob, group, edit, photo }
+}
+
+fn go_offline(world: &mut World, device: Dev) {
+    world.isolate(device);
+    world.run_until("it is offline", |world| relay_of(world, device).is_none());
+}
+
+fn exported(world: &World, device: Dev, group: GroupId) -> [Option<String>; 2] {
+    let mut copy = YrsDocument::new(1);
+    copy.apply(&world.device(device).export(group).unwrap().unwrap()).unwrap();
+    let read = copy.doc().transact();
+    ["goal", "owner"].map(|key| Some(read.get_map("map")?.get(&read, key)?.to_string(&read)))
+}
+
+fn whole(goal: &str) -> [Option<String>; 2] {
+    [Some(goal.into()), Some("Ann".into())]
+}
+
+#[test]
+fn a_viewer_keeps_its_copy_while_it_cannot_read_another() {
+    let Scene { mut world, bob, group, .. } = demoted_while_offline(1);
+    go_offline(&mut world, bob);
+    world.open(bob, group);
+    assert_eq!(exported(&world, bob, group), whole("June"));
+    assert_eq!(world.board(bob, group)["owner"], "Ann");
+    world.settle();
+    assert_eq!(world.board(bob, group)["goal"], "May");
+    assert_eq!(exported(&world, bob, group), whole("June"));
+}
+
+#[test]
+fn a_device_that_is_removed_in_the_middle_of_a_rebuild_gets_its_copy_back() {
+    let Scene { mut world, ann, bob, group, .. } = demoted_while_offline(2);
+    world.open(bob, group);
+    assert_eq!(count_events(&world, bob, |event| matches!(event, Event::Merged { .. })), 2);
+    world.close(bob, group);
+    world.commit(ann, group, Change::Remove { user: world.user(bob) });
+    world.run_until("Bob knows", |world| !world.is_member(bob, group));
+    for _ in 0..2 {
+        world.open(bob, group);
+        assert_eq!(exported(&world, bob, group), whole("June"));
+        assert_eq!(world.board(bob, group)["owner"], "Ann");
+        world.run_for(Duration::from_secs(2));
+        world.restart(bob);
+    }
+}
+
+#[test]
+fn a_refused_attachment_goes_out_once_its_author_may_write_again() {
+    let Scene { mut world, ann, bob, group, photo, .. } = demoted_while_offline(3);
+    world.restart(bob);
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Editor });
+    world.settle();
+    world.act(ann, |core| core.attachment(group, photo)).unwrap();
+    world.run_for(Duration::from_secs(10));
+    assert!(world.act(ann, |core| core.attachment(group, photo)) == Ok(Some(PHOTO.into())), "it never came");
+}
+
+#[test]
+fn refused_work_is_reported_until_it_is_discarded() {
+    let Scene { mut world, ann, bob, group, edit, photo } = demoted_while_offline(4);
+    let refused = |world: &World| {
+        let status = world.device(bob).board_status(group);
+        (status.refused, status.refused_attachments, world.device(bob).has_unsaved_work())
+    };
+    assert_eq!(
+        count_events(&world, bob, |event| *event == Event::AttachmentRefused { group, blob: photo }),
+        1
+    );
+    world.open(bob, group);
+    world.settle();
+    world.restart(bob);
+    assert_eq!(refused(&world), (1, 1, true));
+    assert!(world.act(bob, |core| core.attachment(group, photo)) == Ok(Some(PHOTO.into())));
+
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Editor });
+    world.run_until("the photo is saved", |world| {
+        world.events(bob).contains(&Event::AttachmentSaved { group, blob: photo })
+    });
+    world.settle();
+    assert_eq!(refused(&world), (1, 0, true));
+    world.act(bob, |core| core.discard_refused(group));
+    world.run_for(Duration::from_secs(10));
+    world.restart(bob);
+    assert_eq!(refused(&world), (0, 0, false));
+    assert_eq!(exported(&world, bob, group), whole("May"));
+    assert_eq!(world.device(bob).edit_state(group, edit), Ok(EditState::Refused));
+}
+
+#[test]
+fn importing_the_export_saves_refused_edits_after_all() {
+    let Scene { mut world, ann, bob, group, .. } = demoted_while_offline(5);
+    world.commit(ann, group, Change::SetRole { user: world.user(bob), role: Role::Editor });
+    world.open(bob, group);
+    world.settle();
+    let export = world.device(bob).export(group).unwrap().unwrap();
+    world.act(bob, |core| core.import(group, &export, false)).unwrap();
+    assert!(world.device(bob).has_unsaved_work());
+    world.run_until("it is saved", |world| !world.device(bob).has_unsaved_work());
+    world.run_until("Ann has it", |world| world.board(ann, group)["goal"] == "June");
+}
+
+#[test]
+fn a_waiting_change_is_unsaved_work() {
+    let mut world = World::new(6);
+    let ([ann, bob], group) = team(&mut world);
+    go_offline(&mut world, ann);
+    assert!(!world.device(ann).has_unsaved_work());
+    world.change(ann, group, Change::Remove { user: world.user(bob) });
+    assert!(world.device(ann).has_unsaved_work());
+    world.settle();
+    assert!(!world.device(ann).has_unsaved_work());
+}

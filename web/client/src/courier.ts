@@ -1,0 +1,192 @@
+// Carries updates between one document and the host, and holds the evidence for its save state.
+//
+// All that the document holds is either merged from the board or sent under a sequence number, or else the state is
+// not `saved`. The host says up to which number its own verdict reaches.
+
+import * as Y from 'yjs';
+
+import { encodeState } from './codec.js';
+import { TessellateError } from './errors.js';
+import { OwnEdits } from './own-edits.js';
+import type { ToView, ViewState } from './protocol.js';
+import type { Tab } from './tab.js';
+import type { BoardId, SaveState } from './types.js';
+
+export interface Recipient {
+  /** Gets every message of a connected view, after its updates have been merged. */
+  receive(message: ToView, before: ViewState | undefined): void;
+  /** The client is about to close. */
+  leave(): void;
+  /** The document holds something that no update can carry. */
+  hasStrandedEdits(): boolean;
+  handleChange(): void;
+  handleError(error: Error): void;
+}
+
+export class Courier {
+  /** Otherwise the view only follows what becomes of the device's work on the board. */
+  isConnected = false;
+  /** What the host last said to this view. */
+  state: ViewState | undefined;
+  view: string | undefined;
+  /** The document has been changed since {@link leaveDocument}. */
+  hasMissedEdits = false;
+
+  private readonly edits: OwnEdits;
+  private hostStateVector: Uint8Array | undefined;
+  private sequence = 0;
+  /** The document may hold something that the host was never sent. */
+  private hasUnsent: boolean;
+  /** Yjs cannot encode the document. */
+  private hasUnencoded = false;
+  /** The host has dropped the view, as for a malformed id or a board that was cleared. */
+  private isDropped = false;
+  private hasLeftDocument = false;
+
+  constructor(
+    private readonly tab: Tab,
+    private readonly board: BoardId,
+    private readonly doc: Y.Doc,
+    origin: unknown,
+    private readonly recipient: Recipient,
+  ) {
+    this.hasUnsent = doc.store.clients.size > 0;
+    this.edits = new OwnEdits(doc, origin, {
+      handleUpdate: (update) => this.send(update),
+      handleMissed: () => this.catchUp(),
+      handleRest: () => recipient.handleChange(),
+    });
+  }
+
+  get saveState(): SaveState {
+    if (this.hasUnencoded || this.isDropped || this.recipient.hasStrandedEdits()) return 'refused';
+    if (!this.state || this.isAheadOfHost || this.edits.areParked || this.tab.isStoring(this.board))
+      return 'saving';
+    return this.state.saveState;
+  }
+
+  /** Whether the document holds something that will never be sent. */
+  get hasGivenUp(): boolean {
+    return this.hasLeftDocument && this.hasUnsent;
+  }
+
+  /** Starts a new view. Edits of the last one that the host has not confirmed are stored first. */
+  attach(isConnected: boolean): void {
+    this.detach();
+    this.hasUnsent ||= this.isDropped;
+    [this.isConnected, this.isDropped] = [isConnected, false];
+    const view = (this.view = crypto.randomUUID());
+    this.tab.attach(view, {
+      open: () => this.open(view),
+      receive: (message) => this.receive(message),
+      leave: () => this.recipient.leave(),
+      refresh: () => this.recipient.handleChange(),
+      isStored: () => this.isStored,
+      store: () => this.store(),
+    });
+  }
+
+  detach(): void {
+    if (!this.view) return;
+    // The tab's `flush` waits for it, and reports a failure.
+    if (this.isConnected) this.handOver().catch(() => undefined);
+    this.tab.detach(this.view);
+    this.view = this.state = this.hostStateVector = undefined;
+    [this.isConnected, this.sequence] = [false, 0];
+  }
+
+  /** Call it once the view is disconnected. Later edits are not followed. */
+  leaveDocument(): void {
+    this.hasUnsent ||= this.hasUnsendable || this.edits.areUnreported;
+    this.hasLeftDocument = true;
+    this.edits.destroy();
+    this.doc.once('beforeTransaction', () => (this.hasMissedEdits = true));
+  }
+
+  private get isAheadOfHost(): boolean {
+    return this.hasUnsent || this.edits.areUnreported || (this.state?.through ?? 0) < this.sequence;
+  }
+
+  /** Whether the disk has all that the document holds, or the app has let go of that. */
+  private get isStored(): boolean {
+    if (this.isDropped || this.hasLeftDocument) return true;
+    return !this.isAheadOfHost && !this.hasUnsendable;
+  }
+
+  private get hasUnsendable(): boolean {
+    return this.hasUnencoded || this.edits.areParked || this.recipient.hasStrandedEdits();
+  }
+
+  private async store(): Promise<void> {
+    if (this.isStored) return;
+    const stored = this.isConnected ? this.handOver() : undefined;
+    const isWhole = !this.hasUnsendable && (this.isConnected || !this.hasUnsent);
+    await stored;
+    if (!isWhole)
+      throw new TessellateError('unsaved', 'a document holds edits that its provider cannot store');
+  }
+
+  /** Gives the whole document to the tab, which gets it to whichever host comes, with or without a view. */
+  private async handOver(): Promise<void> {
+    const update = this.isAheadOfHost && !this.isDropped && this.encode(undefined);
+    if (!update) return;
+    this.hasUnsent = false;
+    this.edits.noteAllSent();
+    await this.tab.call('storeDocument', this.board, update, !this.doc.gc);
+  }
+
+  private open(view: string): void {
+    this.hasUnsent ||= (this.state?.through ?? 0) < this.sequence;
+    this.sequence = 0;
+    this.state = this.hostStateVector = undefined;
+    const stateVector = this.isConnected ? Y.encodeStateVector(this.doc) : undefined;
+    this.tab.send({ type: 'open', view, board: this.board, stateVector });
+    queueMicrotask(() => this.recipient.handleChange());
+  }
+
+  private receive(message: ToView): void {
+    const before = this.state;
+    if ('state' in message) this.state = message.state;
+    if (message.type === 'dropped') this.isDropped = true;
+    if (message.type === 'opened') {
+      this.hostStateVector = message.stateVector;
+      this.catchUp();
+    }
+    try {
+      if (message.type === 'opened' || message.type === 'progress' || message.type === 'updates')
+        this.edits.merge(message.updates);
+    } finally {
+      if (this.isConnected) this.recipient.receive(message, before);
+      this.recipient.handleChange();
+    }
+  }
+
+  private send(update: Uint8Array): void {
+    const { view } = this;
+    if (view && this.hostStateVector)
+      this.tab.send({ type: 'edit', view, update, sequence: ++this.sequence });
+    else this.hasUnsent = true;
+    this.recipient.handleChange();
+  }
+
+  private catchUp(): void {
+    const { view, hostStateVector } = this;
+    this.hasUnsent = true;
+    const update = view && hostStateVector && this.encode(hostStateVector);
+    if (!update) return;
+    this.hasUnsent = false;
+    this.tab.send({ type: 'catch-up', view, update, keepsHistory: !this.doc.gc, sequence: ++this.sequence });
+  }
+
+  private encode(stateVector: Uint8Array | undefined): Uint8Array | undefined {
+    try {
+      const update = encodeState(this.doc, stateVector);
+      this.hasUnencoded = false;
+      return update;
+    } catch (cause) {
+      this.hasUnencoded = true;
+      this.recipient.handleError(new Error('Yjs cannot encode this document', { cause }));
+      return undefined;
+    }
+  }
+}

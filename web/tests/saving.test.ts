@@ -1,0 +1,273 @@
+// What `saved`, `close()` and `signOut()` rest on. These run in Chromium, and through `saving-node.test.ts` in Node.js.
+
+import assert from 'node:assert/strict';
+import { after, afterEach, test } from 'node:test';
+
+import type { TessellateError } from 'tessellate-sync';
+
+import {
+  type User,
+  buildHarness,
+  createBoard,
+  invite,
+  newUser,
+  resume,
+  save,
+  shows,
+} from './support/harness.js';
+import { World, becomes, openTab } from './support/world.js';
+
+const world = await World.start();
+const root = await buildHarness(world);
+afterEach(() => world.closeProfiles());
+after(() => world.stop());
+
+async function pair(): Promise<[User, User, string]> {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  const board = await createBoard(ada);
+  await invite(ada, bo, 'editor');
+  return [ada, bo, board];
+}
+
+const setRole = (admin: User, { id }: User, role: 'viewer' | 'editor') =>
+  admin.page.evaluate(({ id, role }) => provider.board.setRole(id, role), { id, role });
+
+async function exported(): Promise<unknown> {
+  const copy = new lib.Y.Doc();
+  lib.Y.applyUpdate(copy, await provider.board.export());
+  return copy.getMap('board').toJSON();
+}
+
+const signOut = () => client.signOut().catch((error: unknown) => (error as TessellateError).code);
+
+test('inside an observer or an update listener, whenSaved() waits for the edit', async () => {
+  const [ada, bo] = await pair();
+  await ada.page.evaluate(() => provider.whenSaved());
+  ada.line.cut();
+  const outcomes = await ada.page.evaluate(async () => {
+    const outcomes: string[] = [];
+    const wait = () => {
+      outcomes.push(provider.saveState);
+      const end = () => outcomes.push('ended');
+      provider.whenSaved().then(end, end);
+    };
+    map.observe(wait);
+    provider.doc.once('update', wait);
+    map.set('answer', 'done');
+    map.unobserve(wait);
+    await new Promise((resolve) => provider.on('save-state', (state) => state === 'local' && resolve(state)));
+    return [...outcomes];
+  });
+  assert.deepEqual(outcomes, ['saving', 'saving']);
+  ada.line.mend();
+  await shows(bo.page, { answer: 'done' });
+});
+
+test('an update that is applied before the board has loaded reaches it', async () => {
+  const [ada, bo, board] = await pair();
+  await save(ada.page, 'replaced', 'old');
+  await save(ada.page, 'deleted', 'old');
+  await ada.page.evaluate(async (board) => {
+    const elsewhere = new lib.Y.Doc();
+    lib.Y.applyUpdate(elsewhere, lib.Y.encodeStateAsUpdate(provider.doc));
+    const before = lib.Y.encodeStateVector(elsewhere);
+    elsewhere.getMap('board').set('replaced', 'new');
+    elsewhere.getMap('board').delete('deleted');
+    provider.destroy();
+    lib.open(board);
+    lib.Y.applyUpdate(provider.doc, lib.Y.encodeStateAsUpdate(elsewhere, before));
+    await provider.whenSaved();
+  }, board);
+  await ada.context.close();
+  await shows(bo.page, { replaced: 'new' });
+});
+
+test('a document that is opened before the device has joined is stored, and goes out by itself', async () => {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  const board = await createBoard(ada);
+  await bo.page.evaluate(() => client.published());
+  await bo.page.reload();
+  bo.line.cut();
+  await ada.page.evaluate((user) => provider.board.add([user], 'editor'), bo.id);
+  await bo.page.evaluate(async (board) => {
+    await lib.start();
+    const doc = new lib.Y.Doc();
+    doc.getMap('board').set('draft', 'mine');
+    lib.open(board, doc);
+  }, board);
+  await becomes(bo.page, () => provider.saveState, 'local');
+  await bo.page.reload();
+  bo.line.mend();
+  await bo.page.evaluate(() => lib.start());
+  await shows(ada.page, { draft: 'mine' });
+});
+
+test('edits are saved after an update listener has thrown', async () => {
+  const [ada, bo] = await pair();
+  await save(ada.page, 'first', 'yes');
+  await ada.page.evaluate(async () => {
+    provider.doc.once('updateV2', () => JSON.parse('full') as never);
+    try {
+      map.delete('first');
+    } catch {
+      map.set('at once', 'yes');
+    }
+    await provider.whenSaved();
+  });
+  await save(ada.page, 'later', 'yes');
+  await ada.context.close();
+  await shows(bo.page, { 'at once': 'yes', later: 'yes' });
+});
+
+test('destroying a provider loses no edit, and whenSaved() goes on waiting', async () => {
+  const [ada, bo, board] = await pair();
+  await ada.page.evaluate(async (board) => {
+    map.set('awaited', 'yes');
+    const saved = provider.whenSaved();
+    provider.destroy();
+    await saved;
+    lib.open(board);
+    map.set('early', 'yes');
+    provider.doc.destroy();
+    await client.close();
+  }, board);
+  await ada.page.reload();
+  await resume(ada.page, board);
+  await shows(bo.page, { awaited: 'yes', early: 'yes' });
+});
+
+test('close() and signOut() reject if a document has edits that they would lose', async () => {
+  const [ada] = await pair();
+  await ada.page.evaluate(() => {
+    provider.disconnect();
+    map.set('apart', 'yes');
+  });
+  assert.equal(await ada.page.evaluate(signOut), 'unsaved');
+  const close = () => client.close().catch((error: unknown) => (error as TessellateError).code);
+  assert.equal(await ada.page.evaluate(close), 'unsaved');
+});
+
+test('a board’s id may have white space and capitals, and a malformed one ends the wait', async () => {
+  const [ada, , board] = await pair();
+  await ada.page.evaluate((board) => lib.open(`${board.toUpperCase()}\n`), board);
+  await becomes(ada.page, () => [provider.access, provider.board.id], ['member', board]);
+  await ada.page.evaluate(() => lib.open('no such id'));
+  await assert.rejects(save(ada.page, 'lost', 'yes'), /refused/);
+});
+
+test('an attachment is saving until it is on disk, and unsaved for a disconnected provider too', async () => {
+  const [ada] = await pair();
+  await ada.page.evaluate(() => provider.whenSaved().then(() => provider.disconnect()));
+  await becomes(ada.page, () => provider.saveState, 'saved');
+  ada.line.cut();
+  const states = await ada.page.evaluate(async () => {
+    const adding = provider.board.addAttachment(new Uint8Array(5e6));
+    const states = [provider.saveState];
+    provider.on('save-state', (state) => state !== 'saving' && states.push(state));
+    await adding;
+    return states;
+  });
+  assert.deepEqual(states, ['saving', 'local']);
+  ada.line.mend();
+  await ada.page.evaluate(() => provider.whenSaved());
+});
+
+test('an attachment may be any kind of bytes, and nothing else', async () => {
+  const [ada] = await pair();
+  const contents = await ada.page.evaluate(() => {
+    const { buffer } = Uint8Array.of(1, 2, 3, 4);
+    const kinds = [buffer, new Blob([buffer]), new DataView(buffer, 1, 2), new Uint16Array(buffer)];
+    const { board } = provider;
+    return Promise.all(
+      kinds.map(async (kind) => (await board.attachment(await board.addAttachment(kind))).join('')),
+    );
+  });
+  assert.deepEqual(contents, ['1234', '1234', '23', '1234']);
+  await assert.rejects(
+    ada.page.evaluate(() => provider.board.addAttachment('text' as never)),
+    /must be/,
+  );
+});
+
+test('refused work is exported and reported, also to a writer, until it is discarded', async () => {
+  const [ada, bo, board] = await pair();
+  await save(ada.page, 'goal', 'May');
+  await save(ada.page, 'owner', 'Ada');
+  await shows(bo.page, { goal: 'May', owner: 'Ada' });
+  bo.line.cut();
+  await bo.page.evaluate(() => void map.set('goal', 'June'));
+  const id = await bo.page.evaluate(() => provider.board.addAttachment(new Uint8Array(1000)));
+  await bo.page.reload();
+  await setRole(ada, bo, 'viewer');
+  bo.line.mend();
+  await resume(bo.page, board);
+  await assert.rejects(
+    bo.page.evaluate(() => provider.whenSaved()),
+    /refused/,
+  );
+  assert.deepEqual(await bo.page.evaluate(exported), { goal: 'June', owner: 'Ada' });
+  assert.equal(await bo.page.evaluate(signOut), 'unsaved');
+
+  await bo.page.reload();
+  await setRole(ada, bo, 'editor');
+  await resume(bo.page, board);
+  await becomes(bo.page, () => [provider.writable, provider.synced, provider.saveState], [
+    true,
+    true,
+    'refused',
+  ]);
+  assert.equal(await ada.page.evaluate(async (id) => (await provider.board.attachment(id)).length, id), 1000);
+  await bo.page.evaluate(() => provider.board.discardRefused().then(() => provider.whenSaved()));
+  assert.deepEqual(await bo.page.evaluate(exported), { goal: 'May', owner: 'Ada' });
+});
+
+test('an edit made while disconnected, by someone who has become a viewer, asks for a reset', async () => {
+  const [ada, bo] = await pair();
+  await bo.page.evaluate(() => {
+    provider.disconnect();
+    map.set('late', 'yes');
+  });
+  await setRole(ada, bo, 'viewer');
+  await becomes(bo.page, () => provider.board.info?.role, 'viewer');
+  await bo.page.evaluate(() => {
+    provider.once('reset', () => Object.assign(provider, { wasReset: true }));
+    provider.connect();
+  });
+  await becomes(bo.page, () => ['wasReset' in provider, provider.saveState], [true, 'refused']);
+  await bo.page.evaluate(() => provider.board.discardRefused());
+  await assert.rejects(
+    bo.page.evaluate(() => provider.whenSaved()),
+    /refused/,
+  );
+});
+
+test('signOut() keeps a waiting change, and an ended client erases nobody', async () => {
+  const [ada, bo] = await pair();
+  ada.line.cut();
+  await ada.page.evaluate((user) => void provider.board.remove(user).catch(() => undefined), bo.id);
+  assert.equal(await ada.page.evaluate(signOut), 'unsaved');
+  await ada.page.evaluate(() => client.signOut({ discardUnsaved: true }));
+
+  const next = await openTab(ada);
+  await next.evaluate(() => lib.start());
+  await assert.rejects(
+    ada.page.evaluate(() => client.signOut({ discardUnsaved: true })),
+    /signed out/,
+  );
+  await next.evaluate(() => client.createBoard());
+});
+
+test('an export has the edits of a board that the device has never opened', async () => {
+  const [ada, bo] = await Promise.all([newUser(world, root), newUser(world, root)]);
+  const board = await createBoard(ada);
+  await save(ada.page, 'saved', 'yes');
+  await bo.page.evaluate(() => client.published());
+  await ada.page.evaluate((user) => provider.board.add([user], 'viewer'), bo.id);
+  await becomes(bo.page, () => client.boards[0]?.access, 'member');
+  const keys = await bo.page.evaluate(async (board) => {
+    const copy = new lib.Y.Doc();
+    lib.Y.applyUpdate(copy, await client.board(board).export());
+    return [...copy.getMap('board').keys()];
+  }, board);
+  assert.deepEqual(keys, ['saved']);
+});
