@@ -9,6 +9,7 @@ use bytes::Bytes;
 use tessellate_wire::charter::Charter;
 use tessellate_wire::codec::encode_into;
 use tessellate_wire::crypto::KnownKeys;
+use tessellate_wire::limits::MAX_FRAME_BYTES;
 use tessellate_wire::peer::{Health, Lane, PeerMessage};
 use tessellate_wire::{Clock, Federation, NodeId, RelaySigner, Rng, Shard, Time};
 
@@ -87,9 +88,13 @@ impl Context {
 
     fn send_with(&mut self, to: NodeId, lane: Lane, write: impl FnOnce(&mut Vec<u8>)) {
         let frame = self.frames.entry((to, lane)).or_default();
+        let earlier_bytes = frame.len();
         write(frame);
         if frame.len() >= FULL_FRAME_BYTES {
-            let frame = self.frames.remove(&(to, lane)).unwrap_or_default().into();
+            let mut frame = Bytes::from(self.frames.remove(&(to, lane)).unwrap_or_default());
+            if frame.len() > MAX_FRAME_BYTES && earlier_bytes > 0 {
+                self.outputs.push_back(Output::Peer { to, lane, frame: frame.split_to(earlier_bytes) });
+            }
             self.outputs.push_back(Output::Peer { to, lane, frame });
         }
     }

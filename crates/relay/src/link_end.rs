@@ -3,7 +3,7 @@
 use tessellate_wire::Time;
 use tessellate_wire::link::LinkFrame;
 
-/// A frame is cut here, well under the frame limit even with one large message on top.
+/// A frame holds no more, or else one message alone.
 const FULL_BYTES: usize = 256 * 1024;
 
 pub struct LinkEnd<T> {
@@ -49,9 +49,9 @@ impl<T> LinkEnd<T> {
         }
         let mut bytes = 0;
         let fitting = self.queue.iter().take_while(|(_, size)| {
-            let has_room = bytes < FULL_BYTES;
+            let is_first = bytes == 0;
             bytes += size;
-            has_room
+            is_first || bytes <= FULL_BYTES
         });
         let count = fitting.count();
         let messages = self.queue.drain(..count).map(|(message, _)| message).collect();

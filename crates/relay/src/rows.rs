@@ -33,7 +33,7 @@ pub enum Table {
     Bodies = b'V',
     Welcomes = b'W',
 
-    /// A user and a kind of use, to when its monthly allowance will be full again.
+    /// A user and a kind of use, to when its monthly allowance will be full again, or to how much it has used for good.
     Allowances = b'a',
     /// A start of this node, to the feed's sequence when the next one began.
     Boots = b'b',
@@ -41,6 +41,8 @@ pub enum Table {
     Changes = b'c',
     /// A group, to the cuts that its logs of intents begin at.
     Cuts = b'd',
+    /// A deleted group that still has topics.
+    Erasing = b'e',
     /// The feed's own state.
     Feed = b'f',
     /// A user whose revocations have yet to be brought to its groups.

@@ -40,7 +40,8 @@ pub trait Store {
     fn logs(&self, topic: &Topic) -> Vec<LogSpan>;
     /// The first `limit` topics that have a log and whose [`Topic::key`] is at least `from`, in key order.
     fn topics(&self, from: &[u8], limit: usize) -> Vec<Topic>;
-    /// `run.after` is the log's head, and `head` is the head after the run.
+    /// `run.after` is the log's head, and `head` is the head after the run. A run that does not continue the
+    /// log's recent ones stops the node before anything is written.
     fn append(&mut self, topic: &Topic, run: &Run, head: Head);
     /// The records from `position` on: as many as fit `max_bytes`, and at least one.
     /// `None` unless `base.position <= position < head.position`.

@@ -8,6 +8,8 @@ pub const PROTOCOL_VERSION: u16 = 4;
 pub const MAX_RECORD_BYTES: usize = 64 * 1024;
 /// One frame on any link. The largest is a commit that adds a whole group at once.
 pub const MAX_FRAME_BYTES: usize = 8 * 1024 * 1024;
+/// A message to or from a device, which leaves room in a frame for what a gateway puts around it.
+pub const MAX_MESSAGE_BYTES: usize = MAX_FRAME_BYTES - 1024;
 /// Records under one receipt.
 pub const MAX_BATCH_RECORDS: usize = 1024;
 /// Chunks that a device may ask about at once.

@@ -69,6 +69,11 @@ impl Head {
     pub const START: Head = Head { position: 0, hash: Hash::ZERO };
     const CHAIN_TAG: u8 = b'c';
 
+    /// Whether a log could have it. No log gets this long, and sums of such positions stay far from overflowing.
+    pub fn is_possible(self) -> bool {
+        self == Head::START || (1..1 << 40).contains(&self.position)
+    }
+
     /// The head after one more record.
     #[inline]
     #[must_use]

@@ -21,6 +21,9 @@ type Config =
 
 /// A SHA-256 MAC with its length. A commit ends with its confirmation tag and its membership tag.
 const TAG_FIELD_BYTES: usize = 1 + TAG_BYTES;
+/// Several times what a group of one leaf takes. mls-rs needs memory quadratic in a crafted tree, before it checks
+/// any signature.
+const MAX_NEW_GROUP_BYTES: usize = 2048;
 
 #[derive(Clone)]
 pub struct Public(ExternalGroup<Config>);
@@ -48,6 +51,7 @@ pub(super) fn client() -> ExternalClient<Config> {
 impl Public {
     /// A new group whose only leaf is the device's.
     pub fn start(group_info: &[u8], user: UserId, device: DeviceId) -> Result<Public, Error> {
+        require(group_info.len() <= MAX_NEW_GROUP_BYTES, "a new MLS group must hold its maker alone")?;
         let group = Public(client().observe_group(MlsMessage::from_bytes(group_info)?, None, None)?);
         let context = group.0.group_context();
         let is_new = context.epoch == 0 && context.group_id.len() == 32 && context.extensions.is_empty();

@@ -269,6 +269,11 @@ impl Epochs {
         self.visit_lazily(host, group, |group| group.admit_intent(caller, record))
     }
 
+    /// Whether the intent that was just admitted will join the pool, which lacks it.
+    pub fn has_admitted_new(&self, group: GroupId) -> bool {
+        self.busy.get(&group).is_some_and(|busy| busy.pool.has_admitted_new())
+    }
+
     /// A record was added to the group's `Intents` topic, from a device or from a peer.
     pub fn handle_intent(&mut self, host: &mut impl Host, group: GroupId, record: &Authored) {
         self.visit_lazily(host, group, |group| group.handle_intent(record));

@@ -94,6 +94,10 @@ impl Pool {
         self.entries.is_empty()
     }
 
+    pub fn has_admitted_new(&self) -> bool {
+        self.admitted.as_ref().is_some_and(|intent| !self.ids.contains(&intent.id()))
+    }
+
     /// The intents that can be committed in `slot`, oldest first, each with when it came.
     pub fn waiting(&self, slot: u64) -> impl Iterator<Item = (&Intent, Time)> {
         let entries = self.entries.values().filter(move |entry| entry.can_be_in(slot));
@@ -155,6 +159,7 @@ impl Pool {
 
 impl<H: Host> Group<'_, H> {
     pub fn admit_intent(&mut self, caller: Caller, record: &Authored) -> Result<(), Refusal> {
+        self.pool.admitted = None;
         let intent =
             Intent::from_authored(self.id, record).map_err(|error| Refusal::Malformed(error.to_string()))?;
         let Some(roster) = self.roster().filter(|roster| intent.epoch() <= roster.epoch()) else {

@@ -7,6 +7,7 @@ use tessellate_wire::prefetch::{guess_index, prefetch_entry};
 use tessellate_wire::{NodeId, Topic, encode};
 
 use super::Gateway;
+use super::backlogs::HARMLESS_BYTES;
 use super::sessions::Stage;
 use crate::SessionId;
 use crate::context::Context;
@@ -77,6 +78,7 @@ impl Gateway {
                 self.fan_out(cx, from, topic, pace, author, &message);
             }
         }
+        self.bound_backlogs(cx);
     }
 
     pub(super) fn answer(&mut self, cx: &mut Context, id: SessionId, message: &ToDevice) {
@@ -93,6 +95,9 @@ impl Gateway {
     }
 
     fn reply(&mut self, cx: &mut Context, id: SessionId, pace: Pace, message: &Bytes) {
+        if let Some(session) = self.sessions.get_mut(id) {
+            session.answered_bytes = session.answered_bytes.min(session.unread()) + message.len();
+        }
         if !self.sessions.push(cx, id, pace, message, MAX_BACKLOG_BYTES) {
             self.close(cx, id);
         }
@@ -108,6 +113,7 @@ impl Gateway {
         message: &Bytes,
     ) {
         let mut slow = Vec::new();
+        let tolerated = if self.has_long_backlogs { HARMLESS_BYTES } else { LIVE_BACKLOG_BYTES };
         // Two owners may stand in for one that is down, and only one of them know of a removal.
         let audience = self.audiences.get(&topic).map_or(&[][..], |audience| audience);
         audience.iter().take(SESSIONS_AHEAD).for_each(|(id, _)| self.sessions.prefetch(*id));
@@ -122,7 +128,7 @@ impl Gateway {
                 continue;
             }
             let (pace, message) = own.map_or((pace, message), |own| (Pace::Lazy, own));
-            if self.sessions.push_in(cx, id, Some(topic), pace, message, LIVE_BACKLOG_BYTES) {
+            if self.sessions.push_in(cx, id, Some(topic), pace, message, tolerated) {
                 cx.counters.deliveries += 1;
             } else if let Some(read) = self.sessions.get_mut(id).map(|session| session.lately_read(cx.now()))
                 && self.sessions.push_in(
@@ -131,7 +137,7 @@ impl Gateway {
                     Some(topic),
                     pace,
                     message,
-                    LIVE_BACKLOG_BYTES + read.min(FAST_READER_BYTES),
+                    tolerated + read.min(FAST_READER_BYTES),
                 )
             {
                 cx.counters.deliveries += 1;

@@ -1,6 +1,7 @@
 //! The side of a node that faces devices: it admits them, routes their requests to owners, and fans out.
 
 mod admission;
+mod backlogs;
 mod brake;
 mod dates;
 mod fan_out;
@@ -63,6 +64,8 @@ pub struct Gateway {
     pages: Pages,
     /// Of requests whose last part has yet to come.
     unfinished_bytes: usize,
+    /// The sessions together have too much to read.
+    has_long_backlogs: bool,
 }
 
 impl Gateway {
@@ -185,6 +188,9 @@ impl Gateway {
     pub fn tick(&mut self, cx: &mut Context) {
         self.uplinks.keep_alive(cx);
         self.brake.tick(cx.now());
+        if self.has_long_backlogs {
+            self.sum_backlogs(cx);
+        }
         self.standbys.warn(cx, &mut self.sessions);
         self.outlook.tell_changes(cx, &mut self.sessions);
         if self.is_draining {

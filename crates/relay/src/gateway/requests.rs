@@ -1,6 +1,7 @@
 //! Holding a device to its limits, and passing its requests to the right owner.
 
 use tessellate_wire::device::{Request, ToDevice};
+use tessellate_wire::limits::MAX_MESSAGE_BYTES;
 use tessellate_wire::link::Up;
 use tessellate_wire::{DeviceId, Refusal, UserId};
 
@@ -61,13 +62,16 @@ fn admit(cx: &Context, session: &mut Session, request: &Request, bytes: usize) -
     session.requests.try_spend(cx.now(), 1, limits.device_requests_per_s.into(), REQUEST_BURST)?;
     session.bytes.try_spend(cx.now(), bytes as u64, limits.device_bytes_per_s.into(), RATE_BURST)?;
     match request {
+        _ if bytes > MAX_MESSAGE_BYTES => {
+            Err(Refusal::TooLarge { what: "a request".into(), limit: MAX_MESSAGE_BYTES as u64 })
+        }
         // Relays have the same work with a recalled chunk as with one that is sent again. But a recall follows every
         // refusal, so in one budget with the chunks it would leave them nothing.
         Request::Recall { stubs, .. } => {
             let recalled = stubs.iter().map(|stub| u64::from(stub.bytes)).sum();
             session.recalled_bytes.try_spend(cx.now(), recalled, limits.device_bytes_per_s.into(), RATE_BURST)
         }
-        Request::Fetch { .. } if session.backlog() + session.unsent_bulk() > FETCH_BACKLOG_BYTES => {
+        Request::Fetch { .. } if session.unread() > FETCH_BACKLOG_BYTES => {
             Err(Refusal::Later { retry_ms: 200 })
         }
         Request::Subscribe { topic, .. } => {

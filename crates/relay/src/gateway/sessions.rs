@@ -38,6 +38,8 @@ pub struct Sessions {
     lazy: VecDeque<(Time, SessionId)>,
     /// Where messages that share a write are put together. It is used again once the driver has sent them.
     joined: BytesMut,
+    /// Queued since the sessions' backlogs were last added up.
+    pub unsummed_bytes: usize,
 }
 
 /// What a delivery needs comes first, up to `stage`.
@@ -62,6 +64,8 @@ pub struct Session {
     has_live: bool,
     pub stage: Stage,
     pub heard_at: Time,
+    /// At most so much of what it has yet to read is answers.
+    pub answered_bytes: usize,
     /// Of the newest federation that the device has.
     pub edition: Edition,
     /// Part of the name that owners know the session by, so that answers from before a restart go nowhere.
@@ -102,6 +106,10 @@ impl Session {
     /// What waits for room on the link. Nothing else waits behind them.
     pub fn unsent_bulk(&self) -> usize {
         self.parts.as_ref().map_or(0, |parts| parts.sender.unsent_bytes())
+    }
+
+    pub fn unread(&self) -> usize {
+        self.backlog() + self.unsent_bulk()
     }
 
     pub fn note_written(&mut self, now: Time, bytes: usize) {
@@ -169,6 +177,10 @@ impl Sessions {
         self.open.get(id).filter(|session| session.name(id) == name).map(|session| (id, session))
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (SessionId, &Session)> {
+        self.open.iter()
+    }
+
     pub fn matching(&self, is_wanted: impl Fn(&Session) -> bool) -> Vec<SessionId> {
         self.open.iter().filter(|(_, session)| is_wanted(session)).map(|(id, _)| id).collect()
     }
@@ -210,6 +222,7 @@ impl Sessions {
             return false;
         };
         let now = cx.now();
+        self.unsummed_bytes += message.len();
         let topic = topic.filter(|topic| Parts::holds_back(&mut session.parts, *topic, message.len(), now));
         if topic.is_some() || (pace == Pace::Bulk && message.len() > WHOLE_BYTES) {
             if session.unsent_bulk() > max_backlog {

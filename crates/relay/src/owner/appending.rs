@@ -8,15 +8,17 @@ use tessellate_wire::{Hash, Topic};
 
 use super::Owner;
 
+/// A run joins a batch whole, which must still fit a frame.
+const FULL_RUN_BYTES: usize = 2 << 20;
+/// The store finds a hash inside an append by hashing from its start, and a few bytes can ask for one.
+const FULL_PIECE_BYTES: usize = 64 << 10;
+
 impl<S: Store> Owner<S> {
     pub(super) fn take_all(&mut self, topic: Topic, mut records: Records, session: Option<u64>) {
-        while records.iter().nth(MAX_BATCH_RECORDS).is_some() {
-            let (first, rest) = records.split_at(MAX_BATCH_RECORDS);
+        while !records.0.is_empty() {
+            let (first, rest) = records.split_at(count_to_fill(&records, FULL_RUN_BYTES));
             self.take(topic, first, session);
             records = rest;
-        }
-        if !records.0.is_empty() {
-            self.take(topic, records, session);
         }
     }
 
@@ -37,7 +39,7 @@ impl<S: Store> Owner<S> {
         let run = Run { log, after: self.shared.topic(&topic).head(log), records };
         let head = self.origin.add(&mut self.shared, &mut self.pledges, topic, &run, digests, session);
         self.shared.cx.counters.records_taken += head.position - run.after.position;
-        self.append(&topic, &run, head, session);
+        self.append(&topic, &run, digests, head, session);
     }
 
     /// Has the peers sign once more for a run that is stored here, in any relay's log.
@@ -48,7 +50,14 @@ impl<S: Store> Owner<S> {
     }
 
     /// The one place where a log grows. `head` is the head after `run`.
-    pub(super) fn append(&mut self, topic: &Topic, run: &Run, head: Head, author: Option<u64>) {
+    pub(super) fn append(
+        &mut self,
+        topic: &Topic,
+        run: &Run,
+        digests: &[Hash],
+        head: Head,
+        author: Option<u64>,
+    ) {
         let state = self.shared.topic(topic);
         assert!(state.head(run.log) == run.after, "a run must continue its log");
         match state.logs.iter_mut().find(|span| span.log == run.log) {
@@ -59,7 +68,7 @@ impl<S: Store> Owner<S> {
         let likely_audience = state.likely_audience;
         self.feed.note_change(&mut self.shared, topic);
         self.shared.count_usage(topic, run.records.0.len());
-        self.shared.store.append(topic, run, head);
+        store_in_pieces(&mut self.shared.store, topic, run, digests, head);
         for bytes in run.records.iter() {
             match *topic {
                 Topic::Board(group) => {
@@ -86,4 +95,27 @@ impl<S: Store> Owner<S> {
             self.shared.audiences.deliver(audience, run, author, self.shared.cx.now());
         }
     }
+}
+
+fn store_in_pieces(store: &mut impl Store, topic: &Topic, run: &Run, mut digests: &[Hash], head: Head) {
+    if run.records.0.len() <= FULL_PIECE_BYTES {
+        return store.append(topic, run, head);
+    }
+    let (mut after, mut rest) = (run.after, run.records.clone());
+    while !rest.0.is_empty() {
+        let count = count_to_fill(&rest, FULL_PIECE_BYTES);
+        let ((records, later), end) = (rest.split_at(count), after.followed_by(&digests[..count]));
+        store.append(topic, &Run { log: run.log, after, records }, end);
+        (after, rest, digests) = (end, later, &digests[count..]);
+    }
+}
+
+/// How many of the first records reach this size, or fill a batch.
+fn count_to_fill(records: &Records, full_bytes: usize) -> usize {
+    let mut bytes = 0;
+    let has_room = |record: &&[u8]| {
+        bytes += record.len();
+        bytes - record.len() < full_bytes
+    };
+    records.iter().take(MAX_BATCH_RECORDS).take_while(has_room).count()
 }

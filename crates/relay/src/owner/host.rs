@@ -58,7 +58,7 @@ impl<S: Store> Owner<S> {
             self.copies.note_revoked(group);
             match revoked_in.filter(|_| !standing.is_deleted) {
                 Some(epoch) => self.raise_fence(group, epoch),
-                None => self.shared.erase_group(group),
+                None => self.erasing.begin(&mut self.shared, group),
             }
         } else {
             self.shared.topic(&board).access.retain(|(_, access)| *access == Access::Write);

@@ -5,6 +5,7 @@ mod backpressure;
 mod directories;
 mod durable;
 mod handover;
+mod heavy_reads;
 mod host;
 mod lookahead;
 mod moves;
@@ -16,6 +17,7 @@ mod shared;
 mod space;
 mod timers;
 mod topics;
+mod vetting;
 mod vitals;
 
 use std::time::Duration;
@@ -39,6 +41,7 @@ use serving::witness::Unsigned;
 pub use shared::Shared;
 use space::allowances::Allowances;
 use space::cut_queue::CutQueue;
+use space::erasing::Erasing;
 use space::reserve::Reserve;
 use space::snapshot_questions::SnapshotQuestions;
 use space::trims::Trims;
@@ -75,6 +78,7 @@ pub struct Owner<S> {
     backpressure: Backpressure,
     reserve: Reserve,
     trims: Trims,
+    erasing: Erasing,
     cuts: CutQueue,
     snapshot_questions: SnapshotQuestions,
     allowances: Allowances,
@@ -96,6 +100,7 @@ impl<S: Store> Owner<S> {
         let mut owner = Owner {
             cuts: CutQueue::default(),
             trims: Trims::open(&shared.store, now),
+            erasing: Erasing::open(&shared.store),
             pledges: Pledges::open(&shared.store),
             carrying: Carrying::open(&shared.store, now),
             shared,
@@ -263,8 +268,11 @@ impl<S: Store> Owner<S> {
             self.act_on_epochs();
         }
         self.serve_fetches();
+        // Whatever devices have asked, peers get their share.
+        self.shared.heavy_reads.end_turn();
         self.peer_reads.serve(&mut self.shared, &mut self.feed);
         self.shared.announce_viewers();
+        self.shared.heavy_reads.end_turn();
     }
 
     pub fn take_batched_count(&mut self) -> usize {
@@ -344,6 +352,7 @@ impl<S: Store> Owner<S> {
             .prune(&mut self.shared.store, self.shared.cx.peers.iter().map(|(node, _)| node).chain(heirs));
         self.trims.tick(&mut self.shared, &self.follower, &mut self.snapshot_questions);
         self.tend_cuts();
+        self.erasing.step(&mut self.shared);
         self.snapshot_questions.tick(&mut self.shared);
         if self.feed.is_era_over(now) {
             self.feed.end_era(&mut self.shared.store, now);
@@ -453,7 +462,8 @@ impl<S: Store> Owner<S> {
             RepairMessage::Pull { id, is_urgent, cursors } => {
                 self.peer_reads.queue_pull(from, id, is_urgent, cursors);
             }
-            RepairMessage::Changes(changes) => {
+            RepairMessage::Changes(mut changes) => {
+                changes.holdings.iter_mut().for_each(|holding| self.shared.shorten_claim(holding));
                 self.follower.handle_changes(&mut self.shared, &mut self.pulls, from, changes)
             }
             RepairMessage::Pulled { id, pages } => self.handle_pulled(from, id, pages),

@@ -4,19 +4,23 @@
 //! before it returns, and it hands back what should be appended.
 
 use indexmap::IndexMap;
+use serde::de::DeserializeOwned;
 use tessellate_storage::Store;
 use tessellate_wire::device::{Operation, ToDevice};
 use tessellate_wire::hashing::MapHasher;
 use tessellate_wire::link::Pace;
-use tessellate_wire::{Refusal, Topic};
+use tessellate_wire::{GroupId, Refusal, Topic};
 
 use super::durable::WhenSynced;
+use super::heavy_reads::HeavyReads;
 use super::host::OwnerHost;
 use super::serving::audiences::Audiences;
+use super::space::snapshot_list::Rewrites;
 use super::topics::TopicState;
 use crate::Boot;
 use crate::context::Context;
 use crate::epochs::Epochs;
+use crate::rows::{Table, parse};
 
 pub struct Shared<S> {
     pub cx: Context,
@@ -26,6 +30,8 @@ pub struct Shared<S> {
     pub(super) epochs: Epochs,
     pub(super) topics: IndexMap<Topic, Box<TopicState>, MapHasher>,
     pub(super) last_topic: usize,
+    pub(super) heavy_reads: HeavyReads,
+    pub(super) rewrites: Rewrites,
 }
 
 impl<S: Store> Shared<S> {
@@ -38,13 +44,21 @@ impl<S: Store> Shared<S> {
             when_synced: &mut when_synced,
         };
         let epochs = Epochs::new(host, boot);
-        Shared { cx, store, audiences, when_synced, epochs, topics: IndexMap::default(), last_topic: 0 }
+        let (topics, last_topic, heavy_reads, rewrites) = Default::default();
+        Shared { cx, store, audiences, when_synced, epochs, topics, last_topic, heavy_reads, rewrites }
     }
 
     /// For questions. Anything that can make the acceptor learn an epoch goes through `Owner::run_epochs`.
     pub(super) fn with_epochs<T>(&mut self, call: impl FnOnce(&mut Epochs, &mut OwnerHost<S>) -> T) -> T {
         let Shared { cx, store, audiences, when_synced, epochs, .. } = self;
         call(epochs, &mut OwnerHost { cx, store, audiences, when_synced })
+    }
+
+    /// A row whose size others decide.
+    pub(super) fn heavy_row<T: DeserializeOwned + Default>(&self, table: Table, group: GroupId) -> T {
+        let row =
+            self.store.get(&table.key(&group.0)).inspect(|row| self.heavy_reads.count(group.0, row.len()));
+        row.map(|row| parse(&row)).unwrap_or_default()
     }
 
     pub(super) fn refuse(&mut self, session: u64, topic: Topic, operation: Operation, refusal: Refusal) {

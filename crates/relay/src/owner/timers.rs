@@ -29,7 +29,8 @@ pub const FORGET_AFTER: Duration = Duration::from_secs(3600);
 pub const ERA: Duration = Duration::from_secs(10);
 /// A peer is asked for its feed.
 pub const POLL_EVERY: Duration = Duration::from_secs(2);
-/// A pull or a question about the feed is asked again, at the earliest. It grows for a slow peer.
+/// A pull or a question about the feed is asked again, at the earliest. It grows for a slow peer. A topic whose
+/// new logs had to wait is pulled again.
 pub const REPAIR_TIMEOUT: Duration = Duration::from_secs(4);
 /// A pull is given up, whatever else the peer has answered.
 pub const LONGEST_PULL: Duration = Duration::from_secs(20);
@@ -62,6 +63,8 @@ pub const CONFIRMED_WITHIN: Duration = Duration::from_secs(4);
 /// Before each round: revocations are carried to their user's groups. The first takes only confirmed ones, since a
 /// confirmation that is on its way may void the others. The last makes up for lost messages and nodes that were down.
 pub const CARRYING_WAITS: [Duration; 3] = [Duration::ZERO, Duration::from_secs(20), Duration::from_secs(600)];
+/// Notices are this far ahead of the rate at which large lists of snapshots may be written: they are passed over.
+pub const REWRITE_BURST: Duration = Duration::from_secs(1);
 /// A spent allowance is full again.
 pub const MONTH: Duration = Duration::from_secs(30 * 24 * 3600);
 /// A debt that lasts longer is dropped. Nobody can overdraw this far, so it was counted by a wrong date.

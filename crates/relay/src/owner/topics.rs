@@ -38,6 +38,10 @@ pub struct TopicState {
     pub snapshots: SnapshotWatch,
     /// The digests that witnesses name, until the board's snapshots change.
     pub confirmed_snapshots: Option<Vec<Hash>>,
+    /// The heads that the standing snapshots or the cuts name, until those change.
+    pub covered: Option<Heads>,
+    /// How far each log of intents has been searched for those that a cut would hide.
+    pub searched: Vec<(LogId, u64)>,
     /// The feed's era when the topic was last listed in it.
     pub noted_era: u64,
     /// Where the topic last was among the audiences, and in an open batch. Both are checked before use.

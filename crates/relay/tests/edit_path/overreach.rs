@@ -176,7 +176,8 @@ fn a_directory_that_fits_no_frame_is_refused() {
             spared,
         )))
     };
-    publish(&mut rig, client, 1, (1..140).map(revocation));
+    publish(&mut rig, client, 1, (1..70).map(revocation));
+    publish(&mut rig, client, 1, (70..140).map(revocation));
     rig.request(client, lookup(1));
     rig.run_ms(5);
     assert!(matches!(refusals(&rig, client, Operation::Lookup)[..], [Refusal::TooLarge { .. }]));

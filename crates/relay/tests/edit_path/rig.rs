@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
-use tessellate_relay::{Boot, Limits, Node, NodeConfig, Output, SessionId};
-use tessellate_storage::{MemoryStore, Store};
+use tessellate_relay::{Boot, JobDone, Limits, Node, NodeConfig, Output, SessionId};
+use tessellate_storage::{MemoryStore, Store, Ticket};
 use tessellate_wire::charter::Charter;
+use tessellate_wire::crypto::usage::signatures_of_this_thread;
 use tessellate_wire::device::{Hello, Request, ToDevice, ToRelay};
 use tessellate_wire::federation::{NodeInfo, Operator};
 use tessellate_wire::identity::{AdmissionToken, Credential, Grant, SessionProof};
@@ -18,7 +19,23 @@ use tessellate_wire::peer::Lane;
 use tessellate_wire::record::{Header, Kind, Record};
 use tessellate_wire::*;
 
-pub struct Rig {
+pub trait Disk: Store {
+    fn empty() -> Self;
+    /// Makes everything durable.
+    fn sync(&mut self) -> Ticket;
+}
+
+impl Disk for MemoryStore {
+    fn empty() -> MemoryStore {
+        MemoryStore::default()
+    }
+
+    fn sync(&mut self) -> Ticket {
+        self.commit()
+    }
+}
+
+pub struct Rig<S = MemoryStore> {
     pub rng: Rng,
     pub now: Time,
     pub loss: f64,
@@ -27,8 +44,16 @@ pub struct Rig {
     pub queue: Option<(NodeId, u64)>,
     /// In the batches that were held up so.
     pub queued_records: usize,
+    /// The frames that reached no node, with their senders.
+    pub undelivered: Vec<(NodeId, Bytes)>,
+    pub largest_frame: usize,
+    /// Those that were checked off the nodes' main threads.
+    pub signatures_in_jobs: u64,
+    /// If set, a job ends in the turn after the one that started it.
+    pub are_jobs_slow: bool,
+    jobs_done: Vec<(NodeId, JobDone)>,
     pub limits: Limits,
-    pub nodes: BTreeMap<NodeId, Node<MemoryStore>>,
+    pub nodes: BTreeMap<NodeId, Node<S>>,
     pub charter: Arc<Charter>,
     pub clients: Vec<Client>,
     keys: Vec<SecretKey>,
@@ -65,6 +90,16 @@ pub fn inbox(user: u8) -> Topic {
 
 impl Rig {
     pub fn new(seed: u64, nodes: [usize; 5], limits: Limits) -> Rig {
+        Rig::on_disks(seed, nodes, limits)
+    }
+
+    pub fn kill(&mut self, id: NodeId) -> MemoryStore {
+        self.take_out(id).store_mut().clone()
+    }
+}
+
+impl<S: Disk> Rig<S> {
+    pub fn on_disks(seed: u64, nodes: [usize; 5], limits: Limits) -> Rig<S> {
         let mut rng = Rng::seed_from_u64(seed);
         let keys: Vec<_> = (0..5).map(|_| SecretKey::generate(&mut rng)).collect();
         let maker = SecretKey::generate(&mut rng);
@@ -93,6 +128,11 @@ impl Rig {
             cut: vec![],
             queue: None,
             queued_records: 0,
+            undelivered: vec![],
+            largest_frame: 0,
+            signatures_in_jobs: 0,
+            are_jobs_slow: false,
+            jobs_done: vec![],
             limits,
             nodes: BTreeMap::new(),
             charter,
@@ -103,7 +143,7 @@ impl Rig {
             sent: 0,
         };
         for (id, _) in rig.charter.clone().federation.nodes() {
-            rig.start(id, MemoryStore::default(), Boot::First);
+            rig.start(id, S::empty(), Boot::First);
         }
         rig.run_ms(600);
         rig
@@ -113,7 +153,7 @@ impl Rig {
         RelaySigner { relay, key: 0, secret: self.keys[relay.index()].clone() }
     }
 
-    pub fn start(&mut self, id: NodeId, store: MemoryStore, boot: Boot) {
+    pub fn start(&mut self, id: NodeId, store: S, boot: Boot) {
         let config = NodeConfig {
             id,
             charter: self.charter.clone(),
@@ -125,9 +165,10 @@ impl Rig {
         self.nodes.insert(id, Node::new(config, store, Clock { now: self.now, unix_s: 0 }));
     }
 
-    pub fn kill(&mut self, id: NodeId) -> MemoryStore {
+    pub fn take_out(&mut self, id: NodeId) -> Node<S> {
         self.clients.iter_mut().filter(|client| client.node == id).for_each(|client| client.is_closed = true);
-        self.nodes.remove(&id).unwrap().store_mut().clone()
+        self.jobs_done.retain(|(at, _)| *at != id);
+        self.nodes.remove(&id).unwrap()
     }
 
     pub fn connect(&mut self, id: NodeId, user: u8) -> usize {
@@ -227,8 +268,10 @@ impl Rig {
             self.nodes.values_mut().for_each(|node| node.set_clock(Clock { now: self.now, unix_s: 0 }));
             while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 let (from, to, lane, frame) = entry.remove();
-                if let Some(node) = self.nodes.get_mut(&to) {
-                    node.handle_peer_frame(from, lane, &frame);
+                self.largest_frame = self.largest_frame.max(frame.len());
+                match self.nodes.get_mut(&to) {
+                    Some(node) => node.handle_peer_frame(from, lane, &frame),
+                    None => self.undelivered.push((from, frame)),
                 }
             }
             self.nodes.keys().copied().collect::<Vec<_>>().into_iter().for_each(|id| self.turn(id));
@@ -237,13 +280,21 @@ impl Rig {
 
     fn turn(&mut self, id: NodeId) {
         let node = self.nodes.get_mut(&id).unwrap();
+        self.jobs_done.extract_if(.., |(at, _)| *at == id).for_each(|(_, done)| node.handle_job_done(done));
         node.end_turn();
-        let ticket = node.store_mut().commit();
+        let ticket = node.store_mut().sync();
         node.handle_synced(ticket);
         while let Some(output) = node.poll_output() {
             let mut clients = self.clients.iter_mut().filter(|client| client.node == id && !client.is_closed);
             match output {
-                Output::Job(job) => node.handle_job_done(job.run()),
+                Output::Job(job) => {
+                    let (before, done) = (signatures_of_this_thread().1, job.run());
+                    self.signatures_in_jobs += signatures_of_this_thread().1 - before;
+                    match self.are_jobs_slow {
+                        true => self.jobs_done.push((id, done)),
+                        false => node.handle_job_done(done),
+                    }
+                }
                 Output::Close { session } => {
                     clients.filter(|c| c.session == session).for_each(|c| c.is_closed = true)
                 }

@@ -9,8 +9,9 @@ use super::tail::{CHANGES_AHEAD, Tail};
 use super::topic_tail::LogTail;
 use crate::LogSpan;
 
-/// A read that starts inside a chunk hashes the records before it, so this bounds that cost.
+/// A read that starts inside a chunk hashes the records before it, so these bound that cost.
 const CHUNK_BYTES: usize = 32 * 1024;
+const CHUNK_RECORDS: u64 = 512;
 
 const REMEMBERED_TOPICS: usize = 57_000;
 
@@ -130,14 +131,18 @@ fn write_chunks(tail: &Tail, topic: &Topic, log: &LogTail, value: &mut Vec<u8>, 
     value.clear();
     let pieces = log.pieces_after(log.base.position);
     let (mut appends, mut ahead) = (pieces.iter().peekable(), pieces.iter().skip(CHANGES_AHEAD));
+    let mut first_end = 0;
     while let Some(append) = appends.next() {
         ahead.next().inspect(|piece| tail.prefetch(piece.place));
         if value.is_empty() {
+            first_end = append.end;
             start_chunk(&tail.chunk(append), log.base, value);
         } else {
             value.extend_from_slice(tail.records(append));
         }
-        if appends.peek().is_none_or(|next| value.len() + next.record_bytes as usize > CHUNK_BYTES) {
+        let is_full = append.end - first_end >= CHUNK_RECORDS;
+        if is_full || appends.peek().is_none_or(|next| value.len() + next.record_bytes as usize > CHUNK_BYTES)
+        {
             sink(&layout::chunk_key(topic, log.id, append.end), Some(value))?;
             value.clear();
         }

@@ -6,6 +6,7 @@
 pub mod backend;
 pub mod flush;
 pub mod layout;
+mod log_ends;
 mod read;
 pub mod tail;
 mod topic_tail;

@@ -18,6 +18,7 @@ use tessellate_wire::prefetch::{prefetch, prefetch_room};
 use tessellate_wire::{Malformed, Map, Topic, codec};
 
 use super::layout::Chunk;
+use super::log_ends::LogEnds;
 use super::topic_tail::{Piece, TopicTail};
 
 /// One write, as the log holds it.
@@ -45,6 +46,7 @@ pub struct Tail {
     pub rows: BTreeMap<Bytes, Option<Bytes>>,
     /// One for each change to a topic.
     marks: Vec<Mark>,
+    ends: LogEnds,
     pub removals: usize,
     /// A flush does not use it, so nobody waits for the lock.
     index: Mutex<Index>,
@@ -57,9 +59,10 @@ pub struct Tail {
 /// Where a change lies in the commits.
 #[derive(Clone, Copy)]
 pub struct Place {
+    /// Nothing bounds a frame of the log, which is replayed as one commit.
+    start: usize,
     commit: u32,
-    start: u32,
-    stop: u32,
+    bytes: u32,
 }
 
 /// How a topic's key begins. The topics of one group or user share it.
@@ -94,6 +97,7 @@ impl Tail {
     }
 
     pub fn record(&mut self, change: Change) {
+        assert!(self.ends.admit(&change), "a run must continue its log");
         let start = self.uncommitted.len();
         codec::encode_into(&change, &mut self.uncommitted);
         let place = start..self.uncommitted.len();
@@ -125,13 +129,17 @@ impl Tail {
         Some(commit)
     }
 
-    /// Takes the changes of a frame of the log.
+    /// Takes the changes of a frame of the log. Releases up to 0.4.0 could write appends there that no tail can hold.
     pub fn replay(&mut self, frame: Bytes) -> Result<(), Malformed> {
         let mut start = 0;
         while start < frame.len() {
             let (change, rest) = codec::decode_first(&frame[start..])?;
             let stop = frame.len() - rest.len();
-            self.note(change, start..stop);
+            if self.ends.admit(&change) {
+                self.note(change, start..stop);
+            } else {
+                tracing::warn!("leaving out an append that does not continue its log");
+            }
             start = stop;
         }
         self.bytes += frame.len();
@@ -140,7 +148,7 @@ impl Tail {
     }
 
     pub fn bytes(&self) -> usize {
-        self.bytes + self.uncommitted.len() + ENTRY_BYTES * self.index().topics.len()
+        self.bytes + self.uncommitted.len() + self.ends.bytes() + ENTRY_BYTES * self.index().topics.len()
     }
 
     /// Empties the tail and keeps its memory, which is at least `capacity`.
@@ -150,6 +158,7 @@ impl Tail {
         self.uncommitted.reserve(capacity);
         self.rows.clear();
         self.marks.clear();
+        self.ends.clear();
         self.index().earlier.clear();
         self.index().unindexed.clear();
         self.index().topics.clear();
@@ -182,19 +191,19 @@ impl Tail {
     ) -> Result<(), E> {
         let mut marks = self.marks.clone();
         marks.sort_unstable_by_key(|mark| (mark.prefix, mark.place.commit, mark.place.start));
-        let (mut topics, mut ahead) = (Vec::<(Topic, TopicTail)>::new(), marks.iter().skip(CHANGES_AHEAD));
+        let (mut changes, mut ahead) = (Vec::new(), marks.iter().skip(CHANGES_AHEAD));
         for kin in marks.chunk_by(|a, b| a.prefix == b.prefix) {
+            changes.clear();
             for mark in kin {
                 ahead.next().inspect(|mark| self.prefetch(mark.place));
-                let (topic, change) = self.change(mark.place);
-                let index = topics.binary_search_by_key(&topic.key(), |(known, _)| known.key());
-                let index = index.unwrap_or_else(|index| {
-                    topics.insert(index, (topic, TopicTail::default()));
-                    index
-                });
-                topics[index].1.add(&change, mark.place);
+                changes.push((self.change(mark.place), mark.place));
             }
-            topics.drain(..).try_for_each(|(topic, changes)| visit(&topic, &changes))?;
+            changes.sort_by_key(|((topic, _), _)| topic.key());
+            for of_topic in changes.chunk_by(|((one, _), _), ((other, _), _)| one == other) {
+                let (((topic, _), _), mut tail) = (&of_topic[0], TopicTail::default());
+                of_topic.iter().for_each(|((_, change), place)| tail.add(change, *place));
+                visit(topic, &tail)?;
+            }
         }
         Ok(())
     }
@@ -221,9 +230,10 @@ impl Tail {
             Change::Delete(key) => return self.set_row(key, None),
             Change::Append { topic, .. } | Change::Trim(topic, ..) | Change::Remove(topic) => topic,
         };
-        let [commit, start, stop] = [self.commits.len(), place.start, place.end]
-            .map(|number| u32::try_from(number).expect("a tail is far smaller than 4 GiB"));
-        self.marks.push(Mark { prefix: prefix_of(&topic.key()), place: Place { commit, start, stop } });
+        let [commit, bytes] = [self.commits.len(), place.len()]
+            .map(|number| u32::try_from(number).expect("a change is no larger than a frame on the wire"));
+        let place = Place { start: place.start, commit, bytes };
+        self.marks.push(Mark { prefix: prefix_of(&topic.key()), place });
         self.removals += usize::from(matches!(change, Change::Remove(_)));
         self.bytes += size_of::<Mark>();
     }
@@ -270,7 +280,7 @@ impl Tail {
 
     fn encoded(&self, place: Place) -> &[u8] {
         let commit = self.commits.get(place.commit as usize).map_or(&self.uncommitted[..], |commit| commit);
-        &commit[place.start as usize..place.stop as usize]
+        &commit[place.start..][..place.bytes as usize]
     }
 
     fn index(&self) -> MutexGuard<'_, Index> {
@@ -288,3 +298,6 @@ fn prefix_of(key: &[u8]) -> Prefix {
     bytes.iter_mut().zip(key).for_each(|(byte, of_key)| *byte = *of_key);
     Prefix::from_be_bytes(bytes)
 }
+
+#[cfg(test)]
+mod tests;

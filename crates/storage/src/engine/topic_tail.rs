@@ -40,8 +40,6 @@ impl TopicTail {
         match *change {
             Change::Append { log, after, head, records, .. } => {
                 let log = self.log_mut(log);
-                let is_first = log.head == Head::START || log.base.position > log.head.position;
-                assert!(is_first || log.head == after, "a run must continue its log");
                 log.head = head;
                 if head.position > after.position {
                     log.pieces.push(Piece { end: head.position, place, record_bytes: records.len() as u32 });

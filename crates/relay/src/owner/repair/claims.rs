@@ -6,6 +6,7 @@ use tessellate_wire::repair::Holding;
 use tessellate_wire::{Hash, Topic};
 
 use crate::owner::topics::{TopicState, hash_at};
+use crate::owner::vetting::SPARE_LOGS;
 
 const TYPICAL_RECORD_BYTES: u64 = 200;
 const TYPICAL_CHUNK_BYTES: u64 = 48 * 1024;
@@ -52,13 +53,15 @@ pub fn likely_bytes(holding: &Holding, had: &Heads) -> usize {
     behind.fold(0, u64::saturating_add).saturating_mul(each).min(u32::MAX.into()) as usize
 }
 
-/// Keeps the further head of each log.
+/// Keeps the further head of each log. Logs that find no room come up again in the answer to the pull.
 pub fn raise(heads: &mut Heads, claimed: Heads) {
+    let room = claimed.len() + SPARE_LOGS;
     for (log, head) in claimed {
+        let has_room = heads.len() < room;
         match heads.iter_mut().find(|(known, _)| *known == log) {
             Some((_, known)) if known.position < head.position => *known = head,
-            Some(_) => {}
-            None => heads.push((log, head)),
+            None if has_room => heads.push((log, head)),
+            _ => {}
         }
     }
 }

@@ -64,6 +64,7 @@ impl PeerReads {
     pub fn serve(&mut self, shared: &mut Shared<impl Store>, feed: &mut Feed) {
         let now = shared.cx.now();
         while shared.cx.scheduler.has_credit(Class::Answering)
+            && !shared.heavy_reads.are_spent()
             && self.deadline(now).is_some_and(|due| due <= now)
         {
             let mut spent = 0;
@@ -106,7 +107,7 @@ fn pull_next(
     });
     let snapshots = shared.snapshot_notices(&topic);
     pull.bytes += page.bytes + snapshots.0.len() + size_of_val(&holding.heads[..]);
-    *spent += page.bytes + LOOKUP_BYTES;
+    *spent += page.bytes + snapshots.0.len() + LOOKUP_BYTES;
     let revoked = shared.last_revocation(&topic);
     pull.pages.push(TopicPage { holding, trimmed, snapshots, runs: page.runs, revoked });
     Some(pull)

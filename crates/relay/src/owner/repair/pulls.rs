@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use tessellate_storage::Store;
-use tessellate_wire::log::Heads;
+use tessellate_wire::log::{Heads, Records};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::repair::{Holding, RepairMessage};
 use tessellate_wire::{Map, NodeId, Time, Topic};
@@ -16,7 +16,7 @@ use super::pull_window::PullWindow;
 use crate::context::Context;
 use crate::epochs::timers::FETCH_TIMEOUT;
 use crate::owner::Shared;
-use crate::owner::timers::LONGEST_PULL;
+use crate::owner::timers::{LONGEST_PULL, REPAIR_TIMEOUT};
 use crate::owner::topics::TopicState;
 use crate::peers::Peers;
 use crate::scheduler::Class;
@@ -24,6 +24,9 @@ use crate::scheduler::Class;
 /// For urgent and other pulls apart, like each peer's window.
 const PULLS_PER_PEER: usize = 28;
 const MAX_URGENT: usize = 65_536;
+const MAX_PUT_OFF: usize = 4096;
+/// Of one answer. Records that devices signed are too large for as many to fit.
+const MAX_ANSWER_RECORDS: usize = PULL_BYTES / 32;
 
 #[derive(Default)]
 pub struct Pulls {
@@ -49,6 +52,9 @@ struct Backlog {
     awaiting_epochs: Vec<(Holding, Time)>,
     /// Held back until another pull of the same topic ends.
     deferred: usize,
+    /// Held back while the peer may add no log, with when each is due. They do not keep this node from having caught
+    /// up: no other relay offers those logs, and a liar could give some to each.
+    put_off: BTreeMap<Topic, (Holding, Time)>,
 }
 
 /// A pull whose pages are being stored.
@@ -56,6 +62,7 @@ pub struct Answer {
     pull: Pull,
     is_late: bool,
     has_helped: bool,
+    records_left: usize,
 }
 
 #[derive(Clone)]
@@ -89,7 +96,7 @@ impl Pulls {
     }
 
     pub fn total_backlog(&self) -> usize {
-        self.backlogs.values().map(Backlog::len).sum()
+        self.backlogs.values().map(|backlog| backlog.len() + backlog.put_off.len()).sum()
     }
 
     pub fn has_ready_backlog(&self, peer: NodeId) -> bool {
@@ -159,7 +166,7 @@ impl Pulls {
         let (now, round_trip) = (cx.now(), cx.peers.round_trip(from).unwrap_or_default());
         self.in_flight.values_mut().filter(is_behind_it).for_each(|other| other.heard_at = now);
         self.windows.entry(from).or_default().note_answer(pull.bytes, now - pull.sent_at, round_trip);
-        Some(Answer { pull, is_late, has_helped: false })
+        Some(Answer { pull, is_late, has_helped: false, records_left: MAX_ANSWER_RECORDS })
     }
 
     /// The topic's page came with a revocation that this node lacks. Its claim moves to where it waits for that.
@@ -170,9 +177,18 @@ impl Pulls {
         }
     }
 
+    pub fn put_off(&mut self, answer: &mut Answer, topic: Topic, now: Time) {
+        let heads = std::mem::take(&mut answer.claim(topic).heads);
+        if let Some(backlog) =
+            self.backlogs.get_mut(&answer.pull.peer).filter(|it| it.put_off.len() < MAX_PUT_OFF)
+        {
+            backlog.put_off.insert(topic, (Holding { topic, epoch: None, heads }, now + REPAIR_TIMEOUT));
+        }
+    }
+
     /// Returns whether the answer was still awaited.
     pub fn close_answer(&mut self, shared: &mut Shared<impl Store>, answer: Answer) -> bool {
-        let Answer { mut pull, is_late, has_helped } = answer;
+        let Answer { mut pull, is_late, has_helped, .. } = answer;
         // Urgent pulls go first, so one that brings nothing would keep its topics from every other peer.
         pull.is_urgent &= has_helped;
         if !is_late {
@@ -196,7 +212,8 @@ impl Pulls {
             self.give_way(shared, &mut pull);
             self.requeue(shared, pull);
         }
-        for Backlog { ready, awaiting_epochs, .. } in self.backlogs.values_mut() {
+        for Backlog { ready, awaiting_epochs, put_off, .. } in self.backlogs.values_mut() {
+            ready.extend(put_off.extract_if(.., |_, (_, due)| *due <= now).map(|(_, (holding, _))| holding));
             let is_due = |(holding, asked_at): &mut (Holding, Time)| {
                 // Learning an epoch puts the board in the cache, so most looks need no disk.
                 let board = holding.topic.group().and_then(|group| shared.topics.get(&Topic::Board(group)));
@@ -379,9 +396,16 @@ impl Pulls {
 }
 
 impl Answer {
-    /// This node's heads when it asked for the topic, if it did.
-    pub fn had(&self, topic: &Topic) -> Option<&Heads> {
-        self.pull.had.get(topic)
+    /// This node's heads when it asked for the topic, if it did and has had no page of it yet.
+    pub fn take_had(&mut self, topic: &Topic) -> Option<Heads> {
+        self.pull.had.remove(topic)
+    }
+
+    /// Cuts a run's records down to those that the answer has room for, and returns whether any are left.
+    pub fn admit(&mut self, records: &mut Records) -> bool {
+        *records = records.split_at(self.records_left).0;
+        self.records_left -= records.iter().count();
+        !records.0.is_empty()
     }
 
     /// The peer's word on what it holds replaces the claim that led to the pull.

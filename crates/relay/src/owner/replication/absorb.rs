@@ -13,6 +13,7 @@ use tessellate_wire::{Hash, RelayId, Topic};
 
 use crate::owner::Owner;
 use crate::owner::topics::{TopicState, hash_at};
+use crate::owner::vetting::is_storable;
 use crate::scheduler::{Class, LOOKUP_BYTES};
 
 /// The store finds a hash inside an append by hashing from its start. After a pull, every live entry that was
@@ -27,19 +28,22 @@ pub enum Absorbed {
     Held,
     /// Earlier records of its story must come first.
     Gap,
-    /// It lies in a part that has been trimmed or erased, or its teller may start no log yet.
+    /// It lies in a part that has been trimmed or erased, no log may hold it, or its teller may start no log yet.
     Unverifiable,
 }
 
 impl<S: Store> Owner<S> {
     /// Takes a run from its origin. `digests` are those of its records, and `end` is where they lead.
     pub(super) fn absorb(&mut self, topic: &Topic, run: &Run, digests: &[Hash], end: Head) -> Absorbed {
+        if !is_storable(run, end) {
+            return Absorbed::Unverifiable;
+        }
         let state = self.shared.topic(topic);
         let (head, is_plain) = (state.head(run.log), !state.has_branches() && !state.is_gone());
         if is_plain && head == run.after && head.position > 0 && digests.len() <= PIECE_RECORDS {
             state.note_first_hand(run.log, end);
             self.shared.cx.counters.records_copied += digests.len() as u64;
-            self.append(topic, run, end, None);
+            self.append(topic, run, digests, end, None);
             return Absorbed::Held;
         }
         self.shared.cx.scheduler.charge(Class::Copies, LOOKUP_BYTES);
@@ -78,7 +82,7 @@ impl<S: Store> Owner<S> {
         let digests = Record::digests(run.records.iter().map(|record| (&topic, record)));
         let (claimed, end) = (head_of(&page.holding.heads, run.log), run.after.followed_by(&digests));
         // Keeping a run that contradicts its own teller would let a liar add a branch with every answer.
-        if end.position >= claimed.position && end != claimed {
+        if end.position >= claimed.position && end != claimed || !is_storable(run, end) {
             return false;
         }
         let length = self.shared.topic(&topic).length();
@@ -167,7 +171,7 @@ impl<S: Store> Owner<S> {
         {
             return Absorbed::Unverifiable;
         }
-        if !self.heeds(topic, teller, log, run, digests) || !self.admits_new_log(topic, teller) {
+        if !self.heeds(topic, teller, log, run, digests) || !self.admits_new_log(topic, log, teller) {
             return Absorbed::Unverifiable;
         }
         if is_taken {
@@ -184,10 +188,10 @@ impl<S: Store> Owner<S> {
         }
     }
 
-    pub(in crate::owner) fn admits_new_log(&mut self, topic: Topic, teller: RelayId) -> bool {
+    pub(in crate::owner) fn admits_new_log(&mut self, topic: Topic, log: LogId, teller: RelayId) -> bool {
         // A node that has lost its disk needs every log at once.
         let logs = if self.follower.is_repairing() { 0 } else { self.shared.topic(&topic).logs.len() };
-        self.new_logs.admit(topic, teller, logs, self.shared.cx.now())
+        self.new_logs.admit(topic, log, teller, logs, self.shared.cx.now())
     }
 
     /// Whether the teller may add the run to the log here that is called `log`. An origin that contradicts what
@@ -228,13 +232,13 @@ impl<S: Store> Owner<S> {
         let mut head = meeting;
         if known == 0 && log == run.log && digests.len() <= PIECE_RECORDS {
             head = head.followed_by(digests);
-            self.append(&topic, run, head, None);
+            self.append(&topic, run, digests, head, None);
         } else {
             let mut rest = run.records.split_at(known).1;
             for digests in digests[known..].chunks(PIECE_RECORDS) {
                 let (after, (records, later)) = (head, rest.split_at(digests.len()));
                 (head, rest) = (after.followed_by(digests), later);
-                self.append(&topic, &Run { log, after, records }, head, None);
+                self.append(&topic, &Run { log, after, records }, digests, head, None);
             }
         }
         if teller == run.log.relay {

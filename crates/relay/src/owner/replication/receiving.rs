@@ -1,9 +1,11 @@
 //! Storing what peers send, in batches and in answer to pulls.
 
+use std::collections::BTreeSet;
+
 use tessellate_storage::Store;
 use tessellate_wire::peer::{Batch, BatchEntry};
 use tessellate_wire::repair::{Holding, TopicPage};
-use tessellate_wire::{NodeId, Topic};
+use tessellate_wire::{NodeId, Set, Topic};
 
 use super::absorb::Absorbed;
 use super::copies::{Copy, Kept, Place, Waiting};
@@ -20,8 +22,9 @@ impl<S: Store> Owner<S> {
         let lookahead = self.shared.look_ahead(batch.entries.iter().map(|entry| &entry.topic));
         for (index, (entry, mut place)) in batch.entries.iter().zip(places).enumerate() {
             self.shared.step_to(&lookahead, index);
+            let copied = self.shared.cx.counters.records_copied;
             let need = self.try_cover(&mut copy, entry, &mut place);
-            if place.is_held {
+            if self.shared.cx.counters.records_copied > copied {
                 self.retry_parked(entry.topic);
             }
             if let Some(need) = need {
@@ -31,7 +34,9 @@ impl<S: Store> Owner<S> {
         match self.copies.keep(&mut self.shared, &mut self.pledges, copy, &batch.entries) {
             Kept::No(missing) => missing.into_iter().for_each(|holding| self.want_now(from, holding)),
             // Its own later entries may have set free what its earlier ones wait for.
-            Kept::Parked(topics) => topics.into_iter().for_each(|topic| self.retry_parked(topic)),
+            Kept::Parked(topics) => {
+                BTreeSet::from_iter(topics).into_iter().for_each(|topic| self.retry_parked(topic))
+            }
         }
     }
 
@@ -44,7 +49,8 @@ impl<S: Store> Owner<S> {
     }
 
     /// A head whose hash is zero claims only its position.
-    pub(in crate::owner) fn want_now(&mut self, peer: NodeId, holding: Holding) {
+    pub(in crate::owner) fn want_now(&mut self, peer: NodeId, mut holding: Holding) {
+        self.shared.shorten_claim(&mut holding);
         if pulls::asks_for_epochs(&mut self.shared, peer, &holding) {
             self.act_on_epochs();
         }
@@ -89,7 +95,7 @@ impl<S: Store> Owner<S> {
 
     /// Viewers get a run as soon as it continues its log. Returns what a receipt for it has to wait for.
     fn try_cover(&mut self, copy: &mut Copy, entry: &BatchEntry, place: &mut Place) -> Option<Need> {
-        let BatchEntry { topic, run, revoked, .. } = entry;
+        let BatchEntry { topic, run, revoked, builds_on } = entry;
         if !place.is_held {
             let is_origins = run.log.relay == copy.origin().relay;
             let absorbed = if self.reserve.turns_away(&mut self.shared, *topic) {
@@ -111,29 +117,43 @@ impl<S: Store> Owner<S> {
                 }
             }
         }
+        if self.shared.is_overlong(topic, builds_on.len()) {
+            copy.leave_out(place);
+            return None;
+        }
         copy.cover(&mut self.shared, entry, place)
     }
 
-    fn take_page(&mut self, from: NodeId, answer: &mut Answer, page: TopicPage) {
+    fn take_page(&mut self, from: NodeId, answer: &mut Answer, mut page: TopicPage) {
         let topic = page.holding.topic;
-        let Some(had) = answer.had(&topic) else { return };
+        let Some(had) = answer.take_had(&topic) else { return };
+        let mut out_of_reach = Set::default();
+        if matches!(topic, Topic::Intents(_)) {
+            // Nothing is left of a story that is cut whole, and no cut names one that was kept as a branch.
+            let heads: Set<_> = page.holding.heads.iter().collect();
+            out_of_reach.extend(page.trimmed.iter().filter(|base| heads.contains(base)).map(|(log, _)| *log));
+        }
+        self.shared.shorten(&topic, &mut page.trimmed);
+        self.shared.shorten(&topic, &mut page.runs);
+        page.runs.retain_mut(|run| answer.admit(&mut run.records));
         if self.shared.awaits_revocation(from, &topic, page.revoked) {
             return self.pulls.await_epoch(answer, topic, page.revoked, self.shared.cx.now());
         }
         let (length, copied) = (self.shared.topic(&topic).length(), self.shared.cx.counters.records_copied);
+        let refusals = self.new_logs.refusals;
         self.adopt_snapshots(topic, from.relay, &page);
-        let runs = page.runs.iter().filter(|run| run.records.is_well_formed() && !run.records.0.is_empty());
-        let mut out_of_reach: Vec<_> =
-            runs.filter(|run| !self.absorb_pulled(from.relay, &page, run, had)).map(|run| run.log).collect();
-        if matches!(topic, Topic::Intents(_)) {
-            // Nothing is left of a story that is cut whole, and no cut names one that was kept as a branch.
-            let spent = page.trimmed.iter().filter(|base| page.holding.heads.contains(base));
-            out_of_reach.extend(spent.map(|(log, _)| *log));
-        }
+        let unreachable = page.runs.iter().filter(|run| !self.absorb_pulled(from.relay, &page, run, &had));
+        out_of_reach.extend(unreachable.map(|run| run.log));
         self.shared.cx.counters.records_repaired += self.shared.cx.counters.records_copied - copied;
         let mut holding = page.holding;
-        holding.heads.retain(|(log, _)| !out_of_reach.contains(log));
+        let is_paused = self.new_logs.refusals > refusals;
+        holding.heads.retain(|(log, _)| is_paused || !out_of_reach.contains(log));
+        self.shared.shorten_claim(&mut holding);
         self.retry_parked(topic);
-        answer.note_page(holding, self.shared.topic(&topic).length() != length);
+        let has_grown = self.shared.topic(&topic).length() != length;
+        answer.note_page(holding, has_grown);
+        if is_paused && !has_grown {
+            self.pulls.put_off(answer, topic, self.shared.cx.now());
+        }
     }
 }

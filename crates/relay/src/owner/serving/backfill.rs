@@ -94,14 +94,15 @@ impl Backfill {
         shared: &mut Shared<impl Store>,
         caller: Caller,
         topic: Topic,
-        cursor: Heads,
+        mut cursor: Heads,
         max_bytes: u32,
     ) -> Result<(), Refusal> {
+        shared.shorten(&topic, &mut cursor);
         if matches!(topic, Topic::Blob(..)) && shared.topic(&topic).is_gone() {
             return Err(Refusal::Gone);
         }
         let unread = |span: &LogSpan| span.head.position.saturating_sub(head_of(&cursor, span.log).position);
-        let behind: u64 = shared.topic(&topic).logs.iter().map(unread).sum();
+        let behind: u64 = shared.topic(&topic).logs.iter().map(unread).fold(0, u64::saturating_add);
         let Backfill { gaps, urgent, gateways, .. } = self;
         let far = &mut gateways.entry(LinkNumber::of(caller.session)).or_default().fetches;
         let (fetches, others) = if behind > NEARLY_CURRENT_RECORDS || matches!(topic, Topic::Blob(..)) {
@@ -181,6 +182,7 @@ impl Backfill {
     }
 }
 
+#[derive(Debug)]
 pub struct Page {
     pub runs: Vec<Run>,
     pub bytes: usize,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use tessellate_wire::device::ToDevice;
+use tessellate_wire::limits::MAX_MESSAGE_BYTES;
 use tessellate_wire::link::{Down, LinkFrame, Pace, Up};
 use tessellate_wire::peer::{Lane, PeerMessage};
 use tessellate_wire::{NodeId, Refusal, Time, encode};
@@ -91,15 +92,18 @@ impl Downlinks {
     }
 
     pub fn send(&mut self, link: LinkNumber, message: Down) {
-        if link == LinkNumber::LOCAL {
+        let bytes = match &message {
+            Down::Reply { message, .. } | Down::Page { message, .. } => message.len(),
+            Down::FanOut { message, for_author, .. } => {
+                message.len() + for_author.as_ref().map_or(0, Bytes::len)
+            }
+            Down::Join { .. } | Down::Leave { .. } | Down::Lagging(_) | Down::Brake(_) => 0,
+        };
+        if bytes > MAX_MESSAGE_BYTES {
+            tracing::debug!("dropping a message that a peer has made too large to pass on");
+        } else if link == LinkNumber::LOCAL {
             self.local.push(message);
         } else if let Some((_, end)) = self.links.get_mut(&link) {
-            let bytes = match &message {
-                Down::Reply { message, .. } | Down::FanOut { message, .. } | Down::Page { message, .. } => {
-                    message.len()
-                }
-                Down::Join { .. } | Down::Leave { .. } | Down::Lagging(_) | Down::Brake(_) => 0,
-            };
             end.push(message, bytes);
         }
     }
@@ -110,6 +114,11 @@ impl Downlinks {
 
     pub fn reply_encoded(&mut self, session: u64, pace: Pace, message: Bytes) {
         self.send(LinkNumber::of(session), Down::Reply { session: name_of(session), pace, message });
+    }
+
+    /// `None` for the gateway in this process.
+    pub fn gateway_of(&self, session: u64) -> Option<NodeId> {
+        self.links.get(&LinkNumber::of(session)).map(|(gateway, _)| *gateway)
     }
 
     pub fn is_open(&self, link: LinkNumber) -> bool {

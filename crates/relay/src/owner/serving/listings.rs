@@ -66,9 +66,10 @@ impl<S: Store> Owner<S> {
     pub(super) fn vet_inbox_fetch(
         &mut self,
         caller: Caller,
-        cursor: Heads,
+        mut cursor: Heads,
         max_bytes: u32,
     ) -> Result<(), Refusal> {
+        self.shared.shorten(&Topic::Inbox(caller.user), &mut cursor);
         self.start_lookup(caller.user, Purpose::InboxFetch(InboxFetch { caller, cursor, max_bytes }))
     }
 
@@ -78,12 +79,20 @@ impl<S: Store> Owner<S> {
         let may_lack_some = self.follower.is_repairing()
             || self.reserve.has_gap_in(&topic)
             || !self.shared.cx.owns(topic.shard());
-        let has_started = !may_lack_some && self.lookups.start(&mut self.shared, user, purpose);
-        has_started.then_some(()).ok_or(Refusal::Later { retry_ms: 500 })
+        if may_lack_some {
+            return Err(Refusal::Later { retry_ms: 500 });
+        }
+        self.lookups.start(&mut self.shared, user, purpose)
     }
 
     pub fn handle_found(&mut self, found: Found) {
-        match self.lookups.finish(found) {
+        let Some(answer) = self.lookups.go_on(&mut self.shared, found) else { return };
+        match answer {
+            Answer::Submission(mail, verdict) => self.finish_keys_mail(mail, verdict),
+            Answer::TooLarge(user, Some((asker, session))) if asker == self.shared.cx.id => {
+                self.shared.refuse(session, Topic::Keys(user), Operation::Lookup, too_large())
+            }
+            Answer::TooLarge(user, _) => tracing::warn!(?user, "a user's directory is too large to read"),
             Answer::Listing { asker, session, listing } => {
                 answer_lookup(&mut self.shared, asker, session, listing)
             }
@@ -125,9 +134,7 @@ pub fn hand_over_listing(shared: &mut Shared<impl Store>, session: u64, listing:
     let topic = Topic::Keys(listing.signed.statement.user);
     let room = match fits_a_frame(&listing) {
         true => shared.audiences.links.check_room(session),
-        false => {
-            Err(Refusal::TooLarge { what: "a user's directory".into(), limit: MAX_DIRECTORY_BYTES as u64 })
-        }
+        false => Err(too_large()),
     };
     match room {
         Ok(()) => shared.audiences.links.reply(session, Pace::Now, &ToDevice::Directory(listing)),
@@ -146,6 +153,10 @@ fn send_invitations(
     let groups = invitations(shared, caller.user, cursor, revoked);
     shared.audiences.links.reply(caller.session, Pace::Now, &ToDevice::Invitations(groups));
     Ok(())
+}
+
+fn too_large() -> Refusal {
+    Refusal::TooLarge { what: "a user's directory".into(), limit: MAX_DIRECTORY_BYTES as u64 }
 }
 
 fn fits_a_frame(listing: &Listing) -> bool {

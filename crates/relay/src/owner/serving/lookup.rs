@@ -3,41 +3,64 @@
 
 use std::sync::Arc;
 
-use tessellate_group::{Assumption, Directory, InboxAccess, Mail, PackageKind};
-use tessellate_storage::Store;
+use tessellate_group::{Assumption, Directory, InboxAccess, Mail};
+use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::listing::{Endorses, Listed, Listing};
-use tessellate_wire::log::{Heads, Records, Run};
+use tessellate_wire::log::{Head, Heads, Records};
 use tessellate_wire::peer::{DirectoryCheck, ListingQuestion};
 use tessellate_wire::{DeviceId, Federation, GroupId, Hash, NodeId, Refusal, RelaySigner, Topic, UserId};
 
 use super::backfill::{Page, read_page};
+use super::directory_fold::{Fold, Next, bears_on_trust};
+use super::keys_mail::KeysMail;
 use crate::epochs::Caller;
 use crate::job::Work;
 use crate::owner::Shared;
 use crate::{Job, Output};
 
 const MAX_RUNNING: usize = 8192;
-/// While running lookups hold this much, only small ones may start.
+/// While running lookups of one page hold this much, only small ones may start.
 const CROWDED_BYTES: usize = 16 << 20;
 const SMALL_BYTES: usize = 64 << 10;
+const PAGE_BYTES: usize = 4 << 20;
+/// Lookups of more than a page, in all and of one directory.
+const MAX_LONG: usize = 6;
+const MAX_LONG_OF_USER: usize = 3;
 /// About 10,000 invitations.
 const SIFTED_BYTES: usize = 2 << 20;
-/// A device sends a record again until it is saved, at one relay after another.
-const MAX_COPIES_PAST_QUOTA: usize = 16;
 
 #[derive(Default)]
 pub struct RunningLookups {
     count: usize,
     bytes: usize,
+    long: Vec<UserId>,
+}
+
+/// One page's turn in a job.
+#[derive(Debug)]
+pub struct Lookup {
+    reading: Box<Reading>,
+    page: Page,
 }
 
 #[derive(Debug)]
-pub struct Lookup {
+struct Reading {
     user: UserId,
     purpose: Purpose,
-    runs: Vec<Run>,
-    read_bytes: usize,
     federation: Arc<Federation>,
+    fold: Fold,
+    /// Only the positions are kept.
+    cursor: Heads,
+    /// Where the logs ended at the start, so that a writer cannot keep the lookup going.
+    logs: Vec<LogSpan>,
+    share: Share,
+}
+
+/// What a lookup takes of the room for them.
+#[derive(Debug, Clone, Copy)]
+struct Share {
+    bytes: usize,
+    long_of: Option<UserId>,
 }
 
 #[derive(Debug)]
@@ -58,6 +81,7 @@ pub(in crate::owner) enum Purpose {
         assumptions: Vec<Assumption>,
     },
     Carry,
+    Submission(KeysMail),
 }
 
 #[derive(Debug)]
@@ -68,9 +92,12 @@ pub(in crate::owner) struct InboxFetch {
 }
 
 #[derive(Debug)]
-pub struct Found {
-    answer: Answer,
-    read_bytes: usize,
+pub struct Found(Step);
+
+#[derive(Debug)]
+enum Step {
+    ReadOn(Box<Reading>),
+    Done(Answer, Share),
 }
 
 #[derive(Debug)]
@@ -89,16 +116,48 @@ pub(super) enum Answer {
         directory: Directory,
     },
     Carry(UserId, Directory),
+    Submission(KeysMail, Result<(), Refusal>),
+    /// The directory is too large to fold. With who asked for a listing.
+    TooLarge(UserId, Option<(NodeId, u64)>),
 }
 
 impl Lookup {
     pub fn run(self) -> Found {
-        let Lookup { user, purpose, runs, read_bytes, federation } = self;
-        let records: Vec<&[u8]> = runs.iter().flat_map(|run| run.records.iter()).collect();
-        let fold = || fold(user, &records, &federation);
-        let answer = match purpose {
+        let Lookup { mut reading, page } = self;
+        let records: Vec<&[u8]> = page.runs.iter().flat_map(|run| run.records.iter()).collect();
+        let (share, is_whole) = (reading.share, reading.share.long_of.is_none());
+        match reading.purpose {
+            Purpose::InboxFetch(fetch)
+                if is_whole && !records.iter().any(|record| bears_on_trust(record)) =>
+            {
+                return Found(Step::Done(Answer::InboxFetch(fetch, InboxAccess::Whole), share));
+            }
+            Purpose::Submission(ref mut mail) => mail.count_copies(&records),
+            _ => {}
+        }
+        for run in &page.runs {
+            let position = run.after.position + run.records.iter().count() as u64;
+            reading.cursor.retain(|(log, _)| *log != run.log);
+            reading.cursor.push((run.log, Head { position, hash: Hash::ZERO }));
+        }
+        Found(match reading.fold.take_page(&records, !page.more, &reading.federation) {
+            Next::Page => Step::ReadOn(reading),
+            Next::FirstPage => {
+                reading.cursor.clear();
+                Step::ReadOn(reading)
+            }
+            Next::Done => Step::Done(reading.answer(), share),
+            Next::TooLarge => Step::Done(reading.give_up(), share),
+        })
+    }
+}
+
+impl Reading {
+    fn answer(self) -> Answer {
+        let Reading { user, purpose, fold, federation, .. } = self;
+        let directory = fold.into_directory();
+        match purpose {
             Purpose::Listing { asker, question, signer, sends_records, unix_s } => {
-                let directory = fold();
                 let records: Records = directory.records().into_iter().collect();
                 let listed = Listed { user, nonce: question.nonce, records: Listed::digest_of(&records) };
                 let endorsed: Vec<Hash> =
@@ -112,44 +171,101 @@ impl Lookup {
             }
             // Only a device's own list shows who linked it. A new one publishes that first, and asks again.
             Purpose::InboxFetch(fetch) => {
-                let access = match records.iter().any(|record| bears_on_trust(record)) {
-                    true => fold().inbox_access(fetch.caller.device),
-                    false => InboxAccess::Whole,
-                };
+                let access = directory.inbox_access(fetch.caller.device);
                 Answer::InboxFetch(fetch, access)
             }
             Purpose::Check { asker, check, assumptions } => {
-                Answer::Check { asker, check, assumptions, directory: fold_trust(user, &runs, &federation) }
+                Answer::Check { asker, check, assumptions, directory }
             }
-            Purpose::Carry => Answer::Carry(user, fold_trust(user, &runs, &federation)),
-        };
-        Found { answer, read_bytes }
+            Purpose::Carry => Answer::Carry(user, directory),
+            Purpose::Submission(mail) => {
+                let verdict = mail.judge(Some(directory), &federation);
+                Answer::Submission(mail, verdict)
+            }
+        }
+    }
+
+    fn give_up(self) -> Answer {
+        match self.purpose {
+            Purpose::Listing { asker, question, .. } => {
+                Answer::TooLarge(self.user, Some((asker, question.session)))
+            }
+            Purpose::Submission(mail) => {
+                let verdict = mail.judge(None, &self.federation);
+                Answer::Submission(mail, verdict)
+            }
+            Purpose::InboxFetch(_) | Purpose::Check { .. } | Purpose::Carry => {
+                Answer::TooLarge(self.user, None)
+            }
+        }
     }
 }
 
 impl RunningLookups {
-    /// Returns whether there was room for it.
-    pub(super) fn start(&mut self, shared: &mut Shared<impl Store>, user: UserId, purpose: Purpose) -> bool {
-        if self.count >= MAX_RUNNING {
-            return false;
+    pub(super) fn start(
+        &mut self,
+        shared: &mut Shared<impl Store>,
+        user: UserId,
+        purpose: Purpose,
+    ) -> Result<(), Refusal> {
+        const LATER: Refusal = Refusal::Later { retry_ms: 500 };
+        let (own_bytes, wants_packages) = match &purpose {
+            Purpose::Submission(mail) => (mail.bytes(), mail.is_past_quota()),
+            other => (0, matches!(other, Purpose::Listing { .. } | Purpose::InboxFetch(_))),
+        };
+        if self.count >= MAX_RUNNING || self.long.iter().filter(|of| **of == user).count() >= MAX_LONG_OF_USER
+        {
+            return Err(LATER);
         }
-        let is_crowded = self.bytes >= CROWDED_BYTES;
-        let page = read_keys(shared, user, if is_crowded { SMALL_BYTES } else { usize::MAX });
-        if is_crowded && page.more {
-            return false;
+        let (topic, cursor) = (Topic::Keys(user), Heads::new());
+        let is_crowded = self.bytes >= CROWDED_BYTES || shared.heavy_reads.are_spent_on(user.0);
+        let logs = shared.peek(&topic, |state, _| state.logs.to_vec());
+        let page = read_page(
+            &shared.store,
+            &topic,
+            &logs,
+            &cursor,
+            if is_crowded { SMALL_BYTES } else { PAGE_BYTES },
+        );
+        shared.heavy_reads.count(user.0, page.bytes);
+        if (is_crowded && (page.more || own_bytes > SMALL_BYTES))
+            || (page.more && self.long.len() >= MAX_LONG)
+        {
+            return Err(LATER);
         }
-        (self.count, self.bytes) = (self.count + 1, self.bytes + page.bytes);
-        let federation = shared.cx.federation.clone();
-        let lookup = Lookup { user, purpose, runs: page.runs, read_bytes: page.bytes, federation };
-        shared.cx.outputs.push_back(Output::Job(Job(Work::Lookup(lookup))));
-        true
+        let bytes = own_bytes + if page.more { 0 } else { page.bytes };
+        let share = Share { bytes, long_of: page.more.then_some(user) };
+        (self.count, self.bytes) = (self.count + 1, self.bytes + bytes);
+        self.long.extend(share.long_of);
+        let (federation, fold) = (shared.cx.federation.clone(), Fold::new(user, wants_packages));
+        spawn(shared, Box::new(Reading { user, purpose, federation, fold, cursor, logs, share }), page);
+        Ok(())
     }
 
-    pub(super) fn finish(&mut self, Found { answer, read_bytes }: Found) -> Answer {
-        (self.count, self.bytes) = (self.count - 1, self.bytes - read_bytes);
-        assert!(self.count > 0 || self.bytes == 0);
-        answer
+    /// Returns the answer, or starts on the next page.
+    pub(super) fn go_on(&mut self, shared: &mut Shared<impl Store>, Found(step): Found) -> Option<Answer> {
+        match step {
+            Step::ReadOn(reading) => {
+                let topic = Topic::Keys(reading.user);
+                let page = read_page(&shared.store, &topic, &reading.logs, &reading.cursor, PAGE_BYTES);
+                spawn(shared, reading, page);
+                None
+            }
+            Step::Done(answer, Share { bytes, long_of }) => {
+                (self.count, self.bytes) = (self.count - 1, self.bytes - bytes);
+                assert!(self.count > 0 || self.bytes == 0);
+                self.long
+                    .iter()
+                    .position(|of| Some(*of) == long_of)
+                    .map(|place| self.long.swap_remove(place));
+                Some(answer)
+            }
+        }
     }
+}
+
+fn spawn(shared: &mut Shared<impl Store>, reading: Box<Reading>, page: Page) {
+    shared.cx.outputs.push_back(Output::Job(Job(Work::Lookup(Lookup { reading, page }))));
 }
 
 /// Leaves out those whose writer knew that one of these devices is revoked.
@@ -164,55 +280,4 @@ pub fn invitations(
         shared.peek(&topic, |state, store| read_page(store, &topic, &state.logs, cursor, SIFTED_BYTES));
     let records = page.runs.iter().flat_map(|run| run.records.iter());
     records.filter_map(|record| Mail::in_record(record)?.invites(revoked)).collect()
-}
-
-/// Spares the user's other devices the revocations that a revoked one would send in revenge.
-pub fn check_keys_mail(shared: &mut Shared<impl Store>, user: UserId, record: &[u8]) -> Result<(), Refusal> {
-    let Some(Mail::Revocation(revocation)) = Mail::in_record(record) else { return Ok(()) };
-    let directory = fold_trust(user, &read_keys(shared, user, usize::MAX).runs, &shared.cx.federation);
-    let is_resent = directory.revocation(&revocation.hash()).is_some();
-    if is_resent || !directory.is_disowned(&revocation.signer) { Ok(()) } else { Err(Refusal::BadCredential) }
-}
-
-/// Whether to take these records although the user has no quota left.
-pub fn are_needed_to_revoke(shared: &mut Shared<impl Store>, user: UserId, records: &Records) -> bool {
-    if !records.iter().all(|record| Mail::in_record(record).is_some_and(|mail| mail.may_help_to_revoke())) {
-        return false;
-    }
-    let runs = read_keys(shared, user, usize::MAX).runs;
-    let held: Vec<_> = runs.iter().flat_map(|run| run.records.iter()).collect();
-    let mut directory = fold(user, &held, &shared.cx.federation);
-    records.iter().all(|record| match held.iter().filter(|earlier| **earlier == record).count() {
-        0 => directory.insert_to_revoke(record, |endorsement| endorsement.is_valid(&shared.cx.federation)),
-        copies => copies < MAX_COPIES_PAST_QUOTA,
-    })
-}
-
-fn read_keys(shared: &mut Shared<impl Store>, user: UserId, max_bytes: usize) -> Page {
-    let topic = Topic::Keys(user);
-    shared.peek(&topic, |state, store| read_page(store, &topic, &state.logs, &Heads::new(), max_bytes))
-}
-
-/// Newest first, so that no signature of a superseded list is checked.
-fn fold(user: UserId, records: &[&[u8]], federation: &Federation) -> Directory {
-    let mut directory = Directory::new(user);
-    directory.insert(records.iter().rev(), |endorsement| endorsement.is_valid(federation));
-    directory
-}
-
-/// All that says which credentials are trusted, at a fraction of the cost.
-fn fold_trust(user: UserId, runs: &[Run], federation: &Federation) -> Directory {
-    let records = runs.iter().flat_map(|run| run.records.iter()).filter(|record| bears_on_trust(record));
-    fold(user, &records.collect::<Vec<_>>(), federation)
-}
-
-/// Without such a record, every device of the user is trusted.
-fn bears_on_trust(record: &[u8]) -> bool {
-    match Mail::in_record(record) {
-        Some(Mail::Revocation(_) | Mail::Confirmed(..)) => true,
-        Some(Mail::Packages { packages, .. }) => {
-            packages.iter().any(|package| package.kind == PackageKind::Code)
-        }
-        _ => false,
-    }
 }

@@ -3,11 +3,15 @@
 pub mod audiences;
 pub mod backfill;
 mod cursors;
+mod directory_fold;
 pub mod downlinks;
 mod fetches;
+mod intents;
+mod keys_mail;
 pub mod listings;
 pub mod lookup;
 mod pacing;
 mod presence;
+mod proofs;
 mod requests;
 pub mod witness;

@@ -3,17 +3,14 @@
 use tessellate_storage::Store;
 use tessellate_wire::device::{Interest, Operation, Request, Stub, ToDevice};
 use tessellate_wire::epoch::EpochRequest;
-use tessellate_wire::ids::RELAYS;
 use tessellate_wire::limits::{MAX_RECALLED_CHUNKS, MAX_RECORD_BYTES};
 use tessellate_wire::link::{Pace, Up};
 use tessellate_wire::log::Records;
-use tessellate_wire::receipt::SavedProof;
 use tessellate_wire::record::{Kind, Record};
 use tessellate_wire::{GroupId, Hash, Refusal, Topic};
 
 use super::audiences::Seat;
 use super::downlinks::LinkNumber;
-use super::lookup::{are_needed_to_revoke, check_keys_mail};
 use crate::epochs::{Access, Caller};
 use crate::owner::Owner;
 use crate::owner::space::allowances::charge_group;
@@ -94,15 +91,7 @@ impl<S: Store> Owner<S> {
         match request {
             Request::Submit { topic, records, resend } => {
                 if !self.shared.audiences.stays_blocked(&topic, caller.session, resend) {
-                    self.check_submission(caller, topic, &records)?;
-                    let session = Some(caller.session);
-                    if resend || self.shared.topic(&topic).recent.may_repeat(caller.session) {
-                        self.take_again(caller, topic, &records);
-                    } else if digests.is_empty() {
-                        self.take_all(topic, records, session);
-                    } else {
-                        self.take_hashed(topic, records, digests, session);
-                    }
+                    self.submit(caller, topic, records, resend, digests)?;
                 }
             }
             Request::Recall { topic, stubs } => self.recall(caller, topic, &stubs)?,
@@ -128,10 +117,36 @@ impl<S: Store> Owner<S> {
                 if matches!(request, EpochRequest::Create(_))
                     && self.shared.topic(&Topic::Board(group)).epoch().is_none()
                 {
-                    charge_group(&mut self.shared, caller.user)?;
+                    charge_group(&mut self.shared, caller)?;
                 }
                 self.run_epochs(|epochs, host| epochs.handle_request(host, caller, group, request));
             }
+        }
+        Ok(())
+    }
+
+    fn submit(
+        &mut self,
+        caller: Caller,
+        topic: Topic,
+        records: Records,
+        resend: bool,
+        digests: &[Hash],
+    ) -> Result<(), Refusal> {
+        if !records.is_well_formed() {
+            return Err(Refusal::Malformed("a record's length runs past the end".into()));
+        }
+        match topic {
+            Topic::Intents(group) => return self.submit_intents(caller, group, &records),
+            Topic::Keys(user) if user == caller.user => return self.submit_keys_mail(caller, records),
+            _ => self.check_submission(caller, topic, &records)?,
+        }
+        if resend || self.shared.topic(&topic).recent.may_repeat(caller.session) {
+            self.take_again(caller, topic, &records);
+        } else if digests.is_empty() {
+            self.take_all(topic, records, Some(caller.session));
+        } else {
+            self.take_hashed(topic, records, digests, Some(caller.session));
         }
         Ok(())
     }
@@ -155,6 +170,7 @@ impl<S: Store> Owner<S> {
     }
 
     fn subscribe(&mut self, caller: Caller, topic: Topic, interest: Interest) -> Result<(), Refusal> {
+        topic.group().map_or(Ok(()), |group| self.shared.heavy_reads.check(group.0))?;
         let verdict = self.check_reader(caller, topic);
         // Only a board's listeners are evicted on a removal, so the other private topics give no more than hints.
         let is_live = interest == Interest::Live && matches!(topic, Topic::Board(_) | Topic::Keys(_));
@@ -204,6 +220,17 @@ impl<S: Store> Owner<S> {
     }
 
     fn check_submission(&mut self, caller: Caller, topic: Topic, records: &Records) -> Result<(), Refusal> {
+        let count = self.check_records(caller, topic, records)?;
+        self.charge(caller, topic, records, count)
+    }
+
+    /// Returns how many there are.
+    pub(super) fn check_records(
+        &mut self,
+        caller: Caller,
+        topic: Topic,
+        records: &Records,
+    ) -> Result<u64, Refusal> {
         if self.reserve.is_reached() && !matches!(topic, Topic::Intents(_) | Topic::Keys(_)) {
             return Err(Refusal::DiskFull);
         }
@@ -212,9 +239,6 @@ impl<S: Store> Owner<S> {
             || !self.shared.when_synced.has_synced()
         {
             return Err(Refusal::Later { retry_ms: 50 });
-        }
-        if !records.is_well_formed() {
-            return Err(Refusal::Malformed("a record's length runs past the end".into()));
         }
         let (now, per_s) = (self.shared.cx.now(), self.shared.cx.limits.group_records_per_s.into());
         let state = self.shared.topic(&topic);
@@ -225,18 +249,25 @@ impl<S: Store> Owner<S> {
         state.records.try_spend(now, 0, per_s, RATE_BURST)?;
         let mut count = 0;
         for bytes in records.iter() {
+            if let Topic::Blob(group, _) = topic {
+                self.shared.heavy_reads.check(group.0)?;
+            }
             self.check_record(caller, topic, bytes)?;
             count += 1;
         }
-        let within_quota = (self.check_quota(topic, records)).and_then(|()| {
-            self.allowances.charge_records(&mut self.shared, caller.user, topic, count, records.0.len())
-        });
-        // A thief can use up its user's quotas, and must not stay in by that.
-        if !(within_quota.is_err()
-            && matches!(topic, Topic::Keys(user) if are_needed_to_revoke(&mut self.shared, user, records)))
-        {
-            within_quota?;
-        }
+        Ok(count)
+    }
+
+    pub(super) fn charge(
+        &mut self,
+        caller: Caller,
+        topic: Topic,
+        records: &Records,
+        count: u64,
+    ) -> Result<(), Refusal> {
+        self.check_quota(topic, records)?;
+        self.allowances.charge_records(&mut self.shared, caller, topic, count, records.0.len())?;
+        let (now, per_s) = (self.shared.cx.now(), self.shared.cx.limits.group_records_per_s.into());
         self.shared.topic(&topic).records.spend(now, count, per_s);
         Ok(())
     }
@@ -249,7 +280,9 @@ impl<S: Store> Owner<S> {
             || Refusal::Malformed("this device cannot put this kind of record in this topic".into());
         let record = match (Record::parse(bytes).map_err(|error| Refusal::Malformed(error.0))?, topic) {
             (Record::Authored(record), _) => record,
-            (Record::Proof(proof), Topic::Board(group)) => return self.check_proof(caller, group, &proof),
+            (Record::Proof(proof), Topic::Board(group)) => {
+                return self.check_proof(caller, group, &proof, bytes.len());
+            }
             _ => return Err(misplaced()),
         };
         let is_own = record.header.author == caller.device;
@@ -266,30 +299,10 @@ impl<S: Store> Owner<S> {
             (Topic::Intents(group), Kind::Intent) => {
                 self.run_epochs(|epochs, host| epochs.admit_intent(host, caller, group, &record))
             }
-            (Topic::Keys(user), Kind::Mail) if is_own && user == caller.user => {
-                check_keys_mail(&mut self.shared, user, bytes)
-            }
+            (Topic::Keys(user), Kind::Mail) if is_own && user == caller.user => Ok(()),
             (Topic::Inbox(_), Kind::Mail) if is_own => Ok(()),
             _ => Err(misplaced()),
         }
-    }
-
-    /// Past membership is enough, since its author has been removed.
-    fn check_proof(&mut self, caller: Caller, group: GroupId, proof: &SavedProof) -> Result<(), Refusal> {
-        let had_removal = self
-            .shared
-            .topic(&Topic::Board(group))
-            .standing
-            .is_some_and(|s| s.last_revocation > 0 && !s.is_deleted);
-        if !had_removal
-            || !self.shared.with_epochs(|epochs, host| epochs.was_seated(host, group, caller.device))
-        {
-            return Err(Refusal::Later { retry_ms: 1000 });
-        }
-        if proof.receipts.len() > 2 * RELAYS || proof.saved_digests(&self.shared.cx.federation).is_empty() {
-            return Err(Refusal::Malformed("the proof shows no record as saved".into()));
-        }
-        Ok(())
     }
 
     pub(in crate::owner) fn serve_fetches(&mut self) {

@@ -2,12 +2,15 @@
 //!
 //! Groups outlive their members and snapshots merge everyone's edits, so what is stored cannot be put down to
 //! users. What is added can. An allowance refills steadily, so nobody is shut out for good.
+//!
+//! Another relay's gateway could name any user. So what comes through one has accounts of its own.
 
 use tessellate_storage::Store;
 use tessellate_wire::budget::Budget;
-use tessellate_wire::{Map, Refusal, Time, Topic, UserId};
+use tessellate_wire::{GroupId, Map, Refusal, RelayId, Time, Topic, UserId};
 
 use super::usage::{COUNTING_STEP_BYTES, NEGLIGIBLE_BYTES};
+use crate::epochs::Caller;
 use crate::owner::Shared;
 use crate::owner::timers::{LONGEST_DEBT, MONTH};
 use crate::rows::Table;
@@ -18,17 +21,33 @@ const SMALL_INBOX_RECORDS: u64 = 1_000;
 const FLOODED_INBOX_RECORDS: u64 = 200_000;
 const FLOODED_WEIGHT: u64 = 200;
 const MAX_INVITATION_BYTES: usize = 512;
+const MAX_KEYS_RECORDS: u64 = 200_000;
 /// Most users write a little every few seconds, and looking one up again costs more than storing the edit.
 const KEPT_FOR_SWEEPS: u8 = 4;
 
 /// Users who have written lately.
 #[derive(Default)]
-pub struct Allowances(Map<UserId, Writing>);
+pub struct Allowances(Map<Payer, Writing>);
 
 struct Writing {
     is_spent: bool,
     uncounted_bytes: u64,
     idle_sweeps: u8,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Payer {
+    user: UserId,
+    /// The relay whose gateway speaks for the user, unless it is this one.
+    through: Option<RelayId>,
+}
+
+/// What is never freed, and so does not refill.
+#[derive(Clone, Copy)]
+pub enum Lifetime {
+    KeysRecords,
+    /// Of one device.
+    ProofBytes(GroupId),
 }
 
 #[derive(Clone, Copy)]
@@ -42,20 +61,19 @@ impl Allowances {
     pub fn charge_records(
         &mut self,
         shared: &mut Shared<impl Store>,
-        user: UserId,
+        caller: Caller,
         topic: Topic,
         count: u64,
         bytes: usize,
     ) -> Result<(), Refusal> {
-        // Like a full group, a user can always change who is a member.
+        let user = Payer::of(shared, caller);
         // What is remembered may have been judged by a wrong date, so a refusal takes a second look.
-        if !matches!(topic, Topic::Intents(_))
-            && self.writing(shared, user).is_spent
-            && is_spent(shared, user, Account::Bytes)
-        {
+        if self.writing(shared, user).is_spent && is_spent(shared, user, Account::Bytes) {
             return Err(refusal(shared, "what one user may store in a month"));
         }
-        if let Topic::Inbox(recipient) = topic {
+        if let Topic::Keys(_) = topic {
+            charge_for_good(shared, caller, Lifetime::KeysRecords, count, MAX_KEYS_RECORDS)?;
+        } else if let Topic::Inbox(recipient) = topic {
             charge_invitations(
                 shared,
                 user,
@@ -83,13 +101,36 @@ impl Allowances {
         }
     }
 
-    fn writing(&mut self, shared: &mut Shared<impl Store>, user: UserId) -> &mut Writing {
+    fn writing(&mut self, shared: &mut Shared<impl Store>, user: Payer) -> &mut Writing {
         let is_spent = !self.0.contains_key(&user) && is_spent(shared, user, Account::Bytes);
         self.0.entry(user).or_insert(Writing { is_spent, uncounted_bytes: 0, idle_sweeps: 0 })
     }
 }
 
-pub fn charge_group(shared: &mut Shared<impl Store>, user: UserId) -> Result<(), Refusal> {
+pub fn charge_for_good(
+    shared: &mut Shared<impl Store>,
+    caller: Caller,
+    account: Lifetime,
+    amount: u64,
+    limit: u64,
+) -> Result<(), Refusal> {
+    let (name, quota) = match account {
+        Lifetime::KeysRecords => (b"k".to_vec(), "a user's key packages"),
+        Lifetime::ProofBytes(group) => {
+            ([b"p", &group.0[..], &caller.device.0].concat(), "a removed writer's proofs")
+        }
+    };
+    let key = Payer::of(shared, caller).key(&name);
+    let spent = Table::Allowances.get(&shared.store, &key).unwrap_or(0) + amount;
+    if spent > limit {
+        return Err(Refusal::Quota(quota.into()));
+    }
+    Table::Allowances.put(&mut shared.store, &key, &spent);
+    Ok(())
+}
+
+pub fn charge_group(shared: &mut Shared<impl Store>, caller: Caller) -> Result<(), Refusal> {
+    let user = Payer::of(shared, caller);
     if is_spent(shared, user, Account::Groups) {
         return Err(refusal(shared, "the groups that one user may create in a month"));
     }
@@ -100,7 +141,7 @@ pub fn charge_group(shared: &mut Shared<impl Store>, user: UserId) -> Result<(),
 /// Only the sender is ever refused, so one user cannot close another's inbox.
 fn charge_invitations(
     shared: &mut Shared<impl Store>,
-    sender: UserId,
+    sender: Payer,
     recipient: UserId,
     count: u64,
 ) -> Result<(), Refusal> {
@@ -128,14 +169,14 @@ fn refusal(shared: &Shared<impl Store>, quota: &str) -> Refusal {
     }
 }
 
-fn is_spent(shared: &Shared<impl Store>, user: UserId, account: Account) -> bool {
+fn is_spent(shared: &Shared<impl Store>, user: Payer, account: Account) -> bool {
     let budget = budget(shared, &account.key(user));
     // The allowance has refilled a little since it ran out, but that must be enough for one more.
     let one = MONTH.div_f64(limit(shared, account) as f64);
     !budget.wait(calendar_time(shared.cx.clock.unix_s), MONTH.saturating_sub(one)).is_zero()
 }
 
-fn spend(shared: &mut Shared<impl Store>, user: UserId, account: Account, amount: u64) {
+fn spend(shared: &mut Shared<impl Store>, user: Payer, account: Account, amount: u64) {
     let key = account.key(user);
     let mut budget = budget(shared, &key);
     // Until the date is agreed, spending only adds to a debt, so that no wrong date is stored.
@@ -166,12 +207,26 @@ fn calendar_time(unix_s: u64) -> Time {
     Time(unix_s.saturating_mul(1_000_000))
 }
 
+impl Payer {
+    fn of(shared: &Shared<impl Store>, caller: Caller) -> Payer {
+        let gateway = shared.audiences.links.gateway_of(caller.session);
+        Payer {
+            user: caller.user,
+            through: gateway.map(|node| node.relay).filter(|relay| *relay != shared.cx.id.relay),
+        }
+    }
+
+    fn key(self, account: &[u8]) -> Vec<u8> {
+        [&self.user.0[..], account, self.through.map(u8::from).as_slice()].concat()
+    }
+}
+
 impl Account {
-    fn key(self, user: UserId) -> Vec<u8> {
+    fn key(self, user: Payer) -> Vec<u8> {
         match self {
-            Account::Bytes => [&user.0[..], b"b"].concat(),
-            Account::Groups => [&user.0[..], b"g"].concat(),
-            Account::InvitationsTo(recipient) => [&user.0[..], b"i", &recipient.0].concat(),
+            Account::Bytes => user.key(b"b"),
+            Account::Groups => user.key(b"g"),
+            Account::InvitationsTo(recipient) => user.key(&[b"i", &recipient.0[..]].concat()),
         }
     }
 }

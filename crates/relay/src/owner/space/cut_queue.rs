@@ -11,6 +11,7 @@ use crate::owner::Shared;
 
 const GROUPS_PER_TICK: usize = 64;
 const MAX_QUEUED: usize = 16_384;
+const MAX_QUEUED_BYTES: usize = 4 << 20;
 
 /// Work that is put off to the next tick, since logs are growing when it comes up. The next cut makes up for any
 /// that is lost.
@@ -18,11 +19,14 @@ const MAX_QUEUED: usize = 16_384;
 pub struct CutQueue {
     to_make: BTreeSet<GroupId>,
     to_apply: VecDeque<(GroupId, Bytes)>,
+    /// Of those records.
+    bytes: usize,
 }
 
 impl CutQueue {
     pub fn note_appended(&mut self, group: GroupId, record: &[u8]) {
-        if self.to_apply.len() < MAX_QUEUED {
+        if self.bytes < MAX_QUEUED_BYTES {
+            self.bytes += record.len();
             self.to_apply.push_back((group, Bytes::copy_from_slice(record)));
         }
     }
@@ -40,8 +44,8 @@ impl CutQueue {
         std::iter::from_fn(|| self.to_make.pop_first()).take(GROUPS_PER_TICK).collect()
     }
 
-    pub fn take_to_apply(&mut self) -> Vec<(GroupId, Bytes)> {
-        self.to_apply.drain(..self.to_apply.len().min(5 * GROUPS_PER_TICK)).collect()
+    pub fn take_to_apply(&mut self) -> Option<(GroupId, Bytes)> {
+        self.to_apply.pop_front().inspect(|(_, record)| self.bytes -= record.len())
     }
 }
 

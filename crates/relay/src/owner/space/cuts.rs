@@ -4,6 +4,7 @@
 //! A cut that comes too soon hides nothing: whoever holds a waiting intent under it takes that into its own log.
 
 use tessellate_storage::{LogSpan, Store};
+use tessellate_wire::limits::MAX_RECORD_BYTES;
 use tessellate_wire::log::{Head, Heads, LogId, Records, covers_base};
 use tessellate_wire::record::{Cut, Record};
 use tessellate_wire::{GroupId, RelayId, RelaySigned, Topic, encode};
@@ -15,42 +16,52 @@ use crate::owner::shared::Shared;
 use crate::owner::topics::hash_at;
 
 const MAX_CUTS_FROM_PEER: usize = 64;
-/// No log gets this long, and sums of positions stay far from overflowing.
-const MAX_POSITION: u64 = 1 << 40;
+const CUTS_PER_TICK: usize = 320;
 /// Of one log at a time. The next cut goes further.
 const READ_BYTES: usize = 1 << 20;
 
 impl<S: Store> Shared<S> {
     pub(in crate::owner) fn cuts_of(&self, group: GroupId) -> Vec<RelaySigned<Cut>> {
-        Table::Cuts.get(&self.store, &group.0).unwrap_or_default()
+        self.heavy_row(Table::Cuts, group)
     }
 }
 
 impl<S: Store> Owner<S> {
     pub(in crate::owner) fn tend_cuts(&mut self) {
         self.cuts.take_to_make().into_iter().for_each(|group| self.make_cut(group));
-        for (group, record) in self.cuts.take_to_apply() {
+        for _ in 0..CUTS_PER_TICK {
+            let Some((group, record)) = self.cuts.take_to_apply() else { break };
             self.apply_cuts(group, &Records::one(&record));
             self.retry_parked(Topic::Intents(group));
         }
     }
 
     pub(in crate::owner) fn apply_cuts(&mut self, group: GroupId, records: &Records) {
+        if self.shared.heavy_reads.are_spent_on(group.0) {
+            return;
+        }
         let topic = Topic::Intents(group);
         let is_sound = |cut: &RelaySigned<Cut>| {
             cut.statement.group == group
-                && cut.statement.bases.iter().all(|(log, base)| {
-                    log.relay == cut.relay && !log.is_branch() && base.position < MAX_POSITION
-                })
+                && cut
+                    .statement
+                    .bases
+                    .iter()
+                    .all(|(log, base)| log.relay == cut.relay && !log.is_branch() && base.is_possible())
                 && cut.is_valid(&self.shared.cx.federation)
         };
         let mut kept = self.shared.cuts_of(group);
-        let offered =
-            records.iter().take(MAX_CUTS_FROM_PEER).filter_map(|record| match Record::parse(record) {
-                Ok(Record::Cut(cut)) if !kept.contains(&cut) && is_sound(&cut) => Some(cut),
-                _ => None,
-            });
-        let new: Vec<_> = offered.collect();
+        let (mut new, mut room) = (Vec::new(), MAX_RECORD_BYTES);
+        for record in records.iter().take(MAX_CUTS_FROM_PEER) {
+            if let Some(left) = room.checked_sub(record.len())
+                && let Ok(Record::Cut(cut)) = Record::parse(record)
+                && !kept.contains(&cut)
+                && is_sound(&cut)
+            {
+                room = left;
+                new.push(cut);
+            }
+        }
         if new.is_empty() || !self.shared.cx.owns(group.shard()) || self.shared.topic(&topic).is_gone() {
             return;
         }
@@ -69,6 +80,7 @@ impl<S: Store> Owner<S> {
         };
         new.iter().for_each(|cut| _ = is_needed(cut));
         kept.retain(is_needed);
+        self.shared.topic(&topic).covered = None;
         Table::Cuts.put(&mut self.shared.store, &group.0, &[new, kept].concat());
     }
 
@@ -145,13 +157,16 @@ impl<S: Store> Owner<S> {
 
     /// A cut costs its signer nothing, so the logs that it starts count against the same limit as any others.
     pub(super) fn may_begin_at_cut(&mut self, topic: Topic, log: LogId, teller: RelayId) -> bool {
-        self.shared.topic(&topic).span(log).is_some() || self.admits_new_log(topic, teller)
+        self.shared.topic(&topic).span(log).is_some() || self.admits_new_log(topic, log, teller)
     }
 
     /// Takes the waiting intents before `end` into this node's own log, once each.
     fn rescue_intents(&mut self, group: GroupId, span: &LogSpan, end: u64) {
         let (topic, end) = (Topic::Intents(group), end.min(span.head.position));
-        let (mut position, mut waiting) = (span.base.position, Vec::new());
+        let searched = self.shared.topic(&topic).searched.extract_if(.., |(log, _)| *log == span.log).next();
+        let (mut position, mut waiting) =
+            (span.base.position.max(searched.map_or(0, |(_, to)| to)), Vec::new());
+        self.shared.topic(&topic).searched.push((span.log, position.max(end)));
         while position < end
             && let Some(run) = self.shared.store.read(&topic, span.log, position, READ_BYTES)
         {

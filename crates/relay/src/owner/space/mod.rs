@@ -3,7 +3,9 @@
 pub mod allowances;
 pub mod cut_queue;
 mod cuts;
+pub mod erasing;
 pub mod reserve;
+pub mod snapshot_list;
 pub mod snapshot_questions;
 mod snapshots;
 pub mod trims;

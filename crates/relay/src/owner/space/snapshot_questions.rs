@@ -14,7 +14,7 @@ use tessellate_wire::log::{Heads, head_of};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{GroupId, Map, Time, Topic};
 
-use super::snapshots::{Snapshot, Snapshots};
+use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::Access;
 use crate::owner::Shared;
 use crate::owner::serving::audiences::Seat;
@@ -84,6 +84,9 @@ impl SnapshotQuestions {
     }
 
     pub fn consider(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
+        if shared.heavy_reads.are_spent_on(group.0) {
+            return shared.topic(&Topic::Board(group)).snapshots.look_again();
+        }
         let (Need { left, unconfirmed }, now) = (weigh_snapshots(shared, group), shared.cx.now());
         let (usual, is_over_quota) = (shared.cx.limits.snapshot_after_records, shared.is_over_quota(group));
         let is_due = left == 0 || unconfirmed.is_some();
@@ -192,11 +195,13 @@ fn weigh_snapshots(shared: &mut Shared<impl Store>, group: GroupId) -> Need {
     let weight = record_weight(shared, group);
     let threshold = |typical: u64| {
         let records = (typical / weight).max(least.min(FEWEST_RECORDS));
-        records + records * rank / 8
+        records.saturating_add(records.saturating_mul(rank) / 8)
     };
     let heads = shared.topic(&Topic::Board(group)).heads();
     let since = |covers: &Heads| -> u64 {
-        heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position)).sum()
+        let later =
+            heads.iter().map(|(log, head)| head.position.saturating_sub(head_of(covers, *log).position));
+        later.fold(0, u64::saturating_add)
     };
     let (total, is_over_quota) = (since(&Heads::new()), shared.is_over_quota(group));
     // An oversized edit is one small record, whatever a reader must download for it. A snapshot may well be as

@@ -1,14 +1,14 @@
 //! A board's snapshots, the two notices that confirm each, and skipping what peers have dropped under them.
 
-use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tessellate_group::Access as SeatAccess;
 use tessellate_storage::{LogSpan, Store};
-use tessellate_wire::log::{Heads, Records, Run, head_of};
+use tessellate_wire::limits::MAX_RECORD_BYTES;
+use tessellate_wire::log::{Records, Run, head_of};
 use tessellate_wire::record::{Header, Kind, Record, SnapshotNotice};
 use tessellate_wire::repair::TopicPage;
-use tessellate_wire::{BlobId, DeviceId, GroupId, Hash, RelayId, RelaySet, Topic, decode, encode};
+use tessellate_wire::{DeviceId, GroupId, Hash, RelayId, Topic, decode, encode};
 
+use super::snapshot_list::{Snapshot, Snapshots};
 use crate::epochs::Access;
 use crate::owner::Owner;
 use crate::owner::replication::absorb::branches_of;
@@ -16,85 +16,6 @@ use crate::owner::rows::Table;
 use crate::owner::shared::Shared;
 
 const MAX_NOTICES_FROM_PEER: usize = 32;
-const MAX_UNCONFIRMED: usize = 16;
-const MAX_RECORDS_FROM_VOUCHER: usize = 8;
-
-/// A board's snapshots, oldest first.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Snapshots(pub Vec<Snapshot>);
-
-#[derive(Serialize, Deserialize)]
-pub struct Snapshot {
-    pub notice: SnapshotNotice,
-    /// The notice as each device signed it.
-    pub records: Vec<Bytes>,
-    /// Those of them that could write when this node saw their notice, with each record's digest.
-    pub signers: Vec<(DeviceId, Hash)>,
-    pub is_confirmed: bool,
-    /// Peers that call it confirmed. Two will do when its signers have left the group since.
-    pub vouchers: RelaySet,
-}
-
-impl Snapshots {
-    pub fn entry(&mut self, notice: SnapshotNotice) -> &mut Snapshot {
-        let index = self.0.iter().position(|snapshot| snapshot.notice == notice).unwrap_or(self.0.len());
-        if index == self.0.len() {
-            let vouchers = RelaySet::default();
-            self.0.push(Snapshot {
-                notice,
-                records: Vec::new(),
-                signers: Vec::new(),
-                is_confirmed: false,
-                vouchers,
-            });
-        }
-        &mut self.0[index]
-    }
-
-    /// The confirmed ones that no other confirmed one includes.
-    pub fn standing(&self) -> impl Iterator<Item = &Snapshot> {
-        self.0.iter().filter(|snapshot| snapshot.is_confirmed && !self.is_replaced(snapshot))
-    }
-
-    /// Forgets an unconfirmed one if there are too many. Returns its blob if a trim would have freed that.
-    fn make_room(&mut self) -> Option<BlobId> {
-        let unconfirmed = || self.0.iter().enumerate().filter(|(_, snapshot)| !snapshot.is_confirmed);
-        let (oldest, _) = unconfirmed().next().filter(|_| unconfirmed().count() > MAX_UNCONFIRMED)?;
-        let spent = unconfirmed().find(|(_, one)| !one.signers.is_empty() && self.is_replaced(one));
-        let spent = spent.map(|(index, _)| index);
-        let blob = self.0.remove(spent.unwrap_or(oldest)).notice.blob;
-        spent.map(|_| blob).filter(|_| self.0.iter().all(|kept| kept.notice.blob != blob))
-    }
-
-    fn is_replaced(&self, snapshot: &Snapshot) -> bool {
-        self.0.iter().any(|other| other.is_confirmed && other.replaces(snapshot))
-    }
-}
-
-impl Snapshot {
-    /// Readers need the one that confirms it. So each voucher adds room, and a liar's cannot crowd that out.
-    /// Returns whether the record is new.
-    pub fn keep_record(&mut self, bytes: &[u8]) -> bool {
-        let room = self.signers.len() + self.vouchers.len() * MAX_RECORDS_FROM_VOUCHER;
-        let is_kept = self.records.len() < room && self.records.iter().all(|known| known != bytes);
-        self.records.extend(is_kept.then(|| Bytes::copy_from_slice(bytes)));
-        is_kept
-    }
-
-    /// Of two with the same contents, every relay keeps the same one.
-    pub fn replaces(&self, other: &Snapshot) -> bool {
-        let (mine, theirs) = (&self.notice, &other.notice);
-        includes(&mine.covers, &theirs.covers)
-            && (!includes(&theirs.covers, &mine.covers) || mine.blob > theirs.blob)
-    }
-}
-
-fn includes(outer: &Heads, inner: &Heads) -> bool {
-    inner.iter().all(|(log, head)| {
-        let outer = head_of(outer, *log);
-        outer.position > head.position || outer == *head
-    })
-}
 
 impl<S: Store> Shared<S> {
     pub(in crate::owner) fn snapshot_notices(&self, topic: &Topic) -> Records {
@@ -129,7 +50,7 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn snapshots_of(&self, group: GroupId) -> Snapshots {
-        Table::Snapshots.get(&self.store, &group.0).unwrap_or_default()
+        self.heavy_row(Table::Snapshots, group)
     }
 
     /// Tells which writers may confirm the author's snapshot: another user's devices where two users write,
@@ -154,10 +75,12 @@ impl<S: Store> Shared<S> {
     }
 
     pub(super) fn save_snapshots(&mut self, group: GroupId, mut snapshots: Snapshots) {
-        if let Some(blob) = snapshots.make_room() {
+        for blob in snapshots.make_room() {
             self.release_blob(group, blob);
         }
-        self.topics.entry(Topic::Board(group)).and_modify(|state| state.confirmed_snapshots = None);
+        self.topics
+            .entry(Topic::Board(group))
+            .and_modify(|state| (state.confirmed_snapshots, state.covered) = (None, None));
         Table::Snapshots.put(&mut self.store, &group.0, &snapshots);
     }
 }
@@ -173,35 +96,40 @@ impl<S: Store> Owner<S> {
             self.shared.with_epochs(|epochs, host| epochs.handle_epoch_in_use(host, group, epoch));
         }
         if header.kind == Kind::Snapshot {
-            self.note_snapshot(group, bytes);
+            self.note_snapshot(group, bytes, None);
         } else if is_due {
             self.snapshot_questions.consider(&mut self.shared, group);
         }
     }
 
-    /// Takes note of a signed notice, from the log or from a peer that has trimmed.
-    pub(super) fn note_snapshot(&mut self, group: GroupId, bytes: &[u8]) {
+    /// Takes note of a signed notice, from the log or from a peer that has trimmed. One that is passed over for
+    /// want of time or room only leaves the board longer, and its writers are asked again.
+    fn note_snapshot(&mut self, group: GroupId, bytes: &[u8], teller: Option<RelayId>) {
         let board = Topic::Board(group);
         let Ok(Record::Authored(record)) = Record::parse(bytes) else { return };
         let Ok(notice) = decode::<SnapshotNotice>(record.body) else { return };
-        let author = record.header.author;
-        let mut snapshots = self.shared.snapshots_of(group);
-        let blob = notice.blob;
-        let snapshot = snapshots.entry(notice);
-        let digest = Record::digest(&board, bytes);
-        if snapshot.is_confirmed
-            || snapshot.signers.iter().any(|(_, earlier)| *earlier == digest)
-            || record.header.kind != Kind::Snapshot
+        let (author, blob) = (record.header.author, notice.blob);
+        if record.header.kind != Kind::Snapshot
+            || self.shared.heavy_reads.are_spent_on(group.0)
             || self.shared.is_released(&Topic::Blob(group, blob))
             || self.shared.access(group, author) < Access::Write
-            || !record.is_signed_for(&board)
-            || snapshot
-                .signers
-                .first()
-                .is_some_and(|(first, _)| !self.shared.seconders(group, *first)(author))
         {
             return;
         }
+        let mut snapshots = self.shared.snapshots_of(group);
+        let (place, digest) = (snapshots.place_of(notice), Record::digest(&board, bytes));
+        let snapshot = &snapshots.0[place];
+        if snapshot.is_confirmed
+            || snapshot.signers.iter().any(|(_, earlier)| *earlier == digest)
+            || !record.is_signed_for(&board)
+            || snapshot.signers.first().is_some_and(|(first, _)| {
+                !self.shared.seconders(group, *first)(author) || !snapshots.has_room_to_confirm(snapshot)
+            })
+            || !self.shared.rewrites.admit(teller, bytes, &snapshots, self.shared.cx.now())
+        {
+            return;
+        }
+        let snapshot = &mut snapshots.0[place];
         snapshot.signers.push((author, digest));
         snapshot.keep_record(bytes);
         snapshot.is_confirmed = snapshot.signers.len() >= 2;
@@ -221,9 +149,11 @@ impl<S: Store> Owner<S> {
                 let known =
                     if page.snapshots.0.is_empty() { Vec::new() } else { self.shared.snapshots_of(group).0 };
                 let settled = || known.iter().filter(|one| one.is_confirmed).flat_map(|one| &one.records);
-                let is_news = |record: &&[u8]| settled().all(|known| known != record);
+                let is_news = |record: &&[u8]| {
+                    record.len() <= MAX_RECORD_BYTES && settled().all(|known| known != record)
+                };
                 for record in page.snapshots.iter().take(MAX_NOTICES_FROM_PEER).filter(is_news) {
-                    self.note_snapshot(group, record);
+                    self.note_snapshot(group, record, Some(teller));
                     self.note_voucher(group, teller, record);
                 }
             }
@@ -269,24 +199,33 @@ impl<S: Store> Owner<S> {
     fn note_voucher(&mut self, group: GroupId, teller: RelayId, bytes: &[u8]) {
         let Ok(Record::Authored(record)) = Record::parse(bytes) else { return };
         let Ok(notice) = decode::<SnapshotNotice>(record.body) else { return };
-        let mut snapshots = self.shared.snapshots_of(group);
         let blob = notice.blob;
-        let snapshot = snapshots.entry(notice);
+        if self.shared.heavy_reads.are_spent_on(group.0) || self.shared.is_released(&Topic::Blob(group, blob))
+        {
+            return;
+        }
+        let mut snapshots = self.shared.snapshots_of(group);
+        let place = snapshots.place_of(notice);
+        let snapshot = &snapshots.0[place];
+        let is_new_voucher = !snapshot.vouchers.contains(teller);
+        let confirms = !snapshot.is_confirmed && is_new_voucher && !snapshot.vouchers.is_empty();
         // The rest of a voucher's records may follow the one that has settled it.
-        if (snapshot.is_confirmed && !snapshot.vouchers.contains(teller))
-            || self.shared.is_released(&Topic::Blob(group, blob))
+        if (snapshot.is_confirmed && is_new_voucher)
+            || (confirms && !snapshots.has_room_to_confirm(snapshot))
             || !record.is_signed_for(&Topic::Board(group))
         {
             return;
         }
-        let is_new_voucher = !snapshot.vouchers.contains(teller);
+        let snapshot = &mut snapshots.0[place];
         snapshot.vouchers.insert(teller);
-        if !snapshot.keep_record(bytes) && !is_new_voucher {
-            return;
+        snapshot.is_confirmed |= confirms;
+        if (snapshot.keep_record(bytes) || is_new_voucher)
+            && self.shared.rewrites.admit(Some(teller), bytes, &snapshots, self.shared.cx.now())
+        {
+            if confirms {
+                self.trims.schedule(&mut self.shared, group, blob);
+            }
+            self.shared.save_snapshots(group, snapshots);
         }
-        if snapshot.vouchers.len() >= 2 && !std::mem::replace(&mut snapshot.is_confirmed, true) {
-            self.trims.schedule(&mut self.shared, group, blob);
-        }
-        self.shared.save_snapshots(group, snapshots);
     }
 }

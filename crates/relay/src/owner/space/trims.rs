@@ -7,8 +7,7 @@ use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{Head, LogId, covers_base};
 use tessellate_wire::{BlobId, GroupId, Time, Topic};
 
-use super::snapshots::Snapshot;
-
+use super::snapshot_list::Snapshot;
 use super::snapshot_questions::SnapshotQuestions;
 use crate::owner::repair::follower::Follower;
 use crate::owner::rows::Table;
@@ -100,17 +99,19 @@ impl<S: Store> Shared<S> {
         Table::Trims.get::<(GroupId, BlobId)>(&self.store, &Topic::Blob(group, blob).key()).is_some()
     }
 
-    pub(in crate::owner) fn is_under_snapshot(&self, topic: Topic, log: LogId, base: Head) -> bool {
-        match topic {
-            Topic::Board(group) => self
-                .snapshots_of(group)
-                .standing()
-                .any(|snapshot| covers_base(&snapshot.notice.covers, log, base)),
-            Topic::Intents(group) => {
-                self.cuts_of(group).iter().any(|cut| covers_base(&cut.statement.bases, log, base))
+    /// Whether a log may begin at `base`.
+    pub(in crate::owner) fn is_under_snapshot(&mut self, topic: Topic, log: LogId, base: Head) -> bool {
+        let covered = self.topic(&topic).covered.take().unwrap_or_else(|| match topic {
+            Topic::Board(group) => {
+                self.snapshots_of(group).standing().flat_map(|one| &one.notice.covers).copied().collect()
             }
-            _ => false,
-        }
+            Topic::Intents(group) => {
+                self.cuts_of(group).into_iter().flat_map(|cut| cut.statement.bases).collect()
+            }
+            _ => Vec::new(),
+        });
+        let covered = self.topic(&topic).covered.insert(covered);
+        base.is_possible() && covers_base(covered, log, base)
     }
 
     pub(in crate::owner) fn trim(&mut self, topic: Topic, log: LogId, base: Head) {

@@ -15,7 +15,6 @@ use crate::owner::shared::Shared;
 pub const COUNTING_STEP_BYTES: u64 = 256 * 1024;
 /// Less than this is not worth a write when a topic leaves the cache.
 pub const NEGLIGIBLE_BYTES: u64 = 16 * 1024;
-const MAX_KEYS_RECORDS: u64 = 200_000;
 
 /// A board's edits that have come as blobs since a snapshot was last begun.
 #[derive(Default, Serialize, Deserialize)]
@@ -52,7 +51,7 @@ impl<S: Store> Shared<S> {
         self.topic(&topic).logs.iter().map(|span| span.head.position).fold(0, u64::saturating_add)
     }
 
-    pub(super) fn topic_usage(&self, topic: Topic) -> u64 {
+    pub(in crate::owner) fn topic_usage(&self, topic: Topic) -> u64 {
         Table::Usage.get(&self.store, &topic.key()).unwrap_or(0)
     }
 
@@ -106,18 +105,7 @@ impl<S: Store> Shared<S> {
         self.erase(topic);
     }
 
-    pub(in crate::owner) fn erase_group(&mut self, group: GroupId) {
-        while let Some(topic) =
-            self.store.topics(&group.0, 1).pop().filter(|topic| topic.group() == Some(group))
-        {
-            self.erase(topic);
-        }
-        Table::Snapshots.delete(&mut self.store, &group.0);
-        Table::Cuts.delete(&mut self.store, &group.0);
-        self.forget_oversized_edits(group);
-    }
-
-    fn erase(&mut self, topic: Topic) {
+    pub(super) fn erase(&mut self, topic: Topic) {
         self.store.remove(&topic);
         self.topics.swap_remove(&topic);
         self.change_usage(topic, |_| 0);
@@ -128,9 +116,6 @@ impl<S: Store> Owner<S> {
     /// A full group must still be able to change its members, delete things and take the snapshot that frees them.
     pub(in crate::owner) fn check_quota(&mut self, topic: Topic, records: &Records) -> Result<(), Refusal> {
         let group = match topic {
-            Topic::Keys(_) if self.shared.record_count(topic) >= MAX_KEYS_RECORDS => {
-                return Err(Refusal::Quota("a user's key packages".into()));
-            }
             Topic::Board(group) | Topic::Blob(group, _) if self.shared.is_over_quota(group) => group,
             _ => return Ok(()),
         };

@@ -1,0 +1,47 @@
+//! Taking intents from devices.
+//!
+//! A new one must get past a spent quota and the disk's reserve, so that members can always be changed. The pool's
+//! shares bound those. Any other is signed for where it lies, or else is stored on the same terms as an edit.
+
+use tessellate_storage::Store;
+use tessellate_wire::log::Records;
+use tessellate_wire::{GroupId, Refusal, Topic};
+
+use crate::epochs::Caller;
+use crate::owner::Owner;
+
+/// Only a cut frees intents, and only an epoch brings one. So a member's repeats must not fill its group.
+const REPEATS_SHARE_OF_QUOTA: u64 = 64;
+
+impl<S: Store> Owner<S> {
+    /// One at a time, so that each finds the pool as those before it left it.
+    pub(super) fn submit_intents(
+        &mut self,
+        caller: Caller,
+        group: GroupId,
+        records: &Records,
+    ) -> Result<(), Refusal> {
+        let topic = Topic::Intents(group);
+        for record in records.iter() {
+            let one = Records::one(record);
+            self.check_records(caller, topic, &one)?;
+            if self.shared.epochs.has_admitted_new(group) {
+                // It counts, though it is not refused.
+                _ = self.charge(caller, topic, &one, 1);
+            } else if let Some(run) = self.find_stored(&topic, record, record.len()) {
+                self.vouch_again(topic, &run, caller.session);
+                continue;
+            } else if self.reserve.is_reached() {
+                return Err(Refusal::DiskFull);
+            } else if self.shared.topic_usage(topic)
+                > self.shared.cx.limits.group_stored_bytes / REPEATS_SHARE_OF_QUOTA
+            {
+                return Err(Refusal::Quota("a group's requests for changes".into()));
+            } else {
+                self.charge(caller, topic, &one, 1)?;
+            }
+            self.take(topic, one, Some(caller.session));
+        }
+        Ok(())
+    }
+}

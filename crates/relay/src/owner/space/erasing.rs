@@ -1,0 +1,50 @@
+//! Giving back a deleted group's space, a few topics at a time. Nothing serves them meanwhile.
+
+use std::collections::VecDeque;
+
+use tessellate_storage::Store;
+use tessellate_wire::{GroupId, Topic};
+
+use crate::owner::rows::Table;
+use crate::owner::shared::Shared;
+
+const TOPICS_PER_STEP: usize = 1024;
+/// Most groups have no more, and are gone with the epoch that deletes them.
+const TOPICS_AT_ONCE: usize = 64;
+
+/// The groups that have topics left, each with the next of them. They take turns.
+pub struct Erasing(VecDeque<Topic>);
+
+impl Erasing {
+    pub fn open(store: &impl Store) -> Erasing {
+        Erasing(Table::Erasing.values(store).into_iter().map(Topic::Board).collect())
+    }
+
+    pub fn begin(&mut self, shared: &mut Shared<impl Store>, group: GroupId) {
+        Table::Snapshots.delete(&mut shared.store, &group.0);
+        Table::Cuts.delete(&mut shared.store, &group.0);
+        shared.forget_oversized_edits(group);
+        if let Some(next) = erase_from(shared, Topic::Board(group), TOPICS_AT_ONCE) {
+            Table::Erasing.put(&mut shared.store, &group.0, &group);
+            self.0.push_back(next);
+        }
+    }
+
+    pub fn step(&mut self, shared: &mut Shared<impl Store>) {
+        let Some(first) = self.0.pop_front() else { return };
+        match erase_from(shared, first, TOPICS_PER_STEP) {
+            Some(next) => self.0.push_back(next),
+            None => {
+                first.group().into_iter().for_each(|group| Table::Erasing.delete(&mut shared.store, &group.0))
+            }
+        }
+    }
+}
+
+/// Returns the group's next topic, if it has more.
+fn erase_from(shared: &mut Shared<impl Store>, first: Topic, count: usize) -> Option<Topic> {
+    let topics = shared.store.topics(&first.key(), count + 1).into_iter();
+    let mut topics = topics.filter(|topic| topic.group() == first.group());
+    topics.by_ref().take(count).for_each(|topic| shared.erase(topic));
+    topics.next()
+}

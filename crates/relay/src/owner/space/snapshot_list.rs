@@ -1,0 +1,137 @@
+//! The row that lists a board's snapshots, and what bounds it. Each notice reads and writes it whole.
+
+use std::cell::OnceCell;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tessellate_wire::budget::Budget;
+use tessellate_wire::codec::size_of;
+use tessellate_wire::ids::RELAYS;
+use tessellate_wire::log::{Head, Heads, LogId};
+use tessellate_wire::record::SnapshotNotice;
+use tessellate_wire::{BlobId, DeviceId, Hash, RelayId, RelaySet, Time};
+
+use crate::owner::timers::REWRITE_BURST;
+
+const MAX_UNCONFIRMED: usize = 16;
+const MAX_UNCONFIRMED_BYTES: usize = 1 << 20;
+/// Writers that do not hear of each other make one each, and the next includes them all.
+const MAX_STANDING: usize = 8;
+/// With those that are replaced, which go when their grace period ends.
+const MAX_CONFIRMED: usize = 64;
+const MAX_CONFIRMED_BYTES: usize = 2 << 20;
+const MAX_RECORDS_FROM_VOUCHER: usize = 8;
+/// A notice pays for writing a row of this size, and of so many times its own.
+const PAID_BYTES: usize = 8 << 10;
+const PAID_TIMES: usize = 16;
+const UNPAID_BYTES_PER_S: u64 = 8 << 20;
+
+/// A board's snapshots, oldest first.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Snapshots(pub Vec<Snapshot>);
+
+#[derive(Serialize, Deserialize)]
+pub struct Snapshot {
+    pub notice: SnapshotNotice,
+    /// The notice as each device signed it.
+    pub records: Vec<Bytes>,
+    /// Those of them that could write when this node saw their notice, with each record's digest.
+    pub signers: Vec<(DeviceId, Hash)>,
+    pub is_confirmed: bool,
+    /// Peers that call it confirmed. Two will do when its signers have left the group since.
+    pub vouchers: RelaySet,
+    #[serde(skip)]
+    sorted_covers: OnceCell<Heads>,
+}
+
+/// How fast small notices may make this node write large rows. Each peer's have their own, as have those in logs.
+#[derive(Default)]
+pub struct Rewrites([Budget; RELAYS + 1]);
+
+impl Rewrites {
+    pub fn admit(&mut self, teller: Option<RelayId>, notice: &[u8], row: &Snapshots, now: Time) -> bool {
+        let unpaid = size_of(row).saturating_sub(PAID_BYTES + PAID_TIMES * notice.len());
+        let budget = &mut self.0[teller.map_or(RELAYS, RelayId::index)];
+        unpaid == 0 || budget.try_spend(now, unpaid as u64, UNPAID_BYTES_PER_S, REWRITE_BURST).is_ok()
+    }
+}
+
+impl Snapshots {
+    /// Returns where the notice's snapshot is, which is added if need be.
+    pub fn place_of(&mut self, notice: SnapshotNotice) -> usize {
+        self.0.iter().position(|snapshot| snapshot.notice == notice).unwrap_or_else(|| {
+            let (records, signers, is_confirmed, vouchers, sorted_covers) = Default::default();
+            self.0.push(Snapshot { notice, records, signers, is_confirmed, vouchers, sorted_covers });
+            self.0.len() - 1
+        })
+    }
+
+    /// The confirmed ones that no other confirmed one includes.
+    pub fn standing(&self) -> impl Iterator<Item = &Snapshot> {
+        self.confirmed().filter(|snapshot| !self.is_replaced(snapshot))
+    }
+
+    pub fn is_replaced(&self, snapshot: &Snapshot) -> bool {
+        self.confirmed().rev().any(|other| other.replaces(snapshot))
+    }
+
+    pub fn has_room_to_confirm(&self, new: &Snapshot) -> bool {
+        self.confirmed().count() < MAX_CONFIRMED
+            && self.confirmed().map(size_of).sum::<usize>() < MAX_CONFIRMED_BYTES
+            && self.standing().filter(|standing| !new.replaces(standing)).count() < MAX_STANDING
+    }
+
+    /// Forgets unconfirmed ones while there are too many. Returns the blobs that a trim would have freed.
+    pub fn make_room(&mut self) -> Vec<BlobId> {
+        let mut freed = Vec::new();
+        loop {
+            let unconfirmed = || self.0.iter().enumerate().filter(|(_, snapshot)| !snapshot.is_confirmed);
+            let is_crowded = unconfirmed().count() > MAX_UNCONFIRMED
+                || unconfirmed().skip(1).map(|(_, one)| size_of(one)).sum::<usize>() > MAX_UNCONFIRMED_BYTES;
+            let Some((oldest, _)) = unconfirmed().next().filter(|_| is_crowded) else { return freed };
+            let spent = unconfirmed().find(|(_, one)| !one.signers.is_empty() && self.is_replaced(one));
+            let spent = spent.map(|(index, _)| index);
+            let blob = self.0.remove(spent.unwrap_or(oldest)).notice.blob;
+            freed.extend(spent.map(|_| blob).filter(|_| self.0.iter().all(|kept| kept.notice.blob != blob)));
+        }
+    }
+
+    fn confirmed(&self) -> impl DoubleEndedIterator<Item = &Snapshot> {
+        self.0.iter().filter(|snapshot| snapshot.is_confirmed)
+    }
+}
+
+impl Snapshot {
+    /// Readers need the one that confirms it. So each voucher adds room, and a liar's cannot crowd that out.
+    /// Returns whether the record is new.
+    pub fn keep_record(&mut self, bytes: &[u8]) -> bool {
+        let room = self.signers.len() + self.vouchers.len() * MAX_RECORDS_FROM_VOUCHER;
+        let is_kept = self.records.len() < room && self.records.iter().all(|known| known != bytes);
+        self.records.extend(is_kept.then(|| Bytes::copy_from_slice(bytes)));
+        is_kept
+    }
+
+    /// Of two with the same contents, every relay keeps the same one.
+    pub fn replaces(&self, other: &Snapshot) -> bool {
+        !std::ptr::eq(self, other)
+            && self.includes(other)
+            && (self.notice.blob > other.notice.blob || !other.includes(self))
+    }
+
+    fn includes(&self, inner: &Snapshot) -> bool {
+        inner.notice.covers.iter().all(|(log, head)| {
+            let outer = self.head_of(*log);
+            outer.position > head.position || outer == *head
+        })
+    }
+
+    fn head_of(&self, log: LogId) -> Head {
+        let covers = self.sorted_covers.get_or_init(|| {
+            let mut covers = self.notice.covers.clone();
+            covers.sort_by_key(|(log, _)| *log);
+            covers
+        });
+        let found = covers.get(covers.partition_point(|(id, _)| *id < log));
+        found.filter(|(id, _)| *id == log).map_or(Head::START, |(_, head)| *head)
+    }
+}

@@ -1,0 +1,160 @@
+//! What one lying relay can send.
+
+use rand::RngExt;
+use tessellate_relay::{Boot, Limits};
+use tessellate_storage::Store;
+use tessellate_wire::device::Request;
+use tessellate_wire::link::{LinkFrame, Up};
+use tessellate_wire::log::{Head, LogId, Records, Run};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::record::{Cut, Kind, Record};
+use tessellate_wire::repair::TopicPage;
+use tessellate_wire::*;
+
+use crate::arena::{Arena, LIAR, entry, page};
+use crate::rig::{inbox, node};
+
+fn arena(limits: Limits) -> Arena {
+    let mut arena = Arena::new(1, limits);
+    arena.take_over_relay();
+    arena
+}
+
+fn log(run: u64) -> LogId {
+    LogId { relay: LIAR, run }
+}
+
+fn run(log: LogId, after: Head, record: &[u8]) -> Run {
+    Run { log, after, records: Records::one(record) }
+}
+
+#[test]
+fn a_log_that_begins_at_the_last_position_is_ignored() {
+    let mut arena = arena(Limits::default());
+    let (board, base) = (arena.board(), Head { position: u64::MAX, hash: Hash([7; 32]) });
+    let notices = arena.notices(vec![(log(7), base), (log(8), base)], 0);
+    arena.submit(board, notices);
+    arena.rest();
+    arena.offer(vec![page(board, vec![(log(7), base)], vec![])]);
+    for trimmed in [vec![], vec![(log(8), base)], vec![]] {
+        arena.offer(vec![page(board, trimmed, vec![run(log(7), base, b"a")])]);
+    }
+    arena.check_service();
+}
+
+#[test]
+fn a_story_with_a_hash_before_its_first_record_is_ignored() {
+    let mut arena = arena(Limits::default());
+    let (group, base) = (GroupId([9; 32]), Head { position: 0, hash: Hash([7; 32]) });
+    let topic = Topic::Intents(group);
+    arena.offer(vec![page(
+        topic,
+        vec![],
+        vec![Run { records: [b"a", b"b"].iter().collect(), ..run(log(7), Head::START, b"") }],
+    )]);
+    let cut = Record::Cut(arena.rig.signer(LIAR).sign(Cut { group, bases: vec![(log(7), base)] }));
+    let graft = page(topic, vec![(log(7), base)], vec![run(log(7), base, &[1; 65_536])]);
+    arena.offer(vec![TopicPage { snapshots: Records::one(&encode(&cut)), ..graft }]);
+    arena.check_service();
+}
+
+#[test]
+fn claims_of_countless_logs_cost_little() {
+    let mut arena = arena(Limits::default());
+    for _ in 0..2 {
+        let heads = (0..150_000).map(|_| arena.made_up_head()).collect();
+        arena.tell(node(0, 0), &arena.witness(inbox(1), heads));
+    }
+    arena.check_service();
+}
+
+/// So many relays hold 300 logs of a topic, as after that many crashes, and the rest hold none.
+fn arena_with_logs_at(holders: usize) -> Arena {
+    let mut arena = arena(Limits::default());
+    for relay in 0..holders {
+        let mut store = arena.rig.take_out(node(relay, 0)).store_mut().reopened();
+        for number in 0..300 {
+            let run = run(log(number), Head::START, &number.to_le_bytes());
+            let head = Head::START.next(&Record::digest(&inbox(1), &number.to_le_bytes()));
+            store.append(&inbox(1), &run, head);
+        }
+        arena.rig.start(node(relay, 0), store, Boot::Current);
+    }
+    arena.run_ms(3000);
+    for relay in 0..holders {
+        let client = arena.rig.connect(node(relay, 0), 1);
+        arena.rig.submit(client, inbox(1), 10, false);
+    }
+    arena
+}
+
+#[test]
+fn logs_that_two_relays_hold_are_copied_without_a_pause() {
+    let mut arena = arena_with_logs_at(2);
+    arena.run_ms(20_000);
+    assert_eq!(arena.rig.stored(3, inbox(1)).len(), 302);
+}
+
+#[test]
+fn logs_that_wait_for_a_pause_are_not_forgotten() {
+    let mut arena = arena_with_logs_at(1);
+    arena.run_ms(20_000);
+    let copied = arena.rig.stored(3, inbox(1)).len();
+    assert!(copied < 200 && arena.rig.nodes[&node(3, 0)].status().topics_to_repair > 0);
+    arena.run_ms(60_000);
+    assert!(arena.rig.stored(3, inbox(1)).len() > copied);
+}
+
+#[test]
+fn a_record_that_fits_no_page_is_not_stored() {
+    let mut arena = arena(Limits::default());
+    let huge = vec![1; limits::MAX_FRAME_BYTES - 300];
+    arena.tell_all(&arena.batch(vec![entry(inbox(1), run(log(7), Head::START, &huge))]));
+    arena.offer(vec![page(inbox(1), vec![], vec![run(log(8), Head::START, &huge)])]);
+    assert_eq!(arena.stored_bytes(0, inbox(1)), 0);
+}
+
+#[test]
+fn a_gateway_cannot_spend_what_a_user_has_at_other_relays() {
+    let mut arena =
+        arena(Limits { user_bytes_per_month: 1 << 20, user_groups_per_month: 3, ..Limits::default() });
+    let (device, user, topic) = (arena.mal.identity.device(), arena.mal.identity.user(), inbox(9));
+    let mut messages = Vec::new();
+    for session in 0..40 {
+        let records = Records::one(&arena.record(topic, Kind::Mail, 0, &[1; 60_000]));
+        let value = epoch::Value { header: "x".into(), body: "y".into(), welcome: Default::default() };
+        let (group, request) = (GroupId(arena.rig.rng.random()), epoch::EpochRequest::Create(value));
+        let requests = [Request::Submit { topic, records, resend: true }, Request::Epoch { group, request }];
+        messages.extend(requests.map(|request| Up::Request { session, device, user, request }));
+    }
+    arena.tell(node(0, 0), &PeerMessage::Up(LinkFrame { link: 1, sequence: 0, messages }));
+    arena.rest();
+    assert!((1 << 20..2 << 20).contains(&arena.stored_bytes(0, topic)));
+
+    let edit = arena.record(arena.board(), Kind::Edit, 0, b"edit");
+    arena.submit(arena.board(), [edit]);
+    let (_, value) =
+        tessellate_group::Member::create(&arena.mal.identity, vec![], 0, &mut arena.rig.rng).unwrap();
+    let request = epoch::EpochRequest::Create(value.to_wire());
+    arena.request(arena.client, Request::Epoch { group: value.group(), request });
+    arena.rest();
+    assert_eq!(arena.refusals(arena.client), []);
+}
+
+#[test]
+fn a_relay_cannot_fill_a_users_directory_for_good() {
+    let mut arena = arena(Limits::default());
+    let records: Records = std::iter::repeat_n(b"x", 1000).collect();
+    let digests = vec![Record::digest(&arena.keys(), b"x"); 1000];
+    let mut after = Head::START;
+    for _ in 0..201 {
+        let run = Run { log: log(7), after, records: records.clone() };
+        arena.tell(node(0, 0), &arena.batch(vec![entry(arena.keys(), run)]));
+        after = after.followed_by(&digests);
+    }
+    assert!(arena.stored_bytes(0, arena.keys()) > 400_000);
+    let packages = arena.record(arena.keys(), Kind::Mail, 0, b"packages");
+    arena.submit(arena.keys(), [packages]);
+    arena.rest();
+    assert_eq!(arena.refusals(arena.client), []);
+}
