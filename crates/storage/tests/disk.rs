@@ -86,6 +86,47 @@ fn trimming_gives_space_back() {
     wait_until(&mut store, |_| file_bytes() < 1_000_000);
 }
 
+/// Every heap file is a little over half dead, as when most attachments are removed.
+#[test]
+fn giving_space_back_needs_room_for_part_of_one_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let (Opened { mut store, .. }, reports) = open(dir.path(), eager());
+    let blobs: Vec<_> = (0..250).map(|blob| Topic::Board(GroupId([blob; 32]))).collect();
+    blobs.iter().for_each(|blob| _ = fill_topic(&mut store, &reports, blob, 1, 1000));
+    wait_until(&mut store, |store| store.table_bytes() > 250_000_000);
+    let heap_bytes = || {
+        files(&dir.path().join("store/table/heap"))
+            .iter()
+            .flat_map(fs::metadata)
+            .map(|file| file.len())
+            .sum::<u64>()
+    };
+    let (before, most) = (heap_bytes(), std::cell::Cell::new(0));
+    blobs.iter().enumerate().filter(|(index, _)| index % 20 < 11).for_each(|(_, blob)| store.remove(blob));
+    wait_until(&mut store, |store| {
+        most.set(most.get().max(heap_bytes()));
+        store.table_bytes() < before / 2
+    });
+    assert!(most.get() < before + (48 << 20), "{before} bytes grew to {}", most.get());
+    assert!(blobs[11..20].iter().all(|blob| store.read(blob, LOG, 999, usize::MAX).is_some()));
+}
+
+#[test]
+fn space_that_died_before_a_restart_is_given_back() {
+    let dir = tempfile::tempdir().unwrap();
+    let (Opened { mut store, .. }, reports) = open(dir.path(), eager());
+    let other = Topic::Board(GroupId([2; 32]));
+    fill_topic(&mut store, &reports, &other, 6, 1000);
+    fill(&mut store, &reports, 40);
+    wait_until(&mut store, |store| store.table_bytes() > 10_000_000);
+    // Too little to be searched for at once.
+    store.remove(&TOPIC);
+    store.commit();
+    drop(store);
+    let (Opened { mut store, .. }, _reports) = open(dir.path(), eager());
+    wait_until(&mut store, |store| store.table_bytes() < 7_000_000);
+}
+
 #[test]
 fn a_disk_that_falls_behind_says_so() {
     let dir = tempfile::tempdir().unwrap();
@@ -114,10 +155,20 @@ fn open(dir: &Path, options: Options) -> (Opened, Receiver<Event>) {
 
 /// Syncs `commits` runs of 100 kB.
 fn fill(store: &mut DiskStore, reports: &Receiver<Event>, commits: usize) -> Head {
-    let records = [[7; 1000]; 100];
+    fill_topic(store, reports, &TOPIC, commits, 100)
+}
+
+fn fill_topic(
+    store: &mut DiskStore,
+    reports: &Receiver<Event>,
+    topic: &Topic,
+    commits: usize,
+    kilobytes: usize,
+) -> Head {
+    let records = vec![[7; 1000]; kilobytes];
     (0..commits).fold(Head::START, |after, _| {
-        let head = records.iter().fold(after, |head, record| head.next(&Record::digest(&TOPIC, record)));
-        store.append(&TOPIC, &Run { log: LOG, after, records: records.iter().collect() }, head);
+        let head = records.iter().fold(after, |head, record| head.next(&Record::digest(topic, record)));
+        store.append(topic, &Run { log: LOG, after, records: records.iter().collect() }, head);
         store.commit();
         assert!(matches!(reports.recv().unwrap(), Event::Synced { .. }));
         head

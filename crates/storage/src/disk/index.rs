@@ -6,10 +6,11 @@
 use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use fjall::compaction::Leveled;
 use fjall::config::{CompressionPolicy, PartitioningPolicy};
-use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, Slice};
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode, Slice};
 use lsm_tree::table::filter::standard_bloom::Builder as Bloom;
 use lsm_tree::{SeqNo, Tree};
 
@@ -17,7 +18,7 @@ use crate::engine::backend::{Failure, Outcome, Sink};
 
 pub struct Index {
     keyspace: Keyspace,
-    _database: Database,
+    database: Database,
 }
 
 /// The tree as it was at one moment. It holds closures because the library does not export their types.
@@ -31,6 +32,8 @@ type Entries = Box<dyn Iterator<Item = Outcome<(Slice, Slice)>>>;
 
 /// Ingestion has no brake of its own, and every run that awaits compaction slows reads.
 const MAX_UNCOMPACTED_TABLES: usize = 24;
+/// lsm-tree stores a level's number of runs in one byte, and does not check that it fits.
+const MAX_UNCOMPACTED_RUNS: usize = 200;
 const UNUSED_KEY: &str = "z";
 
 impl Index {
@@ -49,7 +52,7 @@ impl Index {
                 .filter_block_partitioning_policy(PartitioningPolicy::all(true))
                 .index_block_partitioning_policy(PartitioningPolicy::all(true))
         })?;
-        Ok(Index { keyspace, _database: database })
+        Ok(Index { keyspace, database })
     }
 
     /// Data enters only by ingestion, so a version's files are all there is to read.
@@ -76,12 +79,22 @@ impl Index {
     }
 
     pub fn ingest(&self, fill: impl FnOnce(Sink) -> Outcome<()>) -> Outcome<()> {
+        self.check_compactor()?;
+        while self.keyspace.tree.l0_run_count() >= MAX_UNCOMPACTED_RUNS {
+            std::thread::sleep(Duration::from_millis(10));
+            self.check_compactor()?;
+        }
         let mut ingestion = self.keyspace.start_ingestion()?;
         fill(&mut |key, value| match value {
             Some(value) => Ok(ingestion.write(key, value)?),
             None => Ok(ingestion.write_tombstone(key)?),
         })?;
         Ok(ingestion.finish()?)
+    }
+
+    /// Fails if an error has ended fjall's worker. Ingestion does not look for that.
+    pub fn check_compactor(&self) -> Outcome<()> {
+        Ok(self.database.persist(PersistMode::Buffer)?)
     }
 
     pub fn disk_bytes(&self) -> u64 {

@@ -1,7 +1,7 @@
 //! The store on a real disk.
 //!
 //! Under the data directory, `store/` holds `format`, the log's two files and `table/`. A store found
-//! damaged is moved to `damaged/`, replacing the one before.
+//! damaged is moved to `damaged/`. While that is there, later ones replace each other in `damaged-again/`.
 
 mod appender;
 mod direct;
@@ -9,6 +9,7 @@ mod files;
 mod gauge;
 mod heap;
 mod index;
+mod inspection;
 mod table;
 mod threads;
 mod upkeep;
@@ -92,6 +93,10 @@ const VERSION: u32 = 3;
 const FORMAT_NAME: &str = "tessellate-store ";
 /// Written when damage is found at run time, so that the next start sets the store aside.
 const DAMAGE_NOTE: &str = "damage";
+/// Beside `store/` while that is being made. What a crash or a full disk leaves of it holds nothing.
+const MAKING_NOTE: &str = "store.making";
+/// Has the next start read all of the index. It is there after a failure, and while fjall opens, which may abort.
+const SUSPECT_NOTE: &str = "suspect";
 
 impl DiskStore {
     /// Opens or makes the store under `dir`. `on_event` runs on the store's threads, and the next sync
@@ -103,13 +108,14 @@ impl DiskStore {
     ) -> Result<Opened, OpenError> {
         let lock = lock(dir)?;
         let home = dir.join("store");
+        discard_half_made(&home).map_err(Failure::from)?;
         let existing = home.try_exists().map_err(Failure::from)?.then(|| load(&home, &options));
         let (condition, (table, recovered)) = match existing {
             None => (Condition::Fresh, create(&home, &options)?),
             Some(Ok(parts)) => (Condition::Intact, parts),
             Some(Err(OpenError::Failed(Failure::Damaged(reason)))) => {
                 tracing::error!(%reason, "setting a damaged store aside");
-                set_aside(&home, &dir.join("damaged")).map_err(Failure::from)?;
+                set_aside(&home).map_err(Failure::from)?;
                 (Condition::Damaged(reason), create(&home, &options)?)
             }
             Some(Err(error)) => return Err(error),
@@ -181,21 +187,50 @@ fn load(home: &Path, options: &Options) -> Result<(DiskTable, Recovered<Files>),
     if let Ok(reason) = fs::read_to_string(home.join(DAMAGE_NOTE)) {
         return Err(Failure::Damaged(reason).into());
     }
-    // fjall panics on some malformed metadata.
-    let table = std::panic::catch_unwind(|| DiskTable::open(&home.join("table"), options.cache_bytes));
-    let table = table.unwrap_or_else(|_| Err(Failure::Damaged("the table does not open".into())))?;
+    let table = open_table(home, options)?;
     let recovered =
         Wal::recover(Files::open(home, false).map_err(Failure::from)?, Checkpoint::load(&table)?)?;
     Ok((table, recovered))
 }
 
-/// The format file comes last, so a store that a crash left half made counts as damaged.
+/// When fjall fails, panics or aborts, it is the files' checksums that say whether the store is damaged.
+fn open_table(home: &Path, options: &Options) -> Outcome<DiskTable> {
+    let (table, note) = (home.join("table"), home.join(SUSPECT_NOTE));
+    let index = table.join(table::INDEX);
+    inspection::check_lists(&index)?;
+    if note.exists() {
+        inspection::check_tables(&index)?;
+    }
+    // A disk with no room for the note may still open.
+    _ = File::create(&note);
+    let opened = std::panic::catch_unwind(|| DiskTable::open(&table, options.cache_bytes));
+    _ = fs::remove_file(&note);
+    let opened = opened.unwrap_or_else(|_| Err(Failure::Io("the index does not open".into())));
+    opened.or_else(|failure| inspection::check_tables(&index).and(Err(failure)))
+}
+
+fn discard_half_made(home: &Path) -> io::Result<()> {
+    let note = home.with_file_name(MAKING_NOTE);
+    if !note.exists() {
+        return Ok(());
+    }
+    if home.exists() && !home.join("format").exists() {
+        fs::remove_dir_all(home)?;
+    }
+    fs::remove_file(note)
+}
+
+/// The format file comes last.
 fn create(home: &Path, options: &Options) -> Outcome<(DiskTable, Recovered<Files>)> {
+    let note = home.with_file_name(MAKING_NOTE);
+    File::create(&note)?;
+    File::open(note.parent().unwrap_or(home))?.sync_all()?;
     let table = DiskTable::open(&home.join("table"), options.cache_bytes)?;
     let checkpoint = Checkpoint { disk_id: RandomState::new().hash_one(home), generation: 0, frame: 0 };
     flush(&table, &Tail::default(), checkpoint, &mut Default::default())?;
     let recovered = Wal::recover(Files::open(home, true)?, checkpoint)?;
     write_format(home)?;
+    fs::remove_file(note)?;
     Ok((table, recovered))
 }
 
@@ -203,11 +238,16 @@ fn write_format(home: &Path) -> Outcome<()> {
     Ok(write_durably(home, "format", &format!("{FORMAT_NAME}{VERSION}\n"))?)
 }
 
-fn set_aside(home: &Path, aside: &Path) -> io::Result<()> {
-    if aside.exists() {
-        fs::remove_dir_all(aside)?;
+/// The first store to be set aside may be the only one with the old data, so only an operator deletes it.
+fn set_aside(home: &Path) -> io::Result<()> {
+    let [first, later] = ["damaged", "damaged-again"].map(|name| home.with_file_name(name));
+    if !first.exists() {
+        return fs::rename(home, first);
     }
-    fs::rename(home, aside)
+    if later.exists() {
+        fs::remove_dir_all(&later)?;
+    }
+    fs::rename(home, later)
 }
 
 fn write_durably(home: &Path, name: &str, text: &str) -> io::Result<()> {

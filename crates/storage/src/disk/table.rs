@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use fjall::Slice;
 use serde::{Deserialize, Serialize};
-use tessellate_wire::codec;
+use tessellate_wire::{Map, codec};
 
 use super::gauge::{WriteGauge, WriteLoad};
 use super::heap::{HeapWriter, Place};
@@ -24,6 +24,11 @@ const HEAP_VALUE_BYTES: usize = 384;
 const FLOOD_HEAP_CHUNK_BYTES: usize = 128;
 /// How much one step of reclaiming moves, and so how long it can hold up a flush.
 const MOVE_BYTES: u64 = 16 << 20;
+/// How many values to move are looked up in one pass over the index, and so held in memory.
+const LISTED_VALUES: u64 = 500_000;
+/// Reclaiming leaves this much of the disk to the log and to flushes.
+const SPARE_BYTES: u64 = 16 << 20;
+pub const INDEX: &str = "index";
 
 pub struct DiskTable {
     pub index: Index,
@@ -42,6 +47,13 @@ struct Reader {
     lease: Arc<()>,
 }
 
+struct HeapFile {
+    number: u64,
+    bytes: u64,
+    live_bytes: u64,
+    values: u64,
+}
+
 #[derive(Serialize, Deserialize)]
 enum Value<'a> {
     Inline(#[serde(with = "serde_bytes")] &'a [u8]),
@@ -50,8 +62,10 @@ enum Value<'a> {
 
 impl DiskTable {
     pub fn open(dir: &Path, cache_bytes: u64) -> Outcome<DiskTable> {
-        let (index, heap_dir) = (Index::open(&dir.join("index"), cache_bytes)?, dir.join("heap"));
+        let (index, heap_dir) = (Index::open(&dir.join(INDEX), cache_bytes)?, dir.join("heap"));
         let writer = HeapWriter::open(heap_dir.clone())?;
+        // Their folders' names are durable only once this one is synced.
+        std::fs::File::open(dir)?.sync_all()?;
         let current = Mutex::new(Reader { version: Arc::new(index.version()), lease: Arc::new(()) });
         let heap_bytes = AtomicU64::new(writer.files.values().sum());
         Ok(DiskTable {
@@ -81,65 +95,80 @@ impl DiskTable {
         self.publish(&lock(&self.writer));
     }
 
-    /// Deletes every heap file that is mostly dead, after moving what lives in it.
+    /// Deletes each heap file that is a third dead, as soon as what lives in it has moved. The emptiest go first, so
+    /// this needs room for part of one file.
     pub fn reclaim_heap(&self) -> Outcome<()> {
-        let mut sparse = {
+        let mut files: Map<u64, HeapFile> = {
             let mut writer = lock(&self.writer);
             writer.close_file()?;
-            writer
-                .files
-                .iter()
-                .map(|(file, length)| (*file, (*length, 0)))
-                .collect::<tessellate_wire::Map<_, _>>()
+            let unread = |(&number, &bytes)| (number, HeapFile { number, bytes, live_bytes: 0, values: 0 });
+            writer.files.iter().map(unread).collect()
         };
         self.for_each_place(|_, place| {
-            sparse.entry(place.file).and_modify(|(_, live)| *live += place.length);
-            Ok(())
+            if let Some(file) = files.get_mut(&place.file) {
+                (file.live_bytes, file.values) = (file.live_bytes + place.length, file.values + 1);
+            }
         })?;
-        sparse.retain(|_, (length, live)| *live * 3 <= *length * 2);
-        if sparse.is_empty() {
-            return Ok(());
+        let mut sparse: Vec<_> =
+            files.into_values().filter(|file| file.live_bytes * 3 <= file.bytes * 2).collect();
+        sparse.sort_unstable_by_key(|file| (file.live_bytes, file.number));
+        for listed in runs_within(&sparse, LISTED_VALUES, |file| file.values) {
+            let mut values: Map<u64, Vec<_>> = listed.iter().map(|file| (file.number, Vec::new())).collect();
+            self.for_each_place(|key, place| {
+                // The key would otherwise keep its whole block in memory.
+                values.entry(place.file).and_modify(|values| values.push((Slice::new(&key), place)));
+            })?;
+            for files in runs_within(listed, MOVE_BYTES, |file| file.live_bytes) {
+                if !self.has_room_for(files.iter().map(|file| file.live_bytes).sum())? {
+                    return Ok(());
+                }
+                let moving = files.iter().filter_map(|file| values.remove(&file.number)).flatten().collect();
+                self.empty_and_delete(files, moving)?;
+            }
         }
-        let (mut moving, mut bytes) = (Vec::new(), 0);
-        self.for_each_place(|key, place| {
-            if sparse.contains_key(&place.file) {
-                moving.push((key, place));
-                bytes += place.length;
-            }
-            if bytes > MOVE_BYTES {
-                bytes = 0;
-                self.move_values(std::mem::take(&mut moving))?;
-            }
-            Ok(())
-        })?;
-        self.move_values(moving)?;
+        Ok(())
+    }
 
+    /// Whether this much can be rewritten without filling the disk, which would stop the node.
+    pub fn has_room_for(&self, bytes: u64) -> Outcome<bool> {
+        let disk = rustix::fs::statvfs(&self.heap_dir).map_err(std::io::Error::from)?;
+        Ok(bytes == 0 || disk.f_bavail.saturating_mul(disk.f_frsize) >= bytes.saturating_add(SPARE_BYTES))
+    }
+
+    fn empty_and_delete(&self, files: &[HeapFile], mut values: Vec<(Slice, Place)>) -> Outcome<()> {
+        values.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+        for step in runs_within(&values, MOVE_BYTES, |(_, place)| place.length) {
+            self.move_values(step)?;
+        }
         let lease = std::mem::take(&mut lock(&self.current).lease);
         while Arc::strong_count(&lease) > 1 {
             std::thread::sleep(Duration::from_millis(1));
         }
-        sparse.keys().try_for_each(|file| lock(&self.writer).delete(*file))?;
+        files.iter().try_for_each(|file| lock(&self.writer).delete(file.number))?;
         self.refresh();
         Ok(())
     }
 
-    fn move_values(&self, values: Vec<(Slice, Place)>) -> Outcome<()> {
+    fn move_values(&self, values: &[(Slice, Place)]) -> Outcome<()> {
         self.ingest(|sink| {
             let version = self.reader().version;
             for (key, place) in values {
                 // A flush may have replaced or deleted the value since it was listed.
-                if (version.get)(&key)?.is_some_and(|stored| *stored == codec::encode(&Value::Heap(place))) {
-                    sink(&key, Some(&place.read(&self.heap_dir)?))?;
+                if (version.get)(key)?.is_some_and(|stored| *stored == codec::encode(&Value::Heap(*place))) {
+                    sink(key, Some(&place.read(&self.heap_dir)?))?;
                 }
             }
             Ok(())
         })
     }
 
-    fn for_each_place(&self, mut visit: impl FnMut(Slice, Place) -> Outcome<()>) -> Outcome<()> {
+    fn for_each_place(&self, mut visit: impl FnMut(Slice, Place)) -> Outcome<()> {
         (self.reader().version.range)(Vec::new()..vec![u8::MAX]).try_for_each(|entry| {
             let (key, stored) = entry?;
-            if let Value::Heap(place) = codec::decode(&stored)? { visit(key, place) } else { Ok(()) }
+            if let Value::Heap(place) = codec::decode(&stored)? {
+                visit(key, place)
+            }
+            Ok(())
         })
     }
 
@@ -208,6 +237,19 @@ impl Table for DiskTable {
         self.publish(&heap);
         Ok(())
     }
+}
+
+/// Cuts `items` into runs that weigh at most `limit`, or are one item.
+fn runs_within<T>(items: &[T], limit: u64, weight: impl Fn(&T) -> u64) -> impl Iterator<Item = &[T]> {
+    let mut rest = items;
+    std::iter::from_fn(move || {
+        let mut total = 0;
+        let fitting = rest.iter().take_while(|item| {
+            total += weight(item);
+            total <= limit
+        });
+        rest.split_off(..fitting.count().max(1))
+    })
 }
 
 /// A panic under one of these locks has already stopped the store.

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use super::files::Files;
 use super::table::DiskTable;
 use super::upkeep::Flushed;
-use super::{DAMAGE_NOTE, DiskStore, Event, Options, upkeep, write_durably};
+use super::{DAMAGE_NOTE, DiskStore, Event, Options, SUSPECT_NOTE, upkeep, write_durably};
 use crate::engine::backend::{Backend, Failure, Outcome, Work};
 use crate::engine::flush::{RecentSpans, flush};
 use crate::engine::layout::Checkpoint;
@@ -171,6 +171,9 @@ impl Shared {
         if let Failure::Damaged(reason) = &failure {
             // Without the note, the damage is just found again.
             _ = write_durably(&self.home, DAMAGE_NOTE, reason);
+        } else {
+            // fjall does not say why its worker failed, and a damaged table would fail it at every start.
+            _ = File::create(self.home.join(SUSPECT_NOTE));
         }
         if !self.has_failed.swap(true, Relaxed) {
             (self.on_event)(Event::Failed(failure));

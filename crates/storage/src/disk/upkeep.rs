@@ -11,6 +11,7 @@ const SCRUB_STEP: Duration = Duration::from_millis(50);
 const IDLE_STEP: Duration = Duration::from_secs(1);
 /// Not all that dies is counted, so the heap may also be searched when it has doubled past this.
 const MIN_HEAP_BYTES: u64 = 128 << 20;
+const LEAST_SEARCHED_BYTES: u64 = 8 << 20;
 
 /// In bytes.
 pub struct Flushed {
@@ -27,7 +28,7 @@ pub fn run(shared: &Shared, flushes: Receiver<Flushed>) -> Outcome<()> {
     let (mut cursor, mut next_scrub) = (Vec::new(), Instant::now());
     let (mut dead_bytes, mut heap_bytes) = (0, table.heap_bytes());
     // What died before the start is unknown.
-    let mut maybe_dead = heap_bytes;
+    let (mut maybe_dead, mut is_search_due) = (heap_bytes, !table.has_room_for(heap_bytes)?);
     loop {
         match flushes.recv_timeout(if Instant::now() < next_scrub { IDLE_STEP } else { SCRUB_STEP }) {
             Ok(Flushed { freed, rows }) => {
@@ -36,22 +37,30 @@ pub fn run(shared: &Shared, flushes: Receiver<Flushed>) -> Outcome<()> {
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
             Err(RecvTimeoutError::Timeout) => table.refresh(),
         }
+        table.index.check_compactor()?;
         if Instant::now() >= next_scrub {
             cursor = scrub(table, cursor, step_bytes)?;
             if cursor.is_empty() {
                 shared.scrubs_finished.fetch_add(1, Relaxed);
                 next_scrub = Instant::now() + options.scrub_interval;
+                // For what died before the start, or found no room to move.
+                is_search_due = table.heap_bytes() > LEAST_SEARCHED_BYTES;
             }
         }
         // Waiting until half is dead means that a byte is rewritten about once for this.
         let is_half_dead = dead_bytes > table.disk_bytes() / 2;
         let has_doubled = table.heap_bytes() > 2 * heap_bytes.max(MIN_HEAP_BYTES);
-        if is_half_dead || (has_doubled && maybe_dead > table.heap_bytes() / 4) {
+        if std::mem::take(&mut is_search_due)
+            || is_half_dead
+            || (has_doubled && maybe_dead > table.heap_bytes() / 4)
+        {
             table.reclaim_heap()?;
             (heap_bytes, maybe_dead) = (table.heap_bytes(), 0);
         }
         if is_half_dead {
-            table.index.compact()?;
+            if table.has_room_for(table.index.disk_bytes())? {
+                table.index.compact()?;
+            }
             dead_bytes = 0;
         }
     }
