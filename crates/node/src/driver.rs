@@ -109,6 +109,7 @@ impl Driver {
     }
 
     pub fn run(mut self) -> io::Result<Exit> {
+        self.parts.trunks.call_siblings(Instant::now());
         let mut events = Events::with_capacity(EVENTS_PER_TURN);
         loop {
             match self.parts.poll.poll(&mut events, Some(self.wait())) {
@@ -258,6 +259,9 @@ impl Driver {
 
     fn learn(&mut self, now: Instant, offered: &Charter) {
         let home = &mut self.parts.home;
+        if let Err(error) = home.charter.check_no_rival_map(offered) {
+            tracing::error!("ignoring a map: {error}");
+        }
         match home.learn(offered) {
             Ok(true) => {
                 tracing::info!(edition = ?home.charter.federation.edition(), "the federation has changed")
@@ -269,6 +273,7 @@ impl Driver {
             tracing::error!("{error:#}; trying again every second");
         }
         self.parts.trunks.set_charter(now, home.charter.clone());
+        self.parts.trunks.call_siblings(now);
         self.follow_charter(now);
     }
 

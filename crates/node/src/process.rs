@@ -4,11 +4,13 @@ use std::io::IsTerminal;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::Ordering;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
 use mio::Poll;
+use signal_hook::consts::{SIGINT, SIGTERM};
 use tessellate_relay::epochs::holds_shards;
 use tessellate_storage::Failure;
 use tracing_subscriber::EnvFilter;
@@ -55,6 +57,7 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let trunks = Trunks::bind(home.trunk_config(), poll.registry(), TRUNKS)
         .with_context(|| format!("cannot listen on UDP {}", home.config.listen.trunks))?;
     let services = services::start(&home, boot, descriptors, watcher.browser_tls(), &mailbox)?;
+    let stop_signals = StopSignals::watch()?;
     let devices = Devices::start(home.config.tuning.socket_helpers(), home.config.limits.batch_spacing())?;
     let jobs = Jobs::start(home.config.tuning.worker_threads(), &mailbox)?;
     watcher.start(mailbox)?;
@@ -68,11 +71,35 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
     let exit =
         Driver::new(Parts { home, poll, inputs, trunks, jobs, devices }, store, boot, vouched).run()?;
     drop(services);
-    if exit == Exit::StartOver {
+    if exit == Exit::StartOver && !stop_signals.end_process_from_now_on() {
         return Err(start_over());
     }
     tracing::info!(name, "stopped");
     files::remove(&pid_file)
+}
+
+/// A signal that comes after the driver's last turn would otherwise be lost when the node starts over.
+#[derive(Default)]
+struct StopSignals {
+    has_come: Arc<AtomicBool>,
+    ends_process: Arc<AtomicBool>,
+}
+
+impl StopSignals {
+    fn watch() -> std::io::Result<StopSignals> {
+        let signals = StopSignals::default();
+        for signal in [SIGTERM, SIGINT] {
+            signal_hook::flag::register(signal, signals.has_come.clone())?;
+            signal_hook::flag::register_conditional_shutdown(signal, 0, signals.ends_process.clone())?;
+        }
+        Ok(signals)
+    }
+
+    /// Returns whether one has come already.
+    fn end_process_from_now_on(&self) -> bool {
+        self.ends_process.store(true, Ordering::SeqCst);
+        self.has_come.load(Ordering::SeqCst)
+    }
 }
 
 /// Runs on the store's threads. Nothing that was not synced has been acknowledged.

@@ -107,6 +107,22 @@ impl Charter {
         Err(CharterError::Seat { seat, problem: "its name and nodes are not signed by its key".into() })
     }
 
+    /// Fails if an operator has signed two maps as one version. [`Charter::merge`] keeps the one that it has.
+    pub fn check_no_rival_map(&self, other: &Charter) -> Result<(), CharterError> {
+        let is_rival = |seat: &RelayId| {
+            let [mine, theirs] = [self, other].map(|charter| charter.federation.operator(*seat));
+            (&mine.keys, mine.map_version) == (&theirs.keys, theirs.map_version)
+                && mine.nodes != theirs.nodes
+                && other.check_map_signature(*seat).is_ok()
+        };
+        let problem =
+            "it has signed two maps as one version, and must sign a later one that has the nodes it wants";
+        RelayId::ALL
+            .into_iter()
+            .find(is_rival)
+            .map_or(Ok(()), |seat| Err(CharterError::Seat { seat, problem: problem.into() }))
+    }
+
     /// This charter with everything that `other` proves to be newer, or `None` if there is nothing.
     pub fn merge(&self, other: &Charter) -> Result<Option<Charter>, CharterError> {
         other.check_shape()?;

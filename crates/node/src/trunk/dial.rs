@@ -24,6 +24,8 @@ pub struct Dial {
     untried: VecDeque<SocketAddr>,
     held: VecDeque<(Instant, Lane, Bytes)>,
     held_bytes: usize,
+    /// Until then the trunk is wanted for its greeting alone.
+    called_until: Instant,
 }
 
 impl Dial {
@@ -34,6 +36,7 @@ impl Dial {
             untried: VecDeque::new(),
             held: VecDeque::new(),
             held_bytes: 0,
+            called_until: now,
         }
     }
 
@@ -64,8 +67,12 @@ impl Dial {
         })
     }
 
-    pub fn is_wanted(&self) -> bool {
-        !self.held.is_empty()
+    pub fn call(&mut self, now: Instant) {
+        self.called_until = now + HOLD;
+    }
+
+    pub fn is_wanted(&self, now: Instant) -> bool {
+        !self.held.is_empty() || now < self.called_until
     }
 
     pub fn deadline(&self) -> Instant {

@@ -43,6 +43,8 @@ const LINKS_PER_RELAY: usize = MAX_NODES + 64;
 const MAX_LINKS: usize = (RELAYS + 1) * LINKS_PER_RELAY;
 /// With more handshakes than this under way, a caller first has to prove its address.
 const UNPROVEN_HANDSHAKES: usize = 64;
+/// So that a charter gets round a relay although some of its nodes are down.
+const CALLED_SIBLINGS: usize = 3;
 /// More than this in a turn may come faster than the socket's buffer could hold for a whole beat.
 const FLOOD_BYTES: usize = 128 << 10;
 
@@ -144,6 +146,21 @@ impl Trunks {
         {
             Some(link) => link.send(now, lane, frame),
             None => self.dials.entry(to).or_insert_with(|| Dial::new(now)).hold(now, lane, frame),
+        }
+    }
+
+    /// Compares charters with the next nodes in this relay's map, which do the same when they learn something.
+    /// Owners of different shards may otherwise never talk.
+    pub fn call_siblings(&mut self, now: Instant) {
+        let id = self.config.id;
+        let nodes = &self.config.charter.federation.operator(id.relay).nodes;
+        let (before, after): (Vec<u16>, Vec<u16>) =
+            nodes.iter().map(|node| node.number).partition(|number| *number <= id.number);
+        let siblings = after.into_iter().chain(before).map(|number| NodeId { number, ..id });
+        for sibling in siblings.filter(|sibling| *sibling != id).take(CALLED_SIBLINGS) {
+            if !self.chosen.contains_key(&sibling) {
+                self.dials.entry(sibling).or_insert_with(|| Dial::new(now)).call(now);
+            }
         }
     }
 
@@ -257,7 +274,7 @@ impl Trunks {
                     Err(error) => tracing::warn!(%address, %error, "cannot dial a node"),
                 }
             }
-            dial.is_wanted()
+            dial.is_wanted(now)
         });
         for (peer, (handle, connection)) in dialled {
             self.insert(now, handle, connection, Some(peer));

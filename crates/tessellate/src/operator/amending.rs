@@ -146,10 +146,12 @@ fn endorse(seat: &Seat, path: &Path) -> anyhow::Result<()> {
 /// Takes only what a node or a device would, and prints the fingerprint.
 fn update(path: &Path, offer: impl FnOnce(&Charter) -> anyhow::Result<Charter>) -> anyhow::Result<()> {
     let mut file = FederationFile::load_signed(path)?;
-    if let Some(merged) = file.charter.merge(&offer(&file.charter)?)? {
+    let offered = offer(&file.charter)?;
+    if let Some(merged) = file.charter.merge(&offered)? {
         file.charter = merged;
         save_federation(path, &file)?;
     }
+    file.charter.check_no_rival_map(&offered)?;
     println!("{}", file.charter.federation.keys_hash());
     Ok(())
 }

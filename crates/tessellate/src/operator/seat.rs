@@ -12,6 +12,9 @@ use tessellate_wire::{PublicKey, RelaySigner, Signature};
 
 use super::description::VERSION;
 
+/// Where the example unit keeps each node.
+const NODE_FOLDERS: &str = "/var/lib/tessellate";
+
 #[derive(clap::Args)]
 pub struct SeatFiles {
     /// The federation file
@@ -46,7 +49,8 @@ struct Ledger {
 
 impl Seat {
     pub fn open(paths: SeatFiles) -> anyhow::Result<Seat> {
-        let (file, keys) = (FederationFile::load_signed(&paths.federation)?, KeyFile::load(&paths.keys)?);
+        let (mut file, keys) = (FederationFile::load_signed(&paths.federation)?, KeyFile::load(&paths.keys)?);
+        take_up_learned(&mut file, &paths.federation);
         let signer = keys.signer(&file.charter.federation).with_context(|| {
             format!(
                 "no key in {} is a relay's current key in {}",
@@ -143,6 +147,18 @@ impl Seat {
 
     fn ledger_path(&self) -> PathBuf {
         self.paths.keys.with_added_extension("signed")
+    }
+}
+
+/// Nodes never write the operator's file, so it may lack maps and keys that the nodes on this machine have learned.
+/// What does not load, or is of another federation, is passed over.
+fn take_up_learned(file: &mut FederationFile, path: &Path) {
+    let installed = std::fs::read_dir(NODE_FOLDERS).into_iter().flatten().flatten().map(|entry| entry.path());
+    for folder in installed.chain([files::folder_of(path).to_owned()]) {
+        let learned = FederationFile::load_signed(&folder.join(files::LEARNED_FEDERATION));
+        if let Ok(Ok(Some(merged))) = learned.map(|learned| file.charter.merge(&learned.charter)) {
+            file.charter = merged;
+        }
     }
 }
 

@@ -91,6 +91,42 @@ fn status_waits_for_an_heir_to_take_up_its_map_and_no_number_is_used_twice() {
 }
 
 #[test]
+fn a_lost_ledger_does_not_lead_to_two_maps_of_one_version_unnoticed() {
+    let mut relays = Relays::start();
+    let (dir, keys) = (relays.cluster.dir.clone(), relays.node(0).dir.join("operator.keys"));
+    for copy in ["nodes/washington-0/old.toml", "rival.toml"] {
+        std::fs::copy(relays.federation(), dir.join(copy)).unwrap();
+    }
+    std::fs::copy(&keys, dir.join("elsewhere.keys")).unwrap();
+    let add =
+        |seat: &str| operator(&dir, &format!("add-node {seat} --gateway-only --node {}", free_address()));
+    add(&seat("washington")).expect(0);
+    relays.wait_until(|report| report.edition.map_versions[0] == 2);
+
+    std::fs::remove_file(keys.with_added_extension("signed")).unwrap();
+    let nodes = add(&seat("washington").replace("federation.toml", "nodes/washington-0/old.toml")).expect(0);
+    assert!(nodes.contains("map version 3"), "it starts from what the node has learned: {nodes}");
+    add("--federation rival.toml --keys elsewhere.keys").expect(0);
+    operator(&dir, "merge --federation rival.toml federation.toml").expect_failure("two maps");
+}
+
+#[test]
+fn a_node_that_is_told_to_stop_as_it_starts_over_stops() {
+    let mut relays = Relays::start();
+    let log = relays.log(0);
+    let line =
+        format!("replace-node {} --unchecked --number 0 --node {}", seat("washington"), free_address());
+    operator(&relays.cluster.dir, &line).expect(0);
+    // Without a pause, since the node has only its store left to close.
+    let began = std::time::Instant::now();
+    while !std::fs::read_to_string(&log).unwrap().contains("then=StartOver") {
+        assert!(began.elapsed() < crate::harness::PATIENCE);
+    }
+    relays.signal(0, rustix::process::Signal::TERM);
+    assert_ne!(relays.exit_code(0), Some(1));
+}
+
+#[test]
 fn a_drained_node_that_alone_has_the_map_passes_it_on() {
     let mut relays = Relays::start_with(2, |_| {});
     let own = relays.cluster.dir.join("own.toml");

@@ -11,6 +11,10 @@ use crate::harness::{Home, Relays, eventually, operator, status_once_safe};
 fn rotate(relays: &Relays, name: &str) {
     let dir = &relays.cluster.dir;
     operator(dir, &format!("keygen --add --keys nodes/{name}-0/operator.keys")).expect(0);
+    for sibling in relays.cluster.nodes.iter().filter(|node| node.name == format!("{name}-1")) {
+        fs::copy(dir.join(format!("nodes/{name}-0/operator.keys")), sibling.dir.join("operator.keys"))
+            .unwrap();
+    }
     let proposal = operator(dir, &format!("propose-key {}", seat(name))).expect(0);
     fs::write(dir.join("proposal.toml"), proposal).unwrap();
     for endorser in &REGIONS[..3] {
@@ -58,6 +62,16 @@ fn a_rotation_spreads_from_a_node_that_was_down_when_it_was_made() {
 }
 
 #[test]
+fn a_rotation_reaches_the_owners_of_other_shards_in_a_quiet_federation() {
+    let mut relays = Relays::start_with(2, |_| {});
+    detach(&mut relays, 1..10);
+    relays.restart(1..10);
+    relays.wait_until(|report| report.core.is_level);
+    rotate(&relays, "washington");
+    relays.wait_until(|report| report.edition.generation == 1);
+}
+
+#[test]
 fn a_node_follows_a_rotation_that_it_cannot_store_yet() {
     let mut relays = Relays::start();
     detach(&mut relays, 0..1);
@@ -78,8 +92,11 @@ fn a_map_that_a_retired_key_signs_is_refused_or_at_least_locks_nobody_out() {
     rotate(&relays, "tokyo");
     relays.wait_until(|report| report.edition.generation == 1 && report.is_ready());
     let add = |file: &str, check: &str| {
-        let line = format!("add-node {} --node {} {check}", seat("tokyo"), free_address());
-        operator(&relays.cluster.dir, &line.replace("federation.toml", file))
+        let line = format!(
+            "add-node --federation {file} --keys nodes/tokyo-0/operator.keys --node {} {check}",
+            free_address()
+        );
+        operator(&relays.cluster.dir, &line)
     };
     add("old.toml", "--ask nodes/tokyo-0/node.toml").expect_failure("newer keys");
     add("old.toml", "--unchecked").expect(0);
