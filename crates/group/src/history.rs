@@ -87,10 +87,30 @@ impl Keys {
         self.follow_links(first_new_link);
     }
 
-    /// Adds the keys of a state from earlier in the same history.
-    pub fn absorb(&mut self, earlier: &Keys) {
-        self.by_epoch.iter_mut().zip(&earlier.by_epoch).for_each(|(key, known)| *key = key.or(*known));
-        self.follow_links(0);
+    /// The held keys that no link leads to. Links lead from these to all the others.
+    pub fn unlinked(&self) -> Vec<(u64, ContentKey)> {
+        self.unlinked.iter().filter_map(|epoch| Some((*epoch, self.get(*epoch)?))).collect()
+    }
+
+    /// Adds those that are keys of this history, and says whether any was new. The newest is left to MLS, since
+    /// holding it means being able to follow the next commit.
+    pub fn learn(&mut self, keys: &[(u64, ContentKey)]) -> bool {
+        let (newest, mut is_news) = (self.by_epoch.len() as u64 - 1, false);
+        for (epoch, key) in keys {
+            if *epoch < newest && self.history.hashes[*epoch as usize] == key.hash() {
+                is_news |= self.by_epoch[*epoch as usize].replace(*key).is_none();
+            }
+        }
+        if is_news {
+            self.follow_links(0);
+        }
+        is_news
+    }
+
+    /// Whether a key is missing between the epoch `first` and the newest.
+    pub fn lacks_any_from(&self, first: u64) -> bool {
+        let newest = self.by_epoch.len() as u64 - 1;
+        self.unlinked.range(first..).any(|epoch| *epoch < newest && self.get(*epoch).is_none())
     }
 
     /// Whether links lead from the newest key to every other.

@@ -188,11 +188,15 @@ impl Directory {
         self.trust.get(hash).map(|held| (&held.revocation, held.is_confirmed))
     }
 
-    /// Whether there is another handover of the same key, other than an unconfirmed one that this supersedes.
+    /// Whether an unconfirmed handover must not be confirmed. There is another of the same key, other than an
+    /// unconfirmed one that it supersedes, or the old recovery key has since started a device that it would disown.
     pub fn is_contested(&self, handover: &Revocation) -> bool {
-        self.handovers_of(handover.device).any(|Held { revocation, is_confirmed, .. }| {
-            revocation != handover && (*is_confirmed || !handover.spared.contains(&revocation.tag()))
-        })
+        let is_rival = |Held { revocation, is_confirmed, .. }: &Held| {
+            revocation != handover && (*is_confirmed || !handover.supersedes(revocation))
+        };
+        let is_left_out = |(_, list): (DeviceId, &List)| handover.disowns(&list.packages[0].credential);
+        self.handovers_of(handover.device).any(is_rival)
+            || handover.replaces_recovery_key() && self.device_lists().any(is_left_out)
     }
 
     /// The handover from a recovery key to one that it has certified. Of its devices, only those `kept` stay trusted.

@@ -70,7 +70,16 @@ impl Revocation {
     }
 
     pub fn is_handover(&self) -> bool {
-        self.is_of_code() || self.is_by_user() && chain(&self.signer).last() == Some(&self.device)
+        self.is_of_code() || self.replaces_recovery_key()
+    }
+
+    pub fn replaces_recovery_key(&self) -> bool {
+        self.is_by_user() && chain(&self.signer).last() == Some(&self.device)
+    }
+
+    /// Whether it is a later handover of the same key, made to take the other's place.
+    pub(crate) fn supersedes(&self, earlier: &Revocation) -> bool {
+        self.device == earlier.device && self.spared.contains(&earlier.tag())
     }
 
     pub fn disowns(&self, credential: &Credential) -> bool {

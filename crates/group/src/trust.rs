@@ -48,21 +48,38 @@ impl Trust {
     /// A confirmed revocation voids the unconfirmed ones of those whom it disowns. One by the recovery key voids
     /// all that they signed. Otherwise two devices that revoke each other both fall.
     pub fn settle(&mut self) {
-        self.handed_over = self.fold(|held| held.is_confirmed && held.revocation.is_handover());
+        let superseded = self.superseded();
+        let hands_over = |held: &Held| {
+            held.is_confirmed && held.revocation.is_handover() && !superseded.contains(&&held.revocation)
+        };
+        let handed_over = self.fold(hands_over);
         let counts = |held: &Held| {
             let signer = &held.revocation.signer;
-            held.is_confirmed || self.is_admitted(signer) && self.handed_over.trusts(&chain(signer))
+            held.is_confirmed || is_admitted(&handed_over, signer) && handed_over.trusts(&chain(signer))
         };
         let is_plain = |held: &Held| !held.revocation.is_handover() && counts(held);
         let by_user = self.fold(|held| is_plain(held) && held.revocation.is_by_user());
         let is_left = |held: &Held| is_plain(held) && by_user.trusts(&chain(&held.revocation.signer));
         let confirmed = self.fold(|held| held.is_confirmed && is_left(held));
         let stands = |held: &Held| match held.is_confirmed {
-            true => held.revocation.is_handover() || is_left(held),
+            true => hands_over(held) || is_left(held),
             false => is_left(held) && confirmed.trusts(&chain(&held.revocation.signer)),
         };
         self.standing = self.held.iter().filter(|(_, held)| stands(held)).map(|(hash, _)| *hash).collect();
         self.revoked = self.standing().map(|held| &held.revocation).collect();
+        self.handed_over = handed_over;
+    }
+
+    /// A handover's endorsements may be published after another has taken its place. Together they would spare neither
+    /// new key. The later one was endorsed by a majority that held no confirmation of the earlier, so it counts.
+    fn superseded(&self) -> Vec<&Revocation> {
+        let confirmed = self.all().filter(|held| held.is_confirmed).map(|held| &held.revocation);
+        let of_keys: Vec<_> = confirmed.filter(|known| known.replaces_recovery_key()).collect();
+        of_keys
+            .iter()
+            .copied()
+            .filter(|earlier| of_keys.iter().any(|later| later.supersedes(earlier)))
+            .collect()
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Held> {
@@ -81,14 +98,8 @@ impl Trust {
         self.is_admitted(credential) && self.revoked.trusts(&chain(credential))
     }
 
-    /// Whether each link code and replaced recovery key in the credential was handed over to the key after it.
     pub fn is_admitted(&self, credential: &Credential) -> bool {
-        let mut giver = (recovery_name(credential.user.key()), LinkKind::RecoveryKey);
-        chain(credential).into_iter().skip(1).zip(credential.kinds()).all(|(name, kind)| {
-            let (from, from_kind) = std::mem::replace(&mut giver, (name, kind));
-            let needs_handover = from_kind == LinkKind::Code || kind == LinkKind::RecoveryKey;
-            !needs_handover || self.handed_over.spares(from, name)
-        })
+        is_admitted(&self.handed_over, credential)
     }
 
     /// Leaves out the revocations whose signer is revoked too, which a group may have refused.
@@ -100,4 +111,14 @@ impl Trust {
     fn fold(&self, is_wanted: impl Fn(&Held) -> bool) -> Revoked {
         self.all().filter(|held| is_wanted(held)).map(|held| &held.revocation).collect()
     }
+}
+
+/// Whether each link code and replaced recovery key in the credential was handed over to the key after it.
+fn is_admitted(handed_over: &Revoked, credential: &Credential) -> bool {
+    let mut giver = (recovery_name(credential.user.key()), LinkKind::RecoveryKey);
+    chain(credential).into_iter().skip(1).zip(credential.kinds()).all(|(name, kind)| {
+        let (from, from_kind) = std::mem::replace(&mut giver, (name, kind));
+        let needs_handover = from_kind == LinkKind::Code || kind == LinkKind::RecoveryKey;
+        !needs_handover || handed_over.spares(from, name)
+    })
 }

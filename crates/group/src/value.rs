@@ -171,6 +171,12 @@ impl EpochValue {
         Body::from_bytes(&self.body).is_ok_and(|body| matches!(body.basis, Basis::Checkpoint { .. }))
     }
 
+    /// The epoch that gave this device its seat, if the Welcome's roster shows one. It needs no chapters.
+    pub fn seated_in(&self, device: DeviceId) -> Option<u64> {
+        let welcome: Welcome = decode(self.welcome.as_ref()?).ok()?;
+        Some(decode::<Roster>(&welcome.roster).ok()?.seat(device)?.joined)
+    }
+
     /// The Welcome and the roster in it, both checked against the header. Both are made whole from the chapters.
     pub(crate) fn open_welcome(&self) -> Result<(Welcome, Roster), Error> {
         self.check_but_for_body()?;

@@ -24,6 +24,8 @@ pub(super) struct Account {
     /// While the device is getting back into its user's groups, with the time at which it began.
     /// It is never stored, since no browser, and no disk, can be made to forget it.
     pub recovery_key: Option<(Identity, Time)>,
+    /// The same for a key that is being replaced or has been. It signs nothing, and only its seats are used.
+    pub outgoing_key: Option<(Identity, Time)>,
     refill_at: Option<Time>,
 }
 
@@ -56,6 +58,7 @@ impl Account {
             confirming: Confirming::default(),
             codes: Codes::default(),
             recovery_key: None,
+            outgoing_key: None,
             refill_at: None,
             stored: Stored { identity, user_key: None, linked: Vec::new() },
         };
@@ -87,7 +90,17 @@ impl Account {
             host.sync_rows();
         }
         let (labels, confirming) = (Labels::open(host), Confirming::open(host));
-        Ok(Account { stored, keyring, directory, labels, confirming, codes, recovery_key, refill_at: None })
+        Ok(Account {
+            stored,
+            keyring,
+            directory,
+            labels,
+            confirming,
+            codes,
+            recovery_key,
+            outgoing_key: None,
+            refill_at: None,
+        })
     }
 
     pub fn identity(&self) -> &Identity {
@@ -116,13 +129,22 @@ impl Account {
         &self.stored.linked
     }
 
-    /// A seat that groups may hold for this device to let itself in by.
-    pub fn guest_seat(&self) -> Option<(Identity, Keyring)> {
-        let of_code = || {
-            let code = self.codes.used.as_ref()?;
-            Some(code.code_seat(self.directory.code_package(code.device())?.expires_unix_s))
-        };
-        self.recovery_key.as_ref().map(|(key, _)| key.recovery_seat()).or_else(of_code)
+    /// The ids of the recovery keys and the link code that the device holds. Groups may have a seat for each.
+    pub fn secrets(&self) -> impl Iterator<Item = DeviceId> {
+        self.held_keys().chain(&self.codes.used).map(Identity::device)
+    }
+
+    pub fn seat_of(&self, secret: DeviceId) -> Option<(Identity, Keyring)> {
+        match self.held_keys().find(|key| key.device() == secret) {
+            Some(key) => Some(key.recovery_seat()),
+            None => {
+                Some(self.codes.used.as_ref()?.code_seat(self.directory.code_package(secret)?.expires_unix_s))
+            }
+        }
+    }
+
+    fn held_keys(&self) -> impl Iterator<Item = &Identity> {
+        self.recovery_key.iter().chain(&self.outgoing_key).map(|(key, _)| key)
     }
 
     pub fn take_unsent_label(&mut self, host: &mut dyn Host, unix_s: u64) -> Option<Bytes> {

@@ -8,6 +8,7 @@ use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::listing::{Breadth, Endorsement};
 use tessellate_wire::{Hash, Time, UserId};
 
+use super::lookups::{Lookup, Lookups};
 use super::retry::Retry;
 use super::timers::FIRST_POLL;
 use super::{ChangeId, Host};
@@ -22,6 +23,8 @@ pub(super) struct Confirming {
     awaited: BTreeMap<Hash, Option<ChangeId>>,
     endorsements: BTreeMap<Hash, Vec<Endorsement>>,
     retry: Retry,
+    /// Asked once the confirmation of a new recovery key is saved.
+    check: Option<Lookup>,
 }
 
 pub(super) enum Ending {
@@ -75,9 +78,27 @@ impl Confirming {
         *self.awaited.get(revocation)?
     }
 
+    /// Whether a replacement of the recovery key is confirmed, but may have been superseded while its endorsements
+    /// waited to be published.
+    pub fn is_in_doubt(&self, directory: &Directory) -> bool {
+        let mut awaited = self.awaited.keys().filter_map(|hash| directory.revocation(hash));
+        awaited.any(|(revocation, is_confirmed)| is_confirmed && revocation.replaces_recovery_key())
+    }
+
+    pub fn double_check(&mut self, lookups: &mut Lookups, user: UserId) {
+        self.check.get_or_insert_with(|| lookups.want_for_app(user));
+    }
+
     /// Removes a revocation that is confirmed or never will be.
     pub fn poll(&mut self, host: &mut dyn Host, directory: &Directory) -> Option<(Option<ChangeId>, Ending)> {
+        let is_checked = self.check.as_ref().is_some_and(Lookup::is_answered);
         let ending = |hash: &Hash| match directory.revocation(hash) {
+            Some((revocation, true))
+                if revocation.replaces_recovery_key() && !directory.upholds(revocation) =>
+            {
+                Some(Ending::Overtaken)
+            }
+            Some((revocation, true)) if revocation.replaces_recovery_key() && !is_checked => None,
             Some((revocation, true)) => Some(Ending::Confirmed(revocation.clone())),
             Some((revocation, _)) if revocation.is_handover() && directory.is_contested(revocation) => {
                 Some(Ending::Overtaken)
@@ -87,7 +108,11 @@ impl Confirming {
         };
         let (hash, ending) = self.awaited.keys().find_map(|hash| Some((*hash, ending(hash)?)))?;
         host.rows_mut().delete(Table::Awaited.of(&hash));
-        Some((self.awaited.remove(&hash)?, ending))
+        let change = self.awaited.remove(&hash)?;
+        if !self.is_in_doubt(directory) {
+            self.check = None;
+        }
+        Some((change, ending))
     }
 
     pub fn handle_connected(&mut self) {

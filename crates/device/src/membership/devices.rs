@@ -9,7 +9,7 @@ use super::confirming::Ending;
 use super::group::{Goal, Group};
 use super::timers::LONGEST_RECOVERY;
 use super::{ChangeId, DeviceStanding, Error, Event, Host, LinkCode, Membership, RecoveryKey, Refused};
-use super::{Role, Status};
+use super::{Role, Shared, Status};
 
 const CODE_LIFE_S: u64 = 3600;
 
@@ -32,9 +32,19 @@ impl Membership {
         Ok(())
     }
 
-    /// Goes on with a recovery that was cut short, since the key is never stored.
+    /// Goes on with a recovery that was cut short, since the key is never stored. The key's seats also give the device
+    /// any keys that a backup's reset has skipped. A replaced key is taken only if some group may still need its seat.
     pub fn resume_recovery(&mut self, host: &mut impl Host, key: &RecoveryKey) -> Result<(), Error> {
-        self.shared.account.recovery_key = Some((self.check_key(key)?.clone(), host.clock().now));
+        let held = Some((key.0.clone(), host.clock().now));
+        let is_active = key.user() == self.identity().user() && self.standing() == DeviceStanding::Active;
+        match self.check_key(key) {
+            Ok(_) => self.shared.account.recovery_key = held,
+            Err(_) if is_active && self.groups.any(Group::is_wanting) => {
+                self.shared.account.outgoing_key = held
+            }
+            Err(error) => return Err(error),
+        }
+        self.groups.touch_where(|_| true).for_each(Group::try_secrets_again);
         self.groups.touch_where(|group| group.info().status == Status::Joining).for_each(Group::sync);
         Ok(())
     }
@@ -58,6 +68,12 @@ impl Membership {
     /// Does what is due for the user's devices, and returns when to be called again.
     pub(super) fn advance_devices(&mut self, host: &mut dyn Host) -> Option<Time> {
         self.agreed_unix_s = host.date().or(self.agreed_unix_s);
+        let Shared { account, changes, lookups, .. } = &mut self.shared;
+        if !changes.is_posting_to(account.keys_topic()) && account.confirming.is_in_doubt(&account.directory)
+        {
+            let user = account.identity().user();
+            account.confirming.double_check(lookups, user);
+        }
         while let Some((change, ending)) =
             self.shared.account.confirming.poll(host, &self.shared.account.directory)
         {
@@ -87,13 +103,12 @@ impl Membership {
             self.is_following_inbox = true;
             host.follow(inbox);
         }
-        let is_over = |(_, since): &(Identity, Time)| {
+        let is_over = |(_, since): &mut (Identity, Time)| {
             host.clock().now - *since >= LONGEST_RECOVERY
-                || self.shared.unread.is_empty() && !self.groups.is_joining_any()
+                || self.shared.unread.is_empty() && !self.groups.any(Group::may_use_secrets)
         };
-        if account.recovery_key.as_ref().is_some_and(is_over) {
-            self.shared.account.recovery_key = None;
-        }
+        self.shared.account.recovery_key.take_if(is_over);
+        self.shared.account.outgoing_key.take_if(|held| self.replacements.is_empty() && is_over(held));
         if self.shared.account.codes.used.as_ref().is_some_and(|code| self.has_expired(code.device())) {
             self.shared.account.change_codes(host, |codes| codes.used = None);
         }
@@ -133,18 +148,22 @@ impl Membership {
             Ending::Confirmed(revocation) if revocation.is_handover() => {
                 let package = context.account.directory.recovery_package();
                 for group in self.groups.touch_where(Group::is_seated) {
-                    group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
+                    // The new key's seat comes first, so that the group is never without one.
                     if let Some(package) = package.clone().filter(|_| group.info().role == Some(Role::Admin))
                     {
                         group.wish(context, Goal::Act(Action::AddDevice(package)), Some(change));
                     }
+                    group.wish(context, Goal::Act(Action::Revoke(revocation.clone())), Some(change));
                 }
                 Part::Done
             }
             Ending::Confirmed(_) => Part::Done,
-            Ending::Overtaken => Part::Refused(Refused(
-                "another device revoked this one, or replaced the recovery key, first".into(),
-            )),
+            Ending::Overtaken => {
+                self.groups.touch_where(Group::is_seated).for_each(drop);
+                Part::Refused(Refused(
+                    "another device revoked this one, or replaced or used the recovery key, first".into(),
+                ))
+            }
         };
         context.events.extend(context.changes.end_part(context.host, change, part));
     }

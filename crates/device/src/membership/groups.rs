@@ -52,11 +52,8 @@ impl Groups {
         self.all.get(&group).map(|entry| &entry.group)
     }
 
-    /// Whether the device is still trying to get into some group for the first time.
-    pub fn is_joining_any(&self) -> bool {
-        self.all
-            .values()
-            .any(|entry| entry.group.info().status == Status::Joining && !entry.group.is_invited_in_vain())
+    pub fn any(&self, is_wanted: impl Fn(&Group) -> bool) -> bool {
+        self.all.values().any(|entry| is_wanted(&entry.group))
     }
 
     /// In order of their ids.

@@ -13,6 +13,7 @@ impl Membership {
     /// A session has started or restarted, and the host has sent its subscriptions.
     pub fn handle_connected(&mut self, host: &mut impl Host) {
         self.groups.touch_where(|_| true).for_each(Group::handle_connected);
+        self.shared.stale = vec![self.shared.account.keys_topic(), Topic::Inbox(self.identity().user())];
         self.shared.lookups.handle_connected(host);
         self.shared.account.confirming.handle_connected();
     }
@@ -64,6 +65,7 @@ impl Membership {
 
     /// The device has all that a majority of relays held of a followed topic.
     pub fn handle_mail_read(&mut self, topic: Topic) {
+        self.shared.stale.retain(|stale| *stale != topic);
         let was_unread = self.shared.unread.contains(&topic);
         self.shared.unread.retain(|unread| *unread != topic);
         if was_unread && self.shared.unread.is_empty() {

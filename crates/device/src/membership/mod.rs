@@ -73,6 +73,8 @@ struct Shared {
     pacing: Pacing,
     /// The user's topics that have not been read from a majority since the store was opened.
     unread: Vec<Topic>,
+    /// The same since the session began.
+    stale: Vec<Topic>,
     events: VecDeque<Event>,
     /// Until then, a Welcome that does not come is no reason to change relay.
     next_move_for_welcome: Time,
@@ -140,6 +142,7 @@ impl Membership {
             changes,
             lookups: Lookups::default(),
             pacing: Pacing::default(),
+            stale: unread.clone(),
             unread,
             events: VecDeque::new(),
             next_move_for_welcome: Time::default(),
@@ -181,9 +184,15 @@ impl Membership {
 }
 
 impl Shared {
+    /// Whether the device follows its user's mail now, and has read all that a majority held when it began to.
+    fn is_mail_fresh(&self, host: &dyn Host) -> bool {
+        host.relay().is_some() && self.stale.is_empty()
+    }
+
     fn with<'a>(&'a mut self, host: &'a mut dyn Host) -> Context<'a> {
-        let Shared { settings, account, changes, lookups, pacing, unread, events, next_move_for_welcome } =
-            self;
+        let Shared {
+            settings, account, changes, lookups, pacing, unread, events, next_move_for_welcome, ..
+        } = self;
         Context {
             is_mail_read: unread.is_empty(),
             host,

@@ -2,16 +2,21 @@
 //!
 //! The handover disowns every device that it does not name, and this device's own list may be out of date. So it is
 //! sent only once a majority of relays have listed the user's devices.
+//!
+//! Before that the device takes all that the old key's seats can give it. Only a member can seat the new key, and the
+//! old key's seat may be the only way into a group, or the only holder of some epoch's key.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tessellate_group::{Identity, Mail, Revocation};
+use tessellate_wire::GroupId;
 use tessellate_wire::identity::Credential;
 
 use super::account::Account;
 use super::changes::Part;
 use super::devices::check_spared;
+use super::group::{Group, KeyUse};
 use super::{Asked, ChangeId, Error, Host, Lookup, Membership, RecoveryKey, Refused};
 use crate::rows::Table;
 
@@ -24,6 +29,9 @@ pub(super) struct Replacement {
     /// The old key and the new one, which are never stored.
     #[serde(skip)]
     keys: Option<(Identity, Identity)>,
+    /// Those in which the old key may still be of use, once the device knows all of its user's groups.
+    #[serde(skip)]
+    groups: Option<Vec<GroupId>>,
     #[serde(skip)]
     lookup: Option<Lookup>,
 }
@@ -65,6 +73,7 @@ impl Membership {
             handover: handover(&self.shared.account, old, new)?,
             mail: new.recovery_seat().1.mail(),
             keys: Some((old.clone(), new.clone())),
+            groups: None,
             lookup: None,
         };
         let change = self.shared.changes.start(host, None, Asked::ReplaceRecoveryKey);
@@ -74,13 +83,49 @@ impl Membership {
         Ok(change)
     }
 
-    pub(super) fn advance_replacing(&mut self, host: &mut dyn Host) {
-        let (user, lookups) = (self.shared.account.identity().user(), &mut self.shared.lookups);
-        let is_listed = |_: &ChangeId, replacement: &mut Replacement| {
-            replacement.lookup.get_or_insert_with(|| lookups.want_for_app(user)).is_answered()
+    /// The handover to send, or why there is none. `None` while that cannot be said.
+    fn judge_replacement(
+        &mut self,
+        host: &dyn Host,
+        asked: &mut Replacement,
+    ) -> Option<Result<Revocation, Error>> {
+        if let Err(error) = self.require_active() {
+            return Some(Err(error));
+        }
+        let old = asked.keys.as_ref().map(|(old, _)| old);
+        self.shared.account.outgoing_key = old.map(|old| (old.clone(), host.clock().now));
+        if asked.groups.is_none() && self.shared.is_mail_fresh(host) {
+            let groups = self.groups.touch_where(Group::may_be_users).map(|group| {
+                group.try_secrets_again();
+                group.sync();
+                group.id()
+            });
+            asked.groups = Some(groups.collect());
+        }
+        let use_in = |group: &GroupId| {
+            self.groups
+                .get(*group)
+                .map_or(KeyUse::Exhausted, |group| group.use_of_key(old.map(Identity::device)))
         };
-        for (change, replacement) in self.replacements.extract_if(.., is_listed).collect::<Vec<_>>() {
-            let finished = self.require_active().and_then(|()| replacement.finish(&self.shared.account));
+        let groups = asked.groups.as_mut()?;
+        groups.retain(|group| use_in(group) != KeyUse::Exhausted);
+        if groups.iter().any(|group| use_in(group) == KeyUse::Possible) {
+            let why = "a group may need the current recovery key, which is not stored; replace it again";
+            return Some(Err(Error::Invalid(why.into())));
+        }
+        let user = self.identity().user();
+        let is_listed = groups.is_empty()
+            && asked.lookup.get_or_insert_with(|| self.shared.lookups.want_for_app(user)).is_answered();
+        is_listed.then(|| asked.finish(&self.shared.account))
+    }
+
+    pub(super) fn advance_replacing(&mut self, host: &mut dyn Host) {
+        for (change, mut replacement) in std::mem::take(&mut self.replacements) {
+            let Some(finished) = self.judge_replacement(host, &mut replacement) else {
+                self.replacements.insert(change, replacement);
+                continue;
+            };
+            self.shared.account.outgoing_key = None;
             let context = &mut self.shared.with(host);
             let part = match finished {
                 Ok(handover) => {

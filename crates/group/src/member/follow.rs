@@ -49,7 +49,7 @@ impl Member {
         let leaf = self.take_new_leaf(keyring, &welcome.secrets, &welcome.tree);
         let (keyed, root) = leaf.filter(|(keyed, _)| is_in_step(keyed, &position, checkpoint)).unzip();
         let mut resumed = Member::seated(&self.identity, welcome, roster, keyed)?;
-        resumed.keys.absorb(&self.keys);
+        resumed.keys.learn(&self.keys.unlinked());
         (resumed.root, resumed.pending) = (root.unwrap_or(self.root), std::mem::take(&mut self.pending));
         resumed.pending.handle_epoch(resumed.root);
         *self = resumed;

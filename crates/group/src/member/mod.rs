@@ -89,6 +89,21 @@ impl Member {
         (!links.is_empty()).then_some(Action::ShareKeys(links))
     }
 
+    /// The few keys from which links lead to all that it holds. Whoever replaces a member passes these on.
+    pub fn unlinked_keys(&self) -> Vec<(u64, ContentKey)> {
+        self.keys.unlinked()
+    }
+
+    /// Takes the keys of earlier epochs from another seat or an earlier state, and says whether any was new.
+    pub fn learn_keys(&mut self, keys: &[(u64, ContentKey)]) -> bool {
+        self.keys.learn(keys)
+    }
+
+    /// Whether it lacks the key of a past epoch that is `first` or later.
+    pub fn lacks_keys_from(&self, first: u64) -> bool {
+        self.keys.lacks_any_from(first)
+    }
+
     pub fn status(&self) -> Status {
         match self.mls {
             Mls::Keyed(_) => Status::Active,

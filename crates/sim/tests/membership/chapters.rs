@@ -15,7 +15,7 @@ use crate::invites::{accept, invite};
 use crate::support::{Membership, seconds};
 use crate::trimming::{age, world_with_checkpoints};
 
-fn reach_chapter(world: &mut World, admin: Dev, group: GroupId, chapter: u64) {
+pub fn reach_chapter(world: &mut World, admin: Dev, group: GroupId, chapter: u64) {
     while world.epoch(admin, group) < chapter * CHAPTER_EPOCHS {
         world.commit(admin, group, Change::SetRole { user: world.user(admin), role: Role::Admin });
     }

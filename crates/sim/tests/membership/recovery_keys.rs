@@ -9,7 +9,11 @@ use crate::devices::{revoke, revoke_with};
 use crate::revoking::{is_seated, linked};
 use crate::support::{Membership, seconds};
 
-fn replace(world: &mut World, device: Dev, current: &RecoveryKey) -> Result<(RecoveryKey, ChangeId), Error> {
+pub fn replace(
+    world: &mut World,
+    device: Dev,
+    current: &RecoveryKey,
+) -> Result<(RecoveryKey, ChangeId), Error> {
     world.act(device, |core| {
         core.with_membership(|membership, host| {
             let new = current.successor(host.rng())?;
@@ -18,10 +22,14 @@ fn replace(world: &mut World, device: Dev, current: &RecoveryKey) -> Result<(Rec
     })
 }
 
-fn replaced(world: &mut World, device: Dev, current: &RecoveryKey) -> RecoveryKey {
+pub fn replaced(world: &mut World, device: Dev, current: &RecoveryKey) -> RecoveryKey {
     let (new, change) = replace(world, device, current).unwrap();
     world.await_outcome(device, change).unwrap();
     new.to_string().parse().unwrap()
+}
+
+pub fn resume_recovery(world: &mut World, device: Dev, key: &RecoveryKey) -> Result<(), Error> {
+    world.act(device, |core| core.with_membership(|membership, host| membership.resume_recovery(host, key)))
 }
 
 #[test]
@@ -36,9 +44,7 @@ fn the_key_is_never_written_and_a_recovery_that_was_cut_short_can_go_on() {
     world.run_for(seconds(20));
     assert!(!world.is_member(found, group));
 
-    world
-        .act(found, |core| core.with_membership(|membership, host| membership.resume_recovery(host, &key)))
-        .unwrap();
+    resume_recovery(&mut world, found, &key).unwrap();
     world.await_key(found, group, "old");
     assert!(!world.device(found).membership().is_recovering());
     let stored: String = world.disk_history(found).iter().map(|byte| format!("{byte:02x}")).collect();

@@ -15,8 +15,9 @@ impl Group {
         if let Some(genesis) = epochs.first().filter(|epoch| epoch.number() == 0) {
             self.handle_genesis(context, genesis);
         }
+        self.guests.handle_epochs(context.host, epochs, newest);
         if self.seeking.is_some() {
-            return self.handle_guest_epochs(context, epochs, newest);
+            return;
         }
         for epoch in epochs {
             match (self.info().status, epoch.number().checked_sub(self.info().epoch)) {

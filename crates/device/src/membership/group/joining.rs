@@ -10,7 +10,7 @@ use tessellate_wire::record::Record;
 use tessellate_wire::{DeviceId, GroupId, Hash, Time, Topic};
 
 use super::chapters::Waiting;
-use super::guest::{Guest, Verdict};
+use super::guest::{Guest, Way};
 use super::replica::{Replica, keep_epoch};
 use super::{Context, Goal, Group, ask};
 use crate::membership::changes::Part;
@@ -23,7 +23,7 @@ const INVITATION_KEPT_S: u64 = 30 * 24 * 3600;
 /// An invitation can overtake the removal before it, so a removed device keeps listening for a while.
 const REMOVAL_KEPT_S: u64 = 24 * 3600;
 /// A relay may be a moment behind, so its "not a member" is believed only at this attempt.
-const ATTEMPTS_BELIEVED: u32 = 4;
+pub(super) const ATTEMPTS_BELIEVED: u32 = 4;
 const ATTEMPTS_BEFORE_KNOCKING: u32 = 3;
 /// From a quarter of a minute to eight minutes. An invitation that no relay has honoured by then is probably idle.
 const ATTEMPTS_THAT_MOVE: RangeInclusive<u32> = 4..=9;
@@ -36,14 +36,13 @@ pub(super) struct Seeking {
     is_urgent: bool,
     /// The last attempt at which the relay said that the device has no seat.
     denied_at_attempt: u32,
-    /// The last at which a Welcome came that waits for its chapters, or a guest started again. Denials count from then.
+    /// The last at which its own Welcome came and had to wait for chapters. Denials count from then.
     welcomed_at_attempt: u32,
     /// Whether the last denial can be believed. A relay without a majority may have missed the add.
     is_denial_informed: bool,
     moved_at_attempt: u32,
     wants_second_opinion: bool,
     knock: Option<Knock>,
-    pub guest: Option<Guest>,
 }
 
 /// The device's request to be seated because its user is a member.
@@ -56,8 +55,9 @@ struct Knock {
 }
 
 impl Seeking {
-    pub fn sync(&mut self) {
-        *self = Seeking { is_urgent: true, guest: self.guest.take(), ..Seeking::default() };
+    /// Forgets what relays have said so far.
+    fn start_over(&mut self) {
+        *self = Seeking { is_urgent: self.is_urgent, ..Seeking::default() };
     }
 
     pub fn is_settled(&self) -> bool {
@@ -72,17 +72,9 @@ impl Seeking {
         if let Some(knock) = self.knock.as_mut().filter(|knock| knock.digest == digest) {
             knock.is_admitted = Some(is_admitted);
         }
-        self.guest.iter_mut().for_each(Guest::handle_posted);
     }
 
-    /// A guest that starts again has no seat for a moment, and the denials so far say nothing against its link.
-    pub fn handle_trimmed(&mut self, first: u64) {
-        if self.guest.as_mut().is_some_and(|guest| guest.handle_trimmed(first)) {
-            self.welcomed_at_attempt = self.retry.attempts();
-        }
-    }
-
-    fn is_admitted(&self) -> bool {
+    pub fn is_admitted(&self) -> bool {
         self.knock.as_ref().is_some_and(|knock| knock.is_admitted == Some(true))
     }
 
@@ -140,6 +132,18 @@ impl Group {
         if let Some(seeking) = &mut self.seeking {
             (seeking.retry, seeking.denied_at_attempt, seeking.moved_at_attempt) = (Retry::default(), 0, 0);
             seeking.welcomed_at_attempt = 0;
+            self.guests.spent.clear();
+        }
+    }
+
+    pub(super) fn seek_urgently(&mut self) {
+        let has_link = self.invite_link().is_some();
+        let seeking = self.seeking.get_or_insert_default();
+        seeking.is_urgent = true;
+        // An app that syncs often must not keep a dead link from being refused.
+        if !has_link {
+            seeking.start_over();
+            self.guests.spent.clear();
         }
     }
 
@@ -155,58 +159,66 @@ impl Group {
         self.is_only_invited() && self.seeking.as_ref().is_some_and(|seeking| seeking.is_turned_away())
     }
 
+    /// Whether the user is in the group, or may be.
+    pub fn may_be_users(&self) -> bool {
+        let is_invited = self.summary.invited_unix_s.is_some() || self.info().status == Status::Joining;
+        self.info().status == Status::Member || is_invited && !self.is_invited_in_vain()
+    }
+
     pub fn forget_invitation(&mut self) {
         if self.info().status == Status::Joining {
             self.summary_mut().invited_unix_s = None;
         }
     }
 
+    /// It may be the device's own or a guest's, and the relay does not say which.
     pub(super) fn handle_welcome(&mut self, context: &mut Context, seating: &Seating, newest: u64) {
-        let (group, status) = (self.id(), self.info().status);
+        let (group, status, device) = (self.id(), self.info().status, context.account.identity().device());
         if self.seeking.is_none() {
             self.compare(context, &seating.certificate);
-            return self.note_offer(newest);
+            self.note_offer(newest);
+            if self.guests.all.is_empty() {
+                return;
+            }
         }
         let is_certified = self.is_own_certificate(context, &seating.certificate);
         let Some(value) = EpochValue::from_seating(seating).ok().filter(|_| is_certified) else { return };
-        let (value, identity) = (value.with_chapters(self.chapters()), context.account.identity().clone());
-        if status == Status::Joining && (value.header.epoch, value.header.committer) == (0, identity.device())
-        {
+        let (value, epoch) = (value.with_chapters(self.chapters()), seating.certificate.choice.slot);
+        if status == Status::Joining && (epoch, value.header.committer) == (0, device) {
             // A copy of this device created the group, and the founder's keys follow from the epoch's body.
             return ask(context.host, group, EpochRequest::Fetch { from: 0, leaf: None });
         }
+        // A guest's Welcome may show an older seat of the device's, and would leave that locked out.
+        let is_for_guest = self.guests.await_welcome(&value) && value.seated_in(device) != Some(epoch);
         // An older Welcome is to a guest's seat, or to one that the device has since lost.
-        let is_new = status == Status::Joining || value.header.epoch > self.info().epoch;
-        let joined = match is_new {
-            true => {
-                let roots = self.roots(context.host, context.account);
-                Member::join_again(&identity, &mut context.account.keyring, &value, &roots)
+        let is_new = self.seeking.is_some() && (status == Status::Joining || epoch > self.info().epoch);
+        let mut missing = self.guests.handle_welcome(&value, newest).map(|(hash, leaf)| (hash, Some(leaf)));
+        match (is_new && !is_for_guest).then(|| self.join(context, &value)) {
+            Some(Ok(())) => return self.note_offer(newest),
+            Some(Err(Error::ChapterMissing(wanted))) if value.seated_in(device).is_some() => {
+                self.seeking.iter_mut().for_each(|own| own.welcomed_at_attempt = own.retry.attempts());
+                missing = Some((wanted, None));
             }
-            false => Err(Error::NotMember),
-        };
-        match joined {
-            Ok(member) => {
-                self.summary.cleared_roots = None;
-                context.account.handle_joined(context.host);
-                self.start_as(context, member, value.header.committer);
-                self.note_offer(newest);
+            Some(Err(error)) if self.guests.all.is_empty() => {
+                tracing::warn!(?group, %error, "cannot use a Welcome")
             }
-            Err(error) => {
-                let guest = self.seeking.as_mut().and_then(|seeking| seeking.guest.as_mut());
-                let leaf = guest.as_ref().map(|guest| guest.proof.clone());
-                match (guest.map(|guest| guest.handle_welcome(&value, newest)), error) {
-                    (_, Error::ChapterMissing(wanted)) | (Some(Err(Error::ChapterMissing(wanted))), _) => {
-                        let waiting = Waiting::Welcome { seating: seating.clone(), newest, leaf };
-                        self.seeking
-                            .iter_mut()
-                            .for_each(|seeking| seeking.welcomed_at_attempt = seeking.retry.attempts());
-                        self.fetch_chapters(context, wanted, waiting);
-                    }
-                    (None, error) => tracing::warn!(?group, %error, "cannot use a Welcome"),
-                    (Some(_), _) => {}
-                }
-            }
+            _ => {}
         }
+        if let Some((wanted, leaf)) = missing {
+            // The device's own seat is the one that cannot expire.
+            let leaf = leaf.filter(|_| !self.is_seated() && value.seated_in(device).is_none());
+            self.fetch_chapters(context, wanted, Waiting::Welcome { seating: seating.clone(), newest, leaf });
+        }
+    }
+
+    fn join(&mut self, context: &mut Context, value: &EpochValue) -> Result<(), Error> {
+        let (roots, identity) =
+            (self.roots(context.host, context.account), context.account.identity().clone());
+        let member = Member::join_again(&identity, &mut context.account.keyring, value, &roots)?;
+        self.summary.cleared_roots = None;
+        context.account.handle_joined(context.host);
+        self.start_as(context, member, value.header.committer);
+        Ok(())
     }
 
     pub(super) fn handle_genesis(&mut self, context: &mut Context, epoch: &Epoch) {
@@ -221,17 +233,27 @@ impl Group {
         }
     }
 
-    fn start_as(&mut self, context: &mut Context, member: Member, committer: DeviceId) {
+    fn start_as(&mut self, context: &mut Context, mut member: Member, committer: DeviceId) {
+        // Links may lead to none of the keys that an earlier seat held.
+        if let Some(earlier) = self.member(context.host, context.account) {
+            member.learn_keys(&earlier.unlinked_keys());
+        }
         self.replica = Some(Box::new(Replica::new(member, context.account.identity())));
+        self.take_seat_again(context, committer);
+    }
+
+    /// A sync that was looking for the seat goes on as a member's.
+    pub(super) fn take_seat_again(&mut self, context: &mut Context, committer: DeviceId) {
         let was_syncing = self.seeking.as_ref().is_some_and(|seeking| seeking.is_urgent);
         self.stop_seeking(context.host);
+        self.guests.spent.clear();
         self.take_seat(context, committer);
         if was_syncing {
             self.sync();
         }
     }
 
-    /// The relay has no Welcome for the device. `epoch` is its newest, if it knows the group.
+    /// The relay has no Welcome for the device, or for one of its guests. `epoch` is its newest, if it knows the group.
     pub(super) fn handle_no_seat(&mut self, context: &mut Context, epoch: Option<u64>) {
         let (group, is_invited) = (self.id(), self.summary.invited_unix_s.is_some());
         let has_link = self.invite_link().is_some();
@@ -239,22 +261,17 @@ impl Group {
         seeking.is_denial_informed = context.is_mail_read && context.host.reachable().len() >= MAJORITY;
         let attempts = seeking.retry.attempts();
         let is_first_answer = std::mem::replace(&mut seeking.denied_at_attempt, attempts) < attempts;
+        self.guests.all.iter_mut().for_each(|guest| guest.denials += u32::from(is_first_answer));
         // An invitation usually runs just ahead of its add, which will seat a user's only device anyway.
         let is_only_device = context.account.directory.devices().len() <= 1;
         let is_time =
             seeking.is_urgent || is_invited && (!is_only_device || attempts >= ATTEMPTS_BEFORE_KNOCKING);
-        if seeking.is_urgent || has_link || seeking.guest.as_ref().is_some_and(Guest::is_seated) {
+        if seeking.is_urgent || has_link || self.guests.is_any_seated() {
             seeking.retry.answered(context.host);
         }
         let is_trusted = context.account.is_trusted();
         if let Some(epoch) = epoch.filter(|_| is_first_answer && is_time && is_trusted && !has_link) {
             seeking.knock(context, group, epoch);
-        }
-    }
-
-    pub(super) fn handle_guest_epochs(&mut self, context: &mut Context, epochs: &[Epoch], newest: u64) {
-        if let Some(guest) = self.seeking.as_mut().and_then(|seeking| seeking.guest.as_mut()) {
-            guest.handle_epochs(context.host, epochs, newest);
         }
     }
 
@@ -264,50 +281,47 @@ impl Group {
         let is_within = |since: Option<u64>, limit| {
             since.is_some_and(|since| date.is_none_or(|unix_s| unix_s.saturating_sub(since) < limit))
         };
-        let seeking = self.seeking.get_or_insert_default();
+        let (seeking, guests) = (self.seeking.get_or_insert_default(), &mut self.guests);
         let is_invited = is_within(
             self.summary.invited_unix_s,
             if seeking.is_turned_away() { INVITATION_KEPT_S } else { u64::MAX },
         );
-        seeking.is_urgent &= !seeking.is_turned_away();
-        if let Some(link) = link.as_ref().filter(|_| seeking.guest.is_none()) {
-            **seeking = Seeking {
-                guest: Some(Guest::invited(link, context.account.identity())),
-                ..Seeking::default()
-            };
+        seeking.is_urgent &= link.is_some() || !seeking.is_turned_away();
+        if let Some((way, link)) = link.as_ref().filter(|(way, _)| guests.get(*way).is_none()) {
+            guests.all.push(Guest::new(*way, group, link.seat(), context.account.identity()));
+            **seeking =
+                Seeking { is_urgent: seeking.is_urgent, knock: seeking.knock.take(), ..Seeking::default() };
         }
-        if seeking.is_admitted() && seeking.guest.is_none() {
-            let account = &context.account;
-            seeking.guest = account.guest_seat().map(|seat| Guest::new(group, seat, account.identity()));
+        if seeking.is_admitted() {
+            guests.try_own_secrets(context.account, group);
         }
-        let is_keen =
-            seeking.is_urgent || link.is_some() || seeking.guest.as_ref().is_some_and(Guest::is_seated);
+        let is_keen = seeking.is_urgent || link.is_some() || guests.is_any_seated();
         if !is_keen && !is_invited && !is_within(self.summary.removed_unix_s, REMOVAL_KEPT_S) {
             self.stop_seeking(context.host);
+            self.guests.end(context.host, |_| true);
             return None;
         }
         if seeking.retry.fire(context.host, WELCOME_WITHIN, LONGEST_WELCOME_WAIT) {
             seeking.consider_moving(context);
             ask(context.host, group, EpochRequest::FetchWelcome { leaf: None });
-            seeking.guest.iter_mut().for_each(|guest| guest.ask_again(context.host));
+            guests.ask_again(context.host);
         } else if seeking.wants_second_opinion {
             seeking.consider_moving(context);
         }
         let move_at = seeking.wants_second_opinion.then_some(*context.next_move_for_welcome);
         let retry_at =
             (is_keen || is_invited).then(|| move_at.into_iter().fold(seeking.retry.at(), Time::min));
-        let is_turned_away = seeking.is_turned_away();
-        let Some(guest) = &mut seeking.guest else { return retry_at };
-        let reason = match guest.advance(context, link.is_some()) {
-            Verdict::Waiting(_) if link.is_some() && is_turned_away && !guest.is_seated() => {
-                Reason::BadInvite
-            }
-            Verdict::Waiting(deadline) => return deadline.into_iter().chain(retry_at).min(),
-            Verdict::Refused(reason) => reason,
+        let (way, reason) = match guests.let_in(context, seeking.is_denial_informed) {
+            Ok(deadline) => return deadline.into_iter().chain(retry_at).min(),
+            Err(dead) => dead,
         };
-        (seeking.guest, seeking.knock, seeking.is_urgent) = (None, None, false);
-        if let Some(id) = self.wish_ids(|wish| matches!(wish.goal, Goal::Join(_))).first() {
-            self.end_wish(context, *id, Part::Refused(reason.into()));
+        guests.end(context.host, |guest| guest.way == way);
+        // The user may be a member all the same, unless it is the device that the group has refused.
+        seeking.is_urgent &= !matches!(reason, Reason::Revoked | Reason::TooLarge | Reason::Deleted);
+        seeking.withdraw_knock(context.host, group);
+        seeking.start_over();
+        if let Way::Link(wish) = way {
+            self.end_wish(context, wish, Part::Refused(reason.into()));
         }
         self.advance_joining(context)
     }
@@ -319,17 +333,18 @@ impl Group {
         }
     }
 
-    fn invite_link(&self) -> Option<InviteLink> {
-        self.wishes.values().find_map(|wish| match &wish.goal {
-            Goal::Join(link) => Some(link.clone()),
+    /// The oldest link that waits. They are tried in turn.
+    fn invite_link(&self) -> Option<(Way, InviteLink)> {
+        self.wishes.iter().find_map(|(id, wish)| match &wish.goal {
+            Goal::Join(link) => Some((Way::Link(*id), link.clone())),
             _ => None,
         })
     }
 
-    pub(super) fn stop_seeking(&mut self, host: &mut dyn Host) {
+    fn stop_seeking(&mut self, host: &mut dyn Host) {
         let Some(mut seeking) = self.seeking.take() else { return };
         self.gathering = None;
         seeking.withdraw_knock(host, self.id());
-        seeking.guest.into_iter().for_each(|guest| guest.leave(host));
+        self.guests.all.iter_mut().for_each(|guest| guest.stand_down(host));
     }
 }

@@ -7,7 +7,9 @@ mod committer;
 mod epochs;
 mod founding;
 mod guest;
+mod guests;
 mod joining;
+mod key_search;
 mod leaving;
 mod lockout;
 mod nudge;
@@ -25,7 +27,10 @@ use std::collections::{BTreeMap, VecDeque};
 use catch_up::CatchUp;
 use chapters::Gathering;
 use checkpoint::Checkpoint;
+use guests::Guests;
 use joining::Seeking;
+use key_search::KeySearch;
+pub(super) use key_search::KeyUse;
 use lockout::Lockout;
 use nudge::Nudge;
 use replica::Replica;
@@ -53,6 +58,8 @@ pub(super) struct Group {
     catch_up: CatchUp,
     /// While the device has no seat and may be given one.
     seeking: Option<Box<Seeking>>,
+    guests: Guests,
+    key_search: KeySearch,
     wishes: BTreeMap<u64, Wish>,
     /// Relays hold the user's request to leave, and the device can do no more for it.
     is_leave_lodged: bool,
@@ -104,6 +111,8 @@ impl Group {
             replica: None,
             catch_up: CatchUp::default(),
             seeking: None,
+            guests: Guests::default(),
+            key_search: KeySearch::default(),
             wishes: BTreeMap::new(),
             is_leave_lodged: false,
             nudge: None,
@@ -159,6 +168,11 @@ impl Group {
         self.summary.key.is_some() && !self.catch_up.is_behind()
     }
 
+    /// Whether it is current, and the relay has answered the last sync.
+    fn is_caught_up(&self) -> bool {
+        self.is_current() && self.nudge.as_ref().is_none_or(|nudge| !nudge.awaits_epochs())
+    }
+
     pub fn may_seal(&self, now: Time) -> bool {
         self.summary.key.is_some() && !self.catch_up.stops_sealing(now)
     }
@@ -171,6 +185,7 @@ impl Group {
                     && !self.has_urgent_wishes()
                     && self.nudge.is_none()
                     && !self.is_committing()
+                    && self.guests.all.is_empty()
             }
             Status::Joining | Status::Removed => {
                 self.seeking.as_ref().is_none_or(|seeking| seeking.is_settled())
@@ -193,7 +208,7 @@ impl Group {
         summary.cleared_roots = roots;
         (summary.info, summary.key) =
             (GroupInfo { status, epoch, ..Group::unknown(group).summary.info }, None);
-        self.replica = None;
+        (self.replica, self.guests) = (None, Guests::default());
     }
 
     fn roots(&mut self, host: &dyn Host, account: &Account) -> Roots {
@@ -237,13 +252,14 @@ impl Group {
     pub fn sync(&mut self) {
         match self.info().status {
             Status::Member => self.nudge = Some(Nudge::for_sync()),
-            Status::Joining | Status::Removed => self.seeking.get_or_insert_default().sync(),
+            Status::Joining | Status::Removed => self.seek_urgently(),
             Status::Creating | Status::Deleted | Status::Forked => {}
         }
     }
 
     pub fn handle_connected(&mut self) {
         self.catch_up.handle_connected();
+        self.key_search.retry.repeat();
         if let Some(replica) = self.acting_replica() {
             replica.committer.stop();
         }
@@ -319,6 +335,7 @@ impl Group {
     pub fn handle_posted(&mut self, context: &mut Context, digest: Hash, result: Result<(), Refusal>) {
         if let Some(seeking) = &mut self.seeking {
             seeking.handle_posted(digest, result.is_ok());
+            self.guests.all.iter_mut().for_each(|guest| guest.handle_posted());
         }
         self.handle_intent_posted(context, digest, result);
     }
@@ -329,6 +346,7 @@ impl Group {
             Status::Creating => vec![self.advance_creation(context)],
             Status::Member => vec![
                 self.advance_lockout(context),
+                self.advance_key_search(context),
                 self.advance_upkeep(context),
                 self.advance_checkpoint(context),
                 self.advance_catch_up(context),
@@ -387,8 +405,8 @@ impl Group {
 
     /// The state through which the device follows and commits epochs now, if it is loaded.
     fn acting_replica(&mut self) -> Option<&mut Replica> {
-        match &mut self.seeking {
-            Some(seeking) => seeking.guest.as_mut()?.replica.as_mut(),
+        match self.seeking {
+            Some(_) => self.guests.acting_replica(),
             None => self.replica.as_deref_mut(),
         }
     }

@@ -10,6 +10,10 @@ pub(super) fn user_chores(account: &Account, roster: &Roster) -> Vec<Action> {
     let (identity, directory) = (account.identity(), &account.directory);
     let is_unseated = |package: &KeyPackage| package.device().is_some_and(|seat| roster.seat(seat).is_none());
     let mut chores = Vec::new();
+    // Before a handover takes the old key's seat, so that the group is never without one.
+    if roster.role(identity.user()) == Some(Role::Admin) {
+        chores.extend(directory.recovery_package().filter(is_unseated).map(Action::AddDevice));
+    }
     // This device could not commit its own removal, and would only get in the way of the one that revoked it.
     let is_owed = |known: &Revocation| !roster.upholds(known) && !known.disowns(&identity.credential);
     for revocation in directory.revocations().into_iter().filter(is_owed) {
@@ -22,9 +26,6 @@ pub(super) fn user_chores(account: &Account, roster: &Roster) -> Vec<Action> {
         let needs_restating = !roster.trusts_signer(&revocation) && account.is_trusted();
         let restate = |revocation: Revocation| revocation.restated_by(identity);
         chores.push(Action::Revoke(if needs_restating { restate(revocation) } else { revocation }));
-    }
-    if roster.role(identity.user()) == Some(Role::Admin) {
-        chores.extend(directory.recovery_package().filter(is_unseated).map(Action::AddDevice));
     }
     chores
 }

@@ -23,8 +23,8 @@ impl Group {
         checkpoint: Option<Box<Seating>>,
     ) {
         let Trimmed { group, first, unseated } = notice.statement;
-        if let Some(seeking) = self.seeking.as_mut().filter(|seeking| seeking.guest.is_some()) {
-            return checkpoint.iter().for_each(|_| seeking.handle_trimmed(first));
+        if checkpoint.is_some() {
+            self.guests.handle_trimmed(first);
         }
         let is_as_signed = checkpoint.as_ref().is_none_or(|seating| {
             seating.certificate.choice.slot == first && self.is_own_certificate(context, &seating.certificate)
@@ -82,8 +82,7 @@ impl Group {
         } else if let Some(seat) = roster.seat(device).filter(|seat| seat.joined > left) {
             self.summary.info.status = Status::Removed;
             self.handle_unseated(context, seat.joined - 1);
-            self.stop_seeking(context.host);
-            self.take_seat(context, value.header.committer);
+            self.take_seat_again(context, value.header.committer);
         } else {
             self.catch_up.handle_entered(roster.epoch());
             self.announce(context, roster.last_revocation() > left);

@@ -20,7 +20,7 @@ pub const WIDE_GAP_KEYS: usize = 32;
 
 #[derive(Default)]
 pub(super) struct Upkeep {
-    needs_review: bool,
+    pub needs_review: bool,
     fill_at: Option<Time>,
     pub checkpoints_resume_at: Time,
     /// Each is asked for once while the store is open, so that a refusal starts no loop.
@@ -66,8 +66,12 @@ impl Group {
         {
             self.rotate_on_schedule(context);
         }
-        if self.is_current() && std::mem::take(&mut self.upkeep.needs_review) {
+        // A group could never take back a handover that turns out to be superseded.
+        let is_sure = !context.account.confirming.is_in_doubt(&context.account.directory);
+        if self.is_current() && is_sure && std::mem::take(&mut self.upkeep.needs_review) {
             self.find_chores(context);
+            self.plan_key_search(context);
+            return self.advance_key_search(context).into_iter().chain(self.upkeep.fill_at).min();
         }
         self.upkeep.fill_at
     }

@@ -139,7 +139,7 @@ impl Group {
         };
         if !std::mem::replace(&mut wish.is_posted, true) {
             self.sync();
-        } else if self.is_current() && self.nudge.as_ref().is_none_or(|nudge| !nudge.awaits_epochs()) {
+        } else if self.is_caught_up() {
             self.handle_seated(context);
         }
     }
@@ -226,6 +226,8 @@ impl Group {
         }
         (self.nudge, self.lockout, self.checkpoint, self.upkeep) = Default::default();
         self.directories.clear();
+        self.guests.end(context.host, |_| true);
+        self.key_search = Default::default();
         self.replica.iter_mut().for_each(|replica| replica.committer.stop());
     }
 

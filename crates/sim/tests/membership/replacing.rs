@@ -1,0 +1,147 @@
+//! Whatever happens while the recovery key is replaced, the user keeps a key that opens its boards.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tessellate_device::membership::{DeviceStanding, Enrolment, RecoveryKey};
+use tessellate_group::Mail;
+use tessellate_sim::{Dev, Fate, Message, World};
+use tessellate_wire::GroupId;
+use tessellate_wire::device::{Request, ToRelay};
+
+use crate::recovery_keys::{replace, replaced, resume_recovery};
+use crate::revoking::linked;
+use crate::support::{Membership, seconds};
+
+/// Kills the device as it sends the first request for which `is_fatal`, which is lost.
+fn kill_at(world: &mut World, device: Dev, is_fatal: impl Fn(&Request) -> bool + 'static) {
+    let is_due = Rc::new(Cell::new(false));
+    let seen = is_due.clone();
+    world.tamper(move |packet| match &packet.message {
+        Message::ToRelay(ToRelay::Request(request))
+            if packet.from == device.into() && (seen.get() || is_fatal(request)) =>
+        {
+            seen.set(true);
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    world.run_until("it sends the request", |_| is_due.get());
+    world.kill(device);
+    world.stop_tampering();
+}
+
+fn submits(request: &Request, is_wanted: fn(Mail) -> bool) -> bool {
+    matches!(request, Request::Submit { records, .. } if records.iter().filter_map(Mail::in_record).any(is_wanted))
+}
+
+fn assert_opens(world: &mut World, key: RecoveryKey, group: GroupId) {
+    world.devices().into_iter().for_each(|device| world.destroy(device));
+    let found = world.add_device(Enrolment::Recover(key));
+    world.await_key(found, group, "diary");
+}
+
+fn with_a_diary() -> (World, Dev, GroupId, RecoveryKey) {
+    let mut world = World::new(1);
+    let (laptop, key) = world.add_user();
+    world.await_accounts(&[laptop]);
+    let group = world.group_of(laptop, &[]);
+    world.save(laptop, group, "diary");
+    (world, laptop, group, key)
+}
+
+/// The phone has forgotten the key that started it, and so has no seat.
+fn with_a_phone_outside() -> (World, Dev, GroupId, RecoveryKey) {
+    let (mut world, laptop, group, key) = with_a_diary();
+    world.destroy(laptop);
+    let phone = world.add_device(Enrolment::Recover(key.clone()));
+    world.restart(phone);
+    world.run_for(seconds(10));
+    assert!(!world.is_member(phone, group));
+    (world, phone, group, key)
+}
+
+#[test]
+fn the_new_key_opens_a_board_that_only_the_old_one_could() {
+    let (mut world, phone, group, key) = with_a_phone_outside();
+    let new = replaced(&mut world, phone, &key);
+    assert_opens(&mut world, new, group);
+}
+
+#[test]
+fn a_replacement_that_has_lost_the_old_key_before_using_its_seats_is_refused() {
+    let (mut world, phone, group, key) = with_a_phone_outside();
+    world.isolate(phone);
+    let (_, change) = replace(&mut world, phone, &key).unwrap();
+    world.run_for(seconds(1));
+    world.restart(phone);
+    world.heal();
+    assert!(world.await_outcome(phone, change).is_err());
+    assert_opens(&mut world, key, group);
+}
+
+#[test]
+fn a_group_in_which_the_old_key_has_no_seat_holds_up_no_replacement() {
+    let mut world = World::new(1);
+    let (lost, key) = world.add_user();
+    let [bob] = world.add_users();
+    world.group_of(bob, &[lost]);
+    [lost, bob].into_iter().for_each(|device| world.kill(device));
+    let found = world.add_device(Enrolment::Recover(key.clone()));
+    world.await_accounts(&[found]);
+    replaced(&mut world, found, &key);
+}
+
+#[test]
+fn a_replacement_that_is_confirmed_late_gives_way_to_the_one_that_superseded_it() {
+    let (mut world, laptop, group, key) = with_a_diary();
+    let phone = linked(&mut world, laptop);
+    world.kill(phone);
+    let unknown_to_the_phone = world.group_of(laptop, &[]);
+    world.save(laptop, unknown_to_the_phone, "diary");
+    let (_, first) = replace(&mut world, laptop, &key).unwrap();
+    kill_at(&mut world, laptop, |request| submits(request, |mail| matches!(mail, Mail::Confirmed(..))));
+    world.start(phone);
+    let second = replaced(&mut world, phone, &key);
+    world.start(laptop);
+    assert!(world.await_outcome(laptop, first).is_err());
+    world.settle();
+    for group in [group, unknown_to_the_phone] {
+        assert_opens(&mut world, second.clone(), group);
+    }
+}
+
+#[test]
+fn a_replacement_that_ends_late_disowns_no_device_that_was_recovered_meanwhile() {
+    let (mut world, laptop, group, key) = with_a_diary();
+    let (_, change) = replace(&mut world, laptop, &key).unwrap();
+    kill_at(&mut world, laptop, |request| submits(request, |mail| matches!(mail, Mail::Revocation(_))));
+    let found = world.add_device(Enrolment::Recover(key.clone()));
+    world.await_key(found, group, "diary");
+    world.start(laptop);
+    assert!(world.await_outcome(laptop, change).is_err());
+    world.settle();
+    assert_eq!(world.device(found).membership().standing(), DeviceStanding::Active);
+    let new = replaced(&mut world, laptop, &key);
+    assert_opens(&mut world, new, group);
+}
+
+#[test]
+fn both_keys_together_open_a_board_whose_device_was_lost_halfway_through_the_replacement() {
+    let (mut world, laptop, group, old) = with_a_diary();
+    let (new, _) = replace(&mut world, laptop, &old).unwrap();
+    kill_at(
+        &mut world,
+        laptop,
+        move |request| matches!(request, Request::Submit { topic, .. } if topic.group() == Some(group)),
+    );
+    world.destroy(laptop);
+    let found = world.add_device(Enrolment::Recover(new.clone()));
+    world.run_for(seconds(30));
+    assert!(!world.is_member(found, group));
+    resume_recovery(&mut world, found, &old).unwrap();
+    world.await_key(found, group, "diary");
+    world.settle();
+    assert!(resume_recovery(&mut world, found, &old).is_err());
+    assert_opens(&mut world, new, group);
+}
