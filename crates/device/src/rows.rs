@@ -65,6 +65,8 @@ pub(crate) enum Table {
     Former = b'h',
     /// By group: which rows make up the stored board, so that a missing one is noticed.
     Extent = b'i',
+    /// Marks a board that shows what follows a gap in an author's ids.
+    Gaps = b'j',
     /// Merged records that few relays may hold, by group and number.
     Kept = b'k',
     /// By group: the kept records that begin with edits which count without them, and where the rest start.
@@ -92,13 +94,14 @@ pub(crate) enum Table {
 
 impl Table {
     /// What relays can supply again, or the device can do without.
-    const REPLACEABLE: [Table; 11] = [
+    const REPLACEABLE: [Table; 12] = [
         Table::Cached,
         Table::Journal,
         Table::Cursor,
         Table::Chunk,
         Table::Fetched,
         Table::Extent,
+        Table::Gaps,
         Table::Kept,
         Table::Overlaps,
         Table::Distances,

@@ -73,8 +73,10 @@ impl Board {
 
     /// Like [`Board::read`], but on a copy that also has the edits which were refused.
     pub fn read_with_refused<T>(&self, look: impl FnOnce(&Transaction) -> T) -> Result<T> {
-        let mut copy = empty_document();
-        copy.apply(&self.export()?)?;
+        let (mut copy, export) = (empty_document(), self.export()?);
+        copy.apply(&self.shared().read(|state| {
+            Ok(state.device.board_state(self.id()).ok_or(Error::Closed)?.showable_of(export)?)
+        })?)?;
         Ok(look(&copy.doc().transact()))
     }
 

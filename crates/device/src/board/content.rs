@@ -101,7 +101,10 @@ impl<D: Document> Content<D> {
             unchecked_at: None,
         };
         content.replica.recallable = content.kept.first_sequences();
-        content.add(core, updates, false);
+        content.add(core, updates, None);
+        if core.context.rows.get_bytes(&Table::Gaps.of_group(group)).is_some() {
+            content.forgo_gaps(core);
+        }
         // Edits that were made while the board was closed are only in the outbox.
         for (edits, update, _) in outbox.own_edits(group) {
             if content.replica.next(&stream_of(&edits)) < edits.sequences().end {
@@ -146,7 +149,7 @@ impl<D: Document> Content<D> {
     }
 
     pub fn add_and_store<S: Store>(&mut self, core: &mut Core<S>, update: Bytes, is_shown: bool) {
-        self.add(core, [update.clone()], is_shown);
+        self.add(core, [update.clone()], Some(&update).filter(|_| is_shown));
         self.journal.push(update);
         self.is_checkpoint_due = true;
     }
@@ -155,9 +158,18 @@ impl<D: Document> Content<D> {
     pub fn show_afresh<S: Store>(&mut self, core: &mut Core<S>) {
         self.document.reset(core.context.rng.random());
         core.context.emit(Event::Rebuilt { group: self.group });
-        self.has_broken_document = self.document.apply(&self.state.encode()).is_err();
+        self.has_broken_document = self.document.apply(&self.state.show_afresh()).is_err();
         if self.has_broken_document {
-            self.state.updates().iter().for_each(|update| _ = self.document.apply(update));
+            self.state.showable_in_parts().iter().for_each(|update| _ = self.document.apply(update));
+        }
+    }
+
+    /// Call it when nothing more is known to be on its way. Release 0.3 skipped some updates, and left its boards
+    /// with gaps for good in an author's ids. What follows those must be shown all the same, also offline.
+    pub fn forgo_gaps<S: Store>(&mut self, core: &mut Core<S>) {
+        if self.state.forgo_gaps() {
+            core.context.rows.put(Table::Gaps.of_group(self.group), &());
+            self.add(core, [], None);
         }
     }
 
@@ -280,12 +292,13 @@ impl<D: Document> Content<D> {
         &mut self,
         core: &mut Core<S>,
         updates: impl IntoIterator<Item = Bytes>,
-        is_shown: bool,
+        shown: Option<&Bytes>,
     ) {
-        let added = add_all(&mut self.state, updates);
+        let mut added = add_all(&mut self.state, updates);
+        added.0.retain(|update| Some(update) != shown);
         if self.state.take_split() && !D::SPLITS_PAIRS {
             self.show_afresh(core);
-        } else if !is_shown {
+        } else {
             self.has_broken_document |= !self.document.show(added);
         }
     }
@@ -306,7 +319,7 @@ impl<D: Document> Content<D> {
         let unapplied = std::mem::take(&mut self.unapplied);
         self.unapplied_bytes = 0;
         self.is_checkpoint_due |= !unapplied.is_empty();
-        self.add(core, unapplied.iter().map(|(_, _, update)| update.clone()), false);
+        self.add(core, unapplied.iter().map(|(_, _, update)| update.clone()), None);
         if self.premises.awaits_whole() && self.is_whole() {
             self.premises.note_whole(&self.kept);
         }

@@ -81,6 +81,7 @@ impl Journal {
             Table::Kept,
             Table::Overlaps,
             Table::Tainted,
+            Table::Gaps,
         ] {
             rows.delete_all(&table.of_group(group));
         }

@@ -282,7 +282,8 @@ impl<D: Document> Board<D> {
             && core.membership.is_current(self.group);
 
         let was_synced = self.witnesses.is_synced;
-        if self.witnesses.advance(core, &mut self.feed, is_complete) {
+        let is_witnessed = self.witnesses.advance(core, &mut self.feed, is_complete);
+        if is_witnessed {
             self.is_caught_up = true;
             self.full
                 .iter_mut()
@@ -297,13 +298,16 @@ impl<D: Document> Board<D> {
             core.context.agenda.touch(self.feed.topic);
         }
         // The board has had one more look since the witnesses first agreed, to judge what is in doubt.
+        let has_gaps = self.state().is_some_and(BoardState::has_gaps);
         if was_synced
-            && !self.is_synced
+            && (!self.is_synced || (is_witnessed && has_gaps))
             && !is_loading
             && self.full.as_ref().is_none_or(|full| full.is_settled(core, &self.feed, &mut self.witnesses))
         {
-            self.is_synced = true;
-            core.context.emit(Event::Synced { group: self.group });
+            self.full.iter_mut().for_each(|full| full.content.forgo_gaps(core));
+            if !std::mem::replace(&mut self.is_synced, true) {
+                core.context.emit(Event::Synced { group: self.group });
+            }
         }
         if self.feed.has_retreated {
             self.notice_retreat(outbox);

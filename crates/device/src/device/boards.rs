@@ -7,7 +7,6 @@ use super::Device;
 use crate::blob::{self, Availability, MAX_BLOB_BYTES};
 use crate::board::{Board, MAX_PRESENCE_STATE_BYTES};
 use crate::context::{Core, Standing};
-use crate::document::outline;
 use crate::membership::Status;
 use crate::outbox::RefusedEdit;
 use crate::rows::Table;
@@ -266,7 +265,7 @@ impl<S: Store, D: Document> Device<S, D> {
         }
         check_size("an edit", update, MAX_BLOB_BYTES)?;
         if !self.outbox.light.contains(&group) {
-            outline::check(update)?;
+            self.board_state(group).unwrap_or(&BoardState::default()).check(update)?;
         }
         Ok(())
     }

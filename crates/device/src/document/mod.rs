@@ -4,12 +4,14 @@
 
 mod block;
 mod digest;
+mod gate;
 mod ids;
 mod json;
 #[cfg(feature = "yrs")]
 mod mending;
 #[cfg(feature = "yrs")]
 mod native;
+mod nesting;
 pub(crate) mod outline;
 mod pairs;
 mod pruning;
@@ -27,7 +29,7 @@ pub use native::YrsDocument;
 pub use state::BoardState;
 pub(crate) use state::Comparison;
 
-/// Of arrays and objects within one value. The libraries recurse through them.
+/// Of arrays and objects within one value, and of types within each other. The libraries recurse through them.
 const MAX_DEPTH: usize = 512;
 
 /// A view of a board, for the app. The device never reads anything back from it.
@@ -81,44 +83,25 @@ pub fn merge_updates<'a>(updates: impl IntoIterator<Item = &'a [u8]>) -> Result<
     Ok(union::Union::of(updates)?.encode())
 }
 
-/// Adds updates to a board in order, skipping bad ones as every member does. Returns them for a document.
-///
-/// A document reworks everything that is waiting each time it is given more, which is quadratic. So from
-/// the first missing dependency on, the rest may go in as one update.
+/// Adds updates to a board in order, skipping bad ones as every member does. Returns what a document can take now.
 pub(crate) fn add_all(state: &mut BoardState, updates: impl IntoIterator<Item = Bytes>) -> Added {
-    let mut added = Added { in_turn: Vec::new(), waiting: Vec::new() };
     for update in updates.into_iter().filter(|update| !update.is_empty()) {
-        let may_wait = !added.waiting.is_empty() || state.is_missing_dependencies();
-        match state.add(update.clone()) {
-            Ok(()) if may_wait => added.waiting.push(update),
-            Ok(()) => added.in_turn.push(update),
-            Err(error) => tracing::warn!(%error, "skipped an edit"),
-        }
+        _ = state.add(update).inspect_err(|error| tracing::warn!(%error, "skipped an edit"));
     }
-    added
+    Added(state.take_showable())
 }
 
-/// Updates that a board has taken, for its document.
-pub struct Added {
-    in_turn: Vec<Bytes>,
-    waiting: Vec<Bytes>,
-}
+/// Updates for a board's document. Each comes after all that it builds on.
+pub struct Added(pub(crate) Vec<Bytes>);
 
 impl Added {
     pub fn bytes(&self) -> usize {
-        self.in_turn.iter().chain(&self.waiting).map(Bytes::len).sum()
+        self.0.iter().map(Bytes::len).sum()
     }
 
     /// Returns whether the document took them all.
     pub fn show(&self, document: &mut impl Document) -> bool {
-        let mut show = |update: &[u8]| {
-            document.apply(update).inspect_err(|error| tracing::warn!(%error, "cannot show an edit")).is_ok()
-        };
-        let mut failures = self.in_turn.iter().filter(|update| !show(update)).count();
-        let waiting = || self.waiting.iter().map(|update| &update[..]);
-        if self.waiting.len() <= 4 || !merge_updates(waiting()).is_ok_and(|merged| show(&merged)) {
-            failures += waiting().filter(|update| !show(update)).count();
-        }
-        failures == 0
+        let failures = self.0.iter().filter_map(|update| document.apply(update).err());
+        failures.inspect(|error| tracing::warn!(%error, "cannot show an edit")).count() == 0
     }
 }

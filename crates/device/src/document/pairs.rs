@@ -1,6 +1,7 @@
 //! Noticing an edit in the middle of a surrogate pair, which turns both halves into U+FFFD.
 
 use super::block::{Block, Content};
+use super::gate::Gate;
 use super::ids::{Id, IdSet, Ids};
 use super::reader::{Piece, Reader};
 
@@ -13,18 +14,14 @@ pub(super) struct Pairs {
 }
 
 impl Pairs {
-    /// Takes note of an update, and returns whether it may split a pair. Earlier ones have referred to `missing`.
-    pub fn note(&mut self, update: &[u8], missing: &IdSet) -> bool {
+    /// Takes note of an update, and returns whether it may split a pair. The update has been through the gate.
+    pub fn note(&mut self, update: &[u8], gate: &Gate) -> bool {
         let (mut may_split, mut cuts) = (false, Vec::new());
         _ = Reader::new(update).update(|piece| match piece {
             Piece::Block(block) => {
                 cuts.extend(block.cuts());
                 for pair in second_halves(&block).map(Ids::from) {
-                    if self.suspect.overlaps(pair) || missing.overlaps(Ids { start: pair.start - 1, ..pair })
-                    {
-                        self.suspect.insert(pair);
-                        may_split = true;
-                    }
+                    may_split |= self.suspect.overlaps(pair);
                     self.whole.insert(pair);
                 }
             }
@@ -36,6 +33,8 @@ impl Pairs {
                 self.whole.remove(pair);
                 self.suspect.insert(pair);
                 may_split = true;
+            } else if !gate.has_passed(pair.first()) {
+                self.suspect.insert(pair);
             }
         }
         may_split

@@ -10,8 +10,10 @@ use super::json;
 
 /// Follows the deletions of an update that makes a board keep history. Yjs and `yrs` stop reading before it.
 pub(super) const HISTORY_MARK: &[u8] = b"history";
+pub(super) const TEXT_TYPE: u8 = 2;
 pub(super) const XML_ELEMENT: u8 = 3;
 pub(super) const XML_HOOK: u8 = 5;
+pub(super) const XML_TEXT: u8 = 6;
 
 /// `yrs` subtracts clocks as signed 32-bit numbers.
 const MAX_CLOCK: u64 = i32::MAX as u64;

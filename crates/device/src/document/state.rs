@@ -5,6 +5,7 @@ use tessellate_wire::Set;
 
 use super::BadUpdate;
 use super::block::Detail;
+use super::gate::Gate;
 use super::ids::{Id, IdSet, Ids};
 use super::outline::{Part, outline};
 use super::pairs::Pairs;
@@ -21,6 +22,9 @@ pub struct BoardState {
     missing: IdSet,
     /// The clients with a gap in their ids. Yjs shows nothing of a client past one.
     broken: Set<u64>,
+    gate: Gate,
+    /// What has passed the gate since the last call of [`BoardState::take_showable`].
+    showable: Vec<Bytes>,
     pairs: Pairs,
     /// Since the last call of [`BoardState::take_split`].
     has_split_pair: bool,
@@ -46,7 +50,6 @@ impl BoardState {
     /// Adding an update twice changes nothing, and neither does the order.
     pub fn add(&mut self, update: Bytes) -> Result<(), BadUpdate> {
         let outline = Outline::of(&update)?;
-        self.has_split_pair |= self.pairs.note(&update, &self.missing);
         for ids in outline.inserted {
             self.held.insert(ids);
             self.missing.remove(ids);
@@ -64,18 +67,65 @@ impl BoardState {
                 .for_each(|(ids, _)| self.missing.insert(ids));
         }
         self.keeps_history |= outline.keeps_history;
+        let passed = self.gate.pass(update.clone());
+        self.has_split_pair |= self.pairs.note(&update, &self.gate);
+        // A pair may have been split while it waited.
+        for late in passed.iter().filter(|passed| **passed != update) {
+            self.has_split_pair |= self.pairs.note(late, &self.gate);
+        }
+        self.showable.extend(passed);
         self.updates.push(update);
         Ok(())
     }
 
+    /// What a document that has had the earlier results lacks, and can take.
+    pub fn take_showable(&mut self) -> Vec<Bytes> {
+        std::mem::take(&mut self.showable)
+    }
+
+    /// All that a new document can take, which replaces the last one.
+    pub fn show_afresh(&mut self) -> Bytes {
+        (self.gate, self.showable) = (self.gate.afresh(), Vec::new());
+        let board = self.gate.pass_whole(self.encode());
+        // It may have a pair whole that only a discarded copy of some block had split.
+        self.pairs.note(&board, &self.gate);
+        board
+    }
+
+    /// What a new document can take of an update that stands for the whole board, such as an export.
+    pub fn showable_of(&self, board: Vec<u8>) -> Result<Bytes, BadUpdate> {
+        Outline::of(&board).map(|_| self.gate.afresh().pass_whole(board))
+    }
+
+    /// Refuses an edit of which no document would show all, such as one that nests types too deeply.
+    pub fn check(&self, update: &[u8]) -> Result<(), BadUpdate> {
+        outline(update, |_| {}).and_then(|()| self.gate.check(update))
+    }
+
+    /// Shows what waits only for its author's earlier edits, and from now on does not wait for those.
+    /// Returns whether there was any.
+    pub(crate) fn forgo_gaps(&mut self) -> bool {
+        let all_of = |client: &u64| Ids { client: *client, start: 0, end: u32::MAX };
+        let pieces = self.broken.iter().flat_map(|client| self.held.pieces(all_of(client)));
+        let gaps = pieces.filter(|(ids, is_held)| !is_held && ids.end < u32::MAX).map(|(ids, _)| ids);
+        let Some(freed) = self.gate.forgo(gaps) else { return false };
+        self.has_split_pair |= self.pairs.note(&freed, &self.gate);
+        self.showable.push(freed);
+        true
+    }
+
     /// Whether the updates that were added since the last call may have split a surrogate pair.
-    pub(crate) fn take_split(&mut self) -> bool {
+    pub fn take_split(&mut self) -> bool {
         std::mem::take(&mut self.has_split_pair)
     }
 
     /// Whether something waits for an update that has not come.
     pub fn is_missing_dependencies(&self) -> bool {
         !self.missing.is_empty() || !self.broken.is_empty()
+    }
+
+    pub(crate) fn has_gaps(&self) -> bool {
+        !self.broken.is_empty()
     }
 
     /// Whether it holds all that it refers to. A gap alone may stay for good, since release 0.3 skipped some updates.
@@ -114,7 +164,8 @@ impl BoardState {
 
     /// What a document with this Yjs state vector may lack.
     pub fn encode_since(&self, state_vector: &[u8]) -> Result<Vec<u8>, BadUpdate> {
-        let mut union = self.pruned_with(&[]);
+        let showable = self.gate.afresh().pass_whole(self.encode());
+        let mut union = Union::of([&showable[..]])?;
         union.remove_blocks(&Reader::new(state_vector).state_vector()?.into_iter().collect());
         Ok(union.encode())
     }
@@ -133,6 +184,7 @@ impl BoardState {
         if outline.inserted.is_empty() && outline.referred_to.is_empty() && !outline.keeps_history {
             return Ok(None);
         }
+        self.gate.check(update)?;
         let news = self.pruned_with(&[update]).beyond(&self.pruned_with(&[]));
         Ok((!news.is_empty()).then(|| news.encode()))
     }
@@ -153,8 +205,10 @@ impl BoardState {
         folded
     }
 
-    pub(crate) fn updates(&self) -> &[Bytes] {
-        &self.updates
+    /// For a document that fails on the whole.
+    pub(crate) fn showable_in_parts(&self) -> Vec<Bytes> {
+        let mut gate = self.gate.afresh();
+        self.updates.iter().flat_map(|update| gate.pass(update.clone())).collect()
     }
 
     /// `theirs` may have history that this device dropped before it heard that the board keeps it.

@@ -184,7 +184,10 @@ impl Checks {
                         self.epochs.entered(device, *group),
                     );
                 }
-                if let Some(document) = core.document(*group).filter(|_| !self.epochs.are_forks_allowed) {
+                let is_whole = core.board_state(*group).is_some_and(|state| !state.is_missing_dependencies());
+                if let Some(document) =
+                    core.document(*group).filter(|_| is_whole && !self.epochs.are_forks_allowed)
+                {
                     self.edits.see_board(device, *group, document);
                 }
             }

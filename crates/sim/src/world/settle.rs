@@ -184,7 +184,8 @@ impl World {
                 let is_owed = made.state == Some(EditState::Saved);
                 require(is_held || !is_owed, || format!("{place:?} lacks the saved edit {made:?}"))?;
             }
-            let is_whole = !document.is_missing_dependencies();
+            let is_whole = !document.is_missing_dependencies()
+                && core.board_state(group).is_some_and(|state| !state.is_missing_dependencies());
             require(is_whole || self.has_gap_behind_liar(*member, group, members), || {
                 format!("{place:?} has a gap in {group:?}")
             })?;

@@ -277,7 +277,7 @@ fn settle_with_an_edit_lost_at(taker: RelayId) {
     let second = run_of(relay(4), swallow_last_edit(&mut world, cat, group, "key"));
     (0..4).for_each(|seat| tell(&mut world, relay(seat), group, second.clone()));
     world.run_for(Duration::from_secs(2));
-    assert!(world.device(bob).document(group).unwrap().is_missing_dependencies());
+    assert!(world.device(bob).board_state(group).unwrap().is_missing_dependencies());
     world.settle();
 }
 

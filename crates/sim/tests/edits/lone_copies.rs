@@ -185,7 +185,7 @@ fn a_writer_with_a_lasting_gap_visits_the_one_relay_that_holds_more() {
     world.run_for(ms(300));
     world.destroy(bob);
     world.act(ann, |core| core.sync_board(group));
-    let has_gap = |world: &mut World| world.device(ann).document(group).unwrap().is_missing_dependencies();
+    let has_gap = |world: &mut World| world.device(ann).board_state(group).unwrap().is_missing_dependencies();
     world.run_for(Duration::from_secs(5));
     assert!(has_gap(&mut world));
     assert!(world.run_within(Duration::from_secs(40), |world| !has_gap(world)));

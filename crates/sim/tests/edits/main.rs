@@ -16,6 +16,7 @@ mod lone_copies;
 mod names;
 mod narrow_links;
 mod new_operator;
+mod odd_updates;
 mod outbox;
 mod overlaps;
 mod overload;

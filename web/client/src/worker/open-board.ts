@@ -202,8 +202,11 @@ export class OpenBoard {
   }
 
   private forward(update: Uint8Array): void {
+    // What follows the author's own update has waited for it, and is news to the author too.
+    const { author } = this;
+    this.author = undefined;
     for (const [id, view] of this.views) {
-      if (view === this.author || !view.isLive) continue;
+      if (view === author || !view.isLive) continue;
       view.unsent.push(update);
       view.unsentBytes += update.length;
       if (view.unsentBytes > FORWARD_BYTES)

@@ -1,0 +1,177 @@
+//! What a document is given of a board's updates: each block once, after all that it builds on, and no content that
+//! the [rules of nesting](super::nesting) forbid. Every library gets the same, whatever it would make of the rest.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::BadUpdate;
+use super::block::{Block, Content, Detail};
+use super::ids::{Id, IdSet, Ids};
+use super::nesting::{Position, Positions, Ruling, rule_on};
+use super::reader::{Piece, Reader};
+use super::union::Union;
+
+#[derive(Default)]
+pub(super) struct Gate {
+    passed: Positions,
+    /// By an id that they need: blocks, each as an update.
+    waiting: BTreeMap<Id, Vec<Vec<u8>>>,
+    /// Ids that are not waited for merely because their author's later ones follow them.
+    forgone: IdSet,
+}
+
+/// One update's blocks, sorted out.
+#[derive(Default)]
+struct Sorted<'a> {
+    ready: Vec<Block<'a>>,
+    deleted: Vec<Ids>,
+    /// With an id that each needs.
+    waiting: Vec<(Id, Block<'a>)>,
+    is_altered: bool,
+    fault: Option<&'static str>,
+}
+
+impl Sorted<'_> {
+    fn encode_ready(mut self) -> Option<Vec<u8>> {
+        self.ready.sort_by_key(|block| block.ids.first());
+        let part = Union { blocks: self.ready, deleted: self.deleted.into_iter().collect(), forgotten: None };
+        (!part.is_empty()).then(|| part.encode())
+    }
+}
+
+impl Gate {
+    /// For a new document of the same board.
+    pub fn afresh(&self) -> Gate {
+        Gate { forgone: self.forgone.clone(), ..Gate::default() }
+    }
+
+    /// What a document can take now: of this update, which has been read before, and of those that waited for it.
+    pub fn pass(&mut self, update: Bytes) -> Vec<Bytes> {
+        let (mut freed, mut passed) = (Vec::new(), Vec::new());
+        let sorted = self.admit(&update, &mut freed);
+        if sorted.is_altered {
+            passed.extend(sorted.encode_ready().map(Bytes::from));
+        } else {
+            passed.push(update.clone());
+        }
+        passed.extend(self.retry(freed));
+        passed
+    }
+
+    /// The same of the first update, for which nothing has waited.
+    pub fn pass_whole(&mut self, board: Vec<u8>) -> Bytes {
+        self.pass(board.into()).pop().unwrap_or_else(|| Union::default().encode().into())
+    }
+
+    /// Stops waiting for these gaps in authors' ids. Returns what that frees.
+    pub fn forgo(&mut self, gaps: impl Iterator<Item = Ids>) -> Option<Bytes> {
+        let mut freed = Vec::new();
+        for gap in gaps {
+            self.forgone.insert(gap);
+            self.free(gap, &mut freed);
+        }
+        self.retry(freed)
+    }
+
+    pub fn has_passed(&self, id: Id) -> bool {
+        self.passed.get(id).is_some()
+    }
+
+    /// Refuses an update of which a document would not be given some content.
+    pub fn check(&self, update: &[u8]) -> Result<(), BadUpdate> {
+        let fault = sort_out(update, &self.passed, &mut Positions::default(), |_| true).fault;
+        fault.map_or(Ok(()), |fault| Err(fault.into()))
+    }
+
+    fn admit<'a>(&mut self, update: &'a [u8], freed: &mut Vec<Vec<u8>>) -> Sorted<'a> {
+        let is_forgone = |id: Id| self.forgone.overlaps(id.into());
+        let sorted = sort_out(update, &Positions::default(), &mut self.passed, is_forgone);
+        sorted.ready.iter().for_each(|block| self.free(block.ids, freed));
+        for (needed, block) in &sorted.waiting {
+            let alone = Union { blocks: vec![*block], ..Union::default() };
+            self.waiting.entry(*needed).or_default().push(alone.encode());
+        }
+        sorted.fault.inspect(|fault| tracing::warn!(fault, "not showing part of an edit"));
+        sorted
+    }
+
+    fn free(&mut self, ids: Ids, freed: &mut Vec<Vec<u8>>) {
+        freed.extend(
+            self.waiting.extract_if(ids.first()..=ids.last(), |_, _| true).flat_map(|(_, blocks)| blocks),
+        );
+    }
+
+    /// As one update, since a document pays for each.
+    fn retry(&mut self, mut freed: Vec<Vec<u8>>) -> Option<Bytes> {
+        let mut passed = Vec::new();
+        while let Some(alone) = freed.pop() {
+            passed.extend(self.admit(&alone, &mut freed).encode_ready());
+        }
+        let union = Union::of(passed.iter().map(Vec::as_slice)).expect("they were written here");
+        (!union.is_empty()).then(|| union.encode().into())
+    }
+}
+
+/// Goes through the blocks in an order in which a document could, and adds their positions to `new`.
+fn sort_out<'a>(
+    update: &'a [u8],
+    old: &Positions,
+    new: &mut Positions,
+    is_forgone: impl Fn(Id) -> bool,
+) -> Sorted<'a> {
+    let (mut sorted, mut due) = (Sorted::default(), Vec::new());
+    _ = Reader::new(update).update(|piece| match piece {
+        Piece::Block(block) => due.push(block),
+        Piece::Deletion(ids) => sorted.deleted.push(ids),
+        Piece::History(_) => {}
+    });
+    due.reverse();
+    let mut parked = BTreeMap::<Id, Vec<Block>>::new();
+    while let Some(mut rest) = due.pop() {
+        let position_of = |id: Id| old.get(id).or_else(|| new.get(id));
+        // Another copy may tell otherwise of the ids that have passed, so a document never sees one.
+        let block = rest.take_front(old.end_of_first(rest.ids).min(new.end_of_first(rest.ids)));
+        if rest.ids.len() > 0 {
+            sorted.is_altered = true;
+            due.push(rest);
+        }
+        if position_of(block.ids.first()).is_some() {
+            sorted.is_altered = true;
+            continue;
+        }
+        let earlier = block.ids.start.checked_sub(1).map(|clock| Id { clock, client: block.ids.client });
+        let ruling = match earlier.filter(|id| position_of(*id).is_none() && !is_forgone(*id)) {
+            Some(earlier) => Err(earlier),
+            None => rule_on(&block, position_of),
+        };
+        let Ruling { position, fault } = match ruling {
+            Ok(ruling) => ruling,
+            Err(needed) => {
+                parked.entry(needed).or_default().push(block);
+                continue;
+            }
+        };
+        sorted.fault = sorted.fault.or(fault);
+        new.insert(block.ids, position);
+        let shown = match position {
+            Position::Nowhere => Block::collected(block.ids),
+            _ if fault.is_some() => Block { content: Content::Deleted, ..block },
+            _ => block,
+        };
+        sorted.is_altered |= shown.detail() < block.detail();
+        if position.is_under_key() && shown.detail() == Detail::Content && block.ids.len() > 1 {
+            // `yrs` frees memory that is still in use if it collects a key with two living values.
+            sorted.deleted.push(Ids { end: block.ids.end - 1, ..block.ids });
+            sorted.is_altered = true;
+        }
+        sorted.ready.push(shown);
+        let freed = parked.extract_if(block.ids.first()..=block.ids.last(), |_, _| true);
+        due.extend(freed.flat_map(|(_, blocks)| blocks));
+    }
+    sorted.is_altered |= !parked.is_empty();
+    let waiting =
+        parked.into_iter().flat_map(|(id, blocks)| blocks.into_iter().map(move |block| (id, block)));
+    sorted.waiting.extend(waiting);
+    sorted
+}

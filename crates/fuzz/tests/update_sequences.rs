@@ -1,0 +1,160 @@
+//! Sequences of well-formed Yjs updates that no document would write: any content anywhere, with any neighbours, in any
+//! order. A board's document must take what the device core passes on, and be read and emptied afterwards.
+//!
+//! `FUZZ_ROUNDS` multiplies the effort. `FUZZ_SEQUENCES_TO` names a file for what is passed on, to give Yjs the same.
+
+use std::fs::File;
+use std::io::Write;
+
+use rand::seq::{IndexedRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
+use tessellate_device::{BoardState, Document, YrsDocument};
+use tessellate_wire::{Rng, encode};
+use yrs::types::ToJson;
+use yrs::{GetString, Map, Transact, WriteTxn};
+
+type Id = (u32, u32);
+
+const TYPE: u8 = 7;
+
+#[derive(Default)]
+struct Crafter {
+    clocks: [u32; 3],
+    ids: Vec<Id>,
+    types: Vec<Id>,
+    updates: Vec<Vec<u8>>,
+}
+
+/// Postcard writes numbers and strings as Yjs does.
+impl Crafter {
+    fn push(
+        &mut self,
+        client: u32,
+        flags: u8,
+        anchor: &[u8],
+        (kind, content, length): (u8, Vec<u8>, u32),
+    ) -> Id {
+        let clock = self.clocks[client as usize];
+        self.clocks[client as usize] += length;
+        self.ids.extend((clock..clock + length).map(|clock| (client, clock)));
+        self.types.extend((kind == TYPE).then_some((client, clock)));
+        self.updates
+            .push([&[1, 1][..], &encode(&(client, clock)), &[kind | flags], anchor, &content, &[0]].concat());
+        (client, clock)
+    }
+
+    fn step(&mut self, rng: &mut Rng) {
+        let (client, key) = (rng.random_range(0..3), *["a", "b"].choose(rng).unwrap());
+        let [one, other] = [(); 2].map(|()| self.ids.choose(rng).copied());
+        let parent = if rng.random_ratio(1, 10) { one } else { self.types.choose(rng).copied() };
+        let (flags, anchor) = match (rng.random_range(0..12), one.zip(other), parent) {
+            (0..=2, _, Some(parent)) => (0, encode(&(0u8, parent))),
+            (3, _, Some(parent)) => (0x20, encode(&(0u8, parent, key))),
+            (4 | 5, Some((left, _)), _) => (0x80, encode(&left)),
+            (6, Some((right, _)), _) => (0x40, encode(&right)),
+            (7, Some(both), _) => (0xc0, encode(&both)),
+            (8, Some(((client, clock), _)), _) => {
+                return self.updates.push(encode(&(0u8, 1u8, client, 1u8, clock, rng.random_range(1..4u8))));
+            }
+            (9, ..) => (0, encode(&(1u8, "text"))),
+            _ => (0x20, encode(&(1u8, "map", key))),
+        };
+        self.push(client, flags, &anchor, content(rng));
+    }
+
+    /// One update for each level.
+    fn nest(&mut self, rng: &mut Rng) {
+        let mut parent = self.push(0, 0x20, &encode(&(1u8, "map", "deep")), (TYPE, vec![1], 1));
+        for _ in 0..12_000 {
+            parent = match rng.random() {
+                true => self.push(0, 0x20, &encode(&(0u8, parent, "n")), (TYPE, vec![1], 1)),
+                false => self.push(0, 0, &encode(&(0u8, parent)), (TYPE, vec![0], 1)),
+            };
+        }
+    }
+}
+
+/// Its kind, its bytes, and how many ids it takes.
+fn content(rng: &mut Rng) -> (u8, Vec<u8>, u32) {
+    match rng.random_range(0..12) {
+        0 => (1, vec![2], 2),
+        1 => (3, vec![1, 9], 1),
+        2 | 3 => (4, encode("a😀é"), 4),
+        4 => (5, encode("{}"), 1),
+        5 => (6, encode(&("bold", *["true", "null"].choose(rng).unwrap())), 1),
+        6 | 7 => (8, vec![3, 120, 121, 126], 3),
+        8 => (TYPE, encode(&(*[3u8, 5].choose(rng).unwrap(), "p")), 1),
+        _ => (TYPE, vec![*[0, 1, 2, 4, 6].choose(rng).unwrap()], 1),
+    }
+}
+
+fn read_and_empty(document: &YrsDocument) {
+    let (map, text) = (document.doc().get_or_insert_map("map"), document.doc().get_or_insert_text("text"));
+    let transaction = document.doc().transact();
+    _ = (map.to_json(&transaction), text.get_string(&transaction));
+    drop(transaction);
+    document.edit(|edit| edit.get_or_insert_map("map").clear(edit));
+}
+
+fn craft(seed: u64) -> Vec<Vec<u8>> {
+    let (rng, mut crafter) = (&mut Rng::seed_from_u64(seed), Crafter::default());
+    if seed.is_multiple_of(500) {
+        crafter.nest(rng);
+    }
+    (0..40).for_each(|_| crafter.step(rng));
+    if rng.random() {
+        crafter.updates.shuffle(rng);
+    }
+    if rng.random_ratio(1, 4) {
+        // Other blocks under the same ids.
+        let mut rival = Crafter::default();
+        (0..40).for_each(|_| rival.step(rng));
+        crafter.updates.extend(rival.updates);
+        crafter.updates.shuffle(rng);
+    }
+    crafter.updates
+}
+
+fn show_natively(seed: u64) {
+    let (mut state, mut live) = (BoardState::default(), YrsDocument::new(8));
+    for update in craft(seed) {
+        state.add(update.into()).expect("it is well formed");
+        let showable = state.take_showable();
+        if state.take_split() {
+            live.reset(8);
+            live.apply(&state.show_afresh()).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+        } else {
+            showable
+                .iter()
+                .for_each(|update| live.apply(update).unwrap_or_else(|error| panic!("seed {seed}: {error}")));
+        }
+    }
+    let (mut fresh, whole) = (YrsDocument::new(9), state.show_afresh());
+    fresh.apply(&whole).unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+    [live, fresh].iter().for_each(read_and_empty);
+}
+
+/// What a page is given that opens the board after this many updates, in hexadecimal.
+fn given_to_page(seed: u64, opened_after: usize) -> String {
+    let (mut state, mut updates) = (BoardState::default(), craft(seed).into_iter());
+    updates.by_ref().take(opened_after).for_each(|update| state.add(update.into()).unwrap());
+    state.take_showable();
+    let first = hex::encode(state.encode_since(&[0]).unwrap());
+    updates.for_each(|update| state.add(update.into()).unwrap());
+    state.take_showable().iter().fold(first, |line, update| line + " " + &hex::encode(update))
+}
+
+#[test]
+fn a_document_survives_any_sequence_of_updates() {
+    let rounds: u64 = std::env::var("FUZZ_ROUNDS").map_or(1, |rounds| rounds.parse().unwrap());
+    let mut file = std::env::var_os("FUZZ_SEQUENCES_TO").map(|path| File::create(path).unwrap());
+    for seed in 0..2000 * rounds {
+        println!("seed {seed}");
+        show_natively(seed);
+        if let Some(file) = &mut file {
+            [0, 30, usize::MAX]
+                .into_iter()
+                .for_each(|after| writeln!(file, "{}", given_to_page(seed, after)).unwrap());
+        }
+    }
+}

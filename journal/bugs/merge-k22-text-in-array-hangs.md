@@ -1,0 +1,14 @@
+# Fourteen bytes made `board show` run for ever
+
+**Found by** a model tester of 6dba9c2, who was given merging and boards.
+
+**How it showed.** An editor imported an update that put the text "😀" straight into a `Y.Array`. Every other member's `board show` and `board export` then never ended.
+
+**Cause.** The core took any content under any parent. `yrs` counts an array's items in UTF-16 units and its text in letters, so its reader waited for an item that never came.
+
+**Fix.** The [gate](merge-nested-types-crash.md) knows each block's parent. Text and formats in a type that is no text count as deleted, and an own edit with them is refused.
+We meant to forbid all content that Yjs would not write there, such as values in a text or text under a key. Fuzzing found no harm in those, and other Yjs ports may have written them, so they stay.
+
+**What is left.** No update names a root's type. An app that reads a root as an array with `yrs` still hangs if another has used that root as a text with such a letter. The command line reads only maps.
+
+**Test.** `text_in_an_array_is_refused_and_where_it_is_saved_not_shown` in `crates/sim/tests/edits/odd_updates.rs`.
