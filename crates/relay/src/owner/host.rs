@@ -85,6 +85,7 @@ impl<S: Store> Owner<S> {
         if !heads.is_empty() {
             let fence = Record::Fence(self.shared.cx.signer.sign(Fence { group, epoch, heads }));
             self.take(Topic::Board(group), Records::one(&encode(&fence)), None);
+            self.publish_pledges_of(group);
         }
     }
 }

@@ -48,11 +48,10 @@ use space::trims::Trims;
 use tessellate_storage::{Store, Ticket};
 use tessellate_wire::Shard;
 use tessellate_wire::ids::{MAJORITY, SHARDS};
-use tessellate_wire::log::{LogId, Records};
+use tessellate_wire::log::LogId;
 use tessellate_wire::peer::{Lane, PeerMessage, Pong};
-use tessellate_wire::record::Record;
 use tessellate_wire::repair::RepairMessage;
-use tessellate_wire::{NodeId, Time, Topic, encode};
+use tessellate_wire::{NodeId, Time};
 use vitals::{Signs, Vitals};
 
 use crate::beats::{Beat, Haste, Work};
@@ -337,10 +336,8 @@ impl<S: Store> Owner<S> {
         self.origin.tick(&mut self.shared.cx);
         // What nothing waits for must reach the disk too.
         self.shared.when_synced.ask_for_sync(Haste::Unhurried);
-        for (group, pledge) in self.pledges.tick(&mut self.shared, &self.follower) {
-            let record = encode(&Record::Pledge(Box::new(pledge)));
-            self.take(Topic::Board(group), Records::one(&record), None);
-        }
+        let pledges = self.pledges.tick(&mut self.shared, &self.follower);
+        self.publish_pledges(pledges);
         self.pulls.expire(&mut self.shared, unread_for);
         self.tend_carrying();
         self.follower.follow_feeds(&mut self.shared, &self.pulls);

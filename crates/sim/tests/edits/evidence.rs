@@ -12,6 +12,7 @@ use tessellate_wire::record::{Fence, Record};
 use tessellate_wire::repair::RepairMessage;
 use tessellate_wire::{GroupId, RelayId, Topic, encode};
 
+use crate::full_disks::set_full;
 use crate::liars::{show, swallow_last_edit, tell, tell_signing_all_but};
 use crate::{await_key, count_events, message_to, meter, move_to, pin, snapshots, team};
 
@@ -63,8 +64,58 @@ fn a_saved_edit_counts_though_its_author_is_gone_and_either_signer_never_speaks_
     }
 }
 
+/// Starts the relay on an empty disk, and waits until it says that it has caught up.
+fn refill(world: &mut World, seat: usize, group: GroupId) {
+    world.wipe(relay(seat));
+    world.start(relay(seat));
+    await_repair(world, seat, group);
+}
+
+fn await_repair(world: &mut World, seat: usize, group: GroupId) {
+    let node = world.federation().owner(relay(seat), group.shard());
+    world.run_for(Duration::from_secs(1));
+    world.run_until("it is repaired", |world| {
+        world.has_recovered(relay(seat)) && world.status(node).is_some_and(|status| status.is_repaired)
+    });
+    world.run_for(Duration::from_secs(1));
+}
+
 #[test]
-fn relays_keep_signatures_only_until_a_third_has_the_edit() {
+fn a_saved_edit_counts_though_its_signers_lose_their_disks_in_turn() {
+    let (mut world, bob, group) = save_in_a_minority(6);
+    world.kill(bob);
+    world.heal();
+    refill(&mut world, 3, group);
+    world.start(relay(4));
+    await_repair(&mut world, 4, group);
+    refill(&mut world, 4, group);
+    world.start(bob);
+    await_key(&mut world, bob, group, "late");
+}
+
+#[test]
+fn an_edit_at_three_relays_counts_though_two_miss_the_removal_and_lose_their_disks_in_turn() {
+    let mut world = World::new(7);
+    let ([ann, bob, eve], group) = team(&mut world);
+    world.kill(bob);
+    [3, 4].into_iter().for_each(|seat| set_full(&mut world, seat, group, true));
+    world.run_for(Duration::from_secs(3));
+    world.set(eve, group, "late", "eve");
+    world.run_for(Duration::from_secs(60));
+    world.destroy(eve);
+    [0, 1].into_iter().for_each(|seat| world.power_off(relay(seat)));
+    world.commit(ann, group, Change::Remove { user: world.user(eve) });
+    world.destroy(ann);
+    [3, 4].into_iter().for_each(|seat| set_full(&mut world, seat, group, false));
+    refill(&mut world, 0, group);
+    world.run_for(Duration::from_secs(60));
+    refill(&mut world, 1, group);
+    world.start(bob);
+    await_key(&mut world, bob, group, "late");
+}
+
+#[test]
+fn relays_keep_signatures_only_until_a_fourth_has_the_edit() {
     let mut world = World::new(3);
     let ([ann, _, _, eve], group) = team(&mut world);
     world.set(ann, group, "key", "ann");

@@ -9,7 +9,7 @@ use tessellate_wire::{GroupId, Topic};
 
 use crate::{meter, move_to, relay_of, request_from, team};
 
-fn set_full(world: &mut World, seat: usize, group: GroupId, is_full: bool) {
+pub fn set_full(world: &mut World, seat: usize, group: GroupId, is_full: bool) {
     let owner = world.federation().owner(relay(seat), group.shard());
     world.feed_node(owner, |core| core.set_disk_nearly_full(is_full));
 }

@@ -1,9 +1,12 @@
 //! Keeping what shows that an edit was saved, in case its author is removed and one of its two signers fails.
 //!
-//! An edit that three relays cover ends up under two fences, whichever of them lies or loses its disk. Until
-//! then each signer has the other's signature on its own disk. Those rows normally go within half a second.
-//! The rest wait for a review, which publishes them for authors that have lost the right to write.
+//! An edit that four relays cover ends up under two fences, even if they lose their disks one after another: each
+//! is refilled by three others, two of which then fence it. Until then each signer has the other's signature on
+//! its own disk, and [publishes](publishing) both if the author is removed. Those rows normally go within half a
+//! second, and the rest wait for a review.
 
+mod index;
+mod publishing;
 mod rescue;
 mod review;
 
@@ -13,14 +16,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tessellate_storage::Store;
-use tessellate_wire::limits::SETTLED_RELAYS;
+use tessellate_wire::ids::MAJORITY;
 use tessellate_wire::peer::{Batch, Lane, PeerMessage, PledgeMessage};
 use tessellate_wire::receipt::{Pledge, Receipt, Taken};
 use tessellate_wire::record::{Header, Kind};
 use tessellate_wire::{DeviceId, GroupId, Hash, Map, NodeId, RelayId, RelaySet, RelaySigned};
 use tessellate_wire::{Set, Time, Topic};
 
-use self::rescue::PledgeIndex;
+use self::index::PledgeIndex;
+use self::publishing::{pledges_of, read_batch};
 use self::review::Review;
 use crate::beats::Haste;
 use crate::context::Context;
@@ -31,8 +35,8 @@ use crate::owner::rows::Table;
 use crate::owner::timers::{BATCH_LIFE, TELL_EVERY, WINDOW};
 
 const MAX_HEARD: usize = 32_768;
-/// With this relay they make a majority, and one of them is sure to keep what it has.
-const OTHER_HOLDERS: usize = SETTLED_RELAYS - 1;
+/// With this relay, any majority includes two of them.
+const OTHER_HOLDERS: usize = MAJORITY;
 
 #[derive(Default)]
 pub struct Pledges {
@@ -46,6 +50,8 @@ pub struct Pledges {
     /// The numbers of batches that were left for a review lie in here.
     overdue: Range<u64>,
     next_number: u64,
+    /// Batches in doubt that have had a receipt since their pledges were published.
+    to_publish: Vec<u64>,
     /// For each peer, the batches that it has yet to hear this node covers.
     covered: BTreeMap<NodeId, Vec<Hash>>,
     told_at: Time,
@@ -61,6 +67,8 @@ struct Open {
     group: GroupId,
     receipts: u16,
     covered_by: RelaySet,
+    /// One of its authors has since lost the right to write.
+    is_in_doubt: bool,
 }
 
 /// The first row of a batch. Its receipts follow.
@@ -99,7 +107,7 @@ impl Pledges {
         Table::Pledges.put(store, &row_id(number, 0), &row);
         let is_own = taken.relay == cx.id.relay;
         let covered_by = self.heard.remove(&root).filter(|_| !is_own).unwrap_or_default();
-        let open = Open { number, taken: row.taken, group, receipts: 0, covered_by };
+        let open = Open { number, taken: row.taken, group, receipts: 0, covered_by, is_in_doubt: false };
         if let Some(replaced) = self.open.insert(root, open) {
             self.replaced.insert(replaced.number);
         }
@@ -111,6 +119,7 @@ impl Pledges {
         let Some(open) = self.open.get_mut(&receipt.statement.root) else { return false };
         open.receipts = open.receipts.saturating_add(1);
         Table::Pledges.put(store, &row_id(open.number, open.receipts), receipt);
+        self.to_publish.extend(open.is_in_doubt.then_some(open.number));
         true
     }
 
@@ -153,7 +162,7 @@ impl Pledges {
         self.told_at = cx.now();
         // A peer that asks for no batches then gets none, and has no use for news of them.
         let takers = cx.peers.iter().filter(|(_, peer)| peer.is_up && !peer.is_behind);
-        let has_takers = takers.map(|(node, _)| node.relay).collect::<RelaySet>().len() >= OTHER_HOLDERS;
+        let has_takers = takers.map(|(node, _)| node.relay).collect::<RelaySet>().len() >= MAJORITY - 1;
         for (peer, roots) in std::mem::take(&mut self.covered) {
             if cx.peers.get(peer).is_some_and(|peer| peer.is_up && !(peer.is_behind && has_takers)) {
                 let message = PeerMessage::Pledge(PledgeMessage::Covered(roots));
@@ -223,9 +232,15 @@ impl Pledges {
     /// Returns the pledges to append to their boards.
     pub fn tick(&mut self, shared: &mut Shared<impl Store>, follower: &Follower) -> Vec<(GroupId, Pledge)> {
         self.expire(&mut shared.store, shared.cx.now());
-        let published = self.review(shared, follower);
-        if self.review.is_none() {
-            self.index = PledgeIndex::default();
+        let mut published = self.review(shared, follower);
+        for number in std::mem::take(&mut self.to_publish) {
+            if let Some((batch, receipts)) = read_batch(shared, number) {
+                published.extend(pledges_of(shared, batch, &receipts));
+            }
+        }
+        match self.review {
+            Some(_) => _ = self.index.extend_to(shared, self.next_number),
+            None => self.index = PledgeIndex::default(),
         }
         published
     }

@@ -7,22 +7,14 @@
 use tessellate_storage::{LogSpan, Store};
 use tessellate_wire::log::{LogId, Records};
 use tessellate_wire::record::{Header, Kind, Record};
-use tessellate_wire::{GroupId, Hash, Map, Set, Topic, decode};
+use tessellate_wire::{GroupId, Hash, Set, Topic};
 
-use super::review::pledge_rows;
-use super::{BatchRow, Pledges, number_of, row_id};
+use super::{BatchRow, Pledges, row_id};
 use crate::owner::Shared;
 use crate::owner::replication::absorb::branches_of;
 use crate::owner::rows::Table;
 
 const READ_BYTES: usize = 128 * 1024;
-
-/// The batches of each board that await a review. It is built only when a trim calls for it.
-#[derive(Default)]
-pub struct PledgeIndex {
-    numbers: Map<GroupId, Vec<u64>>,
-    next_number: u64,
-}
 
 impl Pledges {
     /// Call it before a peer's trim replaces this node's copy of a log. Returns the records to take again.
@@ -56,24 +48,8 @@ impl Pledges {
     }
 
     fn pledged_digests(&mut self, shared: &mut Shared<impl Store>, group: GroupId) -> Set<Hash> {
-        self.extend_index(shared);
-        let numbers = self.index.numbers.get(&group).into_iter().flatten();
-        let rows = numbers.filter_map(|number| Table::Pledges.get(&shared.store, &row_id(*number, 0)));
+        let numbers = self.numbers_of(shared, group).into_iter();
+        let rows = numbers.filter_map(|number| Table::Pledges.get(&shared.store, &row_id(number, 0)));
         rows.flat_map(|row: BatchRow| row.digests).collect()
-    }
-
-    fn extend_index(&mut self, shared: &mut Shared<impl Store>) {
-        let numbers = self.index.next_number..self.next_number;
-        self.index.next_number = numbers.end;
-        for (key, row) in pledge_rows(shared, numbers, usize::MAX) {
-            let number = number_of(&key);
-            if key[1..] == row_id(number, 0) {
-                let batch: BatchRow = decode(&row).expect("the store returns rows as they were written");
-                for edits in batch.edits {
-                    let numbers = self.index.numbers.entry(edits.group).or_default();
-                    numbers.extend(Some(number).filter(|number| numbers.last() != Some(number)));
-                }
-            }
-        }
     }
 }

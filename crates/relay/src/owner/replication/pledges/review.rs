@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use tessellate_storage::Store;
-use tessellate_wire::merkle::Tree;
 use tessellate_wire::peer::{Lane, PeerMessage, PledgeMessage};
-use tessellate_wire::receipt::{Pledge, Receipt};
-use tessellate_wire::{GroupId, NodeId, RelayId, Time, Topic, decode};
+use tessellate_wire::receipt::Pledge;
+use tessellate_wire::{GroupId, NodeId, RelayId, Time};
 
-use super::{BatchRow, EditLeaves, OTHER_HOLDERS, Pledges, number_of, row_id};
+use super::publishing::{pledges_of, read_batch};
+use super::{OTHER_HOLDERS, Pledges, number_of, row_id};
 use crate::owner::Shared;
 use crate::owner::repair::follower::Follower;
 use crate::owner::rows::Table;
@@ -50,7 +50,7 @@ impl Pledges {
     }
 }
 
-/// Two relays have copied the records, and this node has since learned every epoch that they knew. So an
+/// Three relays have copied the records, and this node has since learned every epoch that they knew. So an
 /// author that may still write here could when they copied, and their fences will cover it.
 fn is_review_due(shared: &Shared<impl Store>, follower: &Follower, review: &Review) -> bool {
     let is_level = |relay: &RelayId| {
@@ -78,49 +78,17 @@ fn go_on_reviewing(
 ) {
     let mut leaves = 0;
     while leaves < REVIEWED_PER_TICK {
-        let Some((key, first)) = pledge_rows(shared, numbers.clone(), 1).pop() else {
+        let next = pledge_rows(shared, numbers.clone(), 1).pop().map(|(key, _)| number_of(&key));
+        let Some((number, (batch, receipts))) = next.and_then(|next| Some((next, read_batch(shared, next)?)))
+        else {
             return numbers.start = numbers.end;
         };
-        let number = number_of(&key);
-        let batch: BatchRow = decode(&first).expect("a batch's rows are written and deleted together");
-        let rows = pledge_rows(shared, number..number + 1, usize::MAX);
-        let receipts: Vec<Receipt> = rows[1..].iter().filter_map(|(_, row)| decode(row).ok()).collect();
-        leaves += batch.digests.len() + 8 * rows.len();
+        leaves += batch.digests.len() + 8 * (1 + receipts.len());
         published.extend(pledges_of(shared, batch, &receipts));
+        let rows = pledge_rows(shared, number..number + 1, usize::MAX);
         rows.iter().for_each(|(key, _)| shared.store.delete(key));
         numbers.start = number + 1;
     }
-}
-
-fn pledges_of(
-    shared: &mut Shared<impl Store>,
-    BatchRow { taken, digests, edits }: BatchRow,
-    receipts: &[Receipt],
-) -> Vec<(GroupId, Pledge)> {
-    let mut in_doubt: BTreeMap<GroupId, Vec<u16>> = BTreeMap::new();
-    for EditLeaves { leaves, group, author, epoch } in edits {
-        if shared.with_epochs(|epochs, host| epochs.has_lost_right_since(host, group, author, epoch)) {
-            in_doubt.entry(group).or_default().extend(leaves);
-        }
-    }
-    let mut published = Vec::new();
-    let tree = (!in_doubt.is_empty()).then(|| Tree::new(digests));
-    for (group, mut leaves) in in_doubt {
-        let board = Topic::Board(group);
-        let Some(tree) = tree.as_ref().filter(|_| shared.cx.owns(group.shard())) else { continue };
-        // The last receipts cover the most.
-        for receipt in receipts.iter().rev() {
-            let is_genuine = receipt.is_valid(&shared.cx.federation);
-            let is_covered = |leaf: &mut u16| is_genuine && !receipt.statement.except.contains(leaf);
-            let covered: Vec<u16> = leaves.extract_if(.., is_covered).collect();
-            if !covered.is_empty() && !shared.topic(&board).is_gone() {
-                let pledge =
-                    Pledge { records: tree.prove(&covered), taken: taken.clone(), receipt: receipt.clone() };
-                published.push((group, pledge));
-            }
-        }
-    }
-    published
 }
 
 pub fn pledge_rows(shared: &Shared<impl Store>, numbers: Range<u64>, limit: usize) -> Vec<(Bytes, Bytes)> {

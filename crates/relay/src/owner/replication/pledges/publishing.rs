@@ -1,0 +1,99 @@
+//! Putting pledges into their boards, where they are copied and repaired like any record.
+//!
+//! A signer publishes them with its fence. A pledge that waited in its rows would go with its disk.
+
+use std::collections::BTreeMap;
+
+use tessellate_storage::Store;
+use tessellate_wire::log::Records;
+use tessellate_wire::merkle::Tree;
+use tessellate_wire::receipt::{Pledge, Receipt};
+use tessellate_wire::record::Record;
+use tessellate_wire::{GroupId, Topic, decode, encode};
+
+use super::review::pledge_rows;
+use super::{BatchRow, EditLeaves};
+use crate::owner::{Owner, Shared};
+
+impl<S: Store> Owner<S> {
+    /// Some of the group's writers have just lost the right.
+    pub(in crate::owner) fn publish_pledges_of(&mut self, group: GroupId) {
+        self.origin.seal_batches(&mut self.shared, &mut self.pledges);
+        for number in self.pledges.numbers_of(&self.shared, group) {
+            let Some((batch, receipts)) = read_batch(&self.shared, number) else { continue };
+            let in_doubt =
+                leaves_in_doubt(&mut self.shared, batch.edits.iter().filter(|it| it.group == group));
+            if let Some(open) = self.pledges.open.get_mut(&batch.taken.statement.root) {
+                open.is_in_doubt |= !in_doubt.is_empty();
+            }
+            let pledges = pledges_for(&mut self.shared, batch, &receipts, in_doubt);
+            self.publish_pledges(pledges);
+        }
+    }
+
+    pub(in crate::owner) fn publish_pledges(&mut self, pledges: Vec<(GroupId, Pledge)>) {
+        for (group, pledge) in pledges {
+            let (board, record) = (Topic::Board(group), encode(&Record::Pledge(Box::new(pledge))));
+            if self.shared.topic(&board).handed_in.insert(Record::digest(&board, &record)) {
+                self.take(board, Records::one(&record), None);
+            }
+        }
+    }
+}
+
+/// `None` once the batch's rows are gone.
+pub(super) fn read_batch(shared: &Shared<impl Store>, number: u64) -> Option<(BatchRow, Vec<Receipt>)> {
+    let rows = pledge_rows(shared, number..number + 1, usize::MAX);
+    let ((_, first), receipts) = rows.split_first()?;
+    let batch = decode(first).expect("a batch's rows are written and deleted together");
+    Some((batch, receipts.iter().filter_map(|(_, row)| decode(row).ok()).collect()))
+}
+
+/// The pledges for those of the batch's edits whose authors have lost the right to write.
+pub(super) fn pledges_of(
+    shared: &mut Shared<impl Store>,
+    batch: BatchRow,
+    receipts: &[Receipt],
+) -> Vec<(GroupId, Pledge)> {
+    let in_doubt = leaves_in_doubt(shared, &batch.edits);
+    pledges_for(shared, batch, receipts, in_doubt)
+}
+
+fn leaves_in_doubt<'a>(
+    shared: &mut Shared<impl Store>,
+    edits: impl IntoIterator<Item = &'a EditLeaves>,
+) -> BTreeMap<GroupId, Vec<u16>> {
+    let mut in_doubt: BTreeMap<GroupId, Vec<u16>> = BTreeMap::new();
+    for &EditLeaves { ref leaves, group, author, epoch } in edits {
+        if shared.with_epochs(|epochs, host| epochs.has_lost_right_since(host, group, author, epoch)) {
+            in_doubt.entry(group).or_default().extend(leaves.clone());
+        }
+    }
+    in_doubt
+}
+
+fn pledges_for(
+    shared: &mut Shared<impl Store>,
+    BatchRow { taken, digests, .. }: BatchRow,
+    receipts: &[Receipt],
+    in_doubt: BTreeMap<GroupId, Vec<u16>>,
+) -> Vec<(GroupId, Pledge)> {
+    let mut published = Vec::new();
+    let tree = (!in_doubt.is_empty()).then(|| Tree::new(digests));
+    for (group, mut leaves) in in_doubt {
+        let board = Topic::Board(group);
+        let Some(tree) = tree.as_ref().filter(|_| shared.cx.owns(group.shard())) else { continue };
+        // The last receipts cover the most.
+        for receipt in receipts.iter().rev() {
+            let is_genuine = receipt.is_valid(&shared.cx.federation);
+            let is_covered = |leaf: &mut u16| is_genuine && !receipt.statement.except.contains(leaf);
+            let covered: Vec<u16> = leaves.extract_if(.., is_covered).collect();
+            if !covered.is_empty() && !shared.topic(&board).is_gone() {
+                let pledge =
+                    Pledge { records: tree.prove(&covered), taken: taken.clone(), receipt: receipt.clone() };
+                published.push((group, pledge));
+            }
+        }
+    }
+    published
+}

@@ -1,0 +1,25 @@
+# A removed writer's saved edit stopped counting after two disks were lost in turn
+
+**Found by** a model tester of 6dba9c2, whose part was the core under faults.
+
+**How it showed.** Every relay held the edit's record, and no member ever showed it. One relay was faulty at a time, and `operator status --wait` passed between the two losses. The tester found two routes.
+
+1. Two relays saved the edit and missed its author's removal. One came back empty. The other came back, raised its fence, and lost its disk within 14 s.
+2. Three relays held the edit, and the other two were full. Two holders missed the removal, and lost their disks one after the other, with any time between.
+
+**Cause.** The edit counts under two fences or by a [pledge](../pledges.md). A fence says what a relay held before it knew of the removal, so a refilled relay cannot raise one. Repair copies records, and neither that knowledge nor unpublished pledges.
+In the first route the pledge waited for a review. In the second it had been dropped, because three holders were thought to be enough. They are enough for one lost disk, and not for one after another.
+
+**Fix.**
+
+- A signer publishes its pledges in the same write as its fence, and at its next tick for a receipt that comes later. From then on they are ordinary records.
+- Pledges stay until four relays hold the batch. A relay is refilled by three others, of which two are then holders. They learn the removal and raise their fences before the next disk may go.
+
+**The option that lost.** A refilled relay could second any fence that it finds, in place of the one that it can no longer raise. But a liar's late fence would then count after any later refill or move of the shard. Requiring that the relay's own fence
+is absent does not help once a trim has dropped the fences, since the liar can replay the others'.
+
+**What is left.** A relay that is refilled before the removal holds the edit again, but has no pledge. If two relays stay full while all three holders are refilled, and two of those then miss the removal and lose their disks again, one fence is left. That takes five lost disks during one spell of two full relays.
+
+**Cost.** Nothing with four or five relays at work. With two relays down or full, the rows of about 100 bytes for each edit stay until a fourth returns, where that used to take three down. Each removal reads the pledge rows of the last half second.
+
+**Tests.** `a_saved_edit_counts_though_its_signers_lose_their_disks_in_turn` and `an_edit_at_three_relays_counts_though_two_miss_the_removal_and_lose_their_disks_in_turn`, in `crates/sim/tests/edits/evidence.rs`.
