@@ -192,7 +192,7 @@ impl Gateway {
             self.sum_backlogs(cx);
         }
         self.standbys.warn(cx, &mut self.sessions);
-        self.outlook.tell_changes(cx, &mut self.sessions);
+        self.outlook.tell_changes(cx, &mut self.sessions, &self.uplinks);
         if self.is_draining {
             for id in self.sessions.matching(|_| true).into_iter().take(DRAINED_PER_TICK) {
                 self.dismiss(cx, id, Refusal::Draining);
@@ -262,7 +262,7 @@ impl Gateway {
             }
             (Stage::Ready { .. }, ToRelay::Ping) => {
                 session.pings.try_spend(cx.now(), 1, MAX_PINGS_PER_S, Duration::from_secs(1))?;
-                self.answer(cx, id, &outlook::pong(cx, self.lobby.has_refugees()));
+                self.answer(cx, id, &self.outlook.pong(cx, self.lobby.has_refugees()));
             }
             (Stage::Ready { .. }, ToRelay::AskDates { nonce, shard }) => {
                 session.pings.try_spend(cx.now(), PINGS_PER_POLL, MAX_PINGS_PER_S, Duration::from_secs(1))?;

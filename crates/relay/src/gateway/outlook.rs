@@ -8,21 +8,26 @@ use tessellate_wire::{RelayId, RelaySet, encode};
 
 use super::sessions::Sessions;
 use super::timers::ACTIVE_WITHIN;
+use super::uplinks::Uplinks;
 use crate::context::Context;
 
 pub struct Outlook {
     told: RelaySet,
+    /// All that a node with no shards, and so no peers, knows of the other relays.
+    silent_stand_ins: RelaySet,
 }
 
 impl Default for Outlook {
     fn default() -> Outlook {
-        Outlook { told: RelayId::ALL.into_iter().collect() }
+        Outlook { told: RelayId::ALL.into_iter().collect(), silent_stand_ins: RelaySet::default() }
     }
 }
 
 impl Outlook {
-    pub fn tell_changes(&mut self, cx: &mut Context, sessions: &mut Sessions) {
-        let (now, reachable) = (cx.now(), reachable(cx));
+    pub fn tell_changes(&mut self, cx: &mut Context, sessions: &mut Sessions, uplinks: &Uplinks) {
+        let has_peers = cx.peers.iter().next().is_some();
+        self.silent_stand_ins = if has_peers { RelaySet::default() } else { uplinks.silent_abroad(cx) };
+        let (now, reachable) = (cx.now(), self.reachable(cx));
         let earlier = std::mem::replace(&mut self.told, reachable);
         if earlier == reachable {
             return;
@@ -33,33 +38,35 @@ impl Outlook {
             sessions.push(cx, id, if is_urgent { Pace::Soon } else { Pace::Lazy }, &message, usize::MAX);
         }
     }
-}
 
-pub fn pong(cx: &Context, has_refugees: bool) -> ToDevice {
-    // The queue that a crowd makes will pass. Devices that fled from it would make the same at the next relay, and return.
-    let health = Health { wait_ms: if has_refugees { 0 } else { cx.health.wait_ms }, ..cx.health };
-    let round_trip_ms = |relay| cx.peers.nearest_round_trip(relay).map_or(0, |time| time.as_millis() as u16);
-    let is_busy = |relay: &RelayId| match *relay == cx.id.relay {
-        true => !health.is_ready(),
-        false => cx.peers.is_partly_busy(*relay),
-    };
-    ToDevice::Pong(Pong {
-        reachable: reachable(cx),
-        busy: RelayId::ALL.into_iter().filter(is_busy).collect(),
-        swamped: cx.id.relay.others().filter(|relay| cx.peers.is_swamped(*relay)).collect(),
-        round_trips_ms: RelayId::ALL.map(round_trip_ms),
-        unix_s: cx.clock.unix_s,
-    })
-}
-
-/// Devices go home when they hear that their relay is back. While it is catching up it would turn them away, and
-/// their handshakes would slow it down. So it is named only once it is ready, if the other four are all there.
-fn reachable(cx: &Context) -> RelaySet {
-    let mut reachable = cx.peers.reachable(cx.id.relay, cx.now() - cx.started);
-    if reachable.len() == RelayId::ALL.len()
-        && let Some(relay) = reachable.iter().find(|relay| cx.peers.is_catching_up(*relay))
-    {
-        reachable.remove(relay);
+    pub fn pong(&self, cx: &Context, has_refugees: bool) -> ToDevice {
+        // The queue that a crowd makes will pass. Devices that fled from it would make the same at the next relay, and return.
+        let health = Health { wait_ms: if has_refugees { 0 } else { cx.health.wait_ms }, ..cx.health };
+        let round_trip_ms =
+            |relay| cx.peers.nearest_round_trip(relay).map_or(0, |time| time.as_millis() as u16);
+        let is_busy = |relay: &RelayId| match *relay == cx.id.relay {
+            true => !health.is_ready(),
+            false => cx.peers.is_partly_busy(*relay),
+        };
+        ToDevice::Pong(Pong {
+            reachable: self.reachable(cx),
+            busy: RelayId::ALL.into_iter().filter(is_busy).collect(),
+            swamped: cx.id.relay.others().filter(|relay| cx.peers.is_swamped(*relay)).collect(),
+            round_trips_ms: RelayId::ALL.map(round_trip_ms),
+            unix_s: cx.clock.unix_s,
+        })
     }
-    reachable
+
+    /// Devices go home when they hear that their relay is back. While it is catching up it would turn them away, and
+    /// their handshakes would slow it down. So it is named only once it is ready, if the other four are all there.
+    fn reachable(&self, cx: &Context) -> RelaySet {
+        let mut reachable = cx.peers.reachable(cx.id.relay, cx.now() - cx.started);
+        self.silent_stand_ins.iter().for_each(|relay| _ = reachable.remove(relay));
+        if reachable.len() == RelayId::ALL.len()
+            && let Some(relay) = reachable.iter().find(|relay| cx.peers.is_catching_up(*relay))
+        {
+            reachable.remove(relay);
+        }
+        reachable
+    }
 }

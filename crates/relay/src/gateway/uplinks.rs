@@ -6,7 +6,7 @@ use std::time::Duration;
 use tessellate_wire::chooser::{Condition, Penalty, Strikes};
 use tessellate_wire::link::{Down, LinkFrame, Up};
 use tessellate_wire::peer::{Lane, PeerMessage};
-use tessellate_wire::{Federation, NodeId, Shard};
+use tessellate_wire::{Federation, NodeId, RelayId, RelaySet, Shard};
 
 use super::routes::{Routes, choose};
 use super::timers::OWNER_SILENCE;
@@ -157,6 +157,15 @@ impl Uplinks {
                 self.broken.push(*owner);
             }
         }
+    }
+
+    /// The other relays whose owners have been tried as stand-ins, and of which none answers.
+    pub fn silent_abroad(&self, cx: &Context) -> RelaySet {
+        let is_silent = |relay: &RelayId| {
+            let mut links = self.links.remote.iter().filter(|(owner, _)| owner.relay == *relay).peekable();
+            links.peek().is_some() && links.all(|(_, link)| link.is_silent)
+        };
+        cx.id.relay.others().filter(is_silent).collect()
     }
 
     pub fn has_output(&self) -> bool {

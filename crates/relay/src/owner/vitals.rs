@@ -24,6 +24,7 @@ pub struct Vitals {
     pub has_gaps: bool,
     /// It has yet to catch up, and live records have had to wait for what it missed.
     do_batches_wait: bool,
+    is_cut_off: bool,
     wait: Duration,
     /// Of the turns since the last tick. A wait counts only if every one of them had it.
     least_wait: Duration,
@@ -67,6 +68,7 @@ impl Vitals {
             starved_since: None,
             has_gaps: stage != Stage::CaughtUp,
             do_batches_wait: false,
+            is_cut_off: false,
             wait: Duration::ZERO,
             least_wait: Duration::ZERO,
             last_wait: Duration::ZERO,
@@ -83,9 +85,9 @@ impl Vitals {
     }
 
     /// Whether gateways would do better at another relay's owner. The change restarts their sessions, so having been
-    /// out of touch is not reason enough.
+    /// out of touch is not reason enough. Being so now is, since another node's gateway cannot see that.
     pub fn lags(&self) -> bool {
-        self.has_gaps || self.do_batches_wait || self.wait >= Health::LONG_WAIT
+        self.has_gaps || self.is_cut_off || self.do_batches_wait || self.wait >= Health::LONG_WAIT
     }
 
     pub fn is_starved(&self) -> bool {
@@ -143,6 +145,7 @@ impl Vitals {
             }
             Stage::CaughtUp => Stage::CaughtUp,
         };
+        self.is_cut_off = !signs.hears_majority;
         self.has_gaps = self.stage != Stage::CaughtUp && (self.has_gaps || is_unfit);
         self.do_batches_wait =
             self.stage != Stage::CaughtUp && (self.do_batches_wait || !signs.do_batches_fit);

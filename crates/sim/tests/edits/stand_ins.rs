@@ -1,12 +1,14 @@
 //! Gateways use another relay's owner while their own cannot pass on live records.
 
+use std::time::Duration;
+
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
-use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::Down;
 use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{GroupId, NodeId};
 
-use crate::{message_to, meter, pin, relay_of, team};
+use crate::{cut_from_peers, message_to, meter, pin, relay_of, team};
 
 /// What a node that is short of processor time gets round to last.
 fn starve_first_relay(packet: &mut Packet) -> Fate {
@@ -60,6 +62,33 @@ fn while_an_empty_owner_catches_up() {
         assert!(type_for(&mut world, pair, group, 2) < 3);
         assert_eq!(abroad.get(), 0, "the gateway is back with its own owner");
     }
+}
+
+/// The viewer has long been at the first relay's gateway-only node, with nothing to read.
+fn quiet_board() -> (World, [Dev; 2], GroupId) {
+    let mut world = World::with(Setup { gateways: [1, 0, 0, 0, 0], ..Setup::new(3) });
+    let ([viewer, author], group) = team(&mut world);
+    world.cut(viewer, world.federation().owner(relay(0), group.shard()));
+    world.run_for(Duration::from_secs(60));
+    assert_eq!(relay_of(&world, viewer), Some(relay(0)));
+    (world, [viewer, author], group)
+}
+
+#[test]
+fn while_an_owner_is_cut_off_from_its_peers() {
+    let (mut world, [viewer, author], group) = quiet_board();
+    let owner = world.federation().owner(relay(0), group.shard());
+    relay(0).others().for_each(|other| world.cut(owner, other));
+    world.set(author, group, "key", "1");
+    assert!(world.run_within(Duration::from_secs(3), |world| world.board(viewer, group).contains_key("key")));
+}
+
+#[test]
+fn a_gateway_that_finds_no_stand_in_tells_its_devices_that_it_is_cut_off() {
+    let (mut world, [viewer, _], _) = quiet_board();
+    cut_from_peers(&mut world, relay(0));
+    // An idle device hears it with the answer to its next ping.
+    world.run_until("it has moved", |world| relay_of(world, viewer).is_some_and(|at| at != relay(0)));
 }
 
 #[test]
