@@ -23,3 +23,5 @@ is absent does not help once a trim has dropped the fences, since the liar can r
 **Cost.** Nothing with four or five relays at work. With two relays down or full, the rows of about 100 bytes for each edit stay until a fourth returns, where that used to take three down. Each removal reads the pledge rows of the last half second.
 
 **Tests.** `a_saved_edit_counts_though_its_signers_lose_their_disks_in_turn` and `an_edit_at_three_relays_counts_though_two_miss_the_removal_and_lose_their_disks_in_turn`, in `crates/sim/tests/edits/evidence.rs`.
+
+Two older scripts relied on no pledge being published in time: `a_removed_author_proves_a_saved_edit_that_only_one_relay_fences` and `an_edit_that_a_snapshot_counts_is_not_taken_back`. Each now takes the pledge out of play first, and asserts what it did before.

@@ -37,7 +37,7 @@ pub fn stop_repair(world: &mut World) {
     });
 }
 
-fn pledge_rows(world: &mut World) -> usize {
+pub fn pledge_rows(world: &mut World) -> usize {
     world.nodes().into_iter().map(|node| world.store(node).scan(&b"p"[..]..b"q", usize::MAX).len()).sum()
 }
 

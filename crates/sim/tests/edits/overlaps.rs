@@ -9,6 +9,7 @@ use tessellate_wire::GroupId;
 use tessellate_wire::device::{Request, ToDevice};
 use tessellate_wire::record::Record;
 
+use crate::evidence::pledge_rows;
 use crate::snapshots::{ask_for_snapshot, ask_to_confirm, await_trim, notices_from, world, write};
 use crate::{await_key, count_events, cut_from_peers, message_to, meter, move_to, pin, request_from, team};
 
@@ -164,6 +165,8 @@ fn an_edit_that_a_snapshot_counts_is_not_taken_back() {
     world.set(eve, group, "key", "eve");
     await_key(&mut world, bob, group, "key");
     world.isolate(bob);
+    // A pledge would show Bob that the edit counts.
+    world.run_until("no pledge is left", |world| pledge_rows(world) == 0);
     world.commit(ann, group, Change::Remove { user: world.user(eve) });
     world.run_for(Duration::from_secs(30));
     write(&mut world, ann, group, 45);

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tessellate_device::Event;
 use tessellate_device::membership::{Change, Role};
 use tessellate_sim::{Dev, Fate, World, ms, relay};
+use tessellate_storage::Store;
 use tessellate_wire::GroupId;
 
 use crate::{await_key, count_events, move_to, request_from, team};
@@ -131,6 +132,11 @@ fn a_removed_author_proves_a_saved_edit_that_only_one_relay_fences() {
     world.run_for(ms(100));
     world.power_off(eve);
     world.wipe(relay(4));
+    // The other signer's pledge would make the author's proof needless.
+    world.feed_node(world.federation().owner(relay(3), group.shard()), |core| {
+        let rows = core.store_mut().scan(&b"p"[..]..b"q", usize::MAX);
+        rows.iter().for_each(|(key, _)| core.store_mut().delete(key));
+    });
     world.heal();
     world.run_for(Duration::from_secs(10));
     assert!(world.board(bob, group).is_empty());

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use tessellate_sim::{Dev, Fate, Message, Packet, Place, Setup, World, ms, relay};
+use tessellate_wire::GroupId;
 use tessellate_wire::device::ToDevice;
 use tessellate_wire::link::Down;
 use tessellate_wire::peer::PeerMessage;
-use tessellate_wire::{GroupId, NodeId};
 
 use crate::{cut_from_peers, message_to, meter, pin, relay_of, team};
 
