@@ -61,7 +61,7 @@ impl Outlook {
     /// their handshakes would slow it down. So it is named only once it is ready, if the other four are all there.
     fn reachable(&self, cx: &Context) -> RelaySet {
         let mut reachable = cx.peers.reachable(cx.id.relay, cx.now() - cx.started);
-        self.silent_stand_ins.iter().for_each(|relay| _ = reachable.remove(relay));
+        self.silent_stand_ins.iter().for_each(|relay| reachable.remove(relay));
         if reachable.len() == RelayId::ALL.len()
             && let Some(relay) = reachable.iter().find(|relay| cx.peers.is_catching_up(*relay))
         {
