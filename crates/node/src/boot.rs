@@ -71,7 +71,8 @@ pub fn open_store(
         .inspect_err(|error| tracing::warn!("every start will need three peers' help: {error:#}"))
         .ok();
     let (marker, id) = (home.dir.join(files::FIRST_BOOT), u64::from_le_bytes(files::random()));
-    let is_first_boot = marker.exists();
+    // Shards that the node has gained have had votes elsewhere, even if it has never run.
+    let is_first_boot = marker.exists() && home.info.as_ref().is_some_and(|info| info.gained_at == 0);
     let (proof, has_failed) =
         proof_file.as_ref().map_or((None, false), |file| (read_proof(file), has_failure_mark(file)));
     let prover = Arc::new(Mutex::new(Prover {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use tessellate_trust::{FederationFile, toml_file};
+use tessellate_wire::charter::Edition;
 use tessellate_wire::federation::NodeInfo;
 use tessellate_wire::{Charter, NodeId, RelaySigner};
 
@@ -33,11 +34,15 @@ impl Home {
         let dir = files::folder_of(config_path).to_owned();
         let (given_path, learned_path) = (dir.join(&config.federation), dir.join(files::LEARNED_FEDERATION));
         let mut charter = FederationFile::load_signed(&given_path)?.charter;
+        // The first maps may still be corrected by assembling the federation again.
+        let mut is_stored =
+            !charter.federation.edition().has_news_for(&Edition { generation: 0, map_versions: [1; _] });
         if learned_path.exists() {
             let learned = FederationFile::load_signed(&learned_path)?.charter;
             let merged = learned.merge(&charter).with_context(|| {
                 format!("{} does not follow from {}", given_path.display(), learned_path.display())
             })?;
+            is_stored = merged.is_none();
             charter = merged.unwrap_or(learned);
         }
         let keys_path = dir.join(&config.keys);
@@ -49,7 +54,7 @@ impl Home {
         let has_run = learned_path.exists() || dir.join(&config.disk.data).exists();
         let name = node_name(&charter.federation, id);
         ensure!(info.is_some() || has_run, "{} has no node {name}", given_path.display());
-        Ok(Home { dir, config, charter: Arc::new(charter), id, signer, info, is_stored: true })
+        Ok(Home { dir, config, charter: Arc::new(charter), id, signer, info, is_stored })
     }
 
     pub fn shards(&self) -> Range<u16> {

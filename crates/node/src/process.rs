@@ -49,6 +49,10 @@ pub fn run(config: &Path) -> anyhow::Result<()> {
         }
         Err(failure) => stop_for(&failure),
     })?;
+    if !home.is_charter_stored() {
+        // The driver tries again.
+        _ = home.store_charter();
+    }
     let vouched = home.take_vouched_shards()?;
     if home.info.is_none() && vouched.is_none() && !holds_shards(&store) {
         tracing::info!(name, "stopped, since the operator's map has dropped this node");

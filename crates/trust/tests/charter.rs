@@ -1,6 +1,8 @@
 //! What a holder of one federation file accepts as a newer one.
 
+use rustls::{ClientConnection, Connection, ServerConnection};
 use tessellate_trust::FederationFile;
+use tessellate_trust::tls::{self, Identity, Pinned};
 use tessellate_wire::charter::{Amendment, CharterError, Endorsed};
 use tessellate_wire::crypto::Seed;
 use tessellate_wire::federation::{NodeInfo, Operator};
@@ -112,4 +114,51 @@ fn a_mistake_in_a_map_names_the_relay_and_its_line() {
     let edited = text.replacen("relay0.example", "proxy.example", 1);
     assert!(FederationFile::parse(&edited).is_ok());
     assert_eq!(FederationFile::parse_signed(&edited).unwrap_err().line, Some(first_relay));
+}
+
+/// Whether a device with the founding file completes a handshake with relay 0, as the holder of `secret` plays it.
+fn is_accepted(secret: u8, charter: &Charter) -> bool {
+    let server = tls::server_config(Identity::new(&key(secret), &charter.amendments), None);
+    let client = tls::client_config(Pinned::relay(&founding().federation, RelayId::ALL[0]));
+    let mut ends: [Connection; 2] = [
+        ClientConnection::new(client, tls::SERVER_NAME.try_into().unwrap()).unwrap().into(),
+        ServerConnection::new(server.into()).unwrap().into(),
+    ];
+    while ends[0].is_handshaking() {
+        for (from, to) in [(0, 1), (1, 0)] {
+            let mut bytes = Vec::new();
+            while ends[from].wants_write() {
+                ends[from].write_tls(&mut bytes).unwrap();
+            }
+            let mut unread = &bytes[..];
+            while !unread.is_empty() {
+                ends[to].read_tls(&mut unread).unwrap();
+                if ends[to].process_new_packets().is_err() {
+                    return false;
+                }
+            }
+        }
+    }
+    true
+}
+
+#[test]
+fn a_handshake_takes_a_later_key_only_of_that_seat_and_only_if_it_is_endorsed() {
+    let three = [(1, 1), (2, 2), (3, 3)];
+    let other_seat = amended(&founding(), 4, 14, &three);
+    assert!(is_accepted(0, &founding()));
+    assert!(is_accepted(10, &amended(&other_seat, 0, 10, &three)));
+    assert!(!is_accepted(10, &founding()));
+    assert!(!is_accepted(14, &other_seat));
+    assert!(!is_accepted(10, &amended(&founding(), 0, 10, &three[..2])));
+    assert!(!is_accepted(10, &amended(&other_seat, 0, 10, &[(1, 1), (2, 2), (4, 4)])), "one key is retired");
+}
+
+/// Seat 0 endorses both proposals, and each of the others endorses one.
+#[test]
+#[should_panic(expected = "both amendments pass")]
+fn one_lying_operator_cannot_fork_the_keys() {
+    let [first, second] = [(10, 1, 2), (20, 3, 4)]
+        .map(|(new, a, b)| amended(&founding(), 0, new, &[(0, 0), (a, a as u8), (b, b as u8)]));
+    assert!(founding().merge(&first).is_err() || founding().merge(&second).is_err(), "both amendments pass");
 }

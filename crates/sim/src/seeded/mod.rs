@@ -3,6 +3,7 @@
 mod faults;
 mod forgery;
 mod mischief;
+mod moving;
 mod narrowing;
 mod plan;
 mod starving;
@@ -18,6 +19,7 @@ use tessellate_wire::Rng;
 use self::faults::{Fault, Faults};
 use self::forgery::Forgery;
 use self::mischief::Mischief;
+pub use self::moving::run_moving_seed;
 use self::narrowing::Narrowing;
 pub use self::narrowing::UploadCost;
 pub use self::narrowing::has_narrow_lines;

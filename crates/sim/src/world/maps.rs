@@ -94,6 +94,12 @@ impl World {
         }
     }
 
+    /// Whether the relay has recovered, and none of its nodes still keeps shards for another.
+    pub fn has_handed_over(&self, relay: RelayId) -> bool {
+        let is_done = |node| self.status(node).is_some_and(|status| status.kept_shards.is_empty());
+        self.has_recovered(relay) && self.nodes_of(relay.into()).into_iter().all(is_done)
+    }
+
     /// Whether every node of the relay runs with the newest maps, votes and has finished repairing.
     pub fn has_recovered(&self, relay: RelayId) -> bool {
         self.machines.iter().filter(|(node, _)| node.relay == relay).all(|(node, machine)| {

@@ -133,6 +133,7 @@ impl World {
             let status = self.status(node).expect("every node was started");
             require(status.can_vote, || format!("{:?} cannot vote", Place::from(node)))?;
             require(status.is_repaired, || format!("{:?} is not repaired", Place::from(node)))?;
+            require(status.kept_shards.is_empty(), || format!("{:?} still keeps shards", Place::from(node)))?;
         }
         Ok(())
     }

@@ -1,9 +1,14 @@
 //! Operators who move the same shards at the same time.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use tessellate_device::membership::Change;
-use tessellate_sim::{Dev, World, relay};
+use tessellate_sim::{Dev, Fate, Message, World, relay};
+use tessellate_wire::epoch::EpochPeerMessage;
 use tessellate_wire::ids::SHARDS;
-use tessellate_wire::{GroupId, NodeId, RelayId};
+use tessellate_wire::peer::PeerMessage;
+use tessellate_wire::{GroupId, NodeId, RelayId, RelaySet};
 
 use crate::support::{Membership, seconds};
 use crate::trimming::{age, world_with_checkpoints};
@@ -27,6 +32,65 @@ fn save_and_vanish(world: &mut World, [ann, bob]: [Dev; 2], group: GroupId) {
 fn assert_whole(world: &mut World, bob: Dev, group: GroupId) {
     world.settle();
     assert!(world.board(bob, group).contains_key("kept"));
+    world.commit(bob, group, Change::Rotate);
+}
+
+/// The first three relays vote for Ann's change, so it is chosen, but nobody learns that and she is then gone.
+fn choose_unseen(world: &mut World, [ann, bob]: [Dev; 2], group: GroupId) {
+    world.kill(bob);
+    world.prefer_relay(ann, relay(0));
+    world.run_for(seconds(2));
+    let (voters, before) = (Rc::new(Cell::new(RelaySet::default())), world.group(ann, group).unwrap().epoch);
+    let seen = voters.clone();
+    world.tamper(move |packet| match &packet.message {
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Accept { .. }))
+            if packet.to.relay() > Some(relay(2)) =>
+        {
+            Fate::Drop
+        }
+        Message::Peer(PeerMessage::Epoch(EpochPeerMessage::Vote(vote))) => {
+            seen.set(seen.get().iter().chain([vote.relay]).collect());
+            Fate::Drop
+        }
+        _ => Fate::Deliver,
+    });
+    world.change(ann, group, Change::Rotate);
+    world.run_until("three have voted", |_| voters.get().len() == 3);
+    assert_eq!(world.group(ann, group).unwrap().epoch, before);
+    world.destroy(ann);
+    (0..5).for_each(|seat| world.kill(relay(seat)));
+    world.stop_tampering();
+}
+
+/// The checks fail if Bob's change is chosen for the same epoch.
+#[test]
+fn votes_that_only_keepers_have_still_bind_the_next_proposer() {
+    let mut world = World::new(4);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    choose_unseen(&mut world, [ann, bob], group);
+    (0..3).for_each(|seat| world.move_shards(relay(seat), &[1]));
+    world.settle();
+    world.commit(bob, group, Change::Rotate);
+}
+
+/// Of the three that voted, two lose their disks and one is away. The first's keeper knows nothing of the vote.
+#[test]
+fn a_wiped_heir_does_not_take_a_keepers_votes_from_before_its_own() {
+    let mut world = World::new(5);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    world.kill(node(0, 0));
+    world.move_shards(relay(0), &[1]);
+    tell_all(&mut world);
+    world.run_until("the heir votes", |world| world.status(node(0, 1)).unwrap().is_repaired);
+    choose_unseen(&mut world, [ann, bob], group);
+    [node(0, 1), node(1, 0)].into_iter().for_each(|node| world.wipe(node));
+    [0, 1, 3, 4].into_iter().for_each(|seat| world.start(relay(seat)));
+    world.start(bob);
+    world.run_for(seconds(20));
+    assert!(!world.status(node(1, 0)).unwrap().can_vote);
+    world.settle();
     world.commit(bob, group, Change::Rotate);
 }
 
@@ -68,6 +132,24 @@ fn a_node_that_gains_shards_keeps_the_votes_of_those_that_it_had() {
     save_and_vanish(&mut world, [ann, bob], group);
     (0..2).for_each(|seat| world.wipe(relay(seat)));
     world.move_shards(relay(2), &[0]);
+    tell_all(&mut world);
+    assert_whole(&mut world, bob, group);
+}
+
+/// The map does not say where the node's shards were in between, so it cannot rule out that others voted for them.
+#[test]
+#[should_panic(expected = "cannot vote")]
+fn a_node_that_gains_shards_after_missing_a_map_keeps_the_votes_of_those_that_it_had() {
+    let mut world = World::new(2);
+    let [ann, bob] = world.add_users();
+    let group = world.group_of(ann, &[bob]);
+    let halves = if group.shard().0 < SHARDS / 2 { [0, 1] } else { [1, 0] };
+    (0..3).for_each(|seat| world.move_shards(relay(seat), &halves));
+    world.settle();
+    save_and_vanish(&mut world, [ann, bob], group);
+    for owners in [&halves[..], &[0]] {
+        (0..3).for_each(|seat| world.move_shards(relay(seat), owners));
+    }
     tell_all(&mut world);
     assert_whole(&mut world, bob, group);
 }

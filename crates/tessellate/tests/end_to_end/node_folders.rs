@@ -43,6 +43,20 @@ fn an_image_from_before_the_first_boot_does_not_vote_with_two_others() {
 }
 
 #[test]
+fn a_founder_that_gains_shards_before_its_first_start_claims_no_votes_and_keeps_the_map() {
+    let mut relays = Relays::start_with(2, |_| {});
+    relays.kill([0]);
+    relays.wipe(0);
+    relays.forget_memory(0);
+    fs::write(relays.node(0).dir.join("first-boot"), "").unwrap();
+    let line = format!("drain-node {} --number 1 --unchecked", crate::federation::seat("washington"));
+    operator(&relays.cluster.dir, &line).expect(0);
+    relays.restart([0]);
+    assert_eq!(status_once_safe(&relays, 0)["boot"], "lost");
+    assert!(relays.node(0).dir.join("federation.learned.toml").exists());
+}
+
+#[test]
 fn a_node_goes_on_when_its_log_cannot_be_written() {
     let mut relays = Relays::start();
     relays.kill([0]);

@@ -1,6 +1,7 @@
 //! Key rotations that some node, device or operator's file misses.
 
 use std::fs;
+use std::path::Path;
 
 use tessellate_node::cluster::REGIONS;
 
@@ -15,7 +16,10 @@ fn rotate(relays: &Relays, name: &str) {
         fs::copy(dir.join(format!("nodes/{name}-0/operator.keys")), sibling.dir.join("operator.keys"))
             .unwrap();
     }
-    let proposal = operator(dir, &format!("propose-key {}", seat(name))).expect(0);
+    pass(dir, operator(dir, &format!("propose-key {}", seat(name))).expect(0));
+}
+
+fn pass(dir: &Path, proposal: String) {
     fs::write(dir.join("proposal.toml"), proposal).unwrap();
     for endorser in &REGIONS[..3] {
         operator(dir, &format!("endorse {} proposal.toml", seat(endorser))).expect(0);
@@ -69,6 +73,18 @@ fn a_rotation_reaches_the_owners_of_other_shards_in_a_quiet_federation() {
     relays.wait_until(|report| report.core.is_level);
     rotate(&relays, "washington");
     relays.wait_until(|report| report.edition.generation == 1);
+}
+
+#[test]
+fn a_replaced_relays_node_fails_even_if_the_newcomer_has_none_of_its_number() {
+    let mut relays = Relays::start_with(2, |_| {});
+    let dir = relays.cluster.dir.clone();
+    operator(&dir, "keygen --keys oslo.keys").expect(0);
+    let line = format!("describe --keys oslo.keys --name oslo --node {}", free_address());
+    fs::write(dir.join("oslo.toml"), operator(&dir, &line).expect(0)).unwrap();
+    let line = "propose-operator --federation federation.toml --replace sydney oslo.toml";
+    pass(&dir, operator(&dir, line).expect(0));
+    assert_eq!(relays.exit_code(9), Some(1));
 }
 
 #[test]

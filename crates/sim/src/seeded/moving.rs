@@ -1,0 +1,63 @@
+//! Runs in which operators move shards without regard to each other, while nodes restart and one disk is lost.
+
+use rand::{RngExt, SeedableRng};
+use tessellate_wire::{NodeId, RelayId, Rng, Time};
+
+use super::faults::{Fault, Faults};
+use super::work::Work;
+use super::{Plan, STEPS, build_world, pick, some};
+use crate::{World, ms};
+
+/// Plays the seed, and panics if a promise breaks. Returns the most relays that were moving shards at once.
+pub fn run_moving_seed(seed: u64, is_tracing: bool) -> usize {
+    use Fault::{Kill, KillMidStep, Partition, Pause, PowerOff, ShutDown, Weather};
+    let rng = &mut Rng::seed_from_u64(!seed);
+    let faults = some(rng, &[Kill, KillMidStep, ShutDown, PowerOff, Pause, Partition, Weather], 0.5);
+    let plan = Plan { faults, liar: None, ..Plan::of(seed) };
+    let mut world = build_world(&plan, seed, is_tracing, rng);
+    let mut work = Work::begin(&plan, &mut world);
+    let mut faults = Faults::begin(&plan, work.needed_users(&world), &mut world, rng);
+    let (mut operators, wipe_at) = (Operators::default(), rng.random_range(0..STEPS));
+    for step in 0..STEPS {
+        faults.step(&mut world, rng);
+        operators.step(&mut world, rng);
+        if step == wipe_at {
+            let node = pick(rng, &world.nodes());
+            world.wipe(node);
+            world.start(node);
+        }
+        work.step(&mut world, rng);
+        world.run_for(ms(rng.random_range(0..400)));
+    }
+    world.note(format_args!("FAULT the faults end"));
+    world.settle();
+    work.finish(&mut world);
+    operators.most_at_once
+}
+
+#[derive(Default)]
+struct Operators {
+    /// When each node hears of the newest maps.
+    tellings: Vec<(Time, NodeId)>,
+    most_at_once: usize,
+}
+
+impl Operators {
+    /// Each waits only for its own relay's last move, as the manual asks.
+    fn step(&mut self, world: &mut World, rng: &mut Rng) {
+        let now = world.now();
+        self.tellings.extract_if(.., |(due, _)| *due <= now).for_each(|(_, node)| world.tell_map(node));
+        let settled: Vec<RelayId> =
+            RelayId::ALL.into_iter().filter(|relay| world.has_handed_over(*relay)).collect();
+        if settled.is_empty() || !rng.random_ratio(1, 6) {
+            return;
+        }
+        let movers = some(rng, &settled, 0.7);
+        for relay in &movers {
+            world.move_shards(*relay, pick(rng, &[&[0][..], &[1], &[2], &[0, 1], &[1, 0], &[2, 0, 1]]));
+        }
+        self.most_at_once = self.most_at_once.max(movers.len());
+        let delays = [0, 0, 200, 200, 1_000, 3_000];
+        self.tellings.extend(world.nodes().into_iter().map(|node| (now + ms(pick(rng, &delays)), node)));
+    }
+}
