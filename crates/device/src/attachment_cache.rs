@@ -9,7 +9,7 @@ use tessellate_wire::{Set, Topic};
 use crate::context::Core;
 use crate::rows::Table;
 use crate::sealing::PLAINTEXT_BYTES;
-use crate::{Store, blob};
+use crate::{Store, StoreError, blob};
 
 #[derive(Default)]
 pub(crate) struct AttachmentCache {
@@ -88,4 +88,17 @@ impl<S: Store> Core<S> {
         }
         context.cache.bytes = Some(total);
     }
+}
+
+/// For a driver whose disk is full. Deleting all of these rows at once loses nothing but progress.
+pub fn keys_of_unfinished_downloads(store: &impl Store) -> Result<Vec<Vec<u8>>, StoreError> {
+    let mut keys = Vec::new();
+    for cursor in store.keys(&Table::Cursor.key())? {
+        let Some(topic @ Topic::Blob(..)) = Topic::from_key(&cursor[1..]) else { continue };
+        let chunks = store.keys(&Table::Chunk.of_topic(topic))?;
+        if chunks.iter().all(|key| blob::is_chunk_key(key)) {
+            keys.extend(chunks.into_iter().chain([cursor]));
+        }
+    }
+    Ok(keys)
 }

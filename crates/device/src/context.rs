@@ -43,6 +43,8 @@ pub struct Context<S> {
     pub(crate) cache: AttachmentCache,
     /// Topics that wait for the store to load chunks.
     pub(crate) awaiting_rows: Set<Topic>,
+    /// Groups with an unsaved edit or attachment, and whether a change waits for that.
+    pub(crate) sending: Map<GroupId, bool>,
     pub(crate) stream: StreamId,
     pub(crate) backstage: Option<Backstage>,
 }
@@ -70,6 +72,8 @@ pub(crate) enum Errand {
     Discard(Topic),
     /// The board's document holds edits that were refused.
     Taint(GroupId),
+    /// The edits and attachments that a change was waiting for are saved or refused.
+    Sent(GroupId),
 }
 
 impl<S: Store> Context<S> {
@@ -208,6 +212,10 @@ impl<S: Store> Host for Context<S> {
 
     fn withdraw(&mut self, topic: Topic, digest: Hash) {
         self.errands.push_back(Errand::Withdraw(topic, digest));
+    }
+
+    fn is_sending(&mut self, group: GroupId) -> bool {
+        self.sending.get_mut(&group).map(|is_awaited| *is_awaited = true).is_some()
     }
 
     fn follow(&mut self, topic: Topic) {

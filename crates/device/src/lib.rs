@@ -12,6 +12,7 @@ mod blob_name;
 mod board;
 mod calendar;
 mod carrier;
+mod census;
 mod config;
 mod context;
 mod device;
@@ -27,6 +28,7 @@ mod sealing;
 mod store;
 mod timers;
 
+pub use attachment_cache::keys_of_unfinished_downloads;
 pub use blob::is_chunk_key;
 pub use config::Config;
 pub use context::Context;

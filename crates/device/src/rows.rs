@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tessellate_wire::{GroupId, StreamId, Topic, decode, encode};
 
-use crate::{Batch, Pair, Store, StoreError};
+use crate::{Batch, Pair, Store, StoreError, census};
 
 /// The first byte of a row's key. Upper-case letters belong to membership, whose keys are made by [`Table::of`].
 #[derive(Debug, Clone, Copy)]
@@ -90,6 +90,8 @@ pub(crate) enum Table {
     Waiting = b'w',
     /// Marks a board whose document holds refused edits.
     Tainted = b'x',
+    /// See [`crate::census`].
+    Census = b'z',
 }
 
 impl Table {
@@ -108,6 +110,15 @@ impl Table {
         Table::Waiting,
         Table::Tainted,
     ];
+
+    /// The first bytes of the keys that the census covers.
+    pub fn counted() -> impl Iterator<Item = u8> {
+        (b'A'..=b'z').filter(|table| Table::is_counted(*table))
+    }
+
+    pub fn is_counted(table: u8) -> bool {
+        Table::REPLACEABLE.iter().chain(&[Table::Version, Table::Census]).all(|other| *other as u8 != table)
+    }
 
     pub fn key(self) -> Vec<u8> {
         vec![self as u8]
@@ -153,6 +164,7 @@ pub struct Rows<S: ?Sized> {
     durable: Ticket,
     failure: std::cell::OnceCell<StoreError>,
     left_out: Cell<u64>,
+    census: u64,
     pub(crate) store: S,
 }
 
@@ -160,7 +172,17 @@ impl<S: Store> Rows<S> {
     pub(crate) fn new(store: S) -> Rows<S> {
         // What an earlier process wrote may still be in the page cache, so it is the first batch.
         let (unwritten, failure, left_out) = Default::default();
-        Rows { store, unwritten, written: 1, wanted: 0, syncing: None, durable: 0, failure, left_out }
+        Rows {
+            store,
+            unwritten,
+            written: 1,
+            wanted: 0,
+            syncing: None,
+            durable: 0,
+            failure,
+            left_out,
+            census: 0,
+        }
     }
 }
 
@@ -201,6 +223,16 @@ impl<S: Store + ?Sized> Rows<S> {
 
     pub(crate) fn set_version(&mut self, version: u32) {
         self.unwritten.insert(Table::Version.key(), Some(encode(&version)));
+    }
+
+    /// Stops the device if a row that cannot be had again is missing. A store from before format 4 has no census yet.
+    pub(crate) fn check_census(&mut self) {
+        self.census = self.latch(census::take(&self.store)).unwrap_or_default();
+        match self.get::<u64>(&Table::Census.key()) {
+            Some(stored) if stored != self.census => self.report_damage(),
+            Some(_) => {}
+            None => self.put(Table::Census.key(), &{ self.census }),
+        }
     }
 
     /// For a store of format 1 or 2, whose rows have none.
@@ -289,6 +321,11 @@ impl<S: Store + ?Sized> Rows<S> {
 
     /// Writes the turn's batch. Returns whether the driver should start a sync.
     pub fn flush(&mut self) -> bool {
+        let census = self.latch(census::after(self.census, &self.store, &self.unwritten));
+        if let Some(census) = census.filter(|census| *census != self.census) {
+            self.census = census;
+            self.put(Table::Census.key(), &census);
+        }
         if self.check().is_ok() && !self.unwritten.is_empty() {
             let result = self.store.write(std::mem::take(&mut self.unwritten));
             self.latch(result);

@@ -172,6 +172,11 @@ macro_rules! byte_string {
     };
 }
 
+/// A copied secret without the line breaks and the byte-order mark that editors and mail programs add.
+pub fn without_spaces(text: &str) -> String {
+    text.chars().filter(|letter| !letter.is_whitespace() && *letter != '\u{feff}').collect()
+}
+
 #[doc(hidden)]
 pub fn parse_hex<const N: usize>(text: &str) -> Result<[u8; N], Malformed> {
     let mut bytes = [0; N];

@@ -190,7 +190,7 @@ fn to_js(value: &impl Serialize) -> Result<JsValue> {
 }
 
 fn digest(secret: &str) -> String {
-    Hash::of("tessellate enrolment secret", &secret.trim()).to_string()
+    Hash::of("tessellate enrolment secret", &tessellate_wire::codec::without_spaces(secret)).to_string()
 }
 
 fn clock() -> Clock {

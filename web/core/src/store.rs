@@ -6,7 +6,9 @@ use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde_bytes::ByteBuf;
-use tessellate_device::{Batch, Pair, Store, StoreError, is_chunk_key, needs_upgrade};
+use tessellate_device::{
+    Batch, Pair, Store, StoreError, is_chunk_key, keys_of_unfinished_downloads, needs_upgrade,
+};
 use wasm_bindgen::prelude::*;
 
 /// Of chunks that were written or loaded lately. A snapshot is read as soon as it has been downloaded.
@@ -47,6 +49,13 @@ impl MirroredStore {
             self.is_at_hand(&[]);
         }
         crate::to_js(&self.take_wanted())
+    }
+
+    /// The rows of downloads that are unfinished. They can be had again, so they may be deleted to make room.
+    #[wasm_bindgen(js_name = unfinishedDownloads, unchecked_return_type = "Uint8Array<ArrayBuffer>[]")]
+    pub fn unfinished_downloads(&self) -> crate::Result<JsValue> {
+        let keys = keys_of_unfinished_downloads(self)?;
+        crate::to_js(&keys.into_iter().map(ByteBuf::from).collect::<Vec<_>>())
     }
 
     /// Takes all the rows of the ranges that were last wanted.

@@ -1,6 +1,7 @@
 //! One device: its connection, groups and boards.
 
 mod backstage;
+mod belonging;
 mod boards;
 mod clearing;
 pub(crate) mod import;
@@ -32,14 +33,16 @@ use crate::rows::{Rows, Table};
 use crate::{Config, Connectivity, Document, Error, Store};
 
 /// An older release would misread a later version. So opening a store marks it as this one's.
-const STORE_VERSION: u32 = 3;
+const STORE_VERSION: u32 = 4;
+/// The first version whose rows have checksums.
+const CHECKSUMMED: u32 = 3;
 
 /// Whether opening the store will rewrite all of it, for which every value must be at hand.
 pub fn needs_upgrade(store: &impl Store) -> bool {
     let version = store.get(&Table::Version.key()).ok().flatten();
     version
         .and_then(|version| tessellate_wire::decode(&version).ok())
-        .is_some_and(|found: u32| found < STORE_VERSION)
+        .is_some_and(|found: u32| found < CHECKSUMMED)
 }
 
 pub struct Device<S, D> {
@@ -81,16 +84,22 @@ impl<S: Store, D: Document> Device<S, D> {
         let (mut context, version) = Self::start(config, store, clock)?;
         match version.ok_or(Error::NotSetUp)? {
             STORE_VERSION => {}
-            1..STORE_VERSION => {
-                context.rows.add_checksums();
+            found @ 1..STORE_VERSION => {
+                if found < CHECKSUMMED {
+                    context.rows.add_checksums();
+                }
                 context.rows.set_version(STORE_VERSION);
             }
             found => return Err(Error::StoreVersion { found, supported: STORE_VERSION }),
         }
+        context.rows.check_census();
+        context.rows.check()?;
         let settings = context.config.membership.clone();
         let membership = Membership::open(&mut context, settings);
         context.rows.check()?;
-        Self::assemble(context, membership?)
+        let device = Self::assemble(context, membership?)?;
+        device.check_federation()?;
+        Ok(device)
     }
 
     pub fn id(&self) -> DeviceId {
@@ -167,6 +176,7 @@ impl<S: Store, D: Document> Device<S, D> {
             carrier: Default::default(),
             cache: Default::default(),
             awaiting_rows: Default::default(),
+            sending: Default::default(),
             stream: StreamId(random_bytes(&mut rng)),
             agenda: Default::default(),
             events: Default::default(),

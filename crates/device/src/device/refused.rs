@@ -33,6 +33,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let first = EditId { author: self.core.id, stream: StreamId([0; 8]), sequence: 0 };
         let refused = RefusedEdit { edits: Edits { first, count: 0 }, update: update.into(), release: None };
         self.outbox.set_edit_aside(&mut self.core.context.rows, group, &refused);
+        self.core.context.rows.ticket();
     }
 
     /// Erases the board's refused edits and attachments, which are then no longer reported.
@@ -76,10 +77,14 @@ impl<S: Store, D: Document> Device<S, D> {
         }
     }
 
+    pub fn groups_with_refused_work(&self) -> impl Iterator<Item = GroupId> {
+        self.outbox.groups_with_refused_work()
+    }
+
     /// Whether erasing the device would lose an edit, an attachment or a change.
     pub fn has_unsaved_work(&self) -> bool {
         let mut boards = self.outbox.groups().map(|group| self.board_status(group));
-        self.outbox.has_refused_work()
+        self.groups_with_refused_work().next().is_some()
             || boards.any(|status| status.unsaved + status.unsaved_attachments > 0)
             || self.core.membership.changes().any(|change| change.outcome.is_none())
     }

@@ -114,6 +114,7 @@ impl<S: Store, D: Document> Device<S, D> {
         let context = &mut self.core.context;
         let has_moved = context.link.advance(&context.config.federation, now, &mut context.rng);
         if has_moved {
+            self.note_federation();
             self.begin_session();
         }
         has_moved
@@ -193,6 +194,7 @@ impl<S: Store, D: Document> Device<S, D> {
                 self.downloads.remove(&topic);
                 blob::delete(&mut context.rows, topic);
             }
+            Errand::Sent(group) => self.core.membership.sync(context, group),
             Errand::Taint(group) => {
                 context.agenda.touch(Topic::Board(group));
                 self.boards.get_mut(&group).into_iter().for_each(Board::taint);

@@ -45,6 +45,8 @@ pub trait Host {
     fn post(&mut self, topic: Topic, record: Bytes);
     /// Takes a posted record out of the outbox, if it is still there.
     fn withdraw(&mut self, topic: Topic, digest: Hash);
+    /// Whether an edit or attachment to the board is unsaved. If so, the group is synced once none is.
+    fn is_sending(&mut self, group: GroupId) -> bool;
 
     /// Keeps reading a `Keys` or `Inbox` topic, from a stored cursor, until the device closes.
     /// Records go to [`super::Membership::handle_mail`], and reaching the end to `handle_mail_read`.

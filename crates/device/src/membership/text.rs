@@ -2,6 +2,7 @@
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tessellate_wire::codec::without_spaces;
 use tessellate_wire::{Hash, Malformed, decode, encode};
 
 const CHECKSUM_BYTES: usize = 4;
@@ -12,8 +13,9 @@ pub(super) fn print(kind: &str, value: &impl Serialize) -> String {
 }
 
 pub(super) fn parse<T: DeserializeOwned>(kind: &str, text: &str) -> Result<T, Malformed> {
+    let text = without_spaces(text);
     let prefix = format!("tsl1-{kind}-");
-    let digits = text.trim().strip_prefix(&prefix);
+    let digits = text.strip_prefix(&prefix);
     let digits = digits.ok_or_else(|| Malformed(format!("expected text that starts with {prefix}")))?;
     let bytes = hex::decode(digits).unwrap_or_default();
     match bytes.split_last_chunk() {

@@ -27,7 +27,7 @@ use self::queue::{Awaited, Clearance, Queue};
 pub(crate) use self::set_aside::RefusedEdit;
 use self::set_aside::SetAside;
 use self::upload_window::UploadWindow;
-use crate::context::{Context, Core, Standing};
+use crate::context::{Context, Core, Errand, Standing};
 use crate::membership::{Host, Status};
 use crate::rows::Table;
 use crate::sealing::PLAINTEXT_BYTES;
@@ -360,6 +360,9 @@ impl Outbox {
 
     fn enqueue<S: Store>(&mut self, context: &mut Context<S>, topic: Topic, row: u64, cargo: Cargo) {
         let ticket = if self.is_light(topic) { 0 } else { context.rows.ticket() };
+        if let Some(group) = topic.group().filter(|_| !matches!(cargo, Cargo::Record(_))) {
+            context.sending.entry(group).or_default();
+        }
         self.queues.entry(topic).or_insert_with(|| Queue::new(topic)).push(row, cargo, ticket);
         if matches!(topic, Topic::Blob(..)) {
             self.uploads.insert(topic, false);
@@ -427,6 +430,13 @@ impl Outbox {
             if self.awaited.is_empty() {
                 (self.awaited, self.proofs) = Default::default();
             }
+        }
+        if let Some(group) = topic.group().filter(|group| core.context.sending.contains_key(group))
+            && self.own_edits(group).all(|(.., is_saved)| is_saved)
+            && self.unsaved_attachments(&core.context, group) == 0
+            && core.context.sending.remove(&group) == Some(true)
+        {
+            core.context.errands.push_back(Errand::Sent(group));
         }
     }
 }

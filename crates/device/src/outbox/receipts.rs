@@ -78,6 +78,13 @@ impl Outbox {
             for entry in queue.entries.iter_mut().filter(is_proved) {
                 (entry.has_receipts, entry.proof) = (true, Some(proof.clone()));
             }
+            // Only edits have their receipts stored. A notice or a proof ahead of one must not make that unsaved again.
+            let proved = queue.entries.iter().rposition(|entry| entry.proof.is_some()).unwrap_or(0);
+            queue
+                .entries
+                .range_mut(..proved)
+                .filter(|entry| entry.is_verbatim())
+                .for_each(|entry| entry.has_receipts = true);
             queue.report_saved(context);
         }
     }

@@ -50,8 +50,11 @@ impl Outbox {
         self.set_aside.get(&group).into_iter().flat_map(|aside| aside.uploads.iter().copied())
     }
 
-    pub fn has_refused_work(&self) -> bool {
-        self.set_aside.values().any(|aside| aside.edits > 0 || !aside.uploads.is_empty())
+    pub fn groups_with_refused_work(&self) -> impl Iterator<Item = GroupId> {
+        self.set_aside
+            .iter()
+            .filter(|(_, aside)| aside.edits > 0 || !aside.uploads.is_empty())
+            .map(|(group, _)| *group)
     }
 
     pub fn set_edit_aside<S: Store>(&mut self, rows: &mut Rows<S>, group: GroupId, edit: &RefusedEdit) {

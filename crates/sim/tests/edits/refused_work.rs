@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use tessellate_device::membership::{Change, Role};
 use tessellate_device::{Document, EditId, EditState, Event, YrsDocument};
-use tessellate_sim::{Dev, World};
+use tessellate_sim::{Dev, Fate, World};
+use tessellate_wire::device::ToDevice;
 use tessellate_wire::{BlobId, GroupId};
 use yrs::{Map, ReadTxn, Transact};
 
-use crate::{await_key, count_events, relay_of, team};
+use crate::{await_key, count_events, message_to, relay_of, team};
 
 static PHOTO: [u8; 100_000] = [7; 100_000];
 
@@ -149,4 +150,46 @@ fn a_waiting_change_is_unsaved_work() {
     assert!(world.device(ann).has_unsaved_work());
     world.settle();
     assert!(!world.device(ann).has_unsaved_work());
+}
+
+#[test]
+fn leaving_waits_for_the_work_that_came_before_it() {
+    let mut world = World::new(7);
+    let ([ann, bob], group) = team(&mut world);
+    go_offline(&mut world, bob);
+    let edit = world.set(bob, group, "long", &"x".repeat(300_000));
+    let photo = world.act(bob, |core| core.add_attachment(group, &PHOTO.repeat(20))).unwrap();
+    let left = world.change(bob, group, Change::Leave);
+    world.heal();
+    world.await_outcome(bob, left).unwrap();
+    assert!(
+        world.is_saved(edit) && world.events(bob).contains(&Event::AttachmentSaved { group, blob: photo })
+    );
+    await_key(&mut world, ann, group, "long");
+}
+
+#[test]
+fn a_saved_edit_behind_a_proof_is_still_saved_after_a_restart() {
+    let mut world = World::new(8);
+    let ([ann, bob], group) = team(&mut world);
+    let set_role = |world: &mut World, role| {
+        world.commit(ann, group, Change::SetRole { user: world.user(bob), role });
+        world.run_until("Bob knows", |world| world.group(bob, group).unwrap().role == Some(role));
+    };
+    // Nothing of Bob's gets a third receipt, so it all stays in his outbox.
+    world.tamper(move |packet| match message_to(packet, bob) {
+        Some(ToDevice::Receipt(_)) => Fate::Drop,
+        _ => Fate::Deliver,
+    });
+    let first = world.set(bob, group, "first", "1");
+    world.run_until("it is saved", |world| world.is_saved(first));
+    set_role(&mut world, Role::Viewer);
+    set_role(&mut world, Role::Editor);
+    let second = world.set(bob, group, "second", "1");
+    world.run_until("it is saved", |world| world.is_saved(second));
+    world.isolate(bob);
+    world.run_for(Duration::from_secs(1));
+    assert_eq!(world.device(bob).board_status(group).unsettled, 1);
+    world.restart(bob);
+    assert_eq!(world.device(bob).edit_state(group, second), Ok(EditState::Saved));
 }

@@ -1,6 +1,6 @@
 //! Turning wishes into intents, each as soon as it has what it needs and no earlier wish is in its way.
 
-use tessellate_group::{Action, Intent, Reason};
+use tessellate_group::{Action, Intent, Reason, Role};
 use tessellate_wire::{Set, UserId};
 
 use super::nudge::Nudge;
@@ -42,7 +42,11 @@ impl Group {
             // Signed any sooner, a new link would be ended by the removal that was asked before it.
             let awaits_removal = follows_removal && wish.goal.lane(own_user) == Some(Lane::Invites);
             follows_removal |= wish.goal.is_removal();
-            if wish.intent.is_none() && !is_held_back && !awaits_removal {
+            // The device's earlier work would be refused, and it could not send that again.
+            let awaits_outbox = wish.intent.is_none()
+                && wish.goal.ends_writing(own_user)
+                && context.host.is_sending(self.id());
+            if wish.intent.is_none() && !is_held_back && !awaits_removal && !awaits_outbox {
                 ready.push(*id);
             }
         }
@@ -166,6 +170,18 @@ impl Goal {
     /// Whether it changes the user's devices, as like wishes do in all its other groups.
     pub(super) fn is_in_every_group(&self) -> bool {
         matches!(self, Goal::Act(Action::Revoke(_) | Action::AddDevice(_)))
+    }
+
+    fn ends_writing(&self, own_user: UserId) -> bool {
+        match self {
+            Goal::Act(Action::Leave) => true,
+            Goal::Act(
+                Action::RemoveUser(user)
+                | Action::RemoveUserKeepingLinks(user)
+                | Action::SetRole { user, role: Role::Viewer },
+            ) => *user == own_user,
+            _ => false,
+        }
     }
 
     fn is_removal(&self) -> bool {
