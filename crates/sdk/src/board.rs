@@ -71,13 +71,23 @@ impl Board {
         self.shared().read(|state| state.device.export(self.id())?.ok_or(Error::Closed))
     }
 
+    /// Like [`Board::export`], but only what the board has, as other members see it once it is synced.
+    pub fn export_without_refused(&self) -> Result<Vec<u8>> {
+        self.shared().read(|state| Ok(state.device.board_state(self.id()).ok_or(Error::Closed)?.encode()))
+    }
+
+    /// Keeps a change that this device may not make, as a refused edit. The board stays as it is.
+    pub fn keep_as_refused(&self, change: impl FnOnce(&mut TransactionMut)) -> Result<()> {
+        let ((), update) = self.copy_with_refused()?.edit(change);
+        self.shared().act(|state| {
+            update.into_iter().for_each(|update| state.device.keep_refused(self.id(), update));
+            Ok(())
+        })
+    }
+
     /// Like [`Board::read`], but on a copy that also has the edits which were refused.
     pub fn read_with_refused<T>(&self, look: impl FnOnce(&Transaction) -> T) -> Result<T> {
-        let (mut copy, export) = (empty_document(), self.export()?);
-        copy.apply(&self.shared().read(|state| {
-            Ok(state.device.board_state(self.id()).ok_or(Error::Closed)?.showable_of(export)?)
-        })?)?;
-        Ok(look(&copy.doc().transact()))
+        Ok(look(&self.copy_with_refused()?.doc().transact()))
     }
 
     /// Makes the board keep whatever is deleted from now on, as opening it with `gc: false` in a browser does.
@@ -178,6 +188,14 @@ impl Board {
             Ok(())
         })?;
         Ok(Board { group })
+    }
+
+    fn copy_with_refused(&self) -> Result<YrsDocument> {
+        let (mut copy, export) = (empty_document(), self.export()?);
+        copy.apply(&self.shared().read(|state| {
+            Ok(state.device.board_state(self.id()).ok_or(Error::Closed)?.showable_of(export)?)
+        })?)?;
+        Ok(copy)
     }
 
     fn document<'a>(&self, device: &'a Core) -> Result<&'a YrsDocument> {

@@ -10,7 +10,7 @@ use tokio::sync::{broadcast, oneshot};
 
 use crate::driver::Driver;
 use crate::options::fresh_random;
-use crate::shared::{Core, Handle, Shared, clock};
+use crate::shared::{Core, Handle, Shared, State, clock};
 use crate::storage::AnyStorage;
 use crate::{Connectivity, DeviceId, DeviceInfo, Enrolment, Error, Event, Group, GroupId, GroupInfo};
 use crate::{DeviceStanding, Revoking};
@@ -65,6 +65,13 @@ impl Client {
         }
     }
 
+    /// Ends once all that the app has done so far is on this device's disk.
+    pub async fn stored(&self) -> Result<()> {
+        self.shared.act(|_| Ok(()))?;
+        let sync = |state: &mut State| Ok((!state.is_turn_due).then(|| state.device.store().0.sync()));
+        Ok(self.shared.wait_for(sync).await?.await?)
+    }
+
     pub fn user(&self) -> UserId {
         self.user
     }
@@ -90,6 +97,11 @@ impl Client {
             _ => Ok(membership.is_account_settled().then_some(())),
         };
         self.shared.wait_for(|state| settled(state.device.membership())).await
+    }
+
+    /// The groups in which this device holds refused edits or attachments.
+    pub fn groups_with_refused_work(&self) -> Result<Vec<GroupId>> {
+        self.shared.read(|state| Ok(state.device.groups_with_refused_work().collect()))
     }
 
     pub fn connectivity(&self) -> Result<Connectivity> {

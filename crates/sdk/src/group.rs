@@ -1,6 +1,7 @@
 //! A group's members, and changes to them.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -34,7 +35,10 @@ impl Group {
     /// Loads what the device has of the board, and follows it live until the last handle is dropped.
     pub fn open_board(&self) -> Result<Board> {
         Board::open(self.clone(), |device| {
-            Ok(device.open_board(self.id, View::of(crate::board::empty_document()))?)
+            Ok(device.open_board(
+                self.id,
+                View::of(crate::board::empty_document(), Arc::downgrade(&self.client.shared.0)),
+            )?)
         })
     }
 

@@ -19,6 +19,7 @@ mod error;
 mod group;
 mod link;
 mod options;
+mod outside_edits;
 mod shared;
 mod storage;
 mod tcp;

@@ -5,6 +5,7 @@
 
 use std::cell::Cell;
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, Mutex, MutexGuard};
 use std::time::{Instant, SystemTime};
 
@@ -25,6 +26,7 @@ pub(crate) struct Shared {
     state: Mutex<Result<State>>,
     pub task: AtomicWaker,
     pub turn_ended: Notify,
+    pub has_outside_edits: AtomicBool,
 }
 
 pub(crate) struct State {
@@ -47,6 +49,21 @@ pub(crate) struct State {
 pub(crate) struct Handle(pub Arc<Shared>);
 
 impl State {
+    fn submit_outside_edits(&mut self) {
+        self.is_turn_due = true;
+        self.device.set_clock(clock());
+        for group in self.open_boards.keys().copied() {
+            for update in
+                self.device.document(group).map(|view| view.outside_edits.take()).unwrap_or_default()
+            {
+                // There is no caller to tell, so it is reported as refused work is.
+                if self.device.submit_edit(group, update.clone()).is_err() {
+                    self.device.keep_refused(group, update);
+                }
+            }
+        }
+    }
+
     pub fn end_upload(&mut self, blob: BlobId, outcome: Result<()>) {
         // A send fails if the app has stopped waiting, which it may.
         self.uploads.remove(&blob).into_iter().for_each(|waiter| _ = waiter.send(outcome.clone()));
@@ -66,13 +83,24 @@ impl Shared {
             uploads: HashMap::new(),
             events: None,
         };
-        Shared { state: Mutex::new(Ok(state)), task: AtomicWaker::new(), turn_ended: Notify::new() }
+        Shared {
+            state: Mutex::new(Ok(state)),
+            task: AtomicWaker::new(),
+            turn_ended: Notify::new(),
+            has_outside_edits: AtomicBool::new(false),
+        }
     }
 
     /// For calls that leave the core nothing to send or store.
     pub fn read<T>(&self, call: impl FnOnce(&mut State) -> Result<T>) -> Result<T> {
         let _inside = Inside::enter()?;
-        call(self.lock().as_mut().map_err(|error| error.clone())?)
+        let mut state = self.lock();
+        let state = state.as_mut().map_err(|error| error.clone())?;
+        if self.has_outside_edits.swap(false, Ordering::Acquire) {
+            state.submit_outside_edits();
+            self.task.wake();
+        }
+        call(state)
     }
 
     /// For all other calls. The task takes a turn afterwards.
@@ -139,6 +167,10 @@ pub(crate) struct Inside;
 thread_local!(static IS_INSIDE: Cell<bool> = const { Cell::new(false) });
 
 impl Inside {
+    pub fn is_entered() -> bool {
+        IS_INSIDE.get()
+    }
+
     pub fn enter() -> Result<Inside> {
         if IS_INSIDE.replace(true) { Err(Error::NestedCall) } else { Ok(Inside) }
     }

@@ -5,11 +5,12 @@
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, Weak};
 
 use tessellate_device::{Added, BadUpdate, Document, Showing, YrsDocument};
 
-use crate::shared::Inside;
+use crate::outside_edits::OutsideEdits;
+use crate::shared::{Inside, Shared};
 
 /// A few milliseconds' work. Less is not worth a thread.
 const LARGE_BYTES: usize = 32 << 10;
@@ -19,6 +20,7 @@ const MAX_WAITING_BYTES: usize = 4 << 20;
 pub(crate) struct View {
     document: YrsDocument,
     backlog: Arc<Backlog>,
+    pub outside_edits: OutsideEdits,
 }
 
 #[derive(Default)]
@@ -36,8 +38,8 @@ struct State {
 }
 
 impl View {
-    pub fn of(document: YrsDocument) -> View {
-        View { document, backlog: Arc::default() }
+    pub fn of(document: YrsDocument, client: Weak<Shared>) -> View {
+        View { outside_edits: OutsideEdits::watch(document.doc(), client), document, backlog: Arc::default() }
     }
 
     /// Waits until the document has all that the core has merged.
@@ -56,7 +58,7 @@ impl Document for View {
     const SPLITS_PAIRS: bool = YrsDocument::SPLITS_PAIRS;
 
     fn empty(client_id: u32) -> View {
-        View::of(YrsDocument::empty(client_id))
+        View::of(YrsDocument::empty(client_id), Weak::new())
     }
 
     fn apply(&mut self, update: &[u8]) -> Result<(), BadUpdate> {
@@ -65,7 +67,7 @@ impl Document for View {
     }
 
     fn reset(&mut self, client_id: u32) {
-        *self = View::empty(client_id);
+        *self = View::of(YrsDocument::empty(client_id), self.outside_edits.client.clone());
     }
 
     fn show(&mut self, added: Added) -> bool {

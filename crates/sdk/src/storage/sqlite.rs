@@ -3,9 +3,13 @@
 //! Commits go to the write-ahead log without waiting for the disk, which keeps the database whole but may
 //! lose the newest ones. [`Storage::sync`] then syncs that log on the runtime's blocking pool, so editing
 //! goes on meanwhile.
+//!
+//! After a kill, SQLite takes damage in its log for the log's end. So syncs are counted, in the database and then in
+//! a file beside it, and a database that is behind that file has lost writes.
 
+use std::cell::Cell;
 use std::fs::{DirBuilder, File, OpenOptions, TryLockError};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -20,10 +24,13 @@ use crate::{Error, Result};
 /// Of the table alone. The device versions what it keeps there.
 const SCHEMA_VERSION: u32 = 1;
 const DATABASE: &str = "device.sqlite";
+const SYNC_COUNT: &str = "synced";
 
 pub struct SqliteStorage {
     database: Connection,
     log: Arc<File>,
+    syncs: Cell<i32>,
+    sync_count: Arc<File>,
     /// Last, so that it is released after the database has closed.
     _lock: Lock,
 }
@@ -76,8 +83,27 @@ impl SqliteStorage {
             }
         }
         let log = File::open(directory.join(format!("{DATABASE}-wal")))?;
+        let syncs: i32 = database.pragma_query_value(None, "application_id", |row| row.get(0))?;
+        let path = directory.join(SYNC_COUNT);
+        let sync_count =
+            OpenOptions::new().create(true).truncate(false).read(true).write(true).mode(0o600).open(&path)?;
+        let mut count = [0; 4];
+        if sync_count.read_exact_at(&mut count, 0).is_ok()
+            && i32::from_le_bytes(count).wrapping_sub(syncs) > 0
+        {
+            Err(format!(
+                "the store is damaged: its latest writes are missing; to go on without them, delete {}",
+                path.display()
+            ))?
+        }
         File::open(directory)?.sync_all()?;
-        Ok(SqliteStorage { database, log: Arc::new(log), _lock: lock })
+        Ok(SqliteStorage {
+            database,
+            log: Arc::new(log),
+            syncs: Cell::new(syncs),
+            sync_count: Arc::new(sync_count),
+            _lock: lock,
+        })
     }
 
     /// `query` selects the key and a second column.
@@ -135,8 +161,16 @@ impl Store for SqliteStorage {
 
 impl Storage for SqliteStorage {
     fn sync(&self) -> BoxFuture<'static, Result<(), StoreError>> {
-        let log = self.log.clone();
-        let syncing = tokio::task::spawn_blocking(move || log.sync_data());
+        self.syncs.update(|syncs| syncs.wrapping_add(1));
+        let (log, sync_count, syncs) = (self.log.clone(), self.sync_count.clone(), self.syncs.get());
+        // The one number in the database's header that is free for an application.
+        if let Err(error) = self.database.pragma_update(None, "application_id", syncs) {
+            return std::future::ready(Err(failed(error))).boxed();
+        }
+        // The count needs no sync of its own: an older one only notices less.
+        let syncing = tokio::task::spawn_blocking(move || {
+            log.sync_data().and_then(|()| sync_count.write_all_at(&syncs.to_le_bytes(), 0))
+        });
         async { syncing.await.map_err(failed)?.map_err(failed) }.boxed()
     }
 }
@@ -176,6 +210,25 @@ mod tests {
         assert_eq!(store.get(b"c").unwrap(), Some(b"4".to_vec()));
         assert_eq!(store.scan(b"b").unwrap(), [(b"b".to_vec(), vec![]), (b"b\xff".to_vec(), b"2".to_vec())]);
         assert_eq!(store.scan(b"").unwrap().len(), 3);
+    }
+
+    #[tokio::test]
+    async fn damage_to_the_log_of_a_killed_process_is_noticed() {
+        let (home, copy) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        let mut store = SqliteStorage::open(&home).unwrap();
+        for value in [b"first", b"other"] {
+            store.write(batch(&[(value, Some(value))])).unwrap();
+            store.sync().await.unwrap();
+        }
+        for file in std::fs::read_dir(&home).unwrap().map(Result::unwrap) {
+            let mut bytes = std::fs::read(file.path()).unwrap();
+            bytes.windows(5).position(|text| text == b"other").into_iter().for_each(|at| bytes[at] ^= 1);
+            std::fs::write(copy.path().join(file.file_name()), bytes).unwrap();
+        }
+        let error = SqliteStorage::open(&copy).err().expect("it opened").to_string();
+        assert!(error.contains("is damaged"), "{error}");
+        std::fs::remove_file(copy.path().join(SYNC_COUNT)).unwrap();
+        assert_eq!(SqliteStorage::open(&copy).unwrap().keys(b"").unwrap(), [b"first"]);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Making a user, and managing the user's devices.
 
 use std::fs::OpenOptions;
-use std::io::IsTerminal;
+use std::io::{BufRead, IsTerminal, Read};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
@@ -15,8 +15,10 @@ use time::format_description::well_known::Rfc3339;
 
 use super::output::{self, Format};
 use super::session::{
-    NotConfirmed, Session, SessionArguments, holds_device, print_unless_failed, write_private,
+    NotConfirmed, Session, SessionArguments, holds_device, print_unless_failed, replace_token, write_private,
 };
+
+const MAX_SECRET_BYTES: u64 = 64 << 10;
 
 #[derive(Args)]
 pub struct Init {
@@ -118,6 +120,7 @@ impl Recover {
     pub async fn run(self, home: &Path, arguments: SessionArguments) -> anyhow::Result<()> {
         let key: RecoveryKey = read_secret(self.key, "recovery key")?;
         let recovered = if holds_device(home, &arguments).await? {
+            replace_token(home, self.service.load()?)?;
             let resume = async |session: &Session| {
                 ensure!(session.client.user() == key.user(), "{} already holds a device", home.display());
                 session.client.resume_recovery(&key)?;
@@ -223,8 +226,19 @@ pub fn read_secret<T: FromStr<Err = tessellate_wire::Malformed>>(
     argument: Option<String>,
     what: &str,
 ) -> anyhow::Result<T> {
-    let text = argument.map(Ok).or_else(|| std::io::stdin().lines().next()).transpose()?.unwrap_or_default();
+    let text = argument.map_or_else(read_input::<T>, Ok)?;
     text.parse().map_err(|error: T::Err| anyhow::anyhow!("this is not a valid {what}: {}", error.0))
+}
+
+/// A secret may have been wrapped, so this reads on until it is whole. Someone who types is told at once.
+pub fn read_input<T: FromStr>() -> std::io::Result<String> {
+    let (mut text, is_typed) = (String::new(), std::io::stdin().is_terminal());
+    let mut input = std::io::stdin().lock().take(MAX_SECRET_BYTES);
+    while text.parse::<T>().is_err()
+        && (text.trim().is_empty() || !is_typed)
+        && input.read_line(&mut text)? > 0
+    {}
+    Ok(text)
 }
 
 async fn announce(session: &Session) -> anyhow::Result<()> {

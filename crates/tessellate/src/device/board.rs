@@ -7,10 +7,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tessellate_sdk::yrs::types::ToJson;
 use tessellate_sdk::yrs::{Map, ReadTxn, TransactionMut, WriteTxn};
-use tessellate_sdk::{Board, Error, Event, GroupId, MembershipEvent};
+use tessellate_sdk::{Board, EditId, Error, Event, GroupId, MembershipEvent};
 
 use super::output::{self, Format};
-use super::session::{Session, drain};
+use super::session::{NotConfirmed, Session, ShutOut, drain};
 use super::transfer;
 
 const MAP: &str = "board";
@@ -48,6 +48,9 @@ pub enum Command {
         /// Where to write the update [default: standard output]
         #[arg(long, value_name = "FILE", requires = "yjs")]
         output: Option<PathBuf>,
+        /// Put this device's refused edits in the update too
+        #[arg(long, requires = "yjs")]
+        with_refused: bool,
     },
     /// Merge a Yjs update into the document, and wait until that is saved
     Import(transfer::Import),
@@ -63,12 +66,26 @@ pub enum Edit {
 }
 
 impl Edit {
-    pub fn apply(self, transaction: &mut TransactionMut) {
+    pub fn apply(&self, transaction: &mut TransactionMut) {
         let map = transaction.get_or_insert_map(MAP);
         match self {
-            Edit::Set { key, value } => _ = map.insert(transaction, key, value),
-            Edit::Unset { key } => _ = map.remove(transaction, &key),
+            Edit::Set { key, value } => _ = map.insert(transaction, key.as_str(), value.as_str()),
+            Edit::Unset { key } => _ = map.remove(transaction, key),
         }
+    }
+
+    fn apply_to(&self, entries: &mut serde_json::Map<String, Value>) {
+        match self {
+            Edit::Set { key, value } => entries.insert(key.clone(), value.as_str().into()),
+            Edit::Unset { key } => entries.remove(key),
+        };
+    }
+
+    fn is_shown(&self, board: &Board) -> anyhow::Result<bool> {
+        let shown = board.read(|document| entries(document, MAP))??;
+        let mut edited = shown.clone();
+        self.apply_to(&mut edited);
+        Ok(edited == shown)
     }
 }
 
@@ -79,9 +96,9 @@ impl Command {
             Command::Unset { group, key } => edit(session, group, Edit::Unset { key }).await,
             Command::Show { group, format } => session.report(group, |board| show(board, format)).await,
             Command::Watch { group } => watch(session, group).await,
-            Command::Export { group, yjs: false, .. } => export(&session.client.group(group).open_board()?),
-            Command::Export { group, output, .. } => {
-                transfer::export(session, group, output.as_deref()).await
+            Command::Export { group, yjs: false, .. } => export(session, group),
+            Command::Export { group, output, with_refused, .. } => {
+                transfer::export(session, group, output.as_deref(), with_refused).await
             }
             Command::Import(import) => import.run(session).await,
             Command::Discard { group } => Ok(session.client.group(group).discard_refused()?),
@@ -95,7 +112,11 @@ pub async fn save(
     board: &Board,
     change: impl FnOnce(&mut TransactionMut),
 ) -> anyhow::Result<()> {
-    if let Some(edit) = board.edit(change)? {
+    confirm_saved(session, board, board.edit(change)?).await
+}
+
+pub async fn confirm_saved(session: &Session, board: &Board, edit: Option<EditId>) -> anyhow::Result<()> {
+    if let Some(edit) = edit {
         session.confirm(board.saved(edit)).await?;
     }
     session.confirm(drain(board.group())).await
@@ -110,13 +131,27 @@ pub fn entries(document: &impl ReadTxn, map: &str) -> serde_json::Result<serde_j
 }
 
 async fn edit(session: &Session, group: GroupId, edit: Edit) -> anyhow::Result<()> {
-    match session.read_board(group).await? {
-        Some(board) => save(session, &board, |transaction| edit.apply(transaction)).await,
-        None => {
-            session.postponed.push(group, edit)?;
-            Err(session.not_confirmed()?.into())
+    let postpone = |cause: anyhow::Error| session.postponed.push(group, edit.clone()).and(Err(cause));
+    let (board, is_read) = match session.read_board(group).await {
+        Ok(Some(read)) => read,
+        Ok(None) => return postpone(session.not_confirmed()?.into()),
+        Err(error) if error.downcast_ref().is_some_and(ShutOut::may_pass) => {
+            return postpone(NotConfirmed(error.to_string()).into());
         }
+        Err(error) => return Err(error),
+    };
+    if is_read {
+        return save(session, &board, |transaction| edit.apply(transaction)).await;
     }
+    // On an old copy there may be nothing to delete yet, and a new value need not replace one that is unread.
+    let made = board.edit(|transaction| edit.apply(transaction))?;
+    match session.confirm(session.read(&board)).await {
+        Err(error) if made.is_none() && error.is::<NotConfirmed>() => return postpone(error),
+        read => read?,
+    }
+    let again =
+        if edit.is_shown(&board)? { None } else { board.edit(|transaction| edit.apply(transaction))? };
+    confirm_saved(session, &board, again.or(made)).await
 }
 
 fn show(board: &Board, format: Format) -> anyhow::Result<()> {
@@ -128,18 +163,25 @@ fn show(board: &Board, format: Format) -> anyhow::Result<()> {
 }
 
 async fn watch(session: &Session, group: GroupId) -> anyhow::Result<()> {
+    tokio::select! {
+        interrupted = tokio::signal::ctrl_c() => Ok(interrupted?),
+        shut_out = session.shut_out() => Err(shut_out.into()),
+        ended = print_changes(session, group) => ended,
+    }
+}
+
+async fn print_changes(session: &Session, group: GroupId) -> anyhow::Result<()> {
     let mut events = session.client.events();
     let board = session.prepare_to_read(group).await?;
     let mut shown = None;
     loop {
         let current = Value::Object(board.read(|document| entries(document, MAP))??);
         if shown.as_ref() != Some(&current) {
-            output::line(shown.insert(current))?;
+            // A reader that stops reading must hold up neither the device nor an interrupt.
+            let line = shown.insert(current).to_string();
+            tokio::task::spawn_blocking(|| output::line(line)).await??;
         }
-        let next = tokio::select! {
-            event = events.recv() => event.ok(),
-            interrupted = tokio::signal::ctrl_c() => return Ok(interrupted?),
-        };
+        let next = events.recv().await.ok();
         // One line covers all the events that have piled up.
         for event in next.into_iter().chain(std::iter::from_fn(|| events.try_recv().ok())) {
             if matches!(event, Event::Membership(MembershipEvent::Removed { group: left, .. }) if left == group)
@@ -150,6 +192,9 @@ async fn watch(session: &Session, group: GroupId) -> anyhow::Result<()> {
     }
 }
 
-fn export(board: &Board) -> anyhow::Result<()> {
-    output::line(Value::Object(board.read_with_refused(|document| entries(document, MAP))??))
+fn export(session: &Session, group: GroupId) -> anyhow::Result<()> {
+    let board = session.client.group(group).open_board()?;
+    let mut entries = board.read_with_refused(|document| entries(document, MAP))??;
+    session.postponed.edits(group)?.iter().for_each(|edit| edit.apply_to(&mut entries));
+    output::line(Value::Object(entries))
 }

@@ -75,7 +75,11 @@ impl Command {
             Command::Group(Family { command, session }) => {
                 Session::resume(&home, session, async |session| command.run(session).await).await
             }
-            Command::Invite(Family { command, session }) => {
+            Command::Invite(Family { mut command, session }) => {
+                // Before the session, whose timeout is for the relays alone.
+                if let invite::Command::Join { link: link @ None } = &mut command {
+                    *link = Some(account::read_input::<tessellate_sdk::InviteLink>()?);
+                }
                 Session::resume(&home, session, async |session| command.run(session).await).await
             }
             Command::Board(Family { command, session }) => {

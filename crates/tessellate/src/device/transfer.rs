@@ -7,8 +7,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, ensure};
 use tessellate_sdk::{Error, GroupId, MAX_IMPORT_BYTES, check_import};
 
+use super::board::confirm_saved;
 use super::output;
-use super::session::{Session, drain, print_unless_failed};
+use super::session::{Session, print_unless_failed};
 
 #[derive(clap::Args)]
 pub struct Import {
@@ -26,15 +27,17 @@ impl Import {
         let update = read_update(&self.file).with_context(failure)?;
         let board = session.prepare_board(self.group).await?;
         let edit = if self.keep_history { board.import_with_history(&update) } else { board.import(&update) };
-        if let Some(edit) = edit.with_context(failure)? {
-            session.confirm(board.saved(edit)).await?;
-        }
-        session.confirm(drain(board.group())).await
+        confirm_saved(session, &board, edit.with_context(failure)?).await
     }
 }
 
 /// Syncs first, since a device that has never read the board would export it empty.
-pub async fn export(session: &Session, group: GroupId, file: Option<&Path>) -> anyhow::Result<()> {
+pub async fn export(
+    session: &Session,
+    group: GroupId,
+    file: Option<&Path>,
+    with_refused: bool,
+) -> anyhow::Result<()> {
     ensure!(
         file.is_some() || !std::io::stdout().is_terminal(),
         "a Yjs update is not text; use --output FILE"
@@ -46,7 +49,11 @@ pub async fn export(session: &Session, group: GroupId, file: Option<&Path>) -> a
         eprintln!("note: this device is no longer a member, so this is its last copy");
         synced = Ok(());
     }
-    print_unless_failed(synced, || output::bytes(&board.export()?, file))
+    // Until it is synced, the board may be in the middle of a rebuild, and only the whole export has its former copy.
+    let omits_refused = !with_refused && board.status()?.is_synced;
+    print_unless_failed(synced, || {
+        output::bytes(&if omits_refused { board.export_without_refused()? } else { board.export()? }, file)
+    })
 }
 
 fn read_update(path: &Path) -> anyhow::Result<Vec<u8>> {

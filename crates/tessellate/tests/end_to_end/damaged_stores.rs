@@ -56,3 +56,26 @@ fn a_changed_byte_in_any_row_never_changes_what_is_shown() {
     }
     assert!(refetched >= 12 && stopped >= 3, "{refetched} fetched again, {stopped} stopped");
 }
+
+#[test]
+fn a_changed_key_of_a_row_that_cannot_be_had_again_stops_the_device() {
+    let mut relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    relays.kill(0..5);
+    alice.unconfirmed(&["board", "set", &group, "unsent", "1"]);
+    let copy = Home::empty(relays.path("copy"));
+    let mut rows = SqliteStorage::open(&alice.path).unwrap().scan(&[]).unwrap();
+    rows.retain(|(key, _)| key[0].is_ascii_uppercase() || key[0] == b'o');
+    assert!(rows.iter().any(|(key, _)| key[0] == b'o'));
+    for (key, value) in rows {
+        for index in [0, key.len() - 1] {
+            copy_folder(&alice.path, &copy.path);
+            change_rows(
+                &copy,
+                Batch::from([(key.clone(), None), (flipped(&key, index), Some(value.clone()))]),
+            );
+            copy.refused(&["whoami"], "damaged");
+        }
+    }
+}

@@ -2,6 +2,7 @@
 //!
 //! No test measures speed. Waits end on a condition, and fail only after [`harness::PATIENCE`].
 
+mod any_order;
 mod availability;
 mod bad_input;
 mod boards;
@@ -29,6 +30,7 @@ mod slow_links;
 mod snapshots;
 mod tokens;
 mod trimming;
+mod unsaved_work;
 mod upkeep;
 mod users;
 mod waiting;

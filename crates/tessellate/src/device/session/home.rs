@@ -13,7 +13,7 @@ use tessellate_sdk::{
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Notices, POLL_INTERVAL, Postponed, Session};
+use super::{Notices, POLL_INTERVAL, Postponed, Session, count_waiting};
 
 const FEDERATION_FILE: &str = "federation.toml";
 const REVOKED: &str =
@@ -44,7 +44,7 @@ impl Session {
         }
         let (options, notices) = options(FederationFile::load(&path)?, &arguments)?;
         let client = Client::open(open_storage(home, deadline).await?, options)?;
-        Session { client, postponed: Postponed::in_home(home), deadline, notices }.run(work).await
+        Session::start(client, home, deadline, notices)?.run(work).await
     }
 
     /// Sets up a device in `home`, and runs `work` as that device. Calls `enrolment` only if the home is free.
@@ -64,8 +64,7 @@ impl Session {
         }
         write_private(OpenOptions::new().create(true).truncate(true), &home.join(FEDERATION_FILE), &text)?;
         let client = Client::create(storage, options, enrolment()?)?;
-        let result =
-            Session { client, postponed: Postponed::in_home(home), deadline, notices }.run(work).await;
+        let result = Session::start(client, home, deadline, notices)?.run(work).await;
         if result.as_ref().is_err_and(|error| matches!(error.downcast_ref(), Some(Error::TurnedDown(_)))) {
             // The home is free again for a code or key that works.
             let mut storage = open_storage(home, deadline).await?;
@@ -73,6 +72,16 @@ impl Session {
             std::fs::remove_file(home.join(FEDERATION_FILE))?;
         }
         result
+    }
+
+    fn start(
+        client: Client,
+        home: &Path,
+        deadline: Instant,
+        notices: watch::Receiver<Notices>,
+    ) -> Result<Session, Error> {
+        let waiting_at_start = count_waiting(&client)?;
+        Ok(Session { client, postponed: Postponed::in_home(home), deadline, waiting_at_start, notices })
     }
 
     async fn run(self, work: impl AsyncFnOnce(&Session) -> anyhow::Result<()>) -> anyhow::Result<()> {
@@ -88,7 +97,7 @@ impl Session {
             Ok(standing) if is_outside && standing.is_turned_down() => result = Err(standing.into()),
             _ => {}
         }
-        for group in self.groups_with_refused_work().unwrap_or_default() {
+        for group in self.client.groups_with_refused_work().unwrap_or_default() {
             eprintln!(
                 "note: some of this device's edits or attachments were refused; `board export {group}` still \
                  shows the edits, and `board discard` erases them"
@@ -104,6 +113,14 @@ impl Session {
 pub async fn holds_device(home: &Path, arguments: &SessionArguments) -> anyhow::Result<bool> {
     let deadline = Instant::now() + arguments.timeout;
     Ok(home.join(FEDERATION_FILE).exists() && !open_storage(home, deadline).await?.keys(&[])?.is_empty())
+}
+
+/// Gives the home's device the token of a file that the user has named again.
+pub fn replace_token(home: &Path, named: FederationFile) -> anyhow::Result<()> {
+    let path = home.join(FEDERATION_FILE);
+    let mut file = FederationFile::load(&path)?;
+    file.token = named.token.or(file.token);
+    tessellate_node::files::replace_private(&path, file.to_toml().as_bytes())
 }
 
 /// Commands on one home take turns.

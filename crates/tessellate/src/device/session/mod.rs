@@ -6,13 +6,14 @@ mod postponed;
 
 use std::time::Duration;
 
-use anyhow::{anyhow, bail, ensure};
+use anyhow::{anyhow, ensure};
 use futures_util::future::try_join_all;
 use tessellate_sdk::{Board, Client, Connectivity, Error, Group, GroupId, Pending, Status};
+use tessellate_wire::Refusal;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-pub use self::home::{SessionArguments, holds_device, parse_seconds, write_private};
+pub use self::home::{SessionArguments, holds_device, parse_seconds, replace_token, write_private};
 use self::notices::Notices;
 use self::postponed::Postponed;
 
@@ -21,12 +22,24 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The deadline passed. Whatever was asked for stays on the device and goes out later.
 #[derive(Debug, thiserror::Error)]
 #[error("not confirmed yet: {0}")]
-pub struct NotConfirmed(String);
+pub struct NotConfirmed(pub String);
+
+#[derive(Debug, thiserror::Error)]
+#[error("the relays refuse this device: {0}")]
+pub struct ShutOut(Refusal);
+
+impl ShutOut {
+    /// With a new token or an upgrade, unlike a revocation.
+    pub fn may_pass(&self) -> bool {
+        self.0 != Refusal::BadCredential
+    }
+}
 
 pub struct Session {
     pub client: Client,
     pub postponed: Postponed,
     deadline: Instant,
+    waiting_at_start: usize,
     notices: watch::Receiver<Notices>,
 }
 
@@ -55,33 +68,45 @@ impl Session {
     }
 
     /// Like [`Session::prepare`], and reads the board, so that an edit replaces what others wrote before it.
-    /// `None` if the device cannot tell by the deadline whether it is in the group.
-    pub async fn read_board(&self, group: GroupId) -> anyhow::Result<Option<Board>> {
+    /// Also says whether that has ended. `None` if the device cannot tell by the deadline whether it is in the group.
+    pub async fn read_board(&self, group: GroupId) -> anyhow::Result<Option<(Board, bool)>> {
         let board = self.client.group(group).open_board()?;
         if !self.knows_standing(board.group()).await? {
             return Ok(None);
         }
-        let caught_up = async {
-            tokio::select! {
-                biased;
-                synced = board.sync() => synced,
-                read = self.read_without_majority(&board) => read,
-            }
-        };
-        self.wait_until(self.halfway(), caught_up).await?;
-        Ok(Some(board))
+        let is_read = self.wait_until(self.halfway(), self.read(&board)).await?.is_some();
+        Ok(Some((board, is_read)))
     }
 
     /// [`Session::read_board`] for a change that cannot be postponed.
     pub async fn prepare_board(&self, group: GroupId) -> anyhow::Result<Board> {
-        self.read_board(group).await?.ok_or_else(|| self.cannot_tell())
+        Ok(self.read_board(group).await?.ok_or_else(|| self.cannot_tell())?.0)
     }
 
     /// [`Session::read_board`] for a command that changes nothing.
     pub async fn prepare_to_read(&self, group: GroupId) -> anyhow::Result<Board> {
         match self.read_board(group).await? {
-            Some(board) => Ok(board),
+            Some((board, _)) => Ok(board),
             None => Err(self.not_confirmed()?.into()),
+        }
+    }
+
+    /// Ends once the board is as up to date as the relays in reach can make it.
+    pub async fn read(&self, board: &Board) -> Result<(), Error> {
+        tokio::select! {
+            biased;
+            synced = board.sync() => synced,
+            read = self.read_without_majority(board) => read,
+        }
+    }
+
+    /// Never ends, unless the relays turn the device away.
+    pub async fn shut_out(&self) -> ShutOut {
+        let mut notices = self.notices.clone();
+        let reason = notices.wait_for(|notices| notices.reason_shut_out().is_some()).await;
+        match reason.ok().and_then(|notices| notices.reason_shut_out().cloned()) {
+            Some(refusal) => ShutOut(refusal),
+            None => std::future::pending().await,
         }
     }
 
@@ -134,17 +159,8 @@ impl Session {
             };
             self.confirm(flushed).await?;
         }
-        ensure!(self.groups_with_refused_work()?.is_empty(), "not all of this device's work is saved");
+        ensure!(self.client.groups_with_refused_work()?.is_empty(), "not all of this device's work is saved");
         Ok(())
-    }
-
-    fn groups_with_refused_work(&self) -> Result<Vec<GroupId>, Error> {
-        let mut groups = Vec::new();
-        for info in self.client.groups()? {
-            let status = self.client.group(info.group).board_status()?;
-            groups.extend((status.refused + status.refused_attachments > 0).then_some(info.group));
-        }
-        Ok(groups)
     }
 
     /// `None` at the deadline.
@@ -153,13 +169,14 @@ impl Session {
         deadline: Instant,
         wait: impl Future<Output = Result<T, Error>>,
     ) -> anyhow::Result<Option<T>> {
-        let mut notices = self.notices.clone();
         tokio::select! {
             biased;
             ended = timeout_at(deadline, wait) => Ok(ended.ok().transpose()?),
-            Ok(notices) = notices.wait_for(|notices| notices.reason_shut_out().is_some()) => {
-                bail!("the relays refuse this device: {}", notices.reason_shut_out().expect("just seen"))
-            }
+            shut_out = self.shut_out() => match shut_out.may_pass() && count_waiting(&self.client)? > self.waiting_at_start {
+                // What this command has asked for will still happen, so it has not failed.
+                true => Err(NotConfirmed(shut_out.to_string()).into()),
+                false => Err(shut_out.into()),
+            },
         }
     }
 
@@ -223,6 +240,16 @@ pub fn print_unless_failed(
         print()?;
     }
     synced
+}
+
+/// The changes, edits and attachments that are on the device and have yet to go out.
+fn count_waiting(client: &Client) -> Result<usize, Error> {
+    let mut count = client.changes()?.iter().filter(|change| change.outcome.is_none()).count();
+    for info in client.groups()? {
+        let status = client.group(info.group).board_status()?;
+        count += status.unsaved + status.unsaved_attachments;
+    }
+    Ok(count)
 }
 
 async fn sync_and_flush(group: &Group) -> Result<(), Error> {

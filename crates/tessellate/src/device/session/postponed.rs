@@ -1,4 +1,4 @@
-//! Edits that were asked for while no relay could say whether the device is in the group.
+//! Edits that were asked for while no relay could say whether the device is in the group, or what there is to delete.
 //!
 //! They are kept as requests and not as Yjs updates, so that each is made on the board as a member reads it.
 
@@ -8,8 +8,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use tessellate_node::files;
-use tessellate_sdk::{EditState, Error, Event, GroupId};
-use tokio::time::timeout_at;
+use tessellate_sdk::yrs::TransactionMut;
+use tessellate_sdk::{Error, GroupId};
 
 use super::Session;
 use crate::device::board::Edit;
@@ -37,7 +37,7 @@ impl Postponed {
     }
 
     /// Oldest first.
-    fn edits(&self, group: GroupId) -> anyhow::Result<Vec<Edit>> {
+    pub fn edits(&self, group: GroupId) -> anyhow::Result<Vec<Edit>> {
         Ok(self.load()?.into_iter().filter(|entry| entry.group == group).map(|entry| entry.edit).collect())
     }
 
@@ -66,7 +66,7 @@ impl Postponed {
 }
 
 impl Session {
-    /// Moves the group's postponed edits to the outbox, or drops them if the device may not write. Returns
+    /// Moves the group's postponed edits to the outbox, or keeps them as refused if the device may not write. Returns
     /// whether none is left.
     pub(super) async fn send_postponed(&self, group: GroupId) -> anyhow::Result<bool> {
         let edits = self.postponed.edits(group)?;
@@ -74,33 +74,25 @@ impl Session {
             return Ok(true);
         }
         let board = self.client.group(group).open_board()?;
+        let apply = |change: &mut TransactionMut| edits.iter().for_each(|edit| edit.apply(change));
         let made = async {
-            if self.wait_until(self.deadline, board.sync()).await?.is_none() {
+            if self.wait_until(self.deadline, self.read(&board)).await?.is_none() {
                 return Ok(false);
             }
-            let mut events = self.client.events();
-            let Some(made) = board.edit(|change| edits.into_iter().for_each(|edit| edit.apply(change)))?
-            else {
-                return Ok(true);
-            };
-            // Until the outbox is on disk, the file is the only copy that would outlast a crash.
-            let is_stored = |event| {
-                matches!(event, Event::Edits { edits, state: EditState::Local | EditState::Saved, .. }
-                    if edits.contains(made))
-            };
-            let stored = async { while events.recv().await.is_ok_and(|event| !is_stored(event)) {} };
-            // Closing the client stores it in any case.
-            _ = timeout_at(self.deadline, stored).await;
+            board.edit(apply)?;
             anyhow::Ok(true)
         };
         let is_done = made.await.or_else(|error| match error.downcast_ref() {
             Some(cause @ (Error::NotMember | Error::ReadOnly)) => {
                 eprintln!("note: an earlier edit was refused: {cause}");
+                board.keep_as_refused(apply)?;
                 Ok(true)
             }
             _ => Err(error),
         })?;
         if is_done {
+            // Until then the file is the only copy that would outlast a crash.
+            self.client.stored().await?;
             self.postponed.forget(group)?;
         }
         Ok(is_done)

@@ -1,0 +1,192 @@
+//! Waits and exit codes tell the truth about work that is not saved, and the device keeps that work.
+
+use std::io::Write;
+use std::process::Stdio;
+use std::time::Duration;
+
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::json;
+use tessellate_sdk::yrs::Map;
+use tessellate_sdk::yrs::WriteTxn;
+use tessellate_sdk::yrs::undo::UndoManager;
+use tessellate_sdk::{Error, Role};
+
+use crate::harness::{Home, Outcome, Relays, contents, eventually, operator, set, soon, team};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_wait_fails_for_refused_work_until_it_is_discarded() {
+    let relays = Relays::start();
+    let [(_ann, hers), (bob, his)] = team([relays.options(0), relays.options(1)]).await;
+    bob.set_online(false).unwrap();
+    set(&his, "late", "1");
+    let (_, upload) = his.add_attachment(&[7; 1000]).unwrap();
+    soon(hers.group().remove(bob.user()).unwrap()).await.unwrap();
+    eventually(|| his.status().unwrap().unsaved == 1);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    bob.set_online(true).unwrap();
+    assert_eq!(soon(upload).await, Err(Error::AttachmentRefused));
+    assert_eq!(soon(his.group().flush()).await, Err(Error::EditRefused));
+    assert_eq!(soon(his.group().flush_attachments()).await, Err(Error::AttachmentRefused));
+
+    soon(hers.group().add(&[bob.user()], Role::Editor).unwrap()).await.unwrap();
+    soon(his.group().joined()).await.unwrap();
+    assert_eq!(soon(his.group().flush_attachments()).await, Ok(()));
+    assert_eq!(soon(his.group().flush()).await, Err(Error::EditRefused));
+    his.group().discard_refused().unwrap();
+    assert_eq!(soon(his.group().flush()).await, Ok(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_undo_by_the_library_is_an_edit_like_any_other() {
+    let relays = Relays::start();
+    let [(_ann, hers), (_bob, his)] = team([relays.options(0), relays.options(1)]).await;
+    let mut undo = UndoManager::<()>::new();
+    let mut scope = None;
+    hers.edit(|edit| scope = Some((edit.doc().clone(), edit.get_or_insert_map("board")))).unwrap();
+    let (doc, map) = scope.unwrap();
+    undo.expand_scope(&doc, &map);
+    set(&hers, "milk", "1");
+    undo.reset();
+    hers.edit(|edit| _ = map.remove(edit, "milk")).unwrap();
+    assert!(undo.undo().await);
+    soon(hers.group().flush()).await.unwrap();
+    soon(his.sync()).await.unwrap();
+    assert_eq!(contents(&his).into_keys().collect::<Vec<_>>(), ["milk"]);
+    // This one only deletes, and no call of the client follows it.
+    assert!(undo.redo().await);
+    eventually(|| contents(&his).is_empty());
+}
+
+#[test]
+fn an_edit_of_a_board_that_could_not_be_read_is_not_confirmed_and_still_takes_effect() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[&bob]);
+    bob.board(&group);
+    let keys = ["a", "b", "c", "d", "e", "f"];
+    keys.iter().chain(&["secret"]).for_each(|key| alice.set(&group, key, "old"));
+    let copies = keys.map(|key| Home::empty(relays.path(key)));
+    copies.iter().for_each(|copy| crate::harness::copy_folder(&bob.path, &copy.path));
+
+    // Each is made on a copy that lacks the old value, so it would win or lose by chance.
+    (0..5).for_each(|node| relays.signal(node, Signal::STOP));
+    bob.unconfirmed(&["board", "unset", &group, "secret"]);
+    std::thread::scope(|scope| {
+        for (copy, key) in copies.iter().zip(keys) {
+            let group = &group;
+            scope.spawn(move || {
+                let outcome = copy.run(&["board", "set", group, key, "new", "--timeout", "16"]);
+                assert!(outcome.code == Some(3) || copy.board(group)[key] == "new", "{key}: {outcome:?}");
+            });
+        }
+        std::thread::sleep(Duration::from_secs(9));
+        (0..5).for_each(|node| relays.signal(node, Signal::CONT));
+    });
+    bob.ok(&["sync"]);
+    assert_eq!(alice.board(&group).get("secret"), None);
+
+    // A postponed edit holds up no later one while only two relays are left.
+    alice.set(&group, "secret", "again");
+    relays.wait_until_repaired();
+    relays.kill(0..5);
+    bob.unconfirmed(&["board", "unset", &group, "secret"]);
+    relays.restart(0..2);
+    bob.set(&group, "later", "yes");
+    assert!(!bob.ok(&["board", "export", &group]).contains("secret"));
+}
+
+#[test]
+fn a_postponed_edit_is_exported_while_it_waits_and_after_it_is_refused() {
+    let mut relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[]);
+    alice.set(&group, "price", "100");
+    alice.ok(&["group", "add", &group, &bob.user, "--role", "viewer"]);
+    relays.kill(0..5);
+    bob.unconfirmed(&["board", "set", &group, "price", "5"]);
+    assert_eq!(bob.ok(&["board", "export", &group]), r#"{"price":"5"}"#);
+    relays.restart(0..5);
+    bob.refused(&["sync"], "were refused");
+    assert_eq!(bob.ok(&["board", "export", &group]), r#"{"price":"5"}"#);
+
+    let file = relays.path("export").display().to_string();
+    let imported = |option: &[&str]| {
+        bob.ok(&[&["board", "export", &group, "--yjs", "--output", &file], option].concat());
+        let copy = alice.group_with(&[]);
+        alice.ok(&["board", "import", &copy, &file]);
+        alice.board(&copy)
+    };
+    assert_eq!(imported(&[]), json!({ "price": "100" }));
+    assert_eq!(imported(&["--with-refused"]), json!({ "price": "5" }));
+    bob.ok(&["board", "discard", &group]);
+    bob.ok(&["sync"]);
+    assert_eq!(bob.ok(&["board", "export", &group]), r#"{"price":"100"}"#);
+}
+
+#[test]
+fn work_that_waits_for_a_new_token_exits_with_three() {
+    let relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    let path = alice.path.join("federation.toml");
+    let text = std::fs::read_to_string(&path).unwrap();
+    let expired = operator(&relays.cluster.dir, "token --keys maker.keys --valid-days 0").expect(0);
+    let line = text.lines().find(|line| line.starts_with("token")).unwrap();
+    std::fs::write(&path, text.replace(line, &format!("token = {expired:?}"))).unwrap();
+    assert_eq!(alice.run(&["board", "set", &group, "a", "1"]).expect(3), "");
+    let second = alice.run(&["group", "create"]).expect(3);
+    alice.refused(&["board", "watch", &group], "admission token");
+
+    std::fs::write(&path, text).unwrap();
+    alice.ok(&["sync"]);
+    assert_eq!((alice.board(&group), alice.board(&second)), (json!({ "a": "1" }), json!({})));
+
+    let (new, federation) = (Home::empty(relays.path("new")), relays.federation());
+    let recover = ["recover", "--federation", &federation, &alice.recovery_key];
+    new.refused(&[&recover[..], &["--token", &expired]].concat(), "admission token");
+    assert_eq!(new.ok(&recover), alice.user);
+}
+
+#[test]
+fn a_secret_may_come_late_and_as_an_editor_saved_it() {
+    let relays = Relays::start();
+    let (alice, bob) = (relays.user("alice"), relays.user("bob"));
+    let group = alice.group_with(&[]);
+    let link = alice.ok(&["invite", "create", &group]);
+    let paste = |home: &Home, arguments: &[&str], secret: &str, after: Duration| {
+        let mut command = home.command(arguments);
+        let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        std::thread::sleep(after);
+        let (start, rest) = secret.split_at(76);
+        write!(child.stdin.take().unwrap(), "\u{feff}\r\n{start}\r\n{rest}\r\n").unwrap();
+        let output = child.wait_with_output().unwrap();
+        (output.status.code(), String::from_utf8(output.stdout).unwrap().trim().to_owned())
+    };
+    assert_eq!(
+        paste(&bob, &["invite", "join", "--timeout", "8"], &link, Duration::from_secs(9)),
+        (Some(0), group)
+    );
+    let (new, recover) = (Home::empty(relays.path("new")), ["recover", "--federation", &relays.federation()]);
+    assert_eq!(paste(&new, &recover, &alice.recovery_key, Duration::ZERO), (Some(0), alice.user));
+}
+
+#[test]
+fn watch_ends_on_an_interrupt_while_nobody_reads_its_output() {
+    let relays = Relays::start();
+    let alice = relays.user("alice");
+    let group = alice.group_with(&[]);
+    alice.set(&group, "long", &"x".repeat(100_000));
+    let mut watch = alice.command(&["board", "watch", &group]).stdout(Stdio::piped()).spawn().unwrap();
+    std::io::Read::read_exact(watch.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+    kill_process(Pid::from_child(&watch), Signal::INT).unwrap();
+    eventually(|| watch.try_wait().unwrap().is_some());
+    assert!(watch.wait().unwrap().success());
+}
+
+#[test]
+fn a_device_does_not_open_under_another_federation() {
+    let (relays, others) = (Relays::start(), Relays::start());
+    let alice = relays.user("alice");
+    std::fs::copy(others.federation(), alice.path.join("federation.toml")).unwrap();
+    Outcome::of(&mut alice.command(&["whoami"])).expect_failure("another federation");
+}
